@@ -1,0 +1,1 @@
+"""Cooperative model training with member vetoes, exact credit and a replicated ledger."""

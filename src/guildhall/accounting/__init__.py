@@ -1,0 +1,1 @@
+"""Ledger records, balances, settlement and audit. No I/O and no PyTorch."""

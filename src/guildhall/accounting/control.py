@@ -1,0 +1,196 @@
+"""The state that results from a prefix of the control log. Values are never mutated after construction."""
+
+from collections.abc import Iterable
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from guildhall.accounting import events
+from guildhall.accounting.manifest import Manifest, RetentionPolicy, TrainingPolicy
+from guildhall.accounting.profiles import MaxSkillGain, MaxSkillLoss, Profile, Rule
+from guildhall.errors import (
+    ConflictError,
+    IntegrityError,
+    InvalidInputError,
+    NotFoundError,
+    PermissionDeniedError,
+)
+
+MAX_NODES_PER_MEMBER = 64
+MAX_SKILLS_PER_MEMBER = 32
+
+
+class Node(Struct, frozen=True, array_like=True):
+    node_id: str
+    # Unique in the cooperative and never reused; indexes the sample cursors.
+    index: int
+    certificate_serials: tuple[str, ...]
+    sample_count: int = 0
+    dataset_digest: str = ""
+
+
+class Member(Struct, frozen=True, array_like=True):
+    member_id: str
+    # Position in admission order, never reused; entries refer to it.
+    index: int
+    is_enrolled: bool = True
+    profile: Profile = Profile()
+    nodes: dict[str, Node] = {}
+
+    @property
+    def sample_count(self) -> int:
+        return sum(node.sample_count for node in self.nodes.values() if node.certificate_serials)
+
+
+class ControlState(Struct, frozen=True, kw_only=True):
+    sequence: int
+    manifest: Manifest
+    policy: TrainingPolicy
+    validation_set: str
+    retention: RetentionPolicy = RetentionPolicy()
+    is_paused: bool = False
+    # In index order, departed members included.
+    members: dict[str, Member] = {}
+    node_count: int = 0
+    skills: dict[str, events.SkillRegistered] = {}
+    # Unrevoked tokens by SHA-256.
+    tokens: dict[str, events.TokenIssued] = {}
+
+    def list_enrolled_members(self) -> list[Member]:
+        return [member for member in self.members.values() if member.is_enrolled]
+
+    def get_member(self, member_id: str) -> Member:
+        if member_id not in self.members:
+            raise NotFoundError(f"member_id={member_id!r} does not exist")
+        return self.members[member_id]
+
+    def get_enrolled_member(self, member_id: str) -> Member:
+        member = self.get_member(member_id)
+        if not member.is_enrolled:
+            raise ConflictError(f"member_id={member_id!r} has left the cooperative")
+        return member
+
+
+def apply_events(state: ControlState | None, log: Iterable[events.Event]) -> ControlState:
+    """Return the state after log, which must continue state; None stands for the empty log.
+
+    Raises the GuildhallError that explains why a change is invalid, so writers validate by applying.
+    """
+    for event in log:
+        expected_sequence = state.sequence + 1 if state else 1
+        if event.sequence != expected_sequence:
+            raise IntegrityError(f"event has sequence={event.sequence}; expected {expected_sequence}")
+        if state is not None:
+            state = replace(_apply_change(state, event), sequence=event.sequence)
+        elif isinstance(first := event.change, events.CooperativeCreated):
+            state = ControlState(
+                sequence=1, manifest=first.manifest, policy=first.policy, validation_set=first.validation_set
+            )
+    if state is None:
+        raise IntegrityError("the control log does not start with CooperativeCreated")
+    return state
+
+
+def validate_rules(state: ControlState, member_id: str, rules: Iterable[Rule]) -> None:
+    """Raise InvalidInputError unless member_id may use every skill that rules name."""
+    for rule in rules:
+        if not isinstance(rule, MaxSkillGain | MaxSkillLoss):
+            continue
+        skill = state.skills.get(rule.skill)
+        if skill is None or skill.owner_id not in (None, member_id):
+            raise InvalidInputError(f"skill={rule.skill!r} is not registered for member_id={member_id!r}")
+        if isinstance(rule, MaxSkillLoss) and skill.owner_id != member_id:
+            raise InvalidInputError(
+                f"max_skill_loss requires a probe supplied by member_id={member_id!r}; "
+                f"skill={rule.skill!r} belongs to the operator"
+            )
+
+
+def _apply_change(state: ControlState, event: events.Event) -> ControlState:
+    match change := event.change:
+        case events.CooperativeCreated():
+            raise ConflictError(f"cooperative name={state.manifest.name!r} already exists")
+        case events.MemberAdmitted(member_id):
+            member = state.members.get(member_id, Member(member_id, len(state.members), is_enrolled=False))
+            if member.is_enrolled:
+                raise ConflictError(f"member_id={member_id!r} is already enrolled")
+            return _replace_member(state, replace(member, is_enrolled=True))
+        case events.MemberRemoved(member_id):
+            return _replace_member(state, replace(state.get_enrolled_member(member_id), is_enrolled=False))
+        case events.NodeEnrolled():
+            return _enroll_node(state, change)
+        case events.NodeDataChanged(member_id, node_id, sample_count, dataset_digest):
+            member = state.get_member(member_id)
+            if node_id not in member.nodes:
+                raise NotFoundError(f"member_id={member_id!r} has no node_id={node_id!r}")
+            node = replace(member.nodes[node_id], sample_count=sample_count, dataset_digest=dataset_digest)
+            return _replace_node(state, member, node)
+        case events.ProfileEdited(member_id, version, rules):
+            member = state.get_enrolled_member(member_id)
+            if version != member.profile.version + 1:
+                raise ConflictError(
+                    f"base_version={version - 1} is not the current version={member.profile.version}"
+                )
+            validate_rules(state, member_id, rules)
+            profile = Profile(version, rules, event.effective_step)
+            return _replace_member(state, replace(member, profile=profile))
+        case events.SkillRegistered():
+            return _register_skill(state, change)
+        case events.ValidationSetReplaced(validation_set):
+            return replace(state, validation_set=validation_set)
+        case events.PolicyChanged(policy):
+            return replace(state, policy=policy)
+        case events.RetentionChanged(retention):
+            return replace(state, retention=retention)
+        case events.PauseChanged(is_paused):
+            return replace(state, is_paused=is_paused)
+        case events.TokenIssued():
+            if (change.member_id is not None) != (change.role in ("member", "enrollment")):
+                raise InvalidInputError(f"role={change.role!r} does not allow member_id={change.member_id!r}")
+            if change.member_id is not None:
+                state.get_member(change.member_id)
+            return replace(state, tokens=state.tokens | {change.token_sha256: change})
+        case events.TokenRevoked(token_sha256):
+            return _remove_token(state, token_sha256)
+
+
+def _replace_member(state: ControlState, member: Member) -> ControlState:
+    return replace(state, members=state.members | {member.member_id: member})
+
+
+def _replace_node(state: ControlState, member: Member, node: Node) -> ControlState:
+    return _replace_member(state, replace(member, nodes=member.nodes | {node.node_id: node}))
+
+
+def _remove_token(state: ControlState, token_sha256: str) -> ControlState:
+    tokens = dict(state.tokens)
+    if tokens.pop(token_sha256, None) is None:
+        raise NotFoundError(f"token_sha256={token_sha256} does not exist or is revoked")
+    return replace(state, tokens=tokens)
+
+
+def _enroll_node(state: ControlState, change: events.NodeEnrolled) -> ControlState:
+    member = state.get_enrolled_member(change.member_id)
+    if change.consumed_token_sha256 is not None:
+        token = state.tokens.get(change.consumed_token_sha256)
+        if token is None or (token.role, token.member_id) != ("enrollment", member.member_id):
+            raise PermissionDeniedError(f"no unused enrollment token matches member_id={member.member_id!r}")
+        state = _remove_token(state, token.token_sha256)
+    if node := member.nodes.get(change.node_id):
+        return _replace_node(state, member, replace(node, certificate_serials=change.certificate_serials))
+    if len(member.nodes) >= MAX_NODES_PER_MEMBER:
+        raise InvalidInputError(f"member_id={member.member_id!r} has {MAX_NODES_PER_MEMBER} nodes, the limit")
+    node = Node(change.node_id, state.node_count, change.certificate_serials)
+    return _replace_node(replace(state, node_count=state.node_count + 1), member, node)
+
+
+def _register_skill(state: ControlState, skill: events.SkillRegistered) -> ControlState:
+    if skill.name in state.skills:
+        raise ConflictError(f"skill={skill.name!r} already exists, and skills are immutable")
+    if skill.owner_id is not None:
+        state.get_enrolled_member(skill.owner_id)
+        if sum(other.owner_id == skill.owner_id for other in state.skills.values()) >= MAX_SKILLS_PER_MEMBER:
+            raise InvalidInputError(
+                f"member_id={skill.owner_id!r} has {MAX_SKILLS_PER_MEMBER} skills, the limit"
+            )
+    return replace(state, skills=state.skills | {skill.name: skill})

@@ -1,0 +1,116 @@
+"""The control log: one totally ordered sequence of every change that a step can pin.
+
+A change is acknowledged when etcd commits its event. The next step to begin embeds the event in its record,
+so the hash chain contains the whole log and etcd keeps only the tail.
+"""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from guildhall.accounting.manifest import Identifier, Manifest, RetentionPolicy, Sha256, TrainingPolicy
+from guildhall.accounting.profiles import Rules
+
+# An enrollment token authorizes one NodeEnrolled change for its member.
+TokenRole = Literal["member", "treasurer", "operator", "auditor", "enrollment"]
+
+
+class BaseChange(Struct, frozen=True, tag=True):
+    pass
+
+
+class CooperativeCreated(BaseChange, frozen=True):
+    manifest: Manifest
+    policy: TrainingPolicy
+    validation_set: Sha256
+
+
+class MemberAdmitted(BaseChange, frozen=True):
+    member_id: Identifier
+
+
+class MemberRemoved(BaseChange, frozen=True):
+    member_id: Identifier
+
+
+class NodeEnrolled(BaseChange, frozen=True):
+    """Adds a node, or replaces the accepted certificates of an existing one. No serial revokes the node."""
+
+    member_id: Identifier
+    node_id: Identifier
+    certificate_serials: tuple[str, ...]
+    consumed_token_sha256: Sha256 | None = None
+
+
+class NodeDataChanged(BaseChange, frozen=True):
+    member_id: Identifier
+    node_id: Identifier
+    sample_count: int
+    dataset_digest: str
+
+
+class ProfileEdited(BaseChange, frozen=True):
+    member_id: Identifier
+    version: int
+    rules: Rules
+
+
+class SkillRegistered(BaseChange, frozen=True):
+    name: Identifier
+    probe: Sha256
+    sample_count: int
+    # None for a skill that the operator registered.
+    owner_id: Identifier | None = None
+
+
+class ValidationSetReplaced(BaseChange, frozen=True):
+    validation_set: Sha256
+
+
+class PolicyChanged(BaseChange, frozen=True):
+    policy: TrainingPolicy
+
+
+class RetentionChanged(BaseChange, frozen=True):
+    retention: RetentionPolicy
+
+
+class PauseChanged(BaseChange, frozen=True):
+    is_paused: bool
+
+
+class TokenIssued(BaseChange, frozen=True):
+    token_sha256: Sha256
+    role: TokenRole
+    member_id: Identifier | None = None
+
+
+class TokenRevoked(BaseChange, frozen=True):
+    token_sha256: Sha256
+
+
+Change = (
+    CooperativeCreated
+    | MemberAdmitted
+    | MemberRemoved
+    | NodeEnrolled
+    | NodeDataChanged
+    | ProfileEdited
+    | SkillRegistered
+    | ValidationSetReplaced
+    | PolicyChanged
+    | RetentionChanged
+    | PauseChanged
+    | TokenIssued
+    | TokenRevoked
+)
+
+
+class Event(Struct, frozen=True):
+    # Dense, starting at 1 with CooperativeCreated.
+    sequence: int
+    change: Change
+    # No step at or after effective_step had begun when the event committed.
+    effective_step: int = 0
+    # The etcd revision that acknowledged the event; 0 for the events of the genesis record.
+    revision: int = 0

@@ -1,0 +1,70 @@
+"""The fixed definition of a cooperative, and the policies that its operator can change."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+Identifier = Annotated[str, Meta(pattern=r"^[a-z0-9][a-z0-9._-]{0,62}$(?!\n)")]
+Sha256 = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}$", max_length=64)]
+ScoringMethod = Literal["direct", "sampled"]
+
+
+class Task(Struct, frozen=True, forbid_unknown_fields=True):
+    """A classification task. The trunk outputs the logits of all tasks, concatenated in order."""
+
+    name: str
+    labels: Annotated[tuple[str, ...], Meta(min_length=2)]
+
+
+class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """How a process builds the model from locally installed code."""
+
+    # "standin", "huggingface" or "package.module:function".
+    factory: str = "standin"
+    options: dict[str, bool | int | float | str] = {}
+    tasks: Annotated[tuple[Task, ...], Meta(min_length=1)]
+    # "hashing", or the name or directory of a Hugging Face tokenizer.
+    tokenizer: str = "hashing"
+    vocabulary_size: Annotated[int, Meta(ge=2)] = 8192
+    sequence_length: Annotated[int, Meta(ge=1)] = 32
+    seed: int = 0
+
+
+class Manifest(Struct, frozen=True, kw_only=True):
+    name: str
+    model: ModelSpec
+    # Covers the parameter layout, frozen weights, tasks and tokenizer.
+    model_digest: str
+    # Trainable parameters. The flat vector concatenates them in sorted name order.
+    parameter_shapes: dict[str, tuple[int, ...]]
+    # Keys the sample permutations, dropout masks and fingerprint projections.
+    seed: int
+    first_month: str
+    time_zone: str = "UTC"
+    currency: str = "USD"
+
+
+class TrainingPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Constants of the planner, the update rule and scoring."""
+
+    target_batch_size: Annotated[int, Meta(ge=1, le=1 << 24)] = 4096
+    min_quota: Annotated[int, Meta(ge=1, le=65535)] = 2
+    max_quota: Annotated[int, Meta(ge=1, le=65535)] = 32
+    learning_rate: Annotated[float, Meta(gt=0, le=10)] = 0.003
+    clip_factor: Annotated[float, Meta(gt=0, le=1e12)] = 0.5
+    second_moment_rate: Annotated[float, Meta(gt=0, lt=1)] = 0.05
+    epsilon: Annotated[float, Meta(gt=0, le=1)] = 1e-5
+    scoring: ScoringMethod = "direct"
+
+    def __post_init__(self) -> None:
+        if self.min_quota > self.max_quota:
+            raise ValueError(f"min_quota={self.min_quota} exceeds max_quota={self.max_quota}")
+
+
+class RetentionPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Which model versions replicas keep. Entries are always kept."""
+
+    # None keeps every version.
+    keep_latest: Annotated[int, Meta(ge=1)] | None = None
+    keep_every: Annotated[int, Meta(ge=1)] | None = None
+    keep_month_ends: bool = True

@@ -1,0 +1,40 @@
+"""Value profiles: immutable, versioned lists of declarative rules."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from guildhall.accounting.manifest import Identifier
+
+MAX_RULE_COUNT = 32
+Limit = Annotated[float, Meta(ge=0, le=1e12)]
+
+
+class MaxSkillGain(Struct, frozen=True, tag="max_skill_gain", forbid_unknown_fields=True):
+    skill: Identifier
+    limit: Limit = 0.0
+
+
+class MaxSkillLoss(Struct, frozen=True, tag="max_skill_loss", forbid_unknown_fields=True):
+    skill: Identifier
+    limit: Limit = 0.0
+
+
+class MaxUpdateNorm(Struct, frozen=True, tag="max_update_norm", forbid_unknown_fields=True):
+    limit: Limit
+
+
+class DenyAll(Struct, frozen=True, tag="deny_all", forbid_unknown_fields=True):
+    pass
+
+
+Rule = MaxSkillGain | MaxSkillLoss | MaxUpdateNorm | DenyAll
+Rules = Annotated[tuple[Rule, ...], Meta(max_length=MAX_RULE_COUNT)]
+
+
+class Profile(Struct, frozen=True):
+    """Every committed step from effective_step on uses this version or a later one."""
+
+    version: int = 0
+    rules: Rules = ()
+    effective_step: int = 0

@@ -1,0 +1,83 @@
+"""Step records and the hash chain that links them."""
+
+import hashlib
+
+import msgspec
+from msgspec import Struct
+
+from guildhall.accounting.events import Event
+from guildhall.accounting.manifest import ScoringMethod
+from guildhall.errors import IntegrityError
+
+RECORD_FORMAT_VERSION = 1
+# The genesis record creates model version 0. It has events and a checkpoint, no entries and parent_hash "".
+GENESIS_STEP = -1
+# A model version that is a multiple of this carries a checkpoint; later optimizer states are replayed.
+CHECKPOINT_INTERVAL = 8
+
+
+class StepRecord(Struct, frozen=True, kw_only=True):
+    """The permanent record of one step. The step's hash is the SHA-256 of its encoding."""
+
+    format_version: int = RECORD_FORMAT_VERSION
+    step: int
+    parent_hash: str
+    epoch: int
+    # The etcd revision of the begin transaction, and the last control event committed before it.
+    begin_revision: int
+    control_sequence: int
+    # The events after the parent record's control_sequence, up to this record's.
+    events: tuple[Event, ...]
+    # Unix time on the orchestrator's clock, for display only.
+    timestamp: float
+    batch_size: int
+    learning_rate: float
+    scoring: ScoringMethod
+    validation_set: str
+    # The loss and SHA-256 digests of model version step + 1.
+    validation_loss: float
+    weights_sha256: str
+    checkpoint_sha256: str | None
+    workers: tuple[str, ...]
+    # The output of encode_entries.
+    entries: bytes
+
+    @property
+    def model_version(self) -> int:
+        return self.step + 1
+
+
+class StepPayload(Struct, frozen=True):
+    """What a majority of replicas must store before a step commits."""
+
+    record: bytes
+    weights: bytes
+    checkpoint: bytes | None
+
+
+class Head(Struct, frozen=True):
+    """A committed prefix: steps below model_version, the last of which has this hash and control_sequence."""
+
+    model_version: int
+    hash: str
+    control_sequence: int
+
+
+def compute_sha256(data: bytes | memoryview) -> str:
+    return hashlib.sha256(data).hexdigest()
+
+
+def encode_record(record: StepRecord) -> bytes:
+    return msgspec.msgpack.encode(record)
+
+
+def decode_record(data: bytes) -> StepRecord:
+    try:
+        record = msgspec.msgpack.decode(data, type=StepRecord)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise IntegrityError(f"step record cannot be decoded: {error}") from error
+    if record.format_version != RECORD_FORMAT_VERSION:
+        raise IntegrityError(
+            f"step={record.step} has format_version={record.format_version}; expected {RECORD_FORMAT_VERSION}"
+        )
+    return record

@@ -1,0 +1,1 @@
+"""The agent role: runs the encoder on one node's private data."""

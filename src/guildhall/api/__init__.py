@@ -1,0 +1,1 @@
+"""The API server role: the HTTP interface and the dashboard."""

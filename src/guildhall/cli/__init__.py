@@ -1,0 +1,1 @@
+"""Command-line interface. Commands parse arguments and call the library."""

@@ -1,0 +1,1 @@
+"""Configuration, credentials and process management for a cluster."""

@@ -1,0 +1,162 @@
+"""Per-process TOML configuration. Unknown keys are refused; paths are relative to the file."""
+
+import os
+from pathlib import Path
+from typing import Annotated, TypeVar
+
+import msgspec
+
+from guildhall.accounting.manifest import ModelSpec
+from guildhall.errors import InvalidInputError
+
+T = TypeVar("T")
+Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
+PositiveInt = Annotated[int, msgspec.Meta(ge=1)]
+Seconds = Annotated[float, msgspec.Meta(ge=0, le=86400)]
+
+
+class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """Base class of configuration tables."""
+
+
+class TlsConfig(Settings, frozen=True, kw_only=True):
+    # The service authority. A worker's file also holds the agent authority, which no other role trusts.
+    ca_file: Path
+    certificate_file: Path
+    key_file: Path
+
+
+class Endpoint(Settings, frozen=True, kw_only=True):
+    """The address at which other processes reach the process called name."""
+
+    name: str
+    host: str
+    port: Port
+
+
+class ReplicaEndpoint(Endpoint, frozen=True, kw_only=True):
+    guard_port: Port
+    etcd_client_port: Port
+    etcd_peer_port: Port
+
+
+class Topology(Settings, frozen=True, kw_only=True):
+    replicas: tuple[ReplicaEndpoint, ...]
+    workers: tuple[Endpoint, ...]
+    # The longest round trip between two service hosts. All failure detection timeouts derive from it.
+    round_trip_seconds: Seconds = 0.0
+
+    @property
+    def quorum_size(self) -> int:
+        return len(self.replicas) // 2 + 1
+
+    @property
+    def failure_timeout_seconds(self) -> float:
+        """Time without a heartbeat after which a service process counts as failed."""
+        return 1.0 + 4 * self.round_trip_seconds
+
+
+class ServiceConfig(Settings, frozen=True, kw_only=True):
+    name: str
+    tls: TlsConfig
+    topology: Topology
+    listen_host: str = "127.0.0.1"
+    # Serves /metrics and /healthz when set.
+    metrics_port: Port | None = None
+
+
+class LedgerConfig(ServiceConfig, frozen=True, kw_only=True):
+    data_directory: Path
+    etcd_binary: Path | None = None
+    # Training pauses when the store exceeds max_storage_bytes or free space is below min_free_bytes.
+    max_storage_bytes: PositiveInt | None = None
+    min_free_bytes: PositiveInt = 512 << 20
+
+
+class OrchestratorConfig(ServiceConfig, frozen=True, kw_only=True):
+    # Bounds of the pipeline depth: the number of steps that are begun and uncommitted.
+    min_steps_in_flight: Annotated[int, msgspec.Meta(ge=1, le=50)] = 1
+    max_steps_in_flight: Annotated[int, msgspec.Meta(ge=1, le=50)] = 50
+    # Limits the step rate, and with it the growth of the ledger.
+    min_step_interval_seconds: Seconds = 0.0
+
+    def __post_init__(self) -> None:
+        if self.min_steps_in_flight > self.max_steps_in_flight:
+            raise ValueError(
+                f"min_steps_in_flight={self.min_steps_in_flight} exceeds "
+                f"max_steps_in_flight={self.max_steps_in_flight}"
+            )
+
+
+class WorkerConfig(ServiceConfig, frozen=True, kw_only=True):
+    model: ModelSpec
+    scorer_count: PositiveInt = 1
+    # A member's deadline follows its latency history within these bounds.
+    min_deadline_seconds: Seconds = 1.0
+    max_deadline_seconds: Seconds = 10.0
+
+    def __post_init__(self) -> None:
+        if self.min_deadline_seconds > self.max_deadline_seconds:
+            raise ValueError(
+                f"min_deadline_seconds={self.min_deadline_seconds} exceeds "
+                f"max_deadline_seconds={self.max_deadline_seconds}"
+            )
+
+
+class ApiConfig(ServiceConfig, frozen=True, kw_only=True):
+    port: Port
+    # The authority that signs agent certificates at enrollment and renewal.
+    agent_ca_file: Path
+    agent_ca_key_file: Path
+
+
+class SyntheticSource(Settings, frozen=True, kw_only=True, tag="synthetic"):
+    """Samples generated on demand from a seed that only the agent knows."""
+
+    seed: int
+    sample_count: PositiveInt
+    # Relative frequency of each task; empty means uniform.
+    task_weights: tuple[float, ...] = ()
+    # Probability that a label is replaced by a uniformly random one.
+    label_noise: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
+    # When set, the dataset repeats this many distinct samples.
+    distinct_sample_count: PositiveInt | None = None
+
+
+class FileSource(Settings, frozen=True, kw_only=True, tag="files"):
+    """JSON Lines, CSV or Parquet files with text, task and label columns."""
+
+    paths: tuple[Path, ...]
+
+
+class AgentConfig(Settings, frozen=True, kw_only=True):
+    """The agent's certificate names its member and node; name equals the node identifier."""
+
+    name: str
+    tls: TlsConfig
+    # Any one reachable worker supplies the addresses of the workers that serve this member.
+    workers: tuple[Endpoint, ...]
+    model: ModelSpec
+    data: SyntheticSource | FileSource
+    data_directory: Path
+    api_urls: tuple[str, ...] = ()
+    # Both disclose the text to the service; see docs/privacy.md. Enable them only for public data.
+    allow_token_activations: bool = False
+    allow_embedding_gradients: bool = False
+
+
+def load_config(path: Path, config_type: type[T]) -> T:
+    """Read a TOML file as config_type. Raises InvalidInputError naming the file and the key."""
+
+    def decode_path(_: type, value: str) -> Path:
+        return Path(os.path.abspath(path.parent / Path(value).expanduser()))
+
+    try:
+        return msgspec.toml.decode(path.read_text("utf-8-sig"), type=config_type, dec_hook=decode_path)
+    except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
+        raise InvalidInputError(f"{path}: {error}") from error
+
+
+def write_config(path: Path, config: msgspec.Struct) -> None:
+    """Write config as TOML. Paths are written as given, so relative ones must be relative to the file."""
+    path.write_bytes(msgspec.toml.encode(config, enc_hook=os.fspath))

@@ -1,0 +1,41 @@
+"""Exceptions that cross process boundaries and reach users as messages."""
+
+
+class GuildhallError(Exception):
+    """Base class. The message is complete without a traceback."""
+
+
+class InvalidInputError(GuildhallError):
+    """A request, file or setting is malformed or exceeds a limit."""
+
+
+class PermissionDeniedError(GuildhallError):
+    """The caller's identity does not allow the operation."""
+
+
+class NotFoundError(GuildhallError):
+    """The named object does not exist."""
+
+
+class ExpiredError(GuildhallError):
+    """The retention policy removed the object."""
+
+
+class ConflictError(GuildhallError):
+    """The request contradicts committed state and had no effect."""
+
+
+class RateLimitError(GuildhallError):
+    """A rate or queue limit refused the request, which had no effect."""
+
+
+class UnavailableError(GuildhallError):
+    """No current answer is available. A write that raises this may still take effect, at most once."""
+
+
+class FencedError(GuildhallError):
+    """A later epoch superseded the caller's epoch."""
+
+
+class IntegrityError(GuildhallError):
+    """Stored or received data violates a ledger invariant."""

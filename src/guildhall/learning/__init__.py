@@ -1,0 +1,1 @@
+"""Planner, traversal passes, update rule, filter and scoring. No I/O."""

@@ -1,0 +1,1 @@
+"""The replicated ledger: step stores for payloads, and etcd as the commit point."""

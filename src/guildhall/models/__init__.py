@@ -1,0 +1,1 @@
+"""Split models and their flat parameter vectors."""

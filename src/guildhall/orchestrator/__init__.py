@@ -1,0 +1,1 @@
+"""The orchestrator role: plans, reduces and commits steps."""

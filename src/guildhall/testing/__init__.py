@@ -1,0 +1,1 @@
+"""Workloads, fault injection, the simulator and the history checker."""

@@ -1,0 +1,1 @@
+"""Framed messages and remote procedure calls over mutual TLS."""

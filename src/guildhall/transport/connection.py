@@ -1,0 +1,221 @@
+"""Typed messages over a TLS stream, with heartbeats and bounded buffers.
+
+A frame is the protocol version (1 byte), the body length (4 bytes, big-endian) and a MessagePack body.
+A frame with an empty body is a heartbeat.
+"""
+
+import asyncio
+import logging
+import ssl
+import struct
+from collections import deque
+from collections.abc import Callable, Coroutine, Mapping
+from dataclasses import dataclass
+from typing import Any, cast
+
+import msgspec
+
+from guildhall.config import Endpoint
+from guildhall.errors import UnavailableError
+from guildhall.transport.tls import PeerIdentity, get_peer_identity
+
+PROTOCOL_VERSION = 1
+FRAME_HEADER = struct.Struct(">BI")
+HEARTBEATS_PER_TIMEOUT = 4
+# Reading from the socket pauses while this many messages wait for receive_message.
+MAX_QUEUED_MESSAGES = 64
+LISTEN_BACKLOG = 4096
+
+logger = logging.getLogger(__name__)
+_encoder = msgspec.msgpack.Encoder()
+
+
+class ConnectionClosedError(UnavailableError):
+    """The connection could not be established, was closed or timed out."""
+
+
+class ProtocolError(ConnectionClosedError):
+    """The peer sent an oversized, malformed or incompatible frame, so the connection was closed."""
+
+
+@dataclass(frozen=True)
+class Channel:
+    """What one end of a connection accepts. Both ends must use the same idle_timeout_seconds."""
+
+    decoder: msgspec.msgpack.Decoder[Any]
+    idle_timeout_seconds: float
+    max_frame_bytes: int = 1 << 30
+    # The connection is closed when a send finds this much earlier output unsent.
+    max_buffered_bytes: int = 1 << 30
+
+
+def encode_frame(message: msgspec.Struct) -> bytearray:
+    frame = bytearray()
+    _encoder.encode_into(message, frame, FRAME_HEADER.size)
+    FRAME_HEADER.pack_into(frame, 0, PROTOCOL_VERSION, len(frame) - FRAME_HEADER.size)
+    return frame
+
+
+class Connection(asyncio.Protocol):
+    """One end of a connection. channels maps each accepted peer role to its Channel."""
+
+    peer: PeerIdentity
+    _channel: Channel
+    _transport: asyncio.Transport
+
+    def __init__(
+        self, channels: Mapping[str, Channel], on_open: Callable[["Connection"], None] | None = None
+    ) -> None:
+        self._channels = channels
+        self._on_open = on_open
+        self._buffer = bytearray()
+        self._messages: deque[Any] = deque()
+        self._is_readable = asyncio.Event()
+        self._error: ConnectionClosedError | None = None
+        self._idle_tick_count = 0
+        self._timer: asyncio.TimerHandle | None = None
+
+    @property
+    def is_closed(self) -> bool:
+        return self._error is not None
+
+    def send_message(self, message: msgspec.Struct) -> None:
+        """Queue message without blocking. On a closed connection the message is dropped."""
+        self.send_frame(encode_frame(message))
+
+    def send_frame(self, frame: bytes | bytearray) -> None:
+        if self._error or self._transport.is_closing():
+            return
+        if self._transport.get_write_buffer_size() > self._channel.max_buffered_bytes:
+            self.close(f"unsent output exceeds max_buffered_bytes={self._channel.max_buffered_bytes}")
+        else:
+            self._transport.write(frame)
+
+    async def receive_message(self) -> Any:
+        """Return the next message. Raises ConnectionClosedError after the last one."""
+        while not self._messages:
+            if self._error:
+                raise self._error
+            self._is_readable.clear()
+            await self._is_readable.wait()
+        if len(self._messages) == MAX_QUEUED_MESSAGES and not self._error:
+            self._transport.resume_reading()
+        return self._messages.popleft()
+
+    def close(
+        self, reason: str = "closed locally", error_type: type[ConnectionClosedError] = ConnectionClosedError
+    ) -> None:
+        """Close at once and discard unsent output."""
+        if self._error is None:
+            self._error = error_type(f"connection to {self.peer.name}: {reason}")
+            self._is_readable.set()
+            self._transport.abort()
+            if self._timer:
+                self._timer.cancel()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self.peer = get_peer_identity(transport.get_extra_info("ssl_object"))
+        if self.peer.role not in self._channels:
+            self.close(f"role={self.peer.role!r} is not one of {sorted(self._channels)}", ProtocolError)
+            return
+        self._channel = self._channels[self.peer.role]
+        self._schedule_tick()
+        if self._on_open:
+            self._on_open(self)
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self.close(str(error or "closed by the peer"))
+
+    def data_received(self, data: bytes) -> None:
+        self._idle_tick_count = 0
+        self._buffer += data
+        while not self._error and len(self._buffer) >= FRAME_HEADER.size:
+            version, body_size = FRAME_HEADER.unpack_from(self._buffer)
+            frame_size = FRAME_HEADER.size + body_size
+            if version != PROTOCOL_VERSION:
+                self.close(f"protocol_version={version}; expected {PROTOCOL_VERSION}", ProtocolError)
+            elif body_size > (limit := self._channel.max_frame_bytes):
+                self.close(f"frame of {body_size} bytes exceeds max_frame_bytes={limit}", ProtocolError)
+            elif len(self._buffer) < frame_size:
+                return
+            else:
+                # Decoded memoryview fields alias the old buffer, so it is replaced instead of resized.
+                frame, self._buffer = self._buffer, self._buffer[frame_size:]
+                if body_size:
+                    self._enqueue_message(memoryview(frame)[FRAME_HEADER.size : frame_size])
+
+    def _enqueue_message(self, body: memoryview) -> None:
+        try:
+            self._messages.append(self._channel.decoder.decode(body))
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            self.close(f"malformed message: {error}", ProtocolError)
+            return
+        self._is_readable.set()
+        if len(self._messages) == MAX_QUEUED_MESSAGES:
+            self._transport.pause_reading()
+
+    def _schedule_tick(self) -> None:
+        interval_seconds = self._channel.idle_timeout_seconds / HEARTBEATS_PER_TIMEOUT
+        self._timer = asyncio.get_running_loop().call_later(interval_seconds, self._handle_tick)
+
+    def _handle_tick(self) -> None:
+        # Counting ticks instead of elapsed time keeps a pause of this process from expiring its peers.
+        self._idle_tick_count += len(self._messages) < MAX_QUEUED_MESSAGES
+        if self._idle_tick_count > HEARTBEATS_PER_TIMEOUT:
+            self.close(f"no data within idle_timeout_seconds={self._channel.idle_timeout_seconds}")
+        else:
+            self._schedule_tick()
+            self.send_frame(FRAME_HEADER.pack(PROTOCOL_VERSION, 0))
+
+
+async def open_connection(
+    endpoint: Endpoint, context: ssl.SSLContext, peer_role: str, channel: Channel, timeout_seconds: float
+) -> Connection:
+    """Connect to endpoint, whose certificate must state peer_role. Raises ConnectionClosedError."""
+    try:
+        async with asyncio.timeout(timeout_seconds):
+            _, connection = await asyncio.get_running_loop().create_connection(
+                lambda: Connection({peer_role: channel}), endpoint.host, endpoint.port, ssl=context
+            )
+    except OSError as error:
+        reason = str(error) or f"no handshake within timeout_seconds={timeout_seconds}"
+        raise ConnectionClosedError(
+            f"cannot connect to {endpoint.name} at {endpoint.host}:{endpoint.port}: {reason}"
+        ) from error
+    return connection
+
+
+async def serve_connections(
+    host: str,
+    port: int,
+    context: ssl.SSLContext,
+    channels: Mapping[str, Channel],
+    handle_connection: Callable[[Connection], Coroutine[Any, Any, None]],
+) -> None:
+    """Run handle_connection for each accepted connection, until cancelled. Closes it afterward."""
+
+    async def run_handler(connection: Connection) -> None:
+        try:
+            await handle_connection(connection)
+        except ConnectionClosedError as error:
+            logger.log(logging.WARNING if isinstance(error, ProtocolError) else logging.DEBUG, "%s", error)
+        except Exception:
+            logger.exception("handler failed for peer=%s", connection.peer.name)
+        finally:
+            connection.close()
+            del tasks[connection]
+
+    def start_handler(connection: Connection) -> None:
+        tasks[connection] = asyncio.create_task(run_handler(connection))
+
+    tasks: dict[Connection, asyncio.Task[None]] = {}
+    server = await asyncio.get_running_loop().create_server(
+        lambda: Connection(channels, start_handler), host, port, ssl=context, backlog=LISTEN_BACKLOG
+    )
+    try:
+        await asyncio.Future()
+    finally:
+        server.close()
+        for task in tasks.values():
+            task.cancel()

@@ -1,0 +1,109 @@
+"""Messages between the orchestrator and workers. The orchestrator dials; tensors are raw float32 bytes.
+
+A worker obeys only the connection that delivered the highest StartEpoch. When that connection closes, the
+worker discards its steps, so the orchestrator continues with a new epoch if the worker had any.
+"""
+
+from msgspec import Struct
+
+from guildhall.accounting.control import ControlState
+from guildhall.accounting.events import Event, NodeDataChanged
+
+
+class StepKey(Struct, frozen=True, array_like=True):
+    """Identifies one attempt at a step. An epoch begins each step at most once."""
+
+    epoch: int
+    step: int
+    parent_sha256: str
+
+
+class MemberPlan(Struct, frozen=True, array_like=True):
+    """One member's part of the traversal plan."""
+
+    member_id: str
+    quota: int
+    # The cursor of each of the member's nodes, in the order of Member.nodes.
+    cursors: tuple[int, ...]
+
+
+class Message(Struct, frozen=True, tag=True):
+    pass
+
+
+class StartEpoch(Message, frozen=True):
+    """Aborts all earlier steps. Accepted when epoch is at least the highest that the worker has seen."""
+
+    epoch: int
+    control: ControlState
+
+
+class UpdateControl(Message, frozen=True):
+    events: tuple[Event, ...]
+
+
+class UpdateRoutes(Message, frozen=True):
+    """Names, for every enrolled member, the workers to which its agents must stay connected."""
+
+    routes: dict[str, tuple[str, ...]]
+
+
+class StartStep(Message, frozen=True):
+    """Answered by ShardUpdate and then ShardScores, also when plans is empty."""
+
+    key: StepKey
+    # Must equal the sequence of the worker's control state, which the step then pins.
+    control_sequence: int
+    learning_rate: float
+    batch_size: int
+    plans: tuple[MemberPlan, ...]
+    weights: memoryview
+    scale: memoryview
+
+
+class EvaluateModel(Message, frozen=True):
+    """Requests the validation loss of the model that step key produced. Answered by ModelLoss."""
+
+    key: StepKey
+    validation_set: str
+    weights: memoryview
+
+
+class WorkerStatus(Message, frozen=True):
+    """Sent after StartEpoch and whenever a field changes."""
+
+    epoch: int
+    agent_count: int
+    # Members with at least one connected node whose certificate and data match the control state.
+    ready_member_ids: frozenset[str]
+    # Connected nodes whose data differs from the control state. The orchestrator appends these changes.
+    data_changes: tuple[NodeDataChanged, ...]
+
+
+class ShardUpdate(Message, frozen=True):
+    key: StepKey
+    # ENTRY_DTYPE rows in plan order, uncompressed, with score and worker_index left at 0.
+    entries: bytes
+    update_sum: memoryview
+
+
+class ShardScores(Message, frozen=True):
+    key: StepKey
+    # The score of every applied entry of the shard, by member index.
+    scores: dict[int, int]
+
+
+class ModelLoss(Message, frozen=True):
+    key: StepKey
+    validation_loss: float
+
+
+class ShardFailed(Message, frozen=True):
+    """The worker cannot complete its part of step key."""
+
+    key: StepKey
+    reason: str
+
+
+OrchestratorMessage = StartEpoch | UpdateControl | UpdateRoutes | StartStep | EvaluateModel
+WorkerMessage = WorkerStatus | ShardUpdate | ShardScores | ModelLoss | ShardFailed

@@ -1,0 +1,1 @@
+"""The worker role: traverses, filters, sums and scores one shard of members."""
