@@ -1,0 +1,44 @@
+"""Allocation of free loopback ports to clusters that are created concurrently on one machine."""
+
+import random
+import socket
+
+from guildhall.errors import UnavailableError
+
+# The range ends below Linux's ephemeral ports, so an outgoing connection never takes a stopped server's port.
+PORT_RANGE = range(16384, 32768)
+BLOCK_SIZE = 32
+
+# The first port of each reserved block stays bound until this process exits, which makes other allocators
+# skip the block even while its servers are not running.
+_reservations: list[socket.socket] = []
+
+
+def allocate_ports(port_count: int) -> list[int]:
+    """Return port_count free loopback ports, reserved for the lifetime of the calling process."""
+    block_starts = list(PORT_RANGE[::BLOCK_SIZE])
+    random.SystemRandom().shuffle(block_starts)
+    ports: list[int] = []
+    for block_start in block_starts:
+        if len(ports) >= port_count:
+            return ports[:port_count]
+        if reservation := _bind_port(block_start):
+            _reservations.append(reservation)
+            ports += filter(_is_port_free, range(block_start + 1, block_start + BLOCK_SIZE))
+    raise UnavailableError(f"fewer than port_count={port_count} loopback ports are free in {PORT_RANGE}")
+
+
+def _bind_port(port: int) -> socket.socket | None:
+    bound_socket = socket.socket()
+    try:
+        bound_socket.bind(("127.0.0.1", port))
+    except OSError:
+        bound_socket.close()
+        return None
+    return bound_socket
+
+
+def _is_port_free(port: int) -> bool:
+    if bound_socket := _bind_port(port):
+        bound_socket.close()
+    return bound_socket is not None

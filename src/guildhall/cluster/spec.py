@@ -1,0 +1,115 @@
+"""What a new cooperative starts with. A cooperative file is a CooperativeSpec in TOML."""
+
+import random
+from typing import Annotated, Any, Literal
+
+from msgspec import Meta
+from msgspec.structs import replace
+
+from guildhall.accounting.manifest import Identifier, ModelSpec, RetentionPolicy, TrainingPolicy
+from guildhall.accounting.profiles import Rules
+from guildhall.config import FileSource, PositiveInt, Settings, SyntheticSource
+from guildhall.data.synthetic import SYNTHETIC_TASKS
+
+Role = Literal["ledger", "orchestrator", "worker", "api", "agent"]
+DataSource = SyntheticSource | FileSource
+
+# A synthetic node holds 20 to 200 GB at 1,000 bytes per sample.
+MIN_SYNTHETIC_SAMPLE_COUNT = 20_000_000
+
+
+class SyntheticValidation(Settings, frozen=True, kw_only=True, tag="synthetic"):
+    seed: int = 0
+    sample_count: PositiveInt = 1024
+
+
+class SyntheticProbe(Settings, frozen=True, kw_only=True, tag="synthetic"):
+    task_index: Annotated[int, Meta(ge=0)]
+    seed: int = 0
+    sample_count: PositiveInt = 64
+
+
+class SkillSpec(Settings, frozen=True, kw_only=True):
+    name: Identifier
+    probe: SyntheticProbe | FileSource
+    # None for an operator's skill, which every member may name in max_skill_gain.
+    owner_id: Identifier | None = None
+
+
+class MemberSpec(Settings, frozen=True, kw_only=True):
+    member_id: Identifier
+    # One agent is generated and started per data source. A member that runs its own agents has none here.
+    nodes: tuple[DataSource, ...] = ()
+    # Nonempty rules become profile version 1, in force from step 0.
+    rules: Rules = ()
+
+    def get_node_sources(self) -> dict[str, DataSource]:
+        """Return the data sources by node_id, which is also the name of the agent process."""
+        return {f"{self.member_id}-node-{index}": source for index, source in enumerate(self.nodes)}
+
+
+class CooperativeSpec(Settings, frozen=True, kw_only=True):
+    name: str = "guildhall"
+    model: ModelSpec
+    validation: SyntheticValidation | FileSource
+    members: tuple[MemberSpec, ...] = ()
+    skills: tuple[SkillSpec, ...] = ()
+    policy: TrainingPolicy = TrainingPolicy()
+    retention: RetentionPolicy = RetentionPolicy()
+    seed: Annotated[int, Meta(ge=0)] = 0
+    # YYYY-MM; None is the current month in time_zone.
+    first_month: Annotated[str, Meta(pattern=r"^[0-9]{4}-(0[1-9]|1[0-2])$", max_length=7)] | None = None
+    time_zone: str = "UTC"
+    currency: str = "USD"
+    # Values for the generated configuration, by role or by process name; a name takes precedence.
+    # Example: {"orchestrator": {"min_step_interval_seconds": 0.1}, "ledger-0": {"max_storage_bytes": 10**6}}.
+    overrides: dict[str, dict[str, Any]] = {}
+
+
+class ClusterSpec(CooperativeSpec, frozen=True, kw_only=True):
+    """A cooperative with all processes on one host. They are named ledger-0, worker-1 and so on."""
+
+    replica_count: Literal[3, 5] = 3
+    orchestrator_count: PositiveInt = 2
+    api_count: PositiveInt = 2
+    # None derives it from the core and member counts.
+    worker_count: PositiveInt | None = None
+
+
+def format_member_id(index: int) -> str:
+    return f"member-{index:03d}"
+
+
+def create_synthetic_members(member_count: int, nodes_per_member: int, seed: int) -> tuple[MemberSpec, ...]:
+    """Return members with clean labels, uneven task mixes, log-uniform node sizes and no rules."""
+    generator = random.Random(seed)
+    members = []
+    for index in range(member_count):
+        task_weights = tuple(generator.expovariate(1.0) for _ in SYNTHETIC_TASKS)
+        nodes = tuple(
+            SyntheticSource(
+                seed=generator.getrandbits(62),
+                sample_count=int(MIN_SYNTHETIC_SAMPLE_COUNT * 10 ** generator.random()),
+                task_weights=task_weights,
+            )
+            for _ in range(nodes_per_member)
+        )
+        members.append(MemberSpec(member_id=format_member_id(index), nodes=nodes))
+    return tuple(members)
+
+
+def create_synthetic_spec(
+    member_count: int, nodes_per_member: int, seed: int = 0, **fields: Any
+) -> ClusterSpec:
+    """Return the stand-in model with one operator's skill per task; fields replace those of the result."""
+    spec = ClusterSpec(
+        model=ModelSpec(tasks=SYNTHETIC_TASKS, seed=seed),
+        validation=SyntheticValidation(seed=seed),
+        members=create_synthetic_members(member_count, nodes_per_member, seed),
+        skills=tuple(
+            SkillSpec(name=task.name, probe=SyntheticProbe(task_index=index, seed=seed))
+            for index, task in enumerate(SYNTHETIC_TASKS)
+        ),
+        seed=seed,
+    )
+    return replace(spec, **fields)

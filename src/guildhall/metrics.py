@@ -1,0 +1,11 @@
+"""The Prometheus endpoint of a service process. Each role declares its own metrics."""
+
+from prometheus_client import start_http_server
+
+from guildhall.config import ServiceConfig
+
+
+def start_metrics_server(config: ServiceConfig) -> None:
+    """Serve /metrics and /healthz on config.metrics_port, if set, from a daemon thread."""
+    if config.metrics_port is not None:
+        start_http_server(config.metrics_port, config.listen_host)

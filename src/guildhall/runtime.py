@@ -1,0 +1,78 @@
+"""Process set-up shared by every role. Imports neither NumPy nor PyTorch."""
+
+import asyncio
+import contextlib
+import ctypes
+import json
+import logging
+import os
+import resource
+import signal
+from collections.abc import Coroutine
+from datetime import UTC, datetime
+from typing import Any
+
+import uvloop
+
+_PR_SET_PDEATHSIG = 1
+_LIBC = ctypes.CDLL(None, use_errno=True)
+
+
+class JsonFormatter(logging.Formatter):
+    """Formats a record as one line of JSON."""
+
+    def __init__(self, process_name: str) -> None:
+        super().__init__()
+        self._process_name = process_name
+
+    def format(self, record: logging.LogRecord) -> str:
+        fields = {
+            "time": datetime.fromtimestamp(record.created, UTC).isoformat(timespec="milliseconds"),
+            "level": record.levelname,
+            "process": self._process_name,
+            "logger": record.name,
+            "message": record.getMessage(),
+        }
+        if record.exc_info:
+            fields["exception"] = self.formatException(record.exc_info)
+        return json.dumps(fields)
+
+
+def limit_thread_counts() -> None:
+    """Use one compute thread per process. Call this before importing NumPy or PyTorch."""
+    os.environ.update(OMP_NUM_THREADS="1", MKL_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
+
+
+def configure_process(name: str) -> None:
+    """Log JSON lines to standard error as name, and raise the file descriptor limit to its hard limit."""
+    handler = logging.StreamHandler()
+    handler.setFormatter(JsonFormatter(name))
+    logging.basicConfig(level=logging.WARNING, handlers=[handler], force=True)
+    logging.getLogger("guildhall").setLevel(logging.INFO)
+    logging.captureWarnings(True)
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+
+
+def run_until_signal(coroutine: Coroutine[Any, Any, object]) -> None:
+    """Run coroutine on uvloop until it returns, or until SIGTERM or SIGINT cancels it."""
+
+    async def supervise_task() -> None:
+        task = asyncio.create_task(coroutine)
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+
+    uvloop.run(supervise_task())
+
+
+def exit_with_parent(parent_pid: int | None = None) -> None:
+    """Have the kernel send SIGKILL to this process when the thread that started it exits.
+
+    parent_pid, read before the fork, also covers a parent that exited before this call.
+    """
+    if _LIBC.prctl(_PR_SET_PDEATHSIG, int(signal.SIGKILL), 0, 0, 0) != 0:
+        raise OSError(ctypes.get_errno(), "prctl(PR_SET_PDEATHSIG) failed")
+    if parent_pid is not None and os.getppid() != parent_pid:
+        os._exit(1)

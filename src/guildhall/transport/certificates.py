@@ -1,0 +1,207 @@
+"""Certificate authorities and EC P-256 keys. PEM values are str; transport.tls defines the subject fields."""
+
+import ipaddress
+import os
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import Self
+
+from cryptography import x509
+from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from guildhall.config import TlsConfig
+from guildhall.errors import InvalidInputError
+from guildhall.transport.tls import format_serial
+
+# A peer whose clock is behind by less than this accepts a new certificate.
+BACKDATE_INTERVAL = timedelta(days=2 * 366)
+AUTHORITY_VALIDITY = timedelta(days=20 * 366)
+SERVICE_VALIDITY = timedelta(days=10 * 366)
+AGENT_VALIDITY = timedelta(days=2 * 366)
+
+
+@dataclass(frozen=True)
+class Credentials:
+    certificate_pem: str
+    key_pem: str
+    serial: str
+
+    def save(self, certificate_file: Path, key_file: Path) -> None:
+        certificate_file.write_text(self.certificate_pem)
+        write_secret(key_file, self.key_pem)
+
+    def save_tls_config(self, directory: Path, name: str, ca_file: Path) -> TlsConfig:
+        """Write name.crt and name.key in directory, and return the configuration that loads them."""
+        certificate_file, key_file = directory / f"{name}.crt", directory / f"{name}.key"
+        self.save(certificate_file, key_file)
+        return TlsConfig(ca_file=ca_file, certificate_file=certificate_file, key_file=key_file)
+
+
+@dataclass(frozen=True)
+class Authority:
+    certificate: x509.Certificate
+    key: ec.EllipticCurvePrivateKey
+
+    @classmethod
+    def create(cls, name: str) -> Self:
+        key, subject = _create_key(), _create_subject(name, "authority")
+        usage = x509.KeyUsage(
+            digital_signature=True,
+            content_commitment=False,
+            key_encipherment=False,
+            data_encipherment=False,
+            key_agreement=False,
+            key_cert_sign=True,
+            crl_sign=True,
+            encipher_only=False,
+            decipher_only=False,
+        )
+        builder = (
+            _create_builder(subject, subject, key.public_key(), AUTHORITY_VALIDITY)
+            .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+            .add_extension(usage, critical=True)
+        )
+        return cls(builder.sign(key, hashes.SHA256()), key)
+
+    @classmethod
+    def load(cls, certificate_file: Path, key_file: Path) -> Self:
+        try:
+            certificate = x509.load_pem_x509_certificate(certificate_file.read_bytes())
+            key = serialization.load_pem_private_key(key_file.read_bytes(), password=None)
+        except (OSError, ValueError, TypeError) as error:
+            raise InvalidInputError(
+                f"cannot load certificate_file={certificate_file} and key_file={key_file}: {error}"
+            ) from error
+        if not isinstance(key, ec.EllipticCurvePrivateKey) or key.public_key() != certificate.public_key():
+            raise InvalidInputError(f"key_file={key_file} is not the EC key of {certificate_file}")
+        return cls(certificate, key)
+
+    @property
+    def certificate_pem(self) -> str:
+        return _encode_pem(self.certificate)
+
+    def save(self, certificate_file: Path, key_file: Path) -> None:
+        _create_credentials(self.certificate, self.key).save(certificate_file, key_file)
+
+    def issue_service_certificate(self, name: str, role: str, hosts: Iterable[str]) -> Credentials:
+        """Return a new key with a certificate that is valid as a client, and as a server on hosts."""
+        key = _create_key()
+        usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+        names = x509.SubjectAlternativeName([_parse_host(host) for host in dict.fromkeys(hosts)])
+        certificate = self._sign_key(
+            _create_subject(name, role),
+            key.public_key(),
+            SERVICE_VALIDITY,
+            [x509.ExtendedKeyUsage(usages), names],
+        )
+        return _create_credentials(certificate, key)
+
+    def issue_agent_certificate(self, member_id: str, node_id: str) -> Credentials:
+        """Return a new key with a client certificate, for an agent that the operator runs itself."""
+        key = _create_key()
+        return _create_credentials(self._sign_agent_key(key.public_key(), member_id, node_id), key)
+
+    def sign_agent_request(self, csr_pem: str, member_id: str, node_id: str) -> tuple[str, str]:
+        """Return (certificate PEM, serial). Only the public key is taken from csr_pem."""
+        try:
+            request = x509.load_pem_x509_csr(csr_pem.encode())
+            public_key = request.public_key()
+            is_signature_valid = request.is_signature_valid
+        except (ValueError, UnsupportedAlgorithm, x509.InvalidVersion) as error:
+            raise InvalidInputError("csr_pem is not a PEM certificate signing request") from error
+        if not isinstance(public_key, ec.EllipticCurvePublicKey) or public_key.curve.name != "secp256r1":
+            raise InvalidInputError("csr_pem must contain an EC P-256 public key")
+        if not is_signature_valid:
+            raise InvalidInputError("csr_pem has an invalid signature")
+        certificate = self._sign_agent_key(public_key, member_id, node_id)
+        return _encode_pem(certificate), format_serial(certificate.serial_number)
+
+    def _sign_agent_key(
+        self, public_key: ec.EllipticCurvePublicKey, member_id: str, node_id: str
+    ) -> x509.Certificate:
+        usage = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.CLIENT_AUTH])
+        return self._sign_key(
+            _create_subject(node_id, "agent", member_id), public_key, AGENT_VALIDITY, [usage]
+        )
+
+    def _sign_key(
+        self,
+        subject: x509.Name,
+        public_key: ec.EllipticCurvePublicKey,
+        validity: timedelta,
+        extensions: Sequence[x509.ExtensionType],
+    ) -> x509.Certificate:
+        builder = _create_builder(subject, self.certificate.subject, public_key, validity)
+        builder = builder.add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
+        key_identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
+        for extension in (key_identifier, *extensions):
+            builder = builder.add_extension(extension, critical=False)
+        return builder.sign(self.key, hashes.SHA256())
+
+
+def create_key_and_request() -> tuple[str, str]:
+    """Return (private key PEM, certificate signing request PEM) for Authority.sign_agent_request."""
+    key = _create_key()
+    builder = x509.CertificateSigningRequestBuilder().subject_name(x509.Name([]))
+    return _encode_key(key), _encode_pem(builder.sign(key, hashes.SHA256()))
+
+
+def write_secret(path: Path, text: str) -> None:
+    """Create path with mode 0600."""
+    with open(path, "w", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+        file.write(text)
+
+
+def _create_key() -> ec.EllipticCurvePrivateKey:
+    return ec.generate_private_key(ec.SECP256R1())
+
+
+def _create_subject(name: str, role: str, member_id: str = "") -> x509.Name:
+    fields = {
+        NameOID.ORGANIZATION_NAME: member_id,
+        NameOID.ORGANIZATIONAL_UNIT_NAME: role,
+        NameOID.COMMON_NAME: name,
+    }
+    return x509.Name([x509.NameAttribute(oid, value) for oid, value in fields.items() if value])
+
+
+def _create_builder(
+    subject: x509.Name, issuer: x509.Name, public_key: ec.EllipticCurvePublicKey, validity: timedelta
+) -> x509.CertificateBuilder:
+    now = datetime.now(UTC)
+    return (
+        x509.CertificateBuilder()
+        .subject_name(subject)
+        .issuer_name(issuer)
+        .public_key(public_key)
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(now - BACKDATE_INTERVAL)
+        .not_valid_after(now + validity)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)
+    )
+
+
+def _create_credentials(certificate: x509.Certificate, key: ec.EllipticCurvePrivateKey) -> Credentials:
+    return Credentials(_encode_pem(certificate), _encode_key(key), format_serial(certificate.serial_number))
+
+
+def _parse_host(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
+
+
+def _encode_pem(value: x509.Certificate | x509.CertificateSigningRequest) -> str:
+    return value.public_bytes(serialization.Encoding.PEM).decode()
+
+
+def _encode_key(key: ec.EllipticCurvePrivateKey) -> str:
+    return key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    ).decode()
