@@ -1,0 +1,103 @@
+"""What the worker's state machines ask their driver to do."""
+
+from collections.abc import Hashable
+from dataclasses import dataclass
+
+from guildhall.accounting.control import ControlState, Member
+from guildhall.accounting.weights import Vector
+from guildhall.learning.verdict import Verdict
+from guildhall.transport.agent_messages import ForwardReply
+from guildhall.transport.step_messages import Message, StepKey
+
+# The driver's handle for one connection.
+Link = Hashable
+
+
+@dataclass(frozen=True, eq=False)
+class StepContext:
+    """Everything that a step pinned when it began."""
+
+    key: StepKey
+    control: ControlState
+    weights: Vector
+    scale: Vector
+    learning_rate: float
+    batch_size: int
+
+
+@dataclass(frozen=True, eq=False)
+class Visit:
+    """One attempt to obtain a member's gradient from one of its nodes."""
+
+    step: StepContext
+    member: Member
+    attempt: int
+    node_index: int
+    sample_start: int
+    sample_count: int
+    dropout_seed: int
+
+
+@dataclass(frozen=True)
+class Send:
+    link: Link
+    message: Message
+
+
+@dataclass(frozen=True)
+class Reject:
+    """Send a Rejection to the agent, then close its connection."""
+
+    link: Link
+    reason: str
+
+
+@dataclass(frozen=True, eq=False)
+class TrunkJob:
+    """Validate reply and run the trunk on it. The result goes to WorkerCore.handle_trunk_result."""
+
+    visit: Visit
+    reply: ForwardReply
+
+
+@dataclass(frozen=True, eq=False)
+class TrunkResult:
+    cut_gradient: Vector
+    # Has the length of the whole parameter vector; the encoder's gradient is added to its prefix.
+    trunk_gradient: Vector
+
+
+@dataclass(frozen=True, eq=False)
+class FilterJob:
+    """Build the visit's update and evaluate the rules. The result goes to WorkerCore.handle_filter_result."""
+
+    visit: Visit
+    trunk_gradient: Vector
+    encoder_gradient: memoryview
+
+
+@dataclass(frozen=True, eq=False)
+class FilterResult:
+    """update and fingerprint are set if and only if the update passed."""
+
+    verdict: Verdict
+    update: Vector | None = None
+    fingerprint: Vector | None = None
+
+
+@dataclass(frozen=True, eq=False)
+class LossJob:
+    """Compute the validation loss at weights + update. The result goes to WorkerCore.handle_loss."""
+
+    key: StepKey
+    validation_set: str
+    weights: Vector
+    update: Vector | None = None
+
+
+@dataclass(frozen=True)
+class CancelJobs:
+    """The results of all earlier jobs would be discarded."""
+
+
+Action = Send | Reject | TrunkJob | FilterJob | LossJob | CancelJobs

@@ -1,0 +1,235 @@
+"""The worker's protocol state machine. Each handler returns the actions that the driver must perform."""
+
+import math
+from collections.abc import Iterable, Iterator
+
+import numpy as np
+
+from guildhall.accounting.control import ControlState, apply_events
+from guildhall.accounting.entries import Reason
+from guildhall.accounting.events import ProfileEdited
+from guildhall.config import Endpoint
+from guildhall.errors import IntegrityError
+from guildhall.transport import agent_messages, step_messages
+from guildhall.transport.step_messages import ShardFailed, StepKey
+from guildhall.transport.tls import PeerIdentity
+from guildhall.worker.actions import (
+    Action,
+    CancelJobs,
+    FilterJob,
+    FilterResult,
+    Link,
+    LossJob,
+    Reject,
+    Send,
+    StepContext,
+    TrunkJob,
+    TrunkResult,
+)
+from guildhall.worker.latency import LatencyTracker
+from guildhall.worker.sessions import AgentSession, SessionRegistry
+from guildhall.worker.shard import ShardStep
+from guildhall.worker.visits import MemberTraversal
+
+
+class WorkerCore:
+    """now is a monotonic time in seconds. The driver calls handle_tick every few milliseconds."""
+
+    def __init__(
+        self,
+        workers: Iterable[Endpoint],
+        model_digest: str,
+        encoder_parameter_count: int,
+        latency: LatencyTracker,
+    ) -> None:
+        self.sessions = SessionRegistry(latency)
+        self.steps: dict[StepKey, ShardStep] = {}
+        self._endpoints = {endpoint.name: endpoint for endpoint in workers}
+        self._model_digest = model_digest
+        self._encoder_parameter_count = encoder_parameter_count
+        self._leader_link: Link | None = None
+        self._epoch = 0
+        self._control: ControlState | None = None
+        self._routes: dict[str, tuple[str, ...]] = {}
+        self._sent_status: step_messages.WorkerStatus | None = None
+        self._model_jobs: set[LossJob] = set()
+
+    def handle_orchestrator_message(
+        self, link: Link, message: step_messages.OrchestratorMessage, now: float
+    ) -> list[Action]:
+        if isinstance(message, step_messages.StartEpoch):
+            return self._start_epoch(link, message)
+        if link != self._leader_link or self._control is None:
+            return []
+        match message:
+            case step_messages.UpdateControl(events):
+                self._control = apply_events(self._control, events)
+                affects_nodes = not all(isinstance(event.change, ProfileEdited) for event in events)
+                return list(self._reject_unauthorized_agents()) if affects_nodes else []
+            case step_messages.UpdateRoutes(routes):
+                return self._update_routes(routes)
+            case step_messages.StartStep():
+                return self._start_step(link, self._control, message, now)
+            case step_messages.EvaluateModel(key, validation_set, weights):
+                job = LossJob(key, validation_set, np.frombuffer(weights, np.float32))
+                self._model_jobs.add(job)
+                return [job]
+
+    def handle_agent_hello(self, link: Link, peer: PeerIdentity, hello: agent_messages.Hello) -> list[Action]:
+        session = AgentSession(link, peer, hello)
+        if reason := self._find_rejection_reason(session):
+            return [Reject(link, reason)]
+        return [*self.sessions.add_session(session), self._send_route(session)]
+
+    def handle_agent_message(
+        self, link: Link, message: agent_messages.MessageFromAgent, now: float
+    ) -> list[Action]:
+        session = self.sessions.by_link.get(link)
+        if session is None or isinstance(message, agent_messages.Hello):
+            return []
+        if isinstance(message, agent_messages.Pong):
+            self.sessions.record_delay(session, max(0.0, now - message.send_time))
+            return []
+        if not self.sessions.accept_reply(session, message, now):
+            return []
+        key = message.visit.step_key
+        traversal = self._find_traversal(key, session.peer.member_id)
+        return self._advance_step(key, traversal.handle_reply(session, message, now)) if traversal else []
+
+    def handle_disconnect(self, link: Link, *, is_protocol_error: bool = False) -> list[Action]:
+        """is_protocol_error means that the peer sent an oversized or malformed frame."""
+        if link == self._leader_link:
+            self._leader_link = None
+            return self._discard_steps()
+        session = self.sessions.remove_session(link)
+        if session and session.pending_visit and is_protocol_error:
+            key = session.pending_visit.step_key
+            if traversal := self._find_traversal(key, session.peer.member_id):
+                traversal.skip_member(Reason.INVALID)
+                return self._advance_step(key)
+        return []
+
+    def handle_trunk_result(self, job: TrunkJob, result: TrunkResult | None, now: float) -> list[Action]:
+        """result is None if the ForwardReply was invalid."""
+        key = job.visit.step.key
+        traversal = self._find_traversal(key, job.visit.member.member_id)
+        if traversal is None:
+            return []
+        return self._advance_step(key, traversal.handle_trunk_result(job.visit, result, now))
+
+    def handle_filter_result(self, job: FilterJob, result: FilterResult) -> list[Action]:
+        key = job.visit.step.key
+        traversal = self._find_traversal(key, job.visit.member.member_id)
+        if traversal is None or traversal.completed_visit is not job.visit or traversal.result:
+            return []
+        return self._advance_step(key, self.steps[key].record_filter_result(traversal, result))
+
+    def handle_loss(self, job: LossJob, loss: float) -> list[Action]:
+        if not math.isfinite(loss):
+            return self.handle_job_failure(job.key, f"validation loss={loss} is not finite")
+        if job in self._model_jobs:
+            self._model_jobs.remove(job)
+            return [Send(self._leader_link, step_messages.ModelLoss(job.key, loss))]
+        if job.key not in self.steps:
+            return []
+        self.steps[job.key].record_loss(job, loss)
+        return self._advance_step(job.key)
+
+    def handle_job_failure(self, key: StepKey, reason: str) -> list[Action]:
+        if self._leader_link is None or key.epoch != self._epoch:
+            return []
+        self.steps.pop(key, None)
+        return [Send(self._leader_link, ShardFailed(key, reason))]
+
+    def handle_tick(self, now: float) -> list[Action]:
+        actions: list[Action] = []
+        for key, step in list(self.steps.items()):
+            for traversal in step.traversals.values():
+                actions += traversal.check_attempts(now)
+            actions += self._advance_step(key)
+        return [*actions, *self.sessions.ping_slow_nodes(now), *self._send_status()]
+
+    def _start_epoch(self, link: Link, message: step_messages.StartEpoch) -> list[Action]:
+        # Without a leader any epoch is accepted: etcd fences commits, and a restored ledger reuses epochs.
+        if self._leader_link is not None and message.epoch < self._epoch:
+            return []
+        if message.control.manifest.model_digest != self._model_digest:
+            raise IntegrityError(
+                f"the worker has model_digest={self._model_digest}; "
+                f"the ledger requires {message.control.manifest.model_digest}"
+            )
+        self._leader_link, self._epoch, self._control = link, message.epoch, message.control
+        self._sent_status = None
+        return [*self._discard_steps(), *self._reject_unauthorized_agents(), *self._send_status()]
+
+    def _discard_steps(self) -> list[Action]:
+        self.steps.clear()
+        self._model_jobs.clear()
+        return [CancelJobs()]
+
+    def _start_step(
+        self, link: Link, control: ControlState, message: step_messages.StartStep, now: float
+    ) -> list[Action]:
+        key = message.key
+        if message.control_sequence != control.sequence:
+            reason = f"control_sequence={message.control_sequence}; the worker has {control.sequence}"
+            return self.handle_job_failure(key, reason)
+        weights, scale = np.frombuffer(message.weights, np.float32), np.frombuffer(message.scale, np.float32)
+        context = StepContext(key, control, weights, scale, message.learning_rate, message.batch_size)
+        encoder_weights = weights[: self._encoder_parameter_count].data
+        traversals = [
+            MemberTraversal(context, plan, self.sessions, encoder_weights) for plan in message.plans
+        ]
+        self.steps[key] = ShardStep(context, link, traversals)
+        self.sessions.latency.update_typical_latency()
+        return self._advance_step(key, (action for member in traversals for action in member.start(now)))
+
+    def _find_traversal(self, key: StepKey, member_id: str) -> MemberTraversal | None:
+        return self.steps[key].traversals.get(member_id) if key in self.steps else None
+
+    def _advance_step(self, key: StepKey, actions: Iterable[Action] = ()) -> list[Action]:
+        """Return actions followed by the results that they completed."""
+        all_actions = [*actions, *self.steps[key].send_results()]
+        if self.steps[key].is_complete:
+            del self.steps[key]
+        return all_actions
+
+    def _update_routes(self, routes: dict[str, tuple[str, ...]]) -> list[Action]:
+        previous_routes, self._routes = self._routes, routes
+        return [
+            self._send_route(session)
+            for session in self.sessions.by_link.values()
+            if routes.get(session.peer.member_id) != previous_routes.get(session.peer.member_id)
+        ]
+
+    def _send_route(self, session: AgentSession) -> Send:
+        names = self._routes.get(session.peer.member_id, ())
+        endpoints = tuple(self._endpoints[name] for name in names if name in self._endpoints)
+        return Send(session.link, agent_messages.Route(endpoints))
+
+    def _send_status(self) -> Iterator[Send]:
+        if self._leader_link is not None and self._control and self.sessions.is_status_stale:
+            status = self.sessions.build_status(self._epoch, self._control)
+            if status != self._sent_status:
+                self._sent_status = status
+                yield Send(self._leader_link, status)
+
+    def _find_rejection_reason(self, session: AgentSession) -> str | None:
+        if session.hello.model_digest != self._model_digest:
+            return (
+                f"model_digest={session.hello.model_digest} differs from the cooperative's "
+                f"{self._model_digest}: check the model, tasks and tokenizer in the agent's configuration"
+            )
+        if self._control and not session.find_node(self._control):
+            return (
+                f"certificate serial={session.peer.serial} is not enrolled for "
+                f"member_id={session.peer.member_id!r}, node_id={session.peer.name!r}"
+            )
+        return None
+
+    def _reject_unauthorized_agents(self) -> Iterator[Reject]:
+        self.sessions.is_status_stale = True
+        for session in list(self.sessions.by_link.values()):
+            if reason := self._find_rejection_reason(session):
+                self.sessions.remove_session(session.link)
+                yield Reject(session.link, reason)

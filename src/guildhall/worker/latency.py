@@ -1,0 +1,45 @@
+"""Hedging delays and deadlines, derived from each member's recent reply latencies."""
+
+from collections import defaultdict, deque
+from statistics import median_low
+
+HISTORY_LENGTH = 9
+HEDGE_FACTOR = 2.0
+HEDGE_MARGIN_SECONDS = 0.1
+DEADLINE_FACTOR = 4.0
+# A member's history counts up to this much above the typical member's, which bounds how far one member can
+# delay the others.
+MAX_EXCESS_LATENCY_SECONDS = 0.5
+
+
+class LatencyTracker:
+    """All durations cover one request and its reply; a visit consists of two such exchanges."""
+
+    def __init__(self, min_deadline_seconds: float, max_deadline_seconds: float) -> None:
+        self._min_deadline_seconds = min_deadline_seconds
+        self._max_deadline_seconds = max_deadline_seconds
+        self._histories: defaultdict[str, deque[float]] = defaultdict(lambda: deque(maxlen=HISTORY_LENGTH))
+        self._medians: dict[str, float] = {}
+        self._typical_seconds: float | None = None
+
+    def record_latency(self, member_id: str, latency_seconds: float) -> None:
+        history = self._histories[member_id]
+        history.append(latency_seconds)
+        self._medians[member_id] = median_low(history)
+
+    def update_typical_latency(self) -> None:
+        if self._medians:
+            self._typical_seconds = median_low(self._medians.values())
+
+    def get_hedge_delay(self, member_id: str) -> float:
+        """Return the seconds after which an unanswered request is repeated on a sibling node."""
+        expected_seconds = max(self._medians.get(member_id, 0.0), self._typical_seconds or 0.0)
+        return min(HEDGE_FACTOR * expected_seconds + HEDGE_MARGIN_SECONDS, self.get_deadline(member_id))
+
+    def get_deadline(self, member_id: str) -> float:
+        """Return the seconds after which an unanswered request fails."""
+        if self._typical_seconds is None:
+            return self._max_deadline_seconds
+        excess_seconds = max(0.0, self._medians.get(member_id, float("inf")) - self._typical_seconds)
+        deadline = DEADLINE_FACTOR * (self._typical_seconds + min(excess_seconds, MAX_EXCESS_LATENCY_SECONDS))
+        return min(max(deadline, self._min_deadline_seconds), self._max_deadline_seconds)

@@ -1,0 +1,87 @@
+"""One step on one worker: collects the members' results, then their scores. No I/O."""
+
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+
+from guildhall.accounting.entries import create_entries
+from guildhall.learning.scoring import compute_score
+from guildhall.transport.step_messages import ShardScores, ShardUpdate
+from guildhall.worker.actions import Action, FilterResult, Link, LossJob, Send, StepContext
+from guildhall.worker.visits import MemberTraversal
+
+
+class ShardStep:
+    """Sends exactly one ShardUpdate, and later exactly one ShardScores, to leader_link."""
+
+    def __init__(
+        self, context: StepContext, leader_link: Link, traversals: Sequence[MemberTraversal]
+    ) -> None:
+        self.context = context
+        # Emptied when the ShardUpdate is sent, which releases the updates that are already scored.
+        self.traversals = {traversal.member.member_id: traversal for traversal in traversals}
+        self._leader_link = leader_link
+        self._undecided = list(traversals)
+        self._is_update_sent = False
+        # Both use member indexes, and None for the loss without any update.
+        self._pending_jobs: dict[LossJob, int | None] = {}
+        self._losses: dict[int | None, float] = {}
+
+    @property
+    def is_complete(self) -> bool:
+        return self._is_update_sent and not self._pending_jobs
+
+    def record_filter_result(self, traversal: MemberTraversal, result: FilterResult) -> Iterator[Action]:
+        traversal.result = result
+        if result.update is None:
+            return
+        key, validation_set, weights = (
+            self.context.key,
+            self.context.control.validation_set,
+            self.context.weights,
+        )
+        jobs: dict[LossJob, int | None] = {}
+        if not self._pending_jobs and not self._losses:
+            jobs[LossJob(key, validation_set, weights)] = None
+        jobs[LossJob(key, validation_set, weights, result.update)] = traversal.member.index
+        self._pending_jobs |= jobs
+        yield from jobs
+
+    def record_loss(self, job: LossJob, loss: float) -> None:
+        if job in self._pending_jobs:
+            self._losses[self._pending_jobs.pop(job)] = loss
+
+    def send_results(self) -> Iterator[Send]:
+        """Yield the messages that have become ready. Call after every input, until is_complete."""
+        while self._undecided and self._undecided[-1].result:
+            self._undecided.pop()
+        if not self._undecided and not self._is_update_sent:
+            self._is_update_sent = True
+            yield Send(self._leader_link, self._build_shard_update())
+            self.traversals = {}
+        if self.is_complete:
+            scores = {
+                member_index: compute_score(self._losses[None], loss)
+                for member_index, loss in self._losses.items()
+                if member_index is not None
+            }
+            yield Send(self._leader_link, ShardScores(self.context.key, scores))
+
+    def _build_shard_update(self) -> ShardUpdate:
+        # Summing in plan order makes the result independent of the order in which replies arrived.
+        update_sum = np.zeros_like(self.context.weights)
+        entries = create_entries(len(self.traversals))
+        for entry, traversal in zip(entries, self.traversals.values(), strict=True):
+            entry["member_index"] = traversal.member.index
+            entry["profile_version"] = traversal.member.profile.version
+            if visit := traversal.completed_visit:
+                entry["node_index"], entry["attempt"] = visit.node_index, visit.attempt
+                entry["sample_start"], entry["sample_count"] = visit.sample_start, visit.sample_count
+            if result := traversal.result:
+                entry["status"], entry["reason"] = result.verdict.status, result.verdict.reason
+                entry["rule_index"] = result.verdict.rule_index
+                entry["measurement"] = result.verdict.measurement
+                if result.update is not None:
+                    entry["fingerprint"] = result.fingerprint
+                    update_sum += result.update
+        return ShardUpdate(self.context.key, entries.tobytes(), update_sum.data)

@@ -1,0 +1,174 @@
+"""One member's part of one step: node choice, hedging, deadlines and duplicate suppression. No I/O.
+
+An attempt passes through ForwardRequest, ForwardReply, TrunkJob, BackwardRequest and BackwardReply. The first
+attempt to deliver its BackwardReply ends all others and becomes the member's only FilterJob.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from guildhall.accounting.control import Node
+from guildhall.accounting.entries import Reason, Status
+from guildhall.accounting.profiles import DenyAll
+from guildhall.accounting.weights import Vector
+from guildhall.learning.planner import derive_visit_seed, order_nodes
+from guildhall.learning.verdict import Verdict
+from guildhall.transport.agent_messages import (
+    BackwardReply,
+    BackwardRequest,
+    ForwardReply,
+    ForwardRequest,
+    VisitKey,
+    VisitReply,
+)
+from guildhall.transport.step_messages import MemberPlan
+from guildhall.worker.actions import (
+    Action,
+    FilterJob,
+    FilterResult,
+    Send,
+    StepContext,
+    TrunkJob,
+    TrunkResult,
+    Visit,
+)
+from guildhall.worker.sessions import AgentSession, SessionRegistry
+
+
+@dataclass(eq=False)
+class Attempt:
+    visit: Visit
+    session: AgentSession
+    is_hedged: bool = False
+    trunk_gradient: Vector | None = None
+
+
+class MemberTraversal:
+    """result is None until the member's entry is decided; completed_visit is the path of that entry."""
+
+    def __init__(
+        self, step: StepContext, plan: MemberPlan, sessions: SessionRegistry, encoder_weights: memoryview
+    ) -> None:
+        self.member = step.control.members[plan.member_id]
+        self.result: FilterResult | None = None
+        self.completed_visit: Visit | None = None
+        self._step = step
+        self._plan = plan
+        self._sessions = sessions
+        self._encoder_weights = encoder_weights
+        self._untried_nodes = order_nodes(step.control.manifest.seed, step.key.step, self.member)
+        self._attempts: dict[int, Attempt] = {}
+        self._attempt_count = 0
+
+    def start(self, now: float) -> Iterator[Action]:
+        rules = self.member.profile.rules
+        if DenyAll() in rules:
+            self.result = FilterResult(Verdict(Status.VETOED, Reason.DENY_ALL, rules.index(DenyAll())))
+        elif not self._plan.quota or not self._untried_nodes:
+            self.skip_member(Reason.NO_DATA)
+        else:
+            yield from self._start_attempt(Reason.ABSENT, now)
+
+    def skip_member(self, reason: Reason) -> None:
+        """Decide the entry as skipped, unless a visit has completed."""
+        if self.result is None and self.completed_visit is None:
+            self._attempts.clear()
+            self.result = FilterResult(Verdict(Status.SKIPPED, reason))
+
+    def handle_reply(self, session: AgentSession, reply: VisitReply, now: float) -> Iterator[Action]:
+        """Handle the first reply to session's pending request."""
+        attempt = self._attempts.get(reply.visit.attempt)
+        if attempt is None or attempt.session is not session:
+            return
+        if isinstance(reply, ForwardReply):
+            yield TrunkJob(attempt.visit, reply)
+        elif isinstance(reply, BackwardReply) and attempt.trunk_gradient is not None:
+            session.consecutive_timeout_count = 0
+            self._attempts.clear()
+            self.completed_visit = attempt.visit
+            yield FilterJob(attempt.visit, attempt.trunk_gradient, reply.encoder_gradient)
+        else:
+            yield from self._replace_attempt(attempt, Reason.NO_DATA, now)
+
+    def handle_trunk_result(self, visit: Visit, result: TrunkResult | None, now: float) -> Iterator[Action]:
+        attempt = self._attempts.get(visit.attempt)
+        if attempt is None or attempt.visit is not visit:
+            return
+        if result is None:
+            self.skip_member(Reason.INVALID)
+            return
+        attempt.trunk_gradient = result.trunk_gradient
+        request = BackwardRequest(VisitKey(self._step.key, visit.attempt), result.cut_gradient.data)
+        yield _send_request(attempt.session, request, BackwardReply, now)
+
+    def check_attempts(self, now: float) -> Iterator[Action]:
+        """Replace attempts whose node disconnected or missed its deadline, and hedge slow ones."""
+        latency, member_id = self._sessions.latency, self.member.member_id
+        for attempt in list(self._attempts.values()):
+            session = attempt.session
+            elapsed_seconds = now - session.request_time if session.pending_visit else 0.0
+            if session.link not in self._sessions.by_link:
+                yield from self._replace_attempt(attempt, Reason.ABSENT, now)
+            elif elapsed_seconds > latency.get_deadline(member_id):
+                self._sessions.record_timeout(session, now)
+                yield from self._replace_attempt(attempt, Reason.LATE, now)
+            elif not attempt.is_hedged and elapsed_seconds > latency.get_hedge_delay(member_id):
+                attempt.is_hedged = True
+                self._sessions.record_delay(session, elapsed_seconds)
+                yield from self._start_attempt(Reason.LATE, now)
+
+    def _replace_attempt(self, attempt: Attempt, reason: Reason, now: float) -> Iterator[Action]:
+        del self._attempts[attempt.visit.attempt]
+        if not attempt.is_hedged or not self._attempts:
+            yield from self._start_attempt(reason, now)
+
+    def _start_attempt(self, skip_reason: Reason, now: float) -> Iterator[Action]:
+        """Visit the next node. With no node left and no attempt running, skip the member for skip_reason."""
+        choice = self._choose_node()
+        if choice is None:
+            if not self._attempts:
+                self.skip_member(skip_reason)
+            return
+        node, session = choice
+        self._untried_nodes.remove(node)
+        seed, key = self._step.control.manifest.seed, self._step.key
+        visit = Visit(
+            step=self._step,
+            member=self.member,
+            attempt=self._attempt_count,
+            node_index=node.index,
+            sample_start=self._plan.cursors[list(self.member.nodes).index(node.node_id)],
+            sample_count=min(self._plan.quota, node.sample_count),
+            dropout_seed=derive_visit_seed(seed, key.step, self.member.index),
+        )
+        self._attempts[visit.attempt] = Attempt(visit, session)
+        self._attempt_count += 1
+        request = ForwardRequest(
+            visit=VisitKey(key, visit.attempt),
+            permutation_seed=seed,
+            dropout_seed=visit.dropout_seed,
+            node_index=node.index,
+            sample_start=visit.sample_start,
+            sample_count=visit.sample_count,
+            encoder_weights=self._encoder_weights,
+        )
+        yield _send_request(session, request, ForwardReply, now)
+
+    def _choose_node(self) -> tuple[Node, AgentSession] | None:
+        """Return the first untried node that is not slow, or else the fastest that can meet the deadline."""
+        latency, member_id = self._sessions.latency, self.member.member_id
+        slow_choices = []
+        for node in self._untried_nodes:
+            if session := self._sessions.find_session(member_id, node):
+                if session.delay_seconds < latency.get_hedge_delay(member_id):
+                    return node, session
+                if session.delay_seconds <= latency.get_deadline(member_id):
+                    slow_choices.append((node, session))
+        return min(slow_choices, key=lambda choice: choice[1].delay_seconds, default=None)
+
+
+def _send_request(
+    session: AgentSession, request: ForwardRequest | BackwardRequest, reply_type: type, now: float
+) -> Send:
+    session.pending_visit, session.expected_reply_type, session.request_time = request.visit, reply_type, now
+    return Send(session.link, request)
