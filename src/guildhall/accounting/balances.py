@@ -1,0 +1,59 @@
+"""The two nondecreasing totals of each member over a prefix of the ledger."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from guildhall.accounting.entries import Entries
+from guildhall.errors import IntegrityError
+
+_FORMAT_HEADER = b"GHBAL001"
+_TOTAL_DTYPE = np.dtype("<i8")
+
+
+@dataclass(frozen=True, eq=False)
+class Balances:
+    """Sums of positive scores (credit) and of the magnitudes of negative ones (penalty), by member index.
+
+    Members beyond the end of the arrays have no entries yet.
+    """
+
+    credit: NDArray[np.int64]
+    penalty: NDArray[np.int64]
+
+    @classmethod
+    def create_empty(cls) -> "Balances":
+        return cls(np.zeros(0, np.int64), np.zeros(0, np.int64))
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Balances) and encode_balances(self) == encode_balances(other)
+
+    def get_totals(self, member_index: int) -> tuple[int, int]:
+        """Return (credit, penalty)."""
+        if member_index >= len(self.credit):
+            return 0, 0
+        return int(self.credit[member_index]), int(self.penalty[member_index])
+
+    def add_entries(self, entries: Entries) -> "Balances":
+        """Return the balances after the entries of one step. Raises IntegrityError on int64 overflow."""
+        if len(entries) == 0:
+            return self
+        indexes, scores = entries["member_index"], entries["score"]
+        totals = np.zeros((2, max(len(self.credit), int(indexes.max()) + 1)), np.int64)
+        totals[:, : len(self.credit)] = self.credit, self.penalty
+        totals[0, indexes] += np.maximum(scores, 0)
+        totals[1, indexes] -= np.minimum(scores, 0)
+        if totals.min() < 0:
+            raise IntegrityError(f"the balance of member_index={totals.min(axis=0).argmin()} overflows int64")
+        return Balances(*totals)
+
+
+def encode_balances(balances: Balances) -> bytes:
+    return _FORMAT_HEADER + np.array([balances.credit, balances.penalty], _TOTAL_DTYPE).tobytes()
+
+
+def decode_balances(data: bytes) -> Balances:
+    if not data.startswith(_FORMAT_HEADER) or (len(data) - len(_FORMAT_HEADER)) % (2 * _TOTAL_DTYPE.itemsize):
+        raise IntegrityError(f"balances of {len(data)} bytes are not in format {_FORMAT_HEADER.decode()}")
+    return Balances(*np.split(np.frombuffer(data, _TOTAL_DTYPE, offset=len(_FORMAT_HEADER)), 2))

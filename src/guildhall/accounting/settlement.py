@@ -1,0 +1,109 @@
+"""Division of a month's revenue among members, in exact integer arithmetic."""
+
+from collections.abc import Iterable, Mapping
+
+from msgspec import Struct
+
+from guildhall.accounting.balances import Balances
+from guildhall.errors import IntegrityError, InvalidInputError
+
+MAX_REVENUE_CENTS = 2**63 - 1
+
+
+class Settlement(Struct, frozen=True, kw_only=True):
+    """The division of revenue over steps [start_step, end_step). Cents are the currency's minor units."""
+
+    month: str
+    start_step: int
+    end_step: int
+    revenue_cents: int
+    unallocated_cents: int
+    # Both by member_id, for every member with an entry before end_step, departed members included.
+    amounts: dict[str, int]
+    weights: dict[str, int]
+
+
+class Payout(Struct, frozen=True, kw_only=True):
+    """The one payment of a member's settled amount for a month."""
+
+    payout_id: str
+    month: str
+    member_id: str
+    amount_cents: int
+    # The treasurer's reference of the transfer; None until the payout is marked as paid.
+    payment_reference: str | None = None
+
+    @property
+    def is_paid(self) -> bool:
+        return self.payment_reference is not None
+
+
+def validate_revenue(revenue_cents: int) -> None:
+    if type(revenue_cents) is not int or not 0 <= revenue_cents <= MAX_REVENUE_CENTS:
+        raise InvalidInputError(
+            f"revenue_cents={revenue_cents!r} must be an integer from 0 to {MAX_REVENUE_CENTS}"
+        )
+
+
+def allocate_revenue(revenue_cents: int, weights: Mapping[str, int]) -> dict[str, int]:
+    """Divide revenue_cents in proportion to nonnegative weights, by largest remainder.
+
+    Equal remainders favor the lower member_id. Every amount is 0 if no weight is positive.
+    """
+    total_weight = sum(weights.values())
+    if total_weight == 0:
+        return dict.fromkeys(weights, 0)
+    amounts, remainders = {}, {}
+    for member_id, weight in weights.items():
+        amounts[member_id], remainders[member_id] = divmod(revenue_cents * weight, total_weight)
+    ranking = sorted(weights, key=lambda member_id: (-remainders[member_id], member_id))
+    for member_id in ranking[: revenue_cents - sum(amounts.values())]:
+        amounts[member_id] += 1
+    return amounts
+
+
+def compute_weights(member_ids: Iterable[str], start: Balances, end: Balances) -> dict[str, int]:
+    """Return max(0, credit - penalty) between two balances, by member_id. member_ids is in index order."""
+    weights = {}
+    for index, member_id in zip(range(len(end.credit)), member_ids, strict=False):
+        start_credit, start_penalty = start.get_totals(index)
+        end_credit, end_penalty = end.get_totals(index)
+        weights[member_id] = max(0, (end_credit - start_credit) - (end_penalty - start_penalty))
+    return dict(sorted(weights.items()))
+
+
+def compute_settlement(
+    month: str, start_step: int, end_step: int, revenue_cents: int, weights: dict[str, int]
+) -> Settlement:
+    validate_revenue(revenue_cents)
+    settlement = Settlement(
+        month=month,
+        start_step=start_step,
+        end_step=end_step,
+        revenue_cents=revenue_cents,
+        unallocated_cents=0 if any(weights.values()) else revenue_cents,
+        amounts=allocate_revenue(revenue_cents, weights),
+        weights=weights,
+    )
+    verify_total(settlement)
+    return settlement
+
+
+def verify_total(settlement: Settlement) -> None:
+    """Raise IntegrityError unless the amounts are nonnegative and sum to the revenue."""
+    amounts = [settlement.unallocated_cents, *settlement.amounts.values()]
+    if min(amounts) < 0 or sum(amounts) != settlement.revenue_cents:
+        raise IntegrityError(
+            f"the amounts of month={settlement.month} have sum={sum(amounts)} and minimum={min(amounts)}; "
+            f"expected revenue_cents={settlement.revenue_cents} and no negative amount"
+        )
+
+
+def create_payout(settlement: Settlement, member_id: str) -> Payout:
+    """Return the unpaid payout of member_id. A member that joined after the month has amount 0."""
+    return Payout(
+        payout_id=f"payout-{settlement.month}-{member_id}",
+        month=settlement.month,
+        member_id=member_id,
+        amount_cents=settlement.amounts.get(member_id, 0),
+    )

@@ -1,0 +1,127 @@
+"""The invariants of one step. Replicas check them before acknowledging, and the audit checks them again."""
+
+import numpy as np
+
+from guildhall.accounting.control import ControlState, Member
+from guildhall.accounting.entries import Entries, Reason, Status
+from guildhall.accounting.epochs import get_generation
+from guildhall.accounting.fingerprints import Fingerprinter, compute_tolerance
+from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxSkillLoss, MaxUpdateNorm
+from guildhall.accounting.records import GENESIS_STEP, StepRecord
+from guildhall.accounting.weights import Vector
+from guildhall.errors import IntegrityError
+
+_SKIP_REASONS = {Reason.ABSENT, Reason.LATE, Reason.INVALID, Reason.NO_DATA, Reason.RULE_ERROR}
+_VETO_REASONS = {
+    MaxSkillGain: Reason.MAX_SKILL_GAIN,
+    MaxSkillLoss: Reason.MAX_SKILL_LOSS,
+    MaxUpdateNorm: Reason.MAX_UPDATE_NORM,
+    DenyAll: Reason.DENY_ALL,
+}
+
+
+def verify_successor(parent_record: StepRecord, parent_hash: str, record: StepRecord) -> None:
+    """Raise IntegrityError unless record continues the chain and the control log of parent_record."""
+    _verify_field(record, "step", parent_record.step + 1)
+    _verify_field(record, "parent_hash", parent_hash)
+    _verify_field(record, "control_sequence", parent_record.control_sequence + len(record.events))
+    if record.epoch < parent_record.epoch:
+        raise IntegrityError(
+            f"step={record.step} has epoch={record.epoch}, below its parent's epoch={parent_record.epoch}"
+        )
+    _verify_pin(parent_record, record)
+
+
+def verify_entries(record: StepRecord, entries: Entries, control: ControlState) -> None:
+    """Raise IntegrityError unless entries agree with control, the state after the events of record."""
+    _verify_field(record, "control_sequence", control.sequence)
+    _verify_field(record, "validation_set", control.validation_set)
+    _verify_field(record, "scoring", control.policy.scoring)
+    members = [] if record.step == GENESIS_STEP else control.list_enrolled_members()
+    if entries["member_index"].tolist() != [member.index for member in members]:
+        raise IntegrityError(
+            f"step={record.step} has {len(entries)} entries; "
+            f"expected one for each of the {len(members)} enrolled members, in index order"
+        )
+    names = ("status", "reason", "profile_version", "score", "rule_index", "node_index", "sample_count")
+    for member, *values in zip(members, *(entries[name].tolist() for name in names), strict=True):
+        if violation := _find_entry_violation(member, *values):
+            raise IntegrityError(f"step={record.step}: entry of member_id={member.member_id!r} {violation}")
+
+
+def verify_fingerprints(
+    fingerprinter: Fingerprinter, entries: Entries, parent_weights: Vector, weights: Vector
+) -> None:
+    """Raise IntegrityError unless weights equal parent_weights plus exactly the applied updates."""
+    if weights.shape != (fingerprinter.parameter_count,):
+        raise IntegrityError(
+            f"weights have shape={weights.shape}; expected parameter_count={fingerprinter.parameter_count}"
+        )
+    fingerprints = entries["fingerprint"][entries["status"] == Status.APPLIED]
+    if not (np.isfinite(weights).all() and np.isfinite(fingerprints).all()):
+        raise IntegrityError("the weights or the fingerprints are not finite")
+    difference = weights - parent_weights
+    if len(fingerprints) == 0 and difference.any():
+        raise IntegrityError("the weights changed in a step without applied entries")
+    expected = fingerprints.sum(axis=0, dtype=np.float64)
+    residual = np.abs(fingerprinter.compute_fingerprint(difference) - expected).max()
+    tolerance = compute_tolerance(fingerprints, weights, difference)
+    if not residual <= tolerance < np.inf:
+        raise IntegrityError(
+            f"the fingerprints of {len(fingerprints)} applied entries differ from the change of the weights "
+            f"by residual={residual:.3g}; tolerance={tolerance:.3g}"
+        )
+
+
+def _verify_field(record: StepRecord, name: str, expected: object) -> None:
+    if (actual := getattr(record, name)) != expected:
+        raise IntegrityError(f"step={record.step} has {name}={actual!r}; expected {expected!r}")
+
+
+def _verify_pin(parent_record: StepRecord, record: StepRecord) -> None:
+    """Verify that record is the first step that began after each of its events was acknowledged."""
+    is_restored = get_generation(record.epoch) > get_generation(parent_record.epoch)
+    parent_revision = 0 if is_restored else parent_record.begin_revision
+    if record.begin_revision <= parent_revision:
+        raise IntegrityError(
+            f"step={record.step} has begin_revision={record.begin_revision}; expected above {parent_revision}"
+        )
+    for sequence, event in enumerate(record.events, parent_record.control_sequence + 1):
+        description = f"step={record.step} pins the event with sequence={event.sequence}"
+        if event.sequence != sequence:
+            raise IntegrityError(f"{description}; expected sequence={sequence}")
+        if not parent_revision < event.revision <= record.begin_revision:
+            raise IntegrityError(
+                f"{description}, whose revision={event.revision} is outside the begin revisions "
+                f"({parent_revision}, {record.begin_revision}]"
+            )
+        if event.effective_step < record.step:
+            raise IntegrityError(f"{description} after its effective_step={event.effective_step}")
+
+
+def _find_entry_violation(
+    member: Member,
+    status: int,
+    reason: int,
+    profile_version: int,
+    score: int,
+    rule_index: int,
+    node_index: int,
+    sample_count: int,
+) -> str | None:
+    rules = member.profile.rules
+    if profile_version != member.profile.version:
+        return f"has profile_version={profile_version}; the pinned version is {member.profile.version}"
+    if status == Status.APPLIED and reason == Reason.NONE:
+        if DenyAll() in rules:
+            return "is applied under a deny_all rule"
+        if sample_count == 0 or all(node.index != node_index for node in member.nodes.values()):
+            return f"is applied with an invalid path: node_index={node_index}, sample_count={sample_count}"
+    elif score != 0:
+        return f"has score={score} but is not applied"
+    elif status == Status.VETOED:
+        if rule_index >= len(rules) or _VETO_REASONS[type(rules[rule_index])] != reason:
+            return f"is vetoed with rule_index={rule_index} and reason={reason}, which match no pinned rule"
+    elif status != Status.SKIPPED or reason not in _SKIP_REASONS:
+        return f"has status={status} with reason={reason}"
+    return None

@@ -1,0 +1,77 @@
+"""Decides which changes may join the control log. No I/O."""
+
+from collections import Counter
+from collections.abc import Sequence
+
+import msgspec
+
+from guildhall.accounting import events
+from guildhall.accounting.control import ControlState, apply_events
+from guildhall.accounting.profiles import DenyAll
+from guildhall.errors import InvalidInputError, RateLimitError
+
+MAX_CHANGE_BYTES = 8192
+# An event is pending until a committed step embeds it, so pending events accumulate while training pauses.
+MAX_PENDING_EVENTS = 16384
+MAX_PENDING_PROFILE_EDITS = 2048
+
+
+def normalize_change(change: events.Change) -> events.Change:
+    """Return change as readers will decode it. Raises InvalidInputError if they could not.
+
+    msgspec checks types and constraints only on decoding, and one undecodable event would stop every reader.
+    """
+    name = type(change).__name__
+    try:
+        data = msgspec.msgpack.encode(events.Event(0, change))
+        if len(data) > MAX_CHANGE_BYTES:
+            raise InvalidInputError(f"{name} has {len(data)} bytes; the limit is {MAX_CHANGE_BYTES}")
+        return msgspec.msgpack.decode(data, type=events.Event).change
+    except (msgspec.MsgspecError, OverflowError, TypeError, UnicodeError) as error:
+        raise InvalidInputError(f"{name} is invalid: {error}") from error
+
+
+class ChangeAdmission:
+    """Validates consecutive changes against control and the limits on pending events."""
+
+    def __init__(self, control: ControlState, pending_events: Sequence[events.Event]) -> None:
+        self._control = control
+        self._pending_count = len(pending_events)
+        self._edit_counts = Counter(
+            event.change.member_id
+            for event in pending_events
+            if isinstance(event.change, events.ProfileEdited)
+        )
+
+    def admit_change(self, change: events.Change) -> None:
+        """Count change as appended, or raise the GuildhallError that refuses it."""
+        control = apply_events(self._control, [events.Event(self._control.sequence + 1, change)])
+        is_full = self._pending_count >= MAX_PENDING_EVENTS or (
+            isinstance(change, events.ProfileEdited)
+            and self._edit_counts.total() >= MAX_PENDING_PROFILE_EDITS
+        )
+        if is_full and not self._is_exempt(change):
+            raise RateLimitError(
+                f"pending_event_count={self._pending_count} changes are waiting for the next step; "
+                f"retry this {type(change).__name__} after training has resumed"
+            )
+        self._control = control
+        self._pending_count += 1
+        if isinstance(change, events.ProfileEdited):
+            self._edit_counts[change.member_id] += 1
+
+    def _is_exempt(self, change: events.Change) -> bool:
+        """Exempt changes cannot repeat without a limited change in between, so the log stays bounded."""
+        match change:
+            case events.PauseChanged(is_paused=False):
+                return self._control.is_paused
+            case events.TokenRevoked() | events.MemberRemoved():
+                return True
+            case events.NodeEnrolled(member_id, node_id, certificate_serials):
+                node = self._control.get_member(member_id).nodes.get(node_id)
+                return node is not None and set(certificate_serials) < set(node.certificate_serials)
+            case events.ProfileEdited(member_id, _, rules):
+                current_rules = self._control.get_member(member_id).profile.rules
+                adds_deny_all = DenyAll() in rules and DenyAll() not in current_rules
+                return adds_deny_all or self._edit_counts[member_id] == 0
+        return False

@@ -1,0 +1,27 @@
+"""One handle on all parts of the ledger, for service processes."""
+
+from typing import Self
+
+from guildhall.config import TlsConfig, Topology
+from guildhall.ledger.etcd.client import EtcdClient
+from guildhall.ledger.metadata import MetadataStore
+from guildhall.ledger.replica_client import ReplicaClient
+from guildhall.ledger.treasury import Treasury
+
+
+class LedgerClient:
+    """An async context manager. Connections open on first use and close on exit."""
+
+    def __init__(self, topology: Topology, tls: TlsConfig) -> None:
+        self.store = EtcdClient(topology, tls)
+        self.replicas = ReplicaClient(topology, tls)
+        self.metadata = MetadataStore(self.store, self.replicas.get_control_state)
+        self.treasury = Treasury(self.store, self.metadata, self.replicas, topology.quorum_size)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self.metadata.close()
+        await self.replicas.close()
+        await self.store.close()

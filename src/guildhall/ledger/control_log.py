@@ -1,0 +1,103 @@
+"""The tail of the control log in etcd: one key per event, appended by compare-and-swap."""
+
+import secrets
+from collections.abc import Sequence
+
+import msgspec
+
+from guildhall.accounting.events import Change, Event
+from guildhall.errors import UnavailableError
+from guildhall.ledger import keys
+from guildhall.ledger.transactions import (
+    Delete,
+    Get,
+    Put,
+    TransactionResult,
+    TransactionStore,
+    ValueCondition,
+)
+
+# Events that stay in etcd after a committed step embeds them, for readers and writers that lag.
+RETAINED_EVENT_COUNT = 256
+# With MAX_CHANGE_BYTES, this keeps an append within etcd's limits on operations and bytes.
+MAX_APPEND_SIZE = 100
+# Added to effective_step on successive attempts, in case steps begin faster than an append completes.
+_EFFECTIVE_STEP_SLACK = (0, 1, 2, 4, 8, 16, 32, 64, 128, 256)
+_MAX_UNKNOWN_OUTCOMES = 2
+
+
+class _StoredEvent(msgspec.Struct, frozen=True, array_like=True):
+    # Distinguishes a writer's own event from an equal one that another writer appended.
+    append_id: str
+    change: Change
+    effective_step: int
+
+
+_decoder = msgspec.msgpack.Decoder(_StoredEvent)
+
+
+def create_event_read(after_sequence: int) -> Get:
+    return keys.create_prefix_read(keys.EVENTS, keys.get_event_key(after_sequence + 1))
+
+
+def create_event_trim(embedded_sequence: int) -> Delete:
+    first_retained_sequence = max(1, embedded_sequence - RETAINED_EVENT_COUNT + 1)
+    return Delete(keys.EVENTS, keys.get_event_key(first_retained_sequence))
+
+
+def decode_events(result: TransactionResult) -> tuple[Event, ...]:
+    """Return the events that result contains, in order, with the revisions that acknowledged them."""
+    events = []
+    for key in sorted(key for key in result.values if key.startswith(keys.EVENTS)):
+        stored = _decoder.decode(result.values[key].value)
+        sequence = int(key.removeprefix(keys.EVENTS))
+        events.append(Event(sequence, stored.change, stored.effective_step, result.values[key].mod_revision))
+    return tuple(events)
+
+
+async def append_events(
+    store: TransactionStore, after_sequence: int, next_step: int, changes: Sequence[Change]
+) -> tuple[Event, ...] | None:
+    """Append changes directly after after_sequence. Return None if another writer did so first.
+
+    An attempt that failed because a step began can still succeed later, when a new epoch lowers NEXT_STEP.
+    All attempts therefore compete for the same sequence under one append_id, and the outcome is known
+    only when that sequence is taken. Raises UnavailableError if it remains unknown.
+    """
+    append_id = secrets.token_hex(8)
+    first_key = keys.get_event_key(after_sequence + 1)
+    unknown_count = 0
+    for slack in _EFFECTIVE_STEP_SLACK:
+        stored_events = [_StoredEvent(append_id, change, next_step + slack) for change in changes]
+        try:
+            result = await _run_append(store, after_sequence, stored_events)
+        except UnavailableError:
+            unknown_count += 1
+            if unknown_count == _MAX_UNKNOWN_OUTCOMES:
+                raise
+            continue
+        if first := result.values.get(first_key):
+            return decode_events(result) if _decoder.decode(first.value).append_id == append_id else None
+        if keys.decode_number(result, keys.SEQUENCE) != after_sequence:
+            break  # The deciding event was already trimmed.
+        next_step = keys.decode_number(result, keys.NEXT_STEP)
+    raise UnavailableError(f"the outcome of the append at sequence={after_sequence + 1} is unknown")
+
+
+async def _run_append(
+    store: TransactionStore, after_sequence: int, stored_events: Sequence[_StoredEvent]
+) -> TransactionResult:
+    last_sequence = after_sequence + len(stored_events)
+    writes = [
+        Put(keys.get_event_key(sequence), msgspec.msgpack.encode(stored))
+        for sequence, stored in enumerate(stored_events, after_sequence + 1)
+    ]
+    event_read = Get(keys.get_event_key(after_sequence + 1), keys.get_event_key(last_sequence + 1))
+    return await store.run_transaction(
+        [
+            ValueCondition(keys.SEQUENCE, keys.encode_number(after_sequence)),
+            ValueCondition(keys.NEXT_STEP, keys.encode_number(stored_events[0].effective_step + 1), "LESS"),
+        ],
+        [*writes, Put(keys.SEQUENCE, keys.encode_number(last_sequence)), event_read],
+        [Get(keys.SEQUENCE), Get(keys.NEXT_STEP), event_read],
+    )

@@ -1,0 +1,93 @@
+"""The ledger's keys in etcd and the encodings of their values. PREFIX carries the format version."""
+
+from collections.abc import Mapping
+
+import msgspec
+
+from guildhall.accounting.epochs import get_restored_epoch
+from guildhall.accounting.months import Month, parse_month
+from guildhall.accounting.records import Head
+from guildhall.errors import UnavailableError
+from guildhall.ledger.transactions import Get, KeyValue, TransactionResult
+
+PREFIX = "guildhall/1/"
+HEAD = PREFIX + "head"
+EPOCH = PREFIX + "epoch"
+LEADER = PREFIX + "leader"
+# The lowest step that has not begun in the current epoch.
+NEXT_STEP = PREFIX + "next-step"
+# The sequence of the last control event.
+SEQUENCE = PREFIX + "sequence"
+CALENDAR = PREFIX + "calendar"
+EVENTS = PREFIX + "events/"
+INCARNATIONS = PREFIX + "incarnations/"
+SETTLEMENTS = PREFIX + "settlements/"
+PAYOUTS = PREFIX + "payouts/"
+
+NUMBER_WIDTH = 20
+
+
+class Calendar(msgspec.Struct, frozen=True):
+    """The value of CALENDAR."""
+
+    months: tuple[Month, ...]
+    # The last month must end before any reader is told which steps it contains.
+    is_ending: bool = False
+
+
+def encode_number(number: int) -> bytes:
+    """Pad with zeros, so that etcd's bytewise order is the numeric order."""
+    return b"%0*d" % (NUMBER_WIDTH, number)
+
+
+def encode_value(value: msgspec.Struct) -> bytes:
+    return msgspec.json.encode(value)
+
+
+def get_event_key(sequence: int) -> str:
+    return EVENTS + encode_number(sequence).decode()
+
+
+def create_prefix_read(prefix: str, start_key: str | None = None) -> Get:
+    """Return the operation that reads the keys with prefix, from start_key on."""
+    return Get(start_key or prefix, prefix[:-1] + chr(ord(prefix[-1]) + 1))
+
+
+def get_required(result: TransactionResult, key: str) -> KeyValue:
+    """Return a key that exists from initialization on."""
+    if key not in result.values:
+        raise UnavailableError(f"the ledger is not initialized yet: key={key!r} is missing")
+    return result.values[key]
+
+
+def decode_number(result: TransactionResult, key: str) -> int:
+    return int(get_required(result, key).value)
+
+
+def decode_head(data: bytes) -> Head:
+    return msgspec.json.decode(data, type=Head)
+
+
+def get_head(result: TransactionResult) -> Head:
+    return decode_head(get_required(result, HEAD).value)
+
+
+def create_initial_keys(head: Head, first_month: str) -> dict[str, bytes]:
+    """Return the keys of a new ledger. HEAD is last, so its presence shows that all were written."""
+    parse_month(first_month)
+    return {
+        EPOCH: encode_number(0),
+        NEXT_STEP: encode_number(head.model_version),
+        SEQUENCE: encode_number(head.control_sequence),
+        CALENDAR: encode_value(Calendar((Month(first_month, 0),))),
+        HEAD: encode_value(head),
+    }
+
+
+def create_restored_keys(dumped_keys: Mapping[str, bytes]) -> dict[str, bytes]:
+    """Return the keys that continue a dump in a new etcd cluster: next generation, no leader, HEAD last."""
+    return {key: value for key, value in sorted(dumped_keys.items()) if key not in (HEAD, LEADER)} | {
+        EPOCH: encode_number(get_restored_epoch(int(dumped_keys[EPOCH]))),
+        NEXT_STEP: encode_number(decode_head(dumped_keys[HEAD]).model_version),
+        HEAD: dumped_keys[HEAD],
+    }

@@ -1,0 +1,158 @@
+"""The orchestrator's transactions: election, heartbeat, begin and commit. The epoch fences all of them."""
+
+import secrets
+from collections.abc import Mapping
+
+import msgspec
+from msgspec import Struct
+
+from guildhall.accounting.events import Event
+from guildhall.accounting.records import Head
+from guildhall.errors import ConflictError, FencedError
+from guildhall.ledger import control_log, keys
+from guildhall.ledger.transactions import Get, Put, TransactionResult, TransactionStore, ValueCondition
+
+
+class LeaderStatus(Struct, frozen=True):
+    """What the leader publishes with each heartbeat."""
+
+    live_workers: tuple[str, ...] = ()
+    agent_count: int = 0
+    pause_reason: str | None = None
+
+
+class Leader(Struct, frozen=True):
+    """An observation of the leader. Two are equal only if no heartbeat or election lies between them."""
+
+    epoch: int
+    # None before the first election.
+    name: str | None = None
+    heartbeat_revision: int = 0
+    status: LeaderStatus = LeaderStatus()
+
+
+class _Heartbeat(Struct, frozen=True):
+    """The value of LEADER, after a counter that orders the heartbeats of one epoch."""
+
+    name: str
+    status: LeaderStatus = LeaderStatus()
+    election_id: str = ""
+
+
+def decode_leader(result: TransactionResult) -> Leader:
+    """Decode the keys EPOCH and LEADER."""
+    epoch = keys.decode_number(result, keys.EPOCH)
+    if (heartbeat := _decode_heartbeat(result)) is None:
+        return Leader(epoch)
+    return Leader(epoch, heartbeat.name, result.values[keys.LEADER].mod_revision, heartbeat.status)
+
+
+class Leadership:
+    """Every method raises UnavailableError for an unknown outcome and may then be called again."""
+
+    def __init__(self, store: TransactionStore, name: str) -> None:
+        self._store = store
+        self._name = name
+        self._heartbeat_count = 0
+
+    async def read_leader(self) -> Leader:
+        return decode_leader(await self._store.run_transaction([], [Get(keys.EPOCH), Get(keys.LEADER)]))
+
+    async def acquire_epoch(self, observed: Leader) -> tuple[int, Head]:
+        """Start the epoch after observed.epoch and abort all steps in flight. Return the epoch and its head.
+
+        Raises FencedError if another call, including an earlier one with an unknown outcome, started it.
+        """
+        epoch = observed.epoch + 1
+        heartbeat = _Heartbeat(self._name, election_id=secrets.token_hex(8))
+        reads = [Get(keys.EPOCH), Get(keys.LEADER), Get(keys.HEAD)]
+        result = await self._store.run_transaction([], reads)
+        while _decode_heartbeat(result) != heartbeat:
+            _verify_epoch(result, observed.epoch)
+            head = keys.get_head(result)
+            writes = [
+                Put(keys.EPOCH, keys.encode_number(epoch)),
+                Put(keys.LEADER, keys.encode_number(0) + keys.encode_value(heartbeat)),
+                Put(keys.NEXT_STEP, keys.encode_number(head.model_version)),
+            ]
+            conditions = [_create_fence(observed.epoch), ValueCondition(keys.HEAD, keys.encode_value(head))]
+            result = await self._store.run_transaction(conditions, [*writes, *reads], reads)
+        return epoch, keys.get_head(result)
+
+    async def send_heartbeat(self, epoch: int, status: LeaderStatus) -> None:
+        """Publish status. Raises FencedError if epoch is over."""
+        self._heartbeat_count += 1
+        counter = keys.encode_number(self._heartbeat_count)
+        result = await self._store.run_transaction(
+            [_create_fence(epoch), ValueCondition(keys.LEADER, counter, "LESS")],
+            [Put(keys.LEADER, counter + keys.encode_value(_Heartbeat(self._name, status)))],
+            [Get(keys.EPOCH)],
+        )
+        if not result.succeeded:
+            _verify_epoch(result, epoch)
+
+    async def begin_step(self, epoch: int, step: int, after_sequence: int) -> tuple[int, tuple[Event, ...]]:
+        """Mark step as begun. Return the pin: a revision, and all events after after_sequence up to it.
+
+        A repeated begin writes nothing and pins its own, later snapshot, so a pin is never backdated.
+        Raises FencedError if epoch is over.
+        """
+        next_step = keys.encode_number(step + 1)
+        reads = [Get(keys.EPOCH), control_log.create_event_read(after_sequence)]
+        result = await self._store.run_transaction(
+            [_create_fence(epoch), ValueCondition(keys.NEXT_STEP, next_step, "LESS")],
+            [Put(keys.NEXT_STEP, next_step), *reads],
+            reads,
+        )
+        _verify_epoch(result, epoch)
+        return result.revision, control_log.decode_events(result)
+
+    async def read_events(self, after_sequence: int) -> tuple[Event, ...]:
+        """Return the events after after_sequence without pinning them.
+
+        Raises FencedError if some were trimmed, which only the commit of a later leader can cause.
+        """
+        result = await self._store.run_transaction([], [control_log.create_event_read(after_sequence)])
+        events = control_log.decode_events(result)
+        if events and events[0].sequence != after_sequence + 1:
+            raise FencedError(f"a later leader trimmed the events after after_sequence={after_sequence}")
+        return events
+
+    async def commit_steps(
+        self, epoch: int, previous_head: Head, head: Head, incarnations: Mapping[str, int]
+    ) -> None:
+        """Advance the head: the only commit point. incarnations names the replicas that stored the steps.
+
+        After UnavailableError, call again with the same heads: the stored hash shows whether it committed.
+        Raises FencedError if epoch is over, and ConflictError if the head is not previous_head or a replica
+        has restarted since it acknowledged, in which case the payloads must be stored again.
+        """
+        conditions = [_create_fence(epoch), ValueCondition(keys.HEAD, keys.encode_value(previous_head))]
+        for name, incarnation in incarnations.items():
+            conditions.append(ValueCondition(keys.INCARNATIONS + name, keys.encode_number(incarnation)))
+        result = await self._store.run_transaction(
+            conditions,
+            [Put(keys.HEAD, keys.encode_value(head)), control_log.create_event_trim(head.control_sequence)],
+            [Get(keys.EPOCH), Get(keys.HEAD)],
+        )
+        if result.succeeded or (current_head := keys.get_head(result)) == head:
+            return
+        _verify_epoch(result, epoch)
+        if current_head != previous_head:
+            raise ConflictError(f"previous_head={previous_head} is not the current head={current_head}")
+        raise ConflictError(f"a replica restarted after acknowledging with incarnations={dict(incarnations)}")
+
+
+def _create_fence(epoch: int) -> ValueCondition:
+    return ValueCondition(keys.EPOCH, keys.encode_number(epoch))
+
+
+def _verify_epoch(result: TransactionResult, epoch: int) -> None:
+    if (current_epoch := keys.decode_number(result, keys.EPOCH)) != epoch:
+        raise FencedError(f"epoch={epoch} was superseded by epoch={current_epoch}")
+
+
+def _decode_heartbeat(result: TransactionResult) -> _Heartbeat | None:
+    if keys.LEADER not in result.values:
+        return None
+    return msgspec.json.decode(result.values[keys.LEADER].value[keys.NUMBER_WIDTH :], type=_Heartbeat)
