@@ -111,7 +111,7 @@ class MetadataStore:
         previous = result.values.get(key)
         write = Put(key, keys.encode_number(int(previous.value) + 1 if previous else 1))
         condition = RevisionCondition(key, previous.mod_revision if previous else 0)
-        # If the condition fails, a duplicate or a terminated predecessor's late write has incremented the key.
+        # If the condition fails, a duplicate or a terminated predecessor has incremented the key.
         result = await self._store.run_transaction([condition], [write, *reads], reads)
         return keys.decode_number(result, key), keys.decode_number(result, keys.EPOCH), keys.get_head(result)
 

@@ -1,0 +1,84 @@
+"""Streams one committed prefix of a running ledger in the export format."""
+
+from collections.abc import AsyncIterator, Awaitable, Iterable
+
+from guildhall.accounting import events
+from guildhall.accounting.balances import encode_balances
+from guildhall.accounting.export_format import (
+    FORMAT_LINE,
+    AssetFrame,
+    BalancesFrame,
+    ExportEncoder,
+    Frame,
+    HeaderFrame,
+    SettlementFrame,
+    StepFrame,
+)
+from guildhall.accounting.records import GENESIS_STEP, Head, decode_record
+from guildhall.errors import ExpiredError
+from guildhall.ledger.client import LedgerClient
+from guildhall.ledger.replica_client import ReplicaClient
+
+
+async def stream_export(
+    ledger: LedgerClient, weights_from: int | None = None, include_assets: bool = False
+) -> AsyncIterator[bytes]:
+    """Yield an export of the ledger at its current head.
+
+    Retained weights and checkpoints are included from model version weights_from on; None omits them all.
+    include_assets adds the validation sets and probes.
+    """
+    view = await ledger.metadata.read_view()
+    encoder = ExportEncoder()
+    yield FORMAT_LINE + encoder.encode_frame(HeaderFrame(view.head, view.months))
+    async for frame in _stream_steps(ledger.replicas, view.head, weights_from, include_assets):
+        yield encoder.encode_frame(frame)
+    balances = await ledger.replicas.get_balances(view.head, view.head.model_version)
+    yield encoder.encode_frame(BalancesFrame(encode_balances(balances)))
+    for month in view.months:
+        if month.is_settled:
+            settlement = await ledger.treasury.get_settlement(month.month)
+            payouts = await ledger.treasury.list_payouts(month.month)
+            yield encoder.encode_frame(SettlementFrame(settlement, tuple(payouts)))
+    yield encoder.encode_trailer()
+
+
+async def _stream_steps(
+    replicas: ReplicaClient, head: Head, weights_from: int | None, include_assets: bool
+) -> AsyncIterator[Frame]:
+    async for data in _stream_records(replicas, head):
+        record = decode_record(data)
+        weights = checkpoint = None
+        if weights_from is not None and record.model_version >= weights_from:
+            weights = await _fetch_if_retained(replicas.get_weights(head, record.model_version))
+            if record.checkpoint_sha256 is not None:
+                checkpoint = await _fetch_if_retained(replicas.get_checkpoint(head, record.model_version))
+        yield StepFrame(data, weights, checkpoint)
+        if include_assets:
+            for sha256 in _list_assets(record.events):
+                yield AssetFrame(sha256, await replicas.get_asset(sha256))
+
+
+async def _stream_records(replicas: ReplicaClient, head: Head) -> AsyncIterator[bytes]:
+    step = GENESIS_STEP
+    while step < head.model_version:
+        for record in await replicas.get_records(head, step, head.model_version):
+            yield record
+            step += 1
+
+
+async def _fetch_if_retained(request: Awaitable[bytes]) -> bytes | None:
+    try:
+        return await request
+    except ExpiredError:
+        return None
+
+
+def _list_assets(log: Iterable[events.Event]) -> list[str]:
+    digests = []
+    for event in log:
+        if isinstance(event.change, events.CooperativeCreated | events.ValidationSetReplaced):
+            digests.append(event.change.validation_set)
+        elif isinstance(event.change, events.SkillRegistered):
+            digests.append(event.change.probe)
+    return digests
