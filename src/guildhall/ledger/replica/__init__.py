@@ -1,0 +1,1 @@
+"""The replica process: its protocol core, reads, repair and storage limits."""

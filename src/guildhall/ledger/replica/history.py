@@ -1,0 +1,89 @@
+"""Verified access to any committed version: recent ones from memory, older ones from sealed segments."""
+
+import functools
+
+from guildhall.accounting.records import Head, compute_sha256, decode_record
+from guildhall.errors import ExpiredError, NotFoundError, UnavailableError
+from guildhall.ledger.replica.core import ReplicaCore
+from guildhall.ledger.replica.repair_queue import RepairQueue
+from guildhall.ledger.store.layout import (
+    STEPS_PER_SEGMENT,
+    BlobKind,
+    get_segment_index,
+    get_segment_versions,
+    list_blob_kinds,
+)
+from guildhall.ledger.store.retention import Retention
+from guildhall.ledger.store.state import LedgerState, advance_state
+from guildhall.ledger.store.step_store import StepStore
+
+CACHED_SEGMENT_COUNT = 4
+CACHED_STATE_COUNT = 8
+
+
+class History:
+    """Methods block on the disk and are thread-safe. Every model_version must be committed.
+
+    A method that meets damage schedules the repair and raises UnavailableError, so the caller fails over.
+    """
+
+    def __init__(self, core: ReplicaCore, store: StepStore) -> None:
+        self.core = core
+        self.store = store
+        self.repairs = RepairQueue()
+        self.retention = Retention()
+        self._get_segment = functools.lru_cache(CACHED_SEGMENT_COUNT)(self.read_sealed_segment)
+        self._get_snapshot = functools.lru_cache(CACHED_STATE_COUNT)(self._read_snapshot)
+        self._get_replayed_state = functools.lru_cache(CACHED_STATE_COUNT)(self._replay_state)
+
+    def verify_head(self, head: Head) -> None:
+        """Raise UnavailableError unless the committed chain contains head."""
+        self.core.mark_committed(head)
+        if compute_sha256(self.get_record(head.model_version)) != head.hash:
+            raise UnavailableError(f"model_version={head.model_version} does not have hash={head.hash}")
+
+    def is_sealed(self, segment_index: int) -> bool:
+        return segment_index * STEPS_PER_SEGMENT <= self.core.snapshot_version
+
+    def get_state(self, model_version: int) -> LedgerState:
+        return self.core.get_state(model_version) or self._get_replayed_state(model_version)
+
+    def get_record(self, model_version: int) -> bytes:
+        """Return the encoded record that created model_version."""
+        if state := self.core.get_state(model_version):
+            return state.encoded_record
+        segment_index = get_segment_index(model_version)
+        return self._get_segment(segment_index)[model_version - get_segment_versions(segment_index).start]
+
+    def read_blob(self, model_version: int, kind: BlobKind) -> bytes:
+        if kind not in list_blob_kinds(model_version):
+            raise NotFoundError(f"model_version={model_version} has no {kind}")
+        if data := self.store.read_blob(decode_record(self.get_record(model_version)), kind):
+            return data
+        if not self.retention.is_retained(model_version):
+            raise ExpiredError(f"the retention policy removed the {kind} of model_version={model_version}")
+        self.repairs.add_blob(model_version, kind)
+        raise UnavailableError(f"the {kind} file of model_version={model_version} is missing or damaged")
+
+    def read_sealed_segment(self, segment_index: int) -> list[bytes]:
+        """Read and verify the segment's records and snapshot, bypassing the caches."""
+        records = self.store.read_sealed_segment(segment_index, self._read_snapshot(segment_index).head.hash)
+        if records is None:
+            raise self._report_damage(segment_index, "records")
+        return records
+
+    def _read_snapshot(self, segment_index: int) -> LedgerState:
+        state = self.store.read_snapshot(segment_index)
+        if state is None:
+            raise self._report_damage(segment_index, "snapshot")
+        return state
+
+    def _replay_state(self, model_version: int) -> LedgerState:
+        state = self._get_snapshot(model_version // STEPS_PER_SEGMENT)
+        while state.model_version < model_version:
+            state = advance_state(state, self.get_record(state.model_version + 1))
+        return state
+
+    def _report_damage(self, segment_index: int, file_name: str) -> UnavailableError:
+        self.repairs.damaged_segments.add(segment_index)
+        return UnavailableError(f"the {file_name} file of segment_index={segment_index} is missing or damaged")

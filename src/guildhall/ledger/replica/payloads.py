@@ -1,0 +1,51 @@
+"""The checks that a payload passes before a replica acknowledges it."""
+
+from guildhall.accounting.entries import decode_entries
+from guildhall.accounting.fingerprints import Fingerprinter
+from guildhall.accounting.records import StepPayload, StepRecord, compute_sha256
+from guildhall.accounting.verification import verify_entries, verify_fingerprints, verify_successor
+from guildhall.accounting.weights import decode_weights
+from guildhall.errors import IntegrityError
+from guildhall.ledger.store.layout import BlobKind, get_blob_digest, list_blob_kinds
+from guildhall.ledger.store.state import LedgerState
+
+
+def verify_blob(record: StepRecord, kind: BlobKind, data: bytes) -> None:
+    if (digest := compute_sha256(data)) != (expected := get_blob_digest(record, kind)):
+        raise IntegrityError(f"step={record.step} has {kind} with sha256={digest}; expected {expected}")
+
+
+def list_verified_blobs(record: StepRecord, payload: StepPayload) -> list[tuple[BlobKind, bytes]]:
+    """Return the blobs that record requires. Raises IntegrityError if one is missing or differs."""
+    blobs = []
+    for kind in list_blob_kinds(record.model_version):
+        data = payload.weights if kind == "weights" else payload.checkpoint
+        if data is None:
+            raise IntegrityError(f"model_version={record.model_version} requires a checkpoint")
+        verify_blob(record, kind, data)
+        blobs.append((kind, data))
+    return blobs
+
+
+class PayloadVerifier:
+    """Keeps the projections of one cooperative, which are expensive to generate."""
+
+    def __init__(self) -> None:
+        self._fingerprinter: Fingerprinter | None = None
+
+    def verify_step(
+        self, parent: LedgerState, parent_weights: bytes, state: LedgerState, weights: bytes
+    ) -> None:
+        """Raise IntegrityError unless the last record of state, with weights, is a valid step from parent."""
+        record = state.record
+        entries = decode_entries(record.entries)
+        verify_successor(parent.record, parent.head.hash, record)
+        verify_entries(record, entries, state.control)
+        parent_vector, vector = decode_weights(parent_weights), decode_weights(weights)
+        if len(vector) != len(parent_vector):
+            raise IntegrityError(
+                f"step={record.step} has parameter_count={len(vector)}; expected {len(parent_vector)}"
+            )
+        if self._fingerprinter is None:
+            self._fingerprinter = Fingerprinter(state.control.manifest.seed, len(parent_vector))
+        verify_fingerprints(self._fingerprinter, entries, parent_vector, vector)

@@ -1,0 +1,31 @@
+"""What a replica has found missing or damaged."""
+
+from dataclasses import dataclass, field
+
+from guildhall.ledger.store.layout import BlobKind, get_segment_index
+
+
+@dataclass
+class RepairQueue:
+    """Any thread may add. The sets are bounded by the number of stored objects."""
+
+    # Sealed segments whose records or snapshot must be restored.
+    damaged_segments: set[int] = field(default_factory=set)
+    # Segments in which a file may be absent.
+    incomplete_segments: set[int] = field(default_factory=set)
+    # Blobs that failed a read, by model version and kind. A corrupt file stays until a copy replaces it.
+    damaged_blobs: set[tuple[int, BlobKind]] = field(default_factory=set)
+    unverified_assets: set[str] = field(default_factory=set)
+
+    @property
+    def pending_count(self) -> int:
+        return len(self.damaged_segments | self.incomplete_segments) + len(self.unverified_assets)
+
+    def add_versions(self, first_version: int, last_version: int) -> None:
+        """Schedule a check of the files of the model versions from first_version to last_version."""
+        segments = range(get_segment_index(first_version), get_segment_index(last_version) + 1)
+        self.incomplete_segments.update(segments)
+
+    def add_blob(self, model_version: int, kind: BlobKind) -> None:
+        self.damaged_blobs.add((model_version, kind))
+        self.add_versions(model_version, model_version)

@@ -1,0 +1,111 @@
+"""The replicas' operations, for every other role.
+
+Reads take a head obtained linearizably from etcd and answer from the prefix that ends there. They raise
+NotFoundError beyond it, and UnavailableError when no reachable replica holds it.
+"""
+
+import asyncio
+from collections.abc import Iterator, Sequence
+from types import NoneType
+
+from guildhall.accounting.balances import Balances, decode_balances
+from guildhall.accounting.control import ControlState
+from guildhall.accounting.entries import Entries, decode_entries
+from guildhall.accounting.profiles import Profile
+from guildhall.accounting.records import Head, StepPayload, compute_sha256
+from guildhall.config import TlsConfig, Topology
+from guildhall.ledger import replica_messages as messages
+from guildhall.ledger.replica_group import ReplicaGroup
+from guildhall.ledger.replica_messages import ReplicaStatus
+from guildhall.ledger.store.layout import BlobKind
+from guildhall.ledger.store.state import LedgerState, decode_snapshot
+
+# A larger group is sent as several requests, each with at least one payload.
+MAX_STORE_REQUEST_BYTES = 32 << 20
+
+
+class ReplicaClient:
+    def __init__(self, topology: Topology, tls: TlsConfig) -> None:
+        self._group = ReplicaGroup(topology, tls)
+
+    async def close(self) -> None:
+        self._group.close()
+
+    async def store_payloads(self, epoch: int, head: Head, payloads: Sequence[StepPayload]) -> dict[str, int]:
+        """Store payloads on a majority, and return its incarnations by name for the commit transaction.
+
+        payloads must extend head, or payloads that epoch has stored. After UnavailableError, retry with
+        the same payloads. Raises FencedError for a superseded epoch, and IntegrityError or ConflictError
+        for an invalid payload.
+        """
+        # A replica that restarts between two requests is reported with its earlier incarnation, which the
+        # commit transaction refuses.
+        requests = [messages.StorePayloads(epoch, head, group) for group in _split_payloads(payloads)]
+        return await self._group.write_to_majority(requests, int)
+
+    async def announce_head(self, head: Head) -> None:
+        """Tell the replicas that head is committed, without waiting for them."""
+        self._group.broadcast_request(messages.AnnounceHead(head), NoneType)
+
+    async def put_asset(self, data: bytes) -> str:
+        """Store data on a majority and return its SHA-256."""
+        await self._group.write_to_majority([messages.PutAsset(data)], NoneType)
+        return compute_sha256(data)
+
+    async def get_asset(self, sha256: str) -> bytes:
+        return await self._group.read_from_any(messages.GetAsset(sha256), bytes)
+
+    async def get_records(self, head: Head, start_step: int, end_step: int) -> list[bytes]:
+        """Return the encoded records of a prefix of [start_step, end_step). The genesis step is -1."""
+        return await self._group.read_from_any(messages.GetRecords(head, start_step, end_step), list[bytes])
+
+    async def get_blob(self, head: Head, version: int, kind: BlobKind) -> bytes:
+        """Raises ExpiredError if the retention policy removed the model version."""
+        return await self._group.read_from_any(messages.GetBlob(head, version, kind), bytes)
+
+    async def get_weights(self, head: Head, version: int) -> bytes:
+        return await self.get_blob(head, version, "weights")
+
+    async def get_checkpoint(self, head: Head, version: int) -> bytes:
+        return await self.get_blob(head, version, "checkpoint")
+
+    async def get_state(self, head: Head, version: int) -> LedgerState:
+        return decode_snapshot(await self._group.read_from_any(messages.GetSnapshot(head, version), bytes))
+
+    async def get_control_state(self, head: Head) -> ControlState:
+        return await self._group.read_from_any(messages.GetControlState(head), ControlState)
+
+    async def get_profile(self, head: Head, member_id: str, version: int) -> Profile:
+        """Return a profile version that a record up to head embeds."""
+        return await self._group.read_from_any(messages.GetProfile(head, member_id, version), Profile)
+
+    async def get_balances(self, head: Head, version: int) -> Balances:
+        """Return the totals over all steps below the model version."""
+        return decode_balances(await self._group.read_from_any(messages.GetBalances(head, version), bytes))
+
+    async def get_member_entries(
+        self, head: Head, member_index: int, start_step: int, limit: int
+    ) -> tuple[list[int], Entries, list[str]]:
+        """Return the step, row and worker name of the member's first limit entries from start_step on."""
+        request = messages.GetMemberEntries(head, member_index, start_step, limit)
+        response = await self._group.read_from_any(request, messages.MemberEntries)
+        return response.steps, decode_entries(response.entries), response.worker_names
+
+    async def get_statuses(self) -> dict[str, ReplicaStatus | None]:
+        """Return each replica's status, or None if it does not answer within the failure timeout."""
+        tasks = self._group.broadcast_request(messages.GetStatus(), ReplicaStatus)
+        await asyncio.wait(tasks.values())
+        return {name: None if task.exception() else task.result() for name, task in tasks.items()}
+
+
+def _split_payloads(payloads: Sequence[StepPayload]) -> Iterator[list[StepPayload]]:
+    group: list[StepPayload] = []
+    group_size = 0
+    for payload in payloads:
+        size = len(payload.record) + len(payload.weights) + len(payload.checkpoint or b"")
+        if group and group_size + size > MAX_STORE_REQUEST_BYTES:
+            yield group
+            group, group_size = [], 0
+        group.append(payload)
+        group_size += size
+    yield group

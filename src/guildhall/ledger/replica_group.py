@@ -1,0 +1,173 @@
+"""Quorum writes and hedged reads, so that one slow or unreachable replica delays neither."""
+
+import asyncio
+import random
+from collections import deque
+from collections.abc import Coroutine, Sequence
+from typing import Any, TypeVar
+
+import msgspec
+
+from guildhall.config import TlsConfig, Topology
+from guildhall.errors import GuildhallError, NotFoundError, UnavailableError
+from guildhall.ledger.replica_messages import REPLICA_ROLE, GetAsset, ReplicaRequest
+from guildhall.ledger.replica_transfer import Fragment, receive_response, send_request
+from guildhall.transport.rpc import RpcClient
+from guildhall.transport.tls import create_tls_context
+
+T = TypeVar("T")
+
+# Bounds a slow disk. A paused or partitioned replica fails much sooner, by the connection's idle timeout.
+FRAGMENT_TIMEOUT_SECONDS = 30.0
+# A read goes to one more replica after this time and two round trips.
+HEDGE_DELAY_SECONDS = 0.05
+# Writes that continue for one replica after a majority has acknowledged them. When there are more, the oldest
+# one that has not started is cancelled, and the replica copies its data from a peer.
+MAX_BACKLOG_LENGTH = 8
+
+
+class ReplicaGroup:
+    def __init__(self, topology: Topology, tls: TlsConfig) -> None:
+        context = create_tls_context(tls, is_server=False)
+        self._topology = topology
+        self._clients = {
+            replica.name: RpcClient(replica, context, REPLICA_ROLE, topology.failure_timeout_seconds)
+            for replica in topology.replicas
+        }
+        # The replica that answered last comes first. The random start spreads the callers over replicas.
+        self._read_order = random.sample(list(self._clients), len(self._clients))
+        self._write_locks = {name: asyncio.Lock() for name in self._clients}
+        self._backlogs: dict[str, list[asyncio.Task[Any]]] = {name: [] for name in self._clients}
+        self._tasks: set[asyncio.Task[Any]] = set()
+
+    def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        for client in self._clients.values():
+            client.close()
+
+    def broadcast_request(
+        self, request: ReplicaRequest, response_type: type[T]
+    ) -> dict[str, asyncio.Task[T]]:
+        """Start one short call per replica. The caller need not await the tasks."""
+        encoded = msgspec.msgpack.encode(request)
+        timeout_seconds = self._topology.failure_timeout_seconds
+        return {
+            name: self._start_task(self._call_replica(name, encoded, response_type, timeout_seconds))
+            for name in self._clients
+        }
+
+    async def write_to_majority(
+        self, requests: Sequence[ReplicaRequest], response_type: type[T]
+    ) -> dict[str, T]:
+        """Send requests in order to every replica, and return once a majority has accepted all of them.
+
+        Returns each such replica's response to the first request. The other replicas continue meanwhile.
+        """
+        encoded = [msgspec.msgpack.encode(request) for request in requests]
+        pending = {
+            self._start_task(self._write_to_replica(name, encoded, response_type)): name
+            for name in self._clients
+        }
+        responses: dict[str, T] = {}
+        errors: dict[str, GuildhallError] = {}
+        quorum_size = self._topology.quorum_size
+        try:
+            while len(responses) < quorum_size <= len(responses) + len(pending):
+                done, _ = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+                for task in done:
+                    name = pending.pop(task)
+                    try:
+                        responses[name] = task.result()
+                    except GuildhallError as error:
+                        errors[name] = error
+        finally:
+            for task, name in pending.items():
+                self._add_to_backlog(name, task)
+        if len(responses) < quorum_size:
+            refusals = (error for error in errors.values() if not isinstance(error, UnavailableError))
+            raise next(refusals, _combine_errors(f"fewer than {quorum_size} replicas acknowledged", errors))
+        return responses
+
+    async def read_from_any(self, request: ReplicaRequest, response_type: type[T]) -> T:
+        """Return the first answer. Raises UnavailableError when every replica has failed."""
+        errors: dict[str, GuildhallError] = {}
+        while answer := await self._request_first_fragment(request, errors):
+            name, fragment = answer
+            try:
+                response = await receive_response(self._clients[name], fragment, FRAGMENT_TIMEOUT_SECONDS)
+            except UnavailableError as error:
+                errors[name] = error
+            else:
+                self._read_order.sort(key=lambda other: other != name)
+                return msgspec.msgpack.decode(response, type=response_type)
+        if errors and all(isinstance(error, NotFoundError) for error in errors.values()):
+            raise errors.popitem()[1]
+        raise _combine_errors(f"no replica answered {type(request).__name__}", errors)
+
+    async def _request_first_fragment(
+        self, request: ReplicaRequest, errors: dict[str, GuildhallError]
+    ) -> tuple[str, Fragment] | None:
+        """Try the replicas that are not in errors, and add their failures. Returns None if all fail."""
+        encoded = msgspec.msgpack.encode(request)
+        # No head covers an asset, so another replica may hold one that this replica lacks.
+        retryable = (UnavailableError, NotFoundError) if isinstance(request, GetAsset) else UnavailableError
+        delay_seconds = HEDGE_DELAY_SECONDS + 2 * self._topology.round_trip_seconds
+        candidates = deque(name for name in self._read_order if name not in errors)
+        pending: dict[asyncio.Task[Fragment], str] = {}
+        try:
+            while candidates or pending:
+                if candidates:
+                    name = candidates.popleft()
+                    call = send_request(self._clients[name], encoded, FRAGMENT_TIMEOUT_SECONDS)
+                    pending[self._start_task(call)] = name
+                timeout = delay_seconds if candidates else None
+                done, _ = await asyncio.wait(pending, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
+                for task in done:
+                    name = pending.pop(task)
+                    try:
+                        return name, task.result()
+                    except retryable as error:
+                        errors[name] = error
+            return None
+        finally:
+            for task in pending:
+                task.cancel()
+
+    async def _write_to_replica(self, name: str, requests: Sequence[bytes], response_type: type[T]) -> T:
+        async with self._write_locks[name]:
+            responses = [
+                await self._call_replica(name, request, response_type, FRAGMENT_TIMEOUT_SECONDS)
+                for request in requests
+            ]
+        return responses[0]
+
+    async def _call_replica(
+        self, name: str, request: bytes, response_type: type[T], timeout_seconds: float
+    ) -> T:
+        client = self._clients[name]
+        first = await send_request(client, request, timeout_seconds)
+        response = await receive_response(client, first, timeout_seconds)
+        return msgspec.msgpack.decode(response, type=response_type)
+
+    def _add_to_backlog(self, name: str, task: asyncio.Task[Any]) -> None:
+        backlog = self._backlogs[name] = [*(other for other in self._backlogs[name] if not other.done()), task]
+        if len(backlog) > MAX_BACKLOG_LENGTH:
+            backlog.pop(1).cancel()
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._release_task)
+        return task
+
+    def _release_task(self, task: asyncio.Task[Any]) -> None:
+        self._tasks.discard(task)
+        if not task.cancelled():
+            # Marks the exception as retrieved: nobody awaits a call once other replicas have answered.
+            task.exception()
+
+
+def _combine_errors(summary: str, errors: dict[str, GuildhallError]) -> UnavailableError:
+    details = "; ".join(f"{name}: {errors[name]}" for name in sorted(errors))
+    return UnavailableError(f"{summary} ({details})")

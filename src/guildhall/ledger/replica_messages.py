@@ -1,0 +1,121 @@
+"""Requests to a replica. Each docstring names the response."""
+
+from msgspec import Struct
+
+from guildhall.accounting.records import Head, StepPayload
+from guildhall.ledger.store.layout import BlobKind
+
+REPLICA_ROLE = "ledger"
+
+
+class BaseRequest(Struct, frozen=True, tag=True):
+    pass
+
+
+class StorePayloads(BaseRequest, frozen=True):
+    """The replica's incarnation, once the payloads are durable."""
+
+    epoch: int
+    head: Head
+    payloads: list[StepPayload]
+
+
+class AnnounceHead(BaseRequest, frozen=True):
+    """None."""
+
+    head: Head
+
+
+class PutAsset(BaseRequest, frozen=True):
+    """None, once the asset is durable."""
+
+    data: bytes
+
+
+class GetAsset(BaseRequest, frozen=True):
+    """The asset's bytes."""
+
+    sha256: str
+
+
+class GetStatus(BaseRequest, frozen=True):
+    """A ReplicaStatus."""
+
+
+class BaseRead(BaseRequest, frozen=True):
+    """A replica answers only if its chain contains head, and only from the prefix that ends there."""
+
+    head: Head
+
+
+class GetRecords(BaseRead, frozen=True):
+    """A list of encoded records: a prefix of [start_step, end_step), nonempty unless that range is."""
+
+    start_step: int
+    end_step: int
+
+
+class GetBlob(BaseRead, frozen=True):
+    """The blob's bytes."""
+
+    model_version: int
+    kind: BlobKind
+
+
+class GetSnapshot(BaseRead, frozen=True):
+    """The output of encode_snapshot."""
+
+    model_version: int
+
+
+class GetControlState(BaseRead, frozen=True):
+    """The ControlState at head."""
+
+
+class GetProfile(BaseRead, frozen=True):
+    """A Profile."""
+
+    member_id: str
+    profile_version: int
+
+
+class GetBalances(BaseRead, frozen=True):
+    """The output of encode_balances."""
+
+    model_version: int
+
+
+class GetMemberEntries(BaseRead, frozen=True):
+    """MemberEntries with the member's first limit entries from start_step on."""
+
+    member_index: int
+    start_step: int
+    limit: int
+
+
+ReadRequest = (
+    GetRecords | GetBlob | GetSnapshot | GetControlState | GetProfile | GetBalances | GetMemberEntries
+)
+ReplicaRequest = StorePayloads | AnnounceHead | PutAsset | GetAsset | GetStatus | ReadRequest
+
+
+class MemberEntries(Struct, frozen=True):
+    steps: list[int]
+    # The output of encode_entries, with one row per step.
+    entries: bytes
+    # The worker of each row; empty if the record names none.
+    worker_names: list[str]
+
+
+class ReplicaStatus(Struct, frozen=True, kw_only=True):
+    # The latest version that the replica holds and knows to be committed; -1 with an empty disk.
+    model_version: int
+    storage_bytes: int
+    # None while the store is not growing.
+    seconds_until_full: float | None
+    # Why the replica cannot acknowledge steps, with the remedy.
+    pause_reason: str | None
+    # Unix time on the replica's clock.
+    clock_time: float
+    # Segments and assets that wait to be checked or copied from peers; 0 when the replica is complete.
+    pending_repair_count: int = 0

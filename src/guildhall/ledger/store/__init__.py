@@ -1,0 +1,1 @@
+"""The files of one replica: record segments, snapshots, weights, checkpoints and assets."""

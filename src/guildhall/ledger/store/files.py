@@ -1,0 +1,90 @@
+"""Durable file operations below one directory, with an account of the space in use."""
+
+import contextlib
+import logging
+import os
+import time
+from pathlib import Path
+
+from guildhall.durable_files import create_directory, write_file_atomically
+
+# No write lasts this long, so an older temporary file was left by a crash.
+TEMPORARY_FILE_LIFETIME_SECONDS = 3600
+
+logger = logging.getLogger(__name__)
+
+
+def read_file(path: Path) -> bytes:
+    """Return the content of path. A missing or unreadable file reads as empty, which fails every checksum."""
+    try:
+        return path.read_bytes()
+    except FileNotFoundError:
+        return b""
+    except OSError as error:
+        logger.warning("cannot read path=%s: %s", path, error)
+        return b""
+
+
+def list_names(directory: Path) -> set[str]:
+    """Return the entry names of directory; none if it is missing or unreadable."""
+    try:
+        return set(os.listdir(directory))
+    except OSError:
+        return set()
+
+
+def evict_cached_pages(directory: Path) -> None:
+    """Make the next read of each file in directory reach the disk instead of the page cache."""
+    for name in list_names(directory):
+        with contextlib.suppress(OSError), (directory / name).open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+class FileTree:
+    """Any thread may write. Only one thread may call measure_size."""
+
+    def __init__(self) -> None:
+        self._directory_sizes: dict[Path, int] = {}
+        self._changed_directories: set[Path] = set()
+
+    def mark_changed(self, directory: Path) -> None:
+        self._changed_directories.add(directory)
+
+    def replace_file(self, path: Path, data: bytes) -> None:
+        create_directory(path.parent)
+        write_file_atomically(path, data, mode=0o600)
+        self.mark_changed(path.parent)
+
+    def append_to_file(self, path: Path, data: bytes, expected_size: int) -> bool:
+        """Durably append data. Returns False, without writing, unless path has expected_size bytes."""
+        try:
+            with path.open("r+b") as file:
+                if file.seek(0, os.SEEK_END) != expected_size:
+                    return False
+                file.write(data)
+                file.flush()
+                os.fsync(file.fileno())
+        except FileNotFoundError:
+            return False
+        self.mark_changed(path.parent)
+        return True
+
+    def delete_file(self, path: Path) -> None:
+        path.unlink(missing_ok=True)
+        self.mark_changed(path.parent)
+
+    def delete_temporary_files(self, directory: Path) -> None:
+        for path in directory.glob(".*.tmp"):
+            with contextlib.suppress(FileNotFoundError):
+                if time.time() - path.stat().st_mtime > TEMPORARY_FILE_LIFETIME_SECONDS:
+                    self.delete_file(path)
+
+    def measure_size(self) -> int:
+        """Return the total size in bytes. Lists only the directories that changed since the last call."""
+        for _ in range(len(self._changed_directories)):
+            directory = self._changed_directories.pop()
+            self._directory_sizes[directory] = 0
+            for name in list_names(directory):
+                with contextlib.suppress(OSError):
+                    self._directory_sizes[directory] += os.path.getsize(os.path.join(directory, name))
+        return sum(self._directory_sizes.values())

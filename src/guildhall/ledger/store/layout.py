@@ -1,0 +1,53 @@
+"""How model versions map to segments, and the frames that segment and snapshot files consist of.
+
+A frame is a magic number with the format version, the body length, the body's CRC-32 and the body.
+"""
+
+import struct
+import zlib
+from collections.abc import Iterable
+from typing import Literal
+
+from guildhall.accounting.records import CHECKPOINT_INTERVAL, StepRecord
+
+# Also the snapshot interval, and so the most records that a read replays.
+STEPS_PER_SEGMENT = 256
+FRAME_MAGIC = b"GHL1"
+FRAME_HEADER = struct.Struct("<4sII")
+
+BlobKind = Literal["weights", "checkpoint"]
+
+
+def get_segment_index(model_version: int) -> int:
+    """Segment 0 holds only the genesis record; segment k ends at model version k * STEPS_PER_SEGMENT."""
+    return -(-model_version // STEPS_PER_SEGMENT)
+
+
+def get_segment_versions(segment_index: int) -> range:
+    last_version = segment_index * STEPS_PER_SEGMENT
+    return range(max(0, last_version - STEPS_PER_SEGMENT + 1), last_version + 1)
+
+
+def list_blob_kinds(model_version: int) -> tuple[BlobKind, ...]:
+    return ("weights",) if model_version % CHECKPOINT_INTERVAL else ("weights", "checkpoint")
+
+
+def get_blob_digest(record: StepRecord, kind: BlobKind) -> str | None:
+    return record.weights_sha256 if kind == "weights" else record.checkpoint_sha256
+
+
+def encode_frames(bodies: Iterable[bytes]) -> bytes:
+    return b"".join(FRAME_HEADER.pack(FRAME_MAGIC, len(body), zlib.crc32(body)) + body for body in bodies)
+
+
+def decode_frames(data: bytes) -> list[bytes]:
+    """Return the bodies before the first torn or corrupt frame."""
+    bodies, offset = [], 0
+    while offset + FRAME_HEADER.size <= len(data):
+        magic, size, checksum = FRAME_HEADER.unpack_from(data, offset)
+        offset += FRAME_HEADER.size + size
+        body = data[offset - size : offset]
+        if magic != FRAME_MAGIC or len(body) != size or zlib.crc32(body) != checksum:
+            break
+        bodies.append(body)
+    return bodies

@@ -1,0 +1,134 @@
+"""Everything that a prefix of the chain implies. A snapshot is the stored form of one such state."""
+
+import zlib
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from guildhall.accounting import events
+from guildhall.accounting.balances import Balances, decode_balances, encode_balances
+from guildhall.accounting.control import ControlState, apply_events
+from guildhall.accounting.entries import decode_entries
+from guildhall.accounting.records import GENESIS_STEP, Head, StepRecord, compute_sha256, decode_record
+from guildhall.errors import IntegrityError
+from guildhall.ledger.store.retention import RetentionPeriod
+
+SNAPSHOT_FORMAT_VERSION = 1
+
+
+@dataclass(frozen=True, kw_only=True, eq=False)
+class LedgerState:
+    head: Head
+    # The last record of the prefix, decoded and encoded.
+    record: StepRecord
+    encoded_record: bytes
+    control: ControlState
+    balances: Balances
+    # The number of entries so far, by member index.
+    entry_counts: NDArray[np.int64]
+    # The SHA-256 of every validation set and probe that an event has named.
+    assets: frozenset[str]
+    # The retention policies that were replaced, each with the last model version at which it applied.
+    past_retention: tuple[RetentionPeriod, ...]
+
+    @property
+    def model_version(self) -> int:
+        return self.head.model_version
+
+
+class _Snapshot(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: int = SNAPSHOT_FORMAT_VERSION
+    record: bytes
+    control: ControlState
+    balances: bytes
+    entry_counts: list[int]
+    assets: list[str]
+    past_retention: tuple[RetentionPeriod, ...]
+
+
+def advance_state(parent: LedgerState | None, encoded_record: bytes) -> LedgerState:
+    """Return the state after encoded_record. Raises IntegrityError unless it is the successor of parent.
+
+    parent is None for the genesis record.
+    """
+    record = decode_record(encoded_record)
+    expected_step, expected_hash = (parent.model_version, parent.head.hash) if parent else (GENESIS_STEP, "")
+    if (record.step, record.parent_hash) != (expected_step, expected_hash):
+        raise IntegrityError(
+            f"record has step={record.step} and parent_hash={record.parent_hash!r}; "
+            f"expected {expected_step} and {expected_hash!r}"
+        )
+    control = apply_events(parent.control if parent else None, record.events)
+    entries = decode_entries(record.entries)
+    if (entries["member_index"] >= len(control.members)).any():
+        raise IntegrityError(f"step={record.step} has an entry beyond member_count={len(control.members)}")
+    entry_counts = np.bincount(entries["member_index"], minlength=len(control.members))
+    past_retention = parent.past_retention if parent else ()
+    if parent:
+        entry_counts[: len(parent.entry_counts)] += parent.entry_counts
+        if parent.control.retention != control.retention:
+            past_retention += (RetentionPeriod(parent.control.retention, parent.model_version),)
+    return LedgerState(
+        head=_create_head(record, encoded_record),
+        record=record,
+        encoded_record=encoded_record,
+        control=control,
+        balances=(parent.balances if parent else Balances.create_empty()).add_entries(entries),
+        entry_counts=entry_counts,
+        assets=_add_assets(parent.assets if parent else frozenset(), record),
+        past_retention=past_retention,
+    )
+
+
+def list_current_assets(control: ControlState) -> set[str]:
+    """Return the SHA-256 of the validation set and of each probe in control."""
+    return {control.validation_set, *(skill.probe for skill in control.skills.values())}
+
+
+def encode_snapshot(state: LedgerState) -> bytes:
+    snapshot = _Snapshot(
+        record=state.encoded_record,
+        control=state.control,
+        balances=encode_balances(state.balances),
+        entry_counts=state.entry_counts.tolist(),
+        assets=sorted(state.assets),
+        past_retention=state.past_retention,
+    )
+    return zlib.compress(msgspec.msgpack.encode(snapshot), level=1)
+
+
+def decode_snapshot(data: bytes) -> LedgerState:
+    try:
+        snapshot = msgspec.msgpack.decode(zlib.decompress(data), type=_Snapshot)
+    except (zlib.error, msgspec.DecodeError) as error:
+        raise IntegrityError(f"snapshot cannot be decoded: {error}") from error
+    if snapshot.format_version != SNAPSHOT_FORMAT_VERSION:
+        raise IntegrityError(
+            f"snapshot has format_version={snapshot.format_version}; expected {SNAPSHOT_FORMAT_VERSION}"
+        )
+    record = decode_record(snapshot.record)
+    return LedgerState(
+        head=_create_head(record, snapshot.record),
+        record=record,
+        encoded_record=snapshot.record,
+        control=snapshot.control,
+        balances=decode_balances(snapshot.balances),
+        entry_counts=np.array(snapshot.entry_counts, np.int64),
+        assets=frozenset(snapshot.assets),
+        past_retention=snapshot.past_retention,
+    )
+
+
+def _create_head(record: StepRecord, encoded_record: bytes) -> Head:
+    return Head(record.model_version, compute_sha256(encoded_record), record.control_sequence)
+
+
+def _add_assets(assets: frozenset[str], record: StepRecord) -> frozenset[str]:
+    for event in record.events:
+        if isinstance(event.change, events.CooperativeCreated | events.ValidationSetReplaced):
+            assets |= {event.change.validation_set}
+        elif isinstance(event.change, events.SkillRegistered):
+            assets |= {event.change.probe}
+    return assets

@@ -1,0 +1,163 @@
+"""The step store on disk. Every read is verified, and every write is durable when it returns.
+
+store/segments/INDEX/records         one frame per step record
+store/segments/INDEX/snapshot        the state after the segment, written once its last step is committed
+store/segments/INDEX/KIND-VERSION    weights and checkpoints
+store/assets/SHA256                  validation sets and probes
+"""
+
+import contextlib
+import re
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from guildhall.accounting.records import StepRecord, compute_sha256, decode_record
+from guildhall.errors import IntegrityError, InvalidInputError
+from guildhall.ledger.store.files import FileTree, evict_cached_pages, list_names, read_file
+from guildhall.ledger.store.layout import (
+    FRAME_HEADER,
+    BlobKind,
+    decode_frames,
+    encode_frames,
+    get_blob_digest,
+    get_segment_index,
+    get_segment_versions,
+    list_blob_kinds,
+)
+from guildhall.ledger.store.retention import Retention
+from guildhall.ledger.store.state import LedgerState, decode_snapshot, encode_snapshot
+
+RECORDS_FILE = "records"
+SNAPSHOT_FILE = "snapshot"
+
+
+class StepStore:
+    """Reads return None for missing or damaged data; writes raise OSError.
+
+    A segment is open until it has a snapshot, and sealed afterward. One thread writes the open segments.
+    Any thread may read, and may write blobs, assets and sealed segments.
+    """
+
+    def __init__(self, data_directory: Path) -> None:
+        self._segments_directory = data_directory / "store" / "segments"
+        self._assets_directory = data_directory / "store" / "assets"
+        self._files = FileTree()
+        # The records that this process has synchronized, by open segment.
+        self._durable_records: dict[int, list[bytes]] = {}
+        self._files.mark_changed(self._assets_directory)
+        for segment_index in self._list_segments():
+            self._files.mark_changed(self._get_directory(segment_index))
+
+    def measure_size(self) -> int:
+        return self._files.measure_size()
+
+    def read_segment(self, segment_index: int) -> list[bytes]:
+        """Return the records before the first damaged frame. The caller verifies the chain."""
+        return decode_frames(read_file(self._get_directory(segment_index) / RECORDS_FILE))
+
+    def write_segment(self, segment_index: int, records: Sequence[bytes]) -> None:
+        """Make records the content of an open segment, by appending when they extend its content."""
+        path = self._get_directory(segment_index) / RECORDS_FILE
+        # A failure leaves the entry removed, so the next write replaces the file. Repeating a failed fsync
+        # would report success although the kernel has dropped the pages.
+        durable = self._durable_records.pop(segment_index, [])
+        size = sum(FRAME_HEADER.size + len(record) for record in durable)
+        is_extension = bool(durable) and list(records[: len(durable)]) == durable
+        if not (
+            is_extension and self._files.append_to_file(path, encode_frames(records[len(durable) :]), size)
+        ):
+            self._files.replace_file(path, encode_frames(records))
+        self._durable_records[segment_index] = list(records)
+
+    def repair_open_segments(self) -> None:
+        """Rewrite each open segment whose file differs from what this process wrote."""
+        for segment_index, records in list(self._durable_records.items()):
+            if self.read_segment(segment_index) != records:
+                self.replace_segment(segment_index, records)
+
+    def replace_segment(self, segment_index: int, records: Sequence[bytes]) -> None:
+        self._files.replace_file(self._get_directory(segment_index) / RECORDS_FILE, encode_frames(records))
+
+    def read_sealed_segment(self, segment_index: int, last_hash: str) -> list[bytes] | None:
+        """Return all records of the segment if they form a hash chain that ends in last_hash."""
+        records = self.read_segment(segment_index)
+        for record in reversed(records):
+            if compute_sha256(record) != last_hash:
+                return None
+            last_hash = decode_record(record).parent_hash
+        return records if len(records) == len(get_segment_versions(segment_index)) else None
+
+    def read_snapshot(self, segment_index: int) -> LedgerState | None:
+        for body in decode_frames(read_file(self._get_directory(segment_index) / SNAPSHOT_FILE)):
+            with contextlib.suppress(IntegrityError):
+                state = decode_snapshot(body)
+                if state.model_version == get_segment_versions(segment_index)[-1]:
+                    return state
+        return None
+
+    def read_latest_snapshot(self) -> LedgerState | None:
+        return next(filter(None, map(self.read_snapshot, reversed(self._list_segments()))), None)
+
+    def write_snapshot(self, state: LedgerState) -> None:
+        """Seal the segment that ends at the committed state."""
+        segment_index = get_segment_index(state.model_version)
+        path = self._get_directory(segment_index) / SNAPSHOT_FILE
+        self._files.replace_file(path, encode_frames([encode_snapshot(state)]))
+        for open_index in list(self._durable_records):
+            if open_index <= segment_index:
+                self._durable_records.pop(open_index, None)
+
+    def has_sealed_files(self, segment_index: int) -> bool:
+        directory = self._get_directory(segment_index)
+        return (directory / RECORDS_FILE).exists() and (directory / SNAPSHOT_FILE).exists()
+
+    def read_blob(self, record: StepRecord, kind: BlobKind) -> bytes | None:
+        data = read_file(self._get_blob_path(record.model_version, kind))
+        return data if compute_sha256(data) == get_blob_digest(record, kind) else None
+
+    def write_blob(self, record: StepRecord, kind: BlobKind, data: bytes) -> None:
+        self._files.replace_file(self._get_blob_path(record.model_version, kind), data)
+
+    def list_missing_blobs(self, segment_index: int) -> list[tuple[int, BlobKind]]:
+        """Return the model version and kind of each blob of the segment that has no file."""
+        return [(version, kind) for version, kind, exists in self._scan_blobs(segment_index) if not exists]
+
+    def delete_expired_blobs(self, segment_index: int, retention: Retention) -> None:
+        for version, kind, exists in self._scan_blobs(segment_index):
+            if exists and not retention.is_retained(version):
+                self._files.delete_file(self._get_blob_path(version, kind))
+
+    def read_asset(self, sha256: str) -> bytes | None:
+        if not re.fullmatch("[0-9a-f]{64}", sha256):
+            raise InvalidInputError(f"sha256={sha256[:80]!r} is not 64 lowercase hexadecimal digits")
+        data = read_file(self._assets_directory / sha256)
+        return data if data and compute_sha256(data) == sha256 else None
+
+    def write_asset(self, data: bytes) -> None:
+        self._files.replace_file(self._assets_directory / compute_sha256(data), data)
+
+    def prepare_scrub(self, segment_index: int) -> None:
+        """Evict the segment's files from the page cache, and delete temporary files that a crash left."""
+        directory = self._get_directory(segment_index)
+        evict_cached_pages(directory)
+        self._files.delete_temporary_files(directory)
+        self._files.mark_changed(directory)
+
+    def _scan_blobs(self, segment_index: int) -> Iterator[tuple[int, BlobKind, bool]]:
+        names = list_names(self._get_directory(segment_index))
+        for version in get_segment_versions(segment_index):
+            for kind in list_blob_kinds(version):
+                yield version, kind, _format_blob_name(version, kind) in names
+
+    def _list_segments(self) -> list[int]:
+        return sorted(int(name) for name in list_names(self._segments_directory) if name.isdecimal())
+
+    def _get_directory(self, segment_index: int) -> Path:
+        return self._segments_directory / f"{segment_index:08d}"
+
+    def _get_blob_path(self, model_version: int, kind: BlobKind) -> Path:
+        return self._get_directory(get_segment_index(model_version)) / _format_blob_name(model_version, kind)
+
+
+def _format_blob_name(model_version: int, kind: BlobKind) -> str:
+    return f"{kind}-{model_version}.safetensors"
