@@ -1,0 +1,93 @@
+"""Tokenized samples, in memory and in the stored form of validation sets and probes."""
+
+from dataclasses import dataclass
+
+import numpy as np
+import safetensors.numpy
+from numpy.typing import NDArray
+
+from guildhall.accounting.manifest import ModelSpec
+from guildhall.errors import InvalidInputError
+
+BATCH_FORMAT_VERSION = 1
+Indexes = NDArray[np.int64]
+IntArray = NDArray[np.int32]
+
+
+@dataclass(frozen=True, eq=False)
+class Batch:
+    # Shape [sample_count, sequence_length]. Row i is zero from column lengths[i] on.
+    tokens: IntArray
+    lengths: IntArray
+    # Indexes into ModelSpec.tasks, and into that task's labels.
+    tasks: IntArray
+    labels: IntArray
+
+    def __len__(self) -> int:
+        return len(self.tokens)
+
+    def __getitem__(self, rows: slice | Indexes) -> "Batch":
+        return Batch(self.tokens[rows], self.lengths[rows], self.tasks[rows], self.labels[rows])
+
+
+def encode_batch(batch: Batch) -> bytes:
+    columns = {name: np.ascontiguousarray(column, np.int32) for name, column in vars(batch).items()}
+    return safetensors.numpy.save(columns | {"format_version": np.array([BATCH_FORMAT_VERSION], np.int32)})
+
+
+def decode_batch(data: bytes) -> Batch:
+    """Raise InvalidInputError unless data is a well-formed batch. validate_batch checks the values."""
+    try:
+        columns = safetensors.numpy.load(data)
+        format_version = columns.pop("format_version").item()
+        if format_version != BATCH_FORMAT_VERSION:
+            raise ValueError(f"format_version={format_version}; expected {BATCH_FORMAT_VERSION}")
+        batch = Batch(**columns)
+    except (safetensors.SafetensorError, KeyError, TypeError, ValueError) as error:
+        raise InvalidInputError(f"batch cannot be decoded: {error}") from error
+    for name, column in columns.items():
+        expected_rank = 2 if name == "tokens" else 1
+        if (column.dtype, column.ndim, column.shape[:1]) != (np.int32, expected_rank, batch.tokens.shape[:1]):
+            raise InvalidInputError(
+                f"batch column={name!r} has dtype={column.dtype} and shape={column.shape}; "
+                f"expected int32 with {expected_rank} dimensions and one row per sample"
+            )
+    return batch
+
+
+def validate_batch(spec: ModelSpec, batch: Batch) -> None:
+    """Raise InvalidInputError unless the model of spec can evaluate batch."""
+    if len(batch) == 0 or batch.tokens.shape[1] != spec.sequence_length:
+        raise InvalidInputError(
+            f"tokens have shape={batch.tokens.shape}; "
+            f"expected at least one row of sequence_length={spec.sequence_length}"
+        )
+    if batch.tokens.min() < 0 or batch.tokens.max() >= spec.vocabulary_size:
+        raise InvalidInputError(f"a token is outside [0, vocabulary_size={spec.vocabulary_size})")
+    if batch.lengths.min() < 1 or batch.lengths.max() > spec.sequence_length:
+        raise InvalidInputError(f"a length is outside [1, sequence_length={spec.sequence_length}]")
+    validate_targets(spec, batch.tasks, batch.labels)
+
+
+def validate_targets(spec: ModelSpec, tasks: IntArray, labels: IntArray) -> None:
+    """Raise InvalidInputError unless every (task, label) pair of indexes exists in spec."""
+    if ((tasks < 0) | (tasks >= len(spec.tasks))).any():
+        raise InvalidInputError(f"a task index is outside [0, task_count={len(spec.tasks)})")
+    if ((labels < 0) | (labels >= count_labels(spec)[tasks])).any():
+        raise InvalidInputError("a label index is outside the labels of its task")
+
+
+def count_labels(spec: ModelSpec) -> Indexes:
+    """Return the number of labels of each task."""
+    return np.array([len(task.labels) for task in spec.tasks], np.int64)
+
+
+def count_shared_samples(first: Batch, second: Batch) -> int:
+    """Return how many samples of first have the tokens and task of a sample of second, with any label."""
+    second_keys = set(_list_sample_keys(second))
+    return sum(key in second_keys for key in _list_sample_keys(first))
+
+
+def _list_sample_keys(batch: Batch) -> list[tuple[int, bytes]]:
+    rows = zip(batch.tokens, batch.lengths, batch.tasks, strict=True)
+    return [(int(task), tokens[:length].tobytes()) for tokens, length, task in rows]

@@ -1,0 +1,29 @@
+"""The dataset interface through which an agent reads its private samples."""
+
+from pathlib import Path
+from typing import Protocol
+
+from guildhall.accounting.manifest import ModelSpec
+from guildhall.config import FileSource, SyntheticSource
+from guildhall.data.batch import Batch, Indexes
+from guildhall.data.synthetic import SyntheticDataset
+from guildhall.errors import GuildhallError, InvalidInputError
+
+
+class DatasetChangedError(GuildhallError):
+    """A file changed after the dataset was opened."""
+
+
+class Dataset(Protocol):
+    sample_count: int
+    # A SHA-256 digest that changes whenever a sample does.
+    digest: str
+
+    def read_batch(self, indexes: Indexes) -> Batch:
+        """Return the samples at indexes, in that order. Raises DatasetChangedError."""
+
+
+def open_dataset(source: SyntheticSource | FileSource, spec: ModelSpec, cache_directory: Path) -> Dataset:
+    if isinstance(source, SyntheticSource):
+        return SyntheticDataset(source, spec)
+    raise InvalidInputError("file sources are not supported")

@@ -1,0 +1,123 @@
+"""Evaluation of a member's rules on its update, at the model version that the update would change."""
+
+import functools
+import logging
+import math
+from collections.abc import Callable, Sequence
+
+import numpy as np
+
+from guildhall.accounting.entries import Reason, Status
+from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxSkillLoss, MaxUpdateNorm, Rule
+from guildhall.accounting.weights import Vector
+from guildhall.learning.evaluation import FloatVector, LossEvaluator
+from guildhall.learning.verdict import PASSED, Verdict
+
+logger = logging.getLogger(__name__)
+
+# A float32 result this close to the limit is evaluated again in float64; see journal/veto-precision.md.
+# The first is relative to max(1, probe loss), the second to the product of the gradient and update norms.
+MEASURED_GAIN_MARGIN = 4e-6
+DIRECTIONAL_GAIN_MARGIN = 1e-4
+
+_VETO_REASONS = {
+    MaxSkillGain: Reason.MAX_SKILL_GAIN,
+    MaxSkillLoss: Reason.MAX_SKILL_LOSS,
+    MaxUpdateNorm: Reason.MAX_UPDATE_NORM,
+    DenyAll: Reason.DENY_ALL,
+}
+
+
+class UpdateFilter:
+    """Filters the updates of one step. Each skill's loss and gradient at weights are computed once."""
+
+    def __init__(self, weights: Vector, get_evaluator: Callable[[str], LossEvaluator]) -> None:
+        self._weights = weights
+        self._get_evaluator = get_evaluator
+        self._baselines: dict[str, _SkillBaseline] = {}
+
+    def evaluate_rules(self, update: Vector, rules: Sequence[Rule]) -> Verdict:
+        """Return the verdict of the first rule that rejects update or cannot be evaluated, or PASSED."""
+        for rule_index, rule in enumerate(rules):
+            try:
+                measurement = self._find_violation(update, rule)
+            except Exception as error:
+                # The model is user code that may raise anything, and no failure may let an update pass.
+                logger.warning("rule_index=%d cannot be evaluated: %r", rule_index, error)
+                return Verdict(Status.SKIPPED, Reason.RULE_ERROR, rule_index)
+            if measurement is not None:
+                return Verdict(Status.VETOED, _VETO_REASONS[type(rule)], rule_index, measurement)
+        return PASSED
+
+    def _find_violation(self, update: Vector, rule: Rule) -> float | None:
+        """Return the measurement that exceeds the limit of rule, or None if update passes."""
+        match rule:
+            case DenyAll():
+                return 0.0
+            case MaxUpdateNorm(limit):
+                norm = _compute_norm(update)
+                return norm if _exceeds_limit(norm, limit) else None
+            case MaxSkillGain(skill, limit):
+                return self._get_baseline(skill).find_violation(update, 1, limit)
+            case MaxSkillLoss(skill, limit):
+                return self._get_baseline(skill).find_violation(update, -1, limit)
+
+    def _get_baseline(self, skill: str) -> "_SkillBaseline":
+        if skill not in self._baselines:
+            self._baselines[skill] = _SkillBaseline(self._get_evaluator(skill), self._weights)
+        return self._baselines[skill]
+
+
+class _SkillBaseline:
+    """A probe's loss and gradient at the parent model. sign is 1 to measure a gain and -1 for a loss."""
+
+    def __init__(self, evaluator: LossEvaluator, weights: Vector) -> None:
+        self._evaluator = evaluator
+        self._weights = weights
+        self._loss, self._gradient = evaluator.compute_gradient(weights)
+        self._gradient_norm = _compute_norm(self._gradient)
+
+    def find_violation(self, update: Vector, sign: int, limit: float) -> float | None:
+        # The directional change costs one dot product, and the measured change a pass over the probe.
+        for compute_change in self._compute_directional_change, self._compute_measured_change:
+            change = compute_change(update, sign, limit)
+            if _exceeds_limit(change, limit):
+                return change
+        return None
+
+    def _compute_directional_change(self, update: Vector, sign: int, limit: float) -> float:
+        change = -sign * _compute_dot_product(self._gradient, update)
+        if abs(change - limit) <= DIRECTIONAL_GAIN_MARGIN * self._gradient_norm * _compute_norm(update):
+            return -sign * _compute_dot_product(self._float64_gradient, update)
+        return change
+
+    def _compute_measured_change(self, update: Vector, sign: int, limit: float) -> float:
+        loss = self._evaluator.compute_loss(self._weights + update)
+        change = sign * (self._loss - loss)
+        if abs(change - limit) < MEASURED_GAIN_MARGIN * max(1, self._loss, loss):
+            loss = self._evaluator.compute_loss_float64(self._weights.astype(np.float64) + update)
+            return sign * (self._float64_loss - loss)
+        return change
+
+    @functools.cached_property
+    def _float64_loss(self) -> float:
+        return self._evaluator.compute_loss_float64(self._weights)
+
+    @functools.cached_property
+    def _float64_gradient(self) -> FloatVector:
+        return self._evaluator.compute_gradient_float64(self._weights)[1]
+
+
+def _exceeds_limit(measurement: float, limit: float) -> bool:
+    if not math.isfinite(measurement - limit):
+        raise FloatingPointError(f"measurement={measurement} cannot be compared with limit={limit}")
+    return measurement > limit
+
+
+def _compute_dot_product(first: FloatVector, second: FloatVector) -> float:
+    """Accumulate in float64, without the thread pool that BLAS would use."""
+    return float(np.einsum("i,i", first, second, dtype=np.float64))
+
+
+def _compute_norm(vector: FloatVector) -> float:
+    return math.sqrt(_compute_dot_product(vector, vector))

@@ -1,0 +1,56 @@
+"""The computations of one visit: the encoder's two passes on the agent, and the trunk on the worker."""
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+
+from guildhall.accounting.weights import Vector
+from guildhall.data.batch import Batch, IntArray, validate_targets
+from guildhall.errors import InvalidInputError
+from guildhall.models.flat import FlatModel
+
+# Activations or their gradient, with shape [sample_count, *cut_shape].
+CutTensor = NDArray[np.float32]
+
+
+class EncoderPass:
+    """A forward pass that awaits its cut gradient. It copies encoder_weights, so passes may interleave."""
+
+    def __init__(self, model: FlatModel, encoder_weights: Vector, batch: Batch, seed: int) -> None:
+        _check_shape("encoder_weights", encoder_weights.shape, (model.encoder_parameter_count,))
+        self._weights = torch.tensor(encoder_weights, requires_grad=True)
+        self._output = model.run_encoder(self._weights, batch, dropout_seed=seed)
+        self.activations: CutTensor = self._output.detach().numpy().copy()
+
+    def run_backward(self, cut_gradient: CutTensor) -> Vector:
+        """Return the encoder gradient, summed over samples. Call this at most once."""
+        _check_shape("cut_gradient", cut_gradient.shape, self.activations.shape)
+        if not self._output.requires_grad:
+            return np.zeros(len(self._weights), np.float32)
+        return torch.autograd.grad(self._output, self._weights, torch.tensor(cut_gradient))[0].numpy()
+
+
+def run_trunk(
+    model: FlatModel, weights: Vector, activations: CutTensor, tasks: IntArray, labels: IntArray, seed: int
+) -> tuple[CutTensor, Vector]:
+    """Return the gradients of the summed loss with respect to activations and to weights.
+
+    The encoder prefix of the second is zero except at parameters tied across the cut; the caller adds the
+    encoder gradient to it. Dropout uses seed + 1, so that its masks are independent of the encoder's.
+    Raises InvalidInputError for a wrong shape, task or label, and for values that are not finite.
+    """
+    _check_shape("activations", activations.shape, (len(tasks), *model.cut_shape))
+    _check_shape("labels", labels.shape, tasks.shape)
+    validate_targets(model.spec, tasks, labels)
+    cut, parameters = torch.tensor(activations, requires_grad=True), torch.tensor(weights, requires_grad=True)
+    loss = model.sum_losses(model.run_trunk(parameters, cut, tasks, dropout_seed=seed + 1), tasks, labels)
+    gradients = torch.autograd.grad(loss, (cut, parameters), materialize_grads=True)
+    cut_gradient, gradient = (tensor.detach().contiguous().numpy() for tensor in gradients)
+    if not (np.isfinite(activations).all() and np.isfinite(cut_gradient).all()):
+        raise InvalidInputError("activations are not finite, or overflow in the trunk")
+    return cut_gradient, gradient
+
+
+def _check_shape(name: str, shape: tuple[int, ...], expected_shape: tuple[int, ...]) -> None:
+    if shape != expected_shape:
+        raise InvalidInputError(f"{name} has shape={shape}; expected {expected_shape}")

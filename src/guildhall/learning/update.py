@@ -1,0 +1,73 @@
+"""The optimizer: RMSProp with a scale fixed before each step, per-member clipping and no momentum."""
+
+import math
+
+import numpy as np
+
+from guildhall.accounting.entries import Entries, Status
+from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.weights import Checkpoint, Vector
+from guildhall.errors import InvalidInputError
+from guildhall.learning.planner import advance_cursors
+
+
+def get_learning_rate(policy: TrainingPolicy, step: int) -> float:
+    """Return the learning rate of step. The schedule is constant."""
+    return policy.learning_rate
+
+
+def create_second_moment(validation_gradient: Vector) -> Vector:
+    """Return the initial second moment: the squared gradient of the validation loss, plus its mean."""
+    squares = np.square(validation_gradient, dtype=np.float64)
+    return np.asarray(squares + squares.mean(), np.float32)
+
+
+def compute_scale(policy: TrainingPolicy, second_moment: Vector) -> Vector:
+    return np.float32(1) / (np.sqrt(second_moment) + np.float32(policy.epsilon))
+
+
+def build_update(
+    gradient: Vector,
+    scale: Vector,
+    policy: TrainingPolicy,
+    learning_rate: float,
+    sample_count: int,
+    batch_size: int,
+) -> Vector:
+    """Return the clipped update for a gradient that is summed over sample_count samples.
+
+    Raises InvalidInputError if gradient is not finite, or the squared norm of the update overflows float32.
+    """
+    with np.errstate(over="ignore", invalid="ignore"):
+        update = gradient * scale
+        update *= np.float32(-learning_rate / batch_size)
+        norm = math.sqrt(np.square(update).sum())
+    if not math.isfinite(norm):
+        raise InvalidInputError(f"gradient is not finite or overflows float32: the update has norm={norm}")
+    max_norm = policy.clip_factor * learning_rate * math.sqrt(len(update) * int(sample_count) / batch_size)
+    if norm > max_norm:
+        update *= np.float32(max_norm / norm)
+    return update
+
+
+def advance_checkpoint(
+    checkpoint: Checkpoint,
+    policy: TrainingPolicy,
+    weights: Vector,
+    next_weights: Vector,
+    entries: Entries,
+    learning_rate: float,
+    batch_size: int,
+) -> Checkpoint:
+    """Return the checkpoint after the step that turned weights into next_weights.
+
+    Every input is in the ledger and every operation is elementwise and correctly rounded, so a replay on
+    any machine gives the same bits.
+    """
+    second_moment = checkpoint.second_moment
+    if applied_sample_count := int(entries["sample_count"][entries["status"] == Status.APPLIED].sum()):
+        step_sizes = np.float32(learning_rate) * compute_scale(policy, second_moment)
+        squared_gradient = np.square((next_weights - weights) / step_sizes)
+        decay = np.float32(1 - policy.second_moment_rate * applied_sample_count / batch_size)
+        second_moment = decay * second_moment + np.float32(policy.second_moment_rate) * squared_gradient
+    return Checkpoint(second_moment, advance_cursors(checkpoint.cursors, entries))

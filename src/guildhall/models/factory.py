@@ -1,0 +1,53 @@
+"""Construction of the model that a ModelSpec describes, from locally installed code."""
+
+import functools
+import pkgutil
+
+import msgspec
+import torch
+
+from guildhall.accounting.manifest import ModelSpec
+from guildhall.data.hashing import derive_seed
+from guildhall.errors import InvalidInputError
+from guildhall.models.flat import FlatModel
+from guildhall.models.split import ModelFactory, SplitModel
+from guildhall.models.validation import validate_module
+
+BUILT_IN_FACTORIES = {
+    "standin": "guildhall.models.standin:create_standin",
+    "huggingface": "guildhall.models.huggingface:create_lora_model",
+}
+
+
+def build_model(spec: ModelSpec) -> FlatModel:
+    """Return the validated model. Equal specs share one instance, also with processes forked later.
+
+    This imports the module that spec.factory names, so spec must come from a source that the caller trusts.
+    """
+    return _build_cached_model(msgspec.json.encode(spec, order="sorted"))
+
+
+@functools.lru_cache(maxsize=4)
+def _build_cached_model(encoded_spec: bytes) -> FlatModel:
+    spec = msgspec.json.decode(encoded_spec, type=ModelSpec)
+    factory = _import_factory(spec.factory)
+    torch.default_generator.manual_seed(derive_seed("initialization", spec.seed))
+    module = factory(spec)
+    if not isinstance(module, SplitModel):
+        raise InvalidInputError(
+            f"model factory={spec.factory!r} returned {type(module).__name__}; expected SplitModel"
+        )
+    validate_module(module, spec)
+    return FlatModel(module, spec)
+
+
+def _import_factory(name: str) -> ModelFactory:
+    if name not in BUILT_IN_FACTORIES and ":" not in name:
+        raise InvalidInputError(
+            f"model factory={name!r} is neither one of {list(BUILT_IN_FACTORIES)} nor 'package.module:function'"
+        )
+    try:
+        factory: ModelFactory = pkgutil.resolve_name(BUILT_IN_FACTORIES.get(name, name))
+    except (ImportError, AttributeError, ValueError) as error:
+        raise InvalidInputError(f"model factory={name!r} cannot be imported: {error}") from error
+    return factory

@@ -1,0 +1,100 @@
+"""Checks that a module's gradient is a sum over samples and that its parameters are its only state."""
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+from torch.nn.modules.batchnorm import _BatchNorm
+
+from guildhall.accounting.manifest import ModelSpec
+from guildhall.data.batch import Batch, count_labels
+from guildhall.data.synthetic import create_validation_set
+from guildhall.errors import InvalidInputError
+from guildhall.models.flat import create_inputs, hash_tensor, list_tensors, list_trainable_parameters
+from guildhall.models.split import SplitModel
+
+
+def validate_module(module: SplitModel, spec: ModelSpec) -> None:
+    """Raise InvalidInputError, naming the layer or tensor, unless traversal learning can train module."""
+    _check_structure(module)
+    samples = create_validation_set(spec, 0, 5)
+    # The two batches have only their first sample in common.
+    batches = samples[np.array([0, 1, 2])], samples[np.array([0, 3, 4])]
+    hashes = {name: hash_tensor(tensor) for name, tensor in list_tensors(module).items()}
+    for is_training in True, False:
+        module.train(is_training)
+        first_outputs, second_outputs = (_record_outputs(module, batch) for batch in batches)
+        _check_interface(first_outputs, spec)
+        _check_sample_independence(module, first_outputs, second_outputs)
+    for name, tensor in list_tensors(module).items():
+        if hash_tensor(tensor) != hashes.get(name):
+            raise InvalidInputError(
+                f"{_describe_layer(module, name.rpartition('.')[0])} modifies tensor={name!r} during the "
+                "forward pass; such state would bypass vetoes and the ledger"
+            )
+
+
+def _check_structure(module: SplitModel) -> None:
+    if not list_trainable_parameters(module):
+        raise InvalidInputError("the model has no parameter with requires_grad=True")
+    for name, tensor in list_tensors(module).items():
+        if tensor.is_floating_point() and tensor.dtype != torch.float32:
+            raise InvalidInputError(f"tensor={name!r} has dtype={tensor.dtype}; expected torch.float32")
+    for name, layer in module.named_modules():
+        if isinstance(layer, _BatchNorm):
+            raise _create_mixing_error(module, name)
+
+
+def _check_interface(outputs: dict[str, Tensor], spec: ModelSpec) -> None:
+    for name in "encoder", "trunk":
+        if name not in outputs or outputs[name].dtype != torch.float32:
+            raise InvalidInputError(f"the {name} must return one float32 tensor with one row per sample")
+    shape, expected_shape = tuple(outputs["trunk"].shape[1:]), (int(count_labels(spec).sum()),)
+    if shape != expected_shape:
+        raise InvalidInputError(
+            f"the trunk returns shape={shape} per sample; expected {expected_shape}, "
+            "one logit for each label of each task"
+        )
+
+
+def _check_sample_independence(
+    module: SplitModel, first_outputs: dict[str, Tensor], second_outputs: dict[str, Tensor]
+) -> None:
+    changed_names = [
+        name
+        for name, output in first_outputs.items()
+        if (other := second_outputs.get(name)) is not None
+        and other.shape == output.shape
+        and not torch.allclose(output[0], other[0], rtol=1e-4, atol=1e-5, equal_nan=True)
+    ]
+    # An inner layer may order its dimensions differently, so only the interface proves a dependence.
+    if "encoder" in changed_names or "trunk" in changed_names:
+        raise _create_mixing_error(module, changed_names[0])
+
+
+def _record_outputs(module: SplitModel, batch: Batch) -> dict[str, Tensor]:
+    """Run module and return each layer output that has one row per sample, in order of completion."""
+    names = {layer: name for name, layer in module.named_modules()}
+    outputs = {}
+
+    def record_output(layer: nn.Module, _inputs: object, output: object) -> None:
+        if isinstance(output, Tensor) and output.shape[:1] == (len(batch),):
+            outputs[names[layer]] = output.clone()
+
+    hooks = [layer.register_forward_hook(record_output) for layer in names]
+    torch.default_generator.manual_seed(0)
+    with torch.no_grad():
+        module(*create_inputs(batch))
+    for hook in hooks:
+        hook.remove()
+    return outputs
+
+
+def _create_mixing_error(module: SplitModel, name: str) -> InvalidInputError:
+    return InvalidInputError(
+        f"{_describe_layer(module, name)} mixes the samples of a batch, so members' gradients would not be "
+        "separable; use a per-sample layer such as LayerNorm or GroupNorm"
+    )
+
+
+def _describe_layer(module: SplitModel, name: str) -> str:
+    return f"layer={name!r} ({type(module.get_submodule(name)).__name__})"
