@@ -4,7 +4,7 @@ import re
 from collections.abc import Sequence
 from datetime import datetime
 from typing import Literal
-from zoneinfo import ZoneInfo
+from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 from msgspec import Struct
 
@@ -42,8 +42,15 @@ def get_next_month(month: str) -> str:
     return f"{year + number // 12}-{number % 12 + 1:02}"
 
 
+def load_time_zone(time_zone: str) -> ZoneInfo:
+    try:
+        return ZoneInfo(time_zone)
+    except (ZoneInfoNotFoundError, IsADirectoryError, ValueError) as error:
+        raise InvalidInputError(f"time_zone={time_zone!r} is not an IANA name such as Europe/Oslo") from error
+
+
 def get_calendar_month(unix_time: float, time_zone: str) -> str:
-    return datetime.fromtimestamp(unix_time, ZoneInfo(time_zone)).strftime("%Y-%m")
+    return datetime.fromtimestamp(unix_time, load_time_zone(time_zone)).strftime("%Y-%m")
 
 
 def has_calendar_month_ended(
@@ -51,7 +58,7 @@ def has_calendar_month_ended(
 ) -> bool:
     """Return whether at least quorum_size of the Unix times in clock_times are past the end of month."""
     year, number = parse_month(get_next_month(month))
-    end_time = datetime(year, number, 1, tzinfo=ZoneInfo(time_zone)).timestamp()
+    end_time = datetime(year, number, 1, tzinfo=load_time_zone(time_zone)).timestamp()
     return sum(clock_time >= end_time for clock_time in clock_times) >= quorum_size
 
 

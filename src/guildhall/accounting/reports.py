@@ -1,0 +1,97 @@
+"""The treasurer's CSV files: payments, and statements that trace a member's amount to steps."""
+
+import csv
+import io
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Protocol
+
+from guildhall.accounting.money import format_decimal, get_minor_digits
+from guildhall.accounting.settlement import Payout, Settlement, create_payout
+from guildhall.errors import IntegrityError
+
+PAYMENT_COLUMNS = ("payout_id", "member_id", "currency", "amount", "amount_cents", "payment_reference")
+STATEMENT_COLUMNS = ("step", "status", "reason", "profile_version", "credit", "penalty", "share_cents")
+_SHARE_DIGITS = 6
+
+
+class StatementEntry(Protocol):
+    @property
+    def step(self) -> int: ...
+    @property
+    def status(self) -> str: ...
+    @property
+    def reason(self) -> str | None: ...
+    @property
+    def profile_version(self) -> int: ...
+    @property
+    def score(self) -> int: ...
+
+
+def list_payments(settlement: Settlement, payouts: Iterable[Payout]) -> list[Payout]:
+    """Return the payout of every member with a positive amount, whether or not it is in payouts yet."""
+    stored = {payout.member_id: payout for payout in payouts}
+    return [
+        stored.get(member_id) or create_payout(settlement, member_id)
+        for member_id, amount_cents in sorted(settlement.amounts.items())
+        if amount_cents > 0
+    ]
+
+
+def format_payments(payments: Iterable[Payout], currency: str) -> bytes:
+    digit_count = get_minor_digits(currency)
+    rows = (
+        (
+            payment.payout_id,
+            payment.member_id,
+            currency,
+            format_decimal(payment.amount_cents, digit_count),
+            payment.amount_cents,
+            _escape_formula(payment.payment_reference or ""),
+        )
+        for payment in payments
+    )
+    return _format_csv(PAYMENT_COLUMNS, rows)
+
+
+def format_statement(settlement: Settlement, member_id: str, entries: Iterable[StatementEntry]) -> bytes:
+    """Return one row for each of the member's entries in the month, then a row of totals.
+
+    The shares sum exactly to the member's amount. Raises IntegrityError unless entries give its weight.
+    """
+    return _format_csv(STATEMENT_COLUMNS, _generate_statement_rows(settlement, member_id, entries))
+
+
+def _generate_statement_rows(
+    settlement: Settlement, member_id: str, entries: Iterable[StatementEntry]
+) -> Iterator[Sequence[object]]:
+    amount_cents, weight = settlement.amounts.get(member_id, 0), settlement.weights.get(member_id, 0)
+    total_credit = total_penalty = total_share = 0
+    for entry in entries:
+        credit, penalty = max(entry.score, 0), max(-entry.score, 0)
+        total_credit += credit
+        total_penalty += penalty
+        # Rounding the running total, not each share, keeps rounding errors from accumulating.
+        running_share = amount_cents * 10**_SHARE_DIGITS * (total_credit - total_penalty) // max(weight, 1)
+        share, total_share = format_decimal(running_share - total_share, _SHARE_DIGITS), running_share
+        yield entry.step, entry.status, entry.reason, entry.profile_version, credit, penalty, share
+    if max(0, total_credit - total_penalty) != weight:
+        raise IntegrityError(
+            f"the entries of member_id={member_id!r} sum to credit={total_credit} and "
+            f"penalty={total_penalty}; the settlement of month={settlement.month} has weight={weight}"
+        )
+    yield "total", "", "", "", total_credit, total_penalty, amount_cents
+
+
+def _escape_formula(text: str) -> str:
+    """Keep a spreadsheet from evaluating text. Identifiers cannot start with any of these characters."""
+    return f"'{text}" if text.lstrip().startswith(("=", "+", "-", "@")) else text
+
+
+def _format_csv(columns: Sequence[str], rows: Iterable[Sequence[object]]) -> bytes:
+    output = io.StringIO()
+    writer = csv.writer(output)
+    writer.writerow(columns)
+    writer.writerows(rows)
+    text = output.getvalue()
+    # Excel needs a byte order mark to read UTF-8; banks' importers often refuse one.
+    return text.encode("ascii" if text.isascii() else "utf-8-sig")
