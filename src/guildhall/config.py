@@ -95,7 +95,13 @@ class WorkerConfig(ServiceConfig, frozen=True, kw_only=True):
     min_deadline_seconds: Seconds = 1.0
     max_deadline_seconds: Seconds = 10.0
 
+    @property
+    def endpoint(self) -> Endpoint:
+        return next(worker for worker in self.topology.workers if worker.name == self.name)
+
     def __post_init__(self) -> None:
+        if all(worker.name != self.name for worker in self.topology.workers):
+            raise ValueError(f"name={self.name!r} is not in topology.workers")
         if self.min_deadline_seconds > self.max_deadline_seconds:
             raise ValueError(
                 f"min_deadline_seconds={self.min_deadline_seconds} exceeds "
@@ -135,7 +141,7 @@ class AgentConfig(Settings, frozen=True, kw_only=True):
     name: str
     tls: TlsConfig
     # Any one reachable worker supplies the addresses of the workers that serve this member.
-    workers: tuple[Endpoint, ...]
+    workers: Annotated[tuple[Endpoint, ...], msgspec.Meta(min_length=1)]
     model: ModelSpec
     data: SyntheticSource | FileSource
     data_directory: Path

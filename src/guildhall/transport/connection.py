@@ -38,7 +38,7 @@ class ProtocolError(ConnectionClosedError):
     """The peer sent an oversized, malformed or incompatible frame, so the connection was closed."""
 
 
-@dataclass(frozen=True)
+@dataclass
 class Channel:
     """What one end of a connection accepts. Both ends must use the same idle_timeout_seconds."""
 

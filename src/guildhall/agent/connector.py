@@ -1,0 +1,85 @@
+"""Keeps an agent connected to the workers of its member's route."""
+
+import asyncio
+import functools
+import logging
+import random
+from collections.abc import Awaitable, Callable, Sequence
+
+from guildhall.config import Endpoint
+from guildhall.errors import GuildhallError
+
+MIN_RETRY_SECONDS = 0.25
+MAX_RETRY_SECONDS = 4.0
+# Visits that a worker started before it left the route have this long to finish.
+DRAIN_SECONDS = 10.0
+
+logger = logging.getLogger(__name__)
+
+
+class Connector:
+    """serve_worker connects to an endpoint, calls set_route on each Route and raises when disconnected."""
+
+    def __init__(
+        self, seeds: Sequence[Endpoint], serve_worker: Callable[[Endpoint], Awaitable[None]]
+    ) -> None:
+        self._known_workers = list(seeds)
+        self._serve_worker = serve_worker
+        self._route: Sequence[Endpoint] = ()
+        self._tasks: dict[Endpoint, asyncio.Task[None]] = {}
+        self._connected_workers: set[Endpoint] = set()
+        self._drain_timer: asyncio.TimerHandle | None = None
+        self._retry_seconds = MIN_RETRY_SECONDS
+        self._has_changed = asyncio.Event()
+        self._last_error = ""
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            while True:
+                self._has_changed.clear()
+                for endpoint in self._choose_workers() - self._tasks.keys():
+                    self._tasks[endpoint] = task = group.create_task(self._run_connection(endpoint))
+                    task.add_done_callback(functools.partial(self._remove_task, endpoint))
+                await self._has_changed.wait()
+
+    def set_route(self, sender: Endpoint, route: Sequence[Endpoint]) -> None:
+        self._connected_workers.add(sender)
+        self._retry_seconds = MIN_RETRY_SECONDS
+        if not route:
+            return
+        self._route = route
+        self._known_workers += [endpoint for endpoint in route if endpoint not in self._known_workers]
+        self._has_changed.set()
+        if self._drain_timer:
+            self._drain_timer.cancel()
+        self._drain_timer = asyncio.get_running_loop().call_later(DRAIN_SECONDS, self._leave_other_workers)
+
+    def _choose_workers(self) -> set[Endpoint]:
+        """Return the route, plus one random worker while none is connected, since the route may be outdated."""
+        workers = set(self._route)
+        if not self._connected_workers and self._tasks.keys() <= workers:
+            workers.add(random.choice(self._known_workers))
+        return workers
+
+    async def _run_connection(self, endpoint: Endpoint) -> None:
+        try:
+            await self._serve_worker(endpoint)
+        except GuildhallError as error:
+            if str(error) != self._last_error:
+                logger.warning("%s", error)
+            self._last_error = str(error)
+        finally:
+            self._connected_workers.discard(endpoint)
+        # Jitter spreads the handshakes of thousands of agents that lost their connections together.
+        delay_seconds = self._retry_seconds * random.uniform(0.5, 1)
+        self._retry_seconds = min(2 * self._retry_seconds, MAX_RETRY_SECONDS)
+        await asyncio.sleep(delay_seconds)
+
+    def _remove_task(self, endpoint: Endpoint, _: asyncio.Task[None]) -> None:
+        del self._tasks[endpoint]
+        self._has_changed.set()
+
+    def _leave_other_workers(self) -> None:
+        for endpoint, task in self._tasks.items():
+            if endpoint not in self._route:
+                task.cancel()

@@ -1,0 +1,38 @@
+"""Opens an agent's session with one worker."""
+
+import msgspec
+
+from guildhall.config import Endpoint, TlsConfig
+from guildhall.errors import PermissionDeniedError
+from guildhall.transport.agent_messages import (
+    AGENT_IDLE_TIMEOUT_SECONDS,
+    BackwardRequest,
+    ForwardRequest,
+    Hello,
+    MessageToAgent,
+    Ping,
+    Rejection,
+    Route,
+)
+from guildhall.transport.connection import Channel, Connection, open_connection
+from guildhall.transport.tls import create_tls_context
+
+CONNECT_TIMEOUT_SECONDS = 10.0
+
+_CHANNEL = Channel(msgspec.msgpack.Decoder(MessageToAgent), AGENT_IDLE_TIMEOUT_SECONDS)
+
+
+async def connect_to_worker(endpoint: Endpoint, tls: TlsConfig, hello: Hello) -> Connection:
+    """Send hello on a new connection. The files of tls are read anew, so a renewal needs no restart."""
+    context = create_tls_context(tls, is_server=False)
+    connection = await open_connection(endpoint, context, "worker", _CHANNEL, CONNECT_TIMEOUT_SECONDS)
+    connection.send_message(hello)
+    return connection
+
+
+async def receive_request(connection: Connection) -> Route | ForwardRequest | BackwardRequest | Ping:
+    """Return the worker's next message, the first being a Route. Raises PermissionDeniedError if rejected."""
+    message: MessageToAgent = await connection.receive_message()
+    if isinstance(message, Rejection):
+        raise PermissionDeniedError(f"{connection.peer.name} rejected this agent: {message.reason}")
+    return message

@@ -1,0 +1,56 @@
+"""Entry point of an agent process."""
+
+import asyncio
+import logging
+from concurrent.futures import ThreadPoolExecutor
+
+from guildhall.agent.service import AgentService, ReplyInterceptor
+from guildhall.agent.visits import VisitRunner
+from guildhall.config import AgentConfig
+from guildhall.data.sources import Dataset, DatasetChangedError, open_dataset
+from guildhall.errors import GuildhallError
+from guildhall.models.disclosure import check_disclosure
+from guildhall.models.factory import build_model
+from guildhall.models.flat import FlatModel
+from guildhall.runtime import configure_process, run_until_signal
+
+REOPEN_INTERVAL_SECONDS = 5.0
+
+logger = logging.getLogger(__name__)
+
+
+def preload_agent(config: AgentConfig) -> FlatModel:
+    """Build and check the model. Agents forked after this call share its memory."""
+    model = build_model(config.model)
+    check_disclosure(model, config.allow_token_activations, config.allow_embedding_gradients)
+    return model
+
+
+def run_agent(config: AgentConfig, intercept_reply: ReplyInterceptor | None = None) -> None:
+    configure_process(config.name)
+    model = preload_agent(config)
+    dataset = open_dataset(config.data, config.model, config.data_directory)
+    run_until_signal(_serve_agent(config, model, dataset, intercept_reply))
+
+
+async def _serve_agent(
+    config: AgentConfig, model: FlatModel, dataset: Dataset, intercept_reply: ReplyInterceptor | None
+) -> None:
+    # PyTorch runs on its own thread so that heartbeats continue during computation.
+    with ThreadPoolExecutor(1, "computation") as executor:
+        while True:
+            logger.info("serving sample_count=%d, dataset_digest=%s", dataset.sample_count, dataset.digest)
+            try:
+                await AgentService(config, VisitRunner(model, dataset), executor, intercept_reply).run()
+            except* DatasetChangedError as errors:
+                logger.warning("%s", errors.exceptions[0])
+            dataset = await _reopen_dataset(config)
+
+
+async def _reopen_dataset(config: AgentConfig) -> Dataset:
+    while True:
+        try:
+            return await asyncio.to_thread(open_dataset, config.data, config.model, config.data_directory)
+        except GuildhallError as error:
+            logger.error("%s", error)
+        await asyncio.sleep(REOPEN_INTERVAL_SECONDS)

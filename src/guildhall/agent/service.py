@@ -1,0 +1,78 @@
+"""Answers the requests of the workers that an agent is connected to."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Awaitable, Callable, Sequence
+from concurrent.futures import Executor
+
+from guildhall.agent.connector import Connector
+from guildhall.agent.handshake import connect_to_worker, receive_request
+from guildhall.agent.visits import VisitRunner
+from guildhall.config import AgentConfig, Endpoint
+from guildhall.data.sources import DatasetChangedError
+from guildhall.errors import GuildhallError
+from guildhall.transport.agent_messages import BackwardRequest, ForwardRequest, Ping, Pong, Route, VisitFailed
+from guildhall.transport.connection import Connection
+from guildhall.transport.step_messages import Message
+
+# Receiving pauses while this many requests are unanswered.
+MAX_CONCURRENT_REQUESTS = 32
+
+# Maps an outgoing reply to the messages to send instead.
+ReplyInterceptor = Callable[[Message], Awaitable[Sequence[Message]]]
+
+logger = logging.getLogger(__name__)
+
+
+class AgentService:
+    def __init__(
+        self,
+        config: AgentConfig,
+        runner: VisitRunner,
+        executor: Executor,
+        intercept_reply: ReplyInterceptor | None,
+    ) -> None:
+        self._config = config
+        self._runner = runner
+        self._executor = executor
+        self._intercept_reply = intercept_reply
+        self._connector = Connector(config.workers, self._serve_worker)
+        self._request_limit = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
+        self._tasks = asyncio.TaskGroup()
+
+    async def run(self) -> None:
+        """Serve until the data files change, which raises DatasetChangedError in an ExceptionGroup."""
+        async with self._tasks:
+            await self._connector.run()
+
+    async def _serve_worker(self, endpoint: Endpoint) -> None:
+        with contextlib.closing(
+            await connect_to_worker(endpoint, self._config.tls, self._runner.hello)
+        ) as connection:
+            while True:
+                request = await receive_request(connection)
+                if isinstance(request, Route):
+                    self._connector.set_route(endpoint, request.workers)
+                else:
+                    await self._request_limit.acquire()
+                    self._tasks.create_task(self._answer_request(connection, request))
+
+    async def _answer_request(
+        self, connection: Connection, request: ForwardRequest | BackwardRequest | Ping
+    ) -> None:
+        reply = await self._compute_reply(request)
+        for message in await self._intercept_reply(reply) if self._intercept_reply else [reply]:
+            connection.send_message(message)
+        self._request_limit.release()
+
+    async def _compute_reply(self, request: ForwardRequest | BackwardRequest | Ping) -> Message:
+        if isinstance(request, Ping):
+            return Pong(request.send_time)
+        try:
+            return await asyncio.wrap_future(self._executor.submit(self._runner.run_request, request))
+        except DatasetChangedError:
+            raise
+        except GuildhallError as error:
+            logger.warning("visit of step=%d failed: %s", request.visit.step_key.step, error)
+            return VisitFailed(request.visit)

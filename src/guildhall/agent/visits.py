@@ -1,0 +1,57 @@
+"""The agent's side of a visit: the encoder's forward and backward pass on private samples."""
+
+import numpy as np
+
+from guildhall.data.sources import Dataset
+from guildhall.errors import NotFoundError
+from guildhall.learning.planner import get_sample_indexes
+from guildhall.learning.traversal import EncoderPass
+from guildhall.models.flat import FlatModel
+from guildhall.transport.agent_messages import (
+    BackwardReply,
+    BackwardRequest,
+    ForwardReply,
+    ForwardRequest,
+    Hello,
+    VisitKey,
+)
+from guildhall.transport.tensors import decode_tensor
+
+
+class VisitRunner:
+    """Retains one forward pass: a node is visited once per step, so a new request supersedes the previous one."""
+
+    def __init__(self, model: FlatModel, dataset: Dataset) -> None:
+        self.hello = Hello(model.digest, dataset.sample_count, dataset.digest)
+        self._model = model
+        self._dataset = dataset
+        self._forward_passes: dict[VisitKey, EncoderPass] = {}
+
+    def run_request(self, request: ForwardRequest | BackwardRequest) -> ForwardReply | BackwardReply:
+        """Raises DatasetChangedError, or another GuildhallError if the request cannot be answered."""
+        return (
+            self._run_forward(request) if isinstance(request, ForwardRequest) else self._run_backward(request)
+        )
+
+    def _run_forward(self, request: ForwardRequest) -> ForwardReply:
+        shape = (self._model.encoder_parameter_count,)
+        weights = decode_tensor("encoder_weights", request.encoder_weights, np.float32, shape)
+        indexes = get_sample_indexes(
+            request.permutation_seed,
+            request.node_index,
+            self._dataset.sample_count,
+            request.sample_start,
+            request.sample_count,
+        )
+        batch = self._dataset.read_batch(indexes)
+        forward_pass = EncoderPass(self._model, weights, batch, request.dropout_seed)
+        self._forward_passes = {request.visit: forward_pass}
+        return ForwardReply(request.visit, forward_pass.activations.data, batch.tasks.data, batch.labels.data)
+
+    def _run_backward(self, request: BackwardRequest) -> BackwardReply:
+        forward_pass = self._forward_passes.pop(request.visit, None)
+        if forward_pass is None:
+            raise NotFoundError(f"the forward pass of step={request.visit.step_key.step} was superseded")
+        shape = forward_pass.activations.shape
+        cut_gradient = decode_tensor("cut_gradient", request.cut_gradient, np.float32, shape)
+        return BackwardReply(request.visit, forward_pass.run_backward(cut_gradient).data)

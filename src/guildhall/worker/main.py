@@ -1,0 +1,24 @@
+"""Entry point of a worker process."""
+
+from guildhall.config import WorkerConfig
+from guildhall.ledger.replica_client import ReplicaClient
+from guildhall.metrics import start_metrics_server
+from guildhall.models.factory import build_model
+from guildhall.runtime import configure_process, run_until_signal
+from guildhall.worker.assets import AssetCache
+from guildhall.worker.server import WorkerServer
+
+
+def run_worker(config: WorkerConfig) -> None:
+    configure_process(config.name)
+    model = build_model(config.model)
+    start_metrics_server(config)
+
+    async def serve_worker() -> None:
+        replicas = ReplicaClient(config.topology, config.tls)
+        try:
+            await WorkerServer(config, model, AssetCache(replicas.get_asset)).run()
+        finally:
+            await replicas.close()
+
+    run_until_signal(serve_worker())
