@@ -1,0 +1,84 @@
+"""guildhall cluster"""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from guildhall.accounting.control import MAX_NODES_PER_MEMBER
+from guildhall.cli.host import JsonOption, NamesOption, print_json, print_processes, stop_processes
+from guildhall.cluster.local import LocalCluster
+from guildhall.cluster.spec import ClusterSpec, create_synthetic_spec
+from guildhall.config import load_config
+from guildhall.errors import InvalidInputError
+
+DEFAULT_MEMBER_COUNT = 8
+DEFAULT_NODES_PER_MEMBER = 2
+MAX_AGENT_COUNT = 20_000
+
+app = typer.Typer(help="Run a whole cluster on this machine.", add_completion=False, no_args_is_help=True)
+DirectoryArgument = Annotated[Path, typer.Argument(help="The cluster's directory.")]
+
+
+@app.command("init")
+def initialize_cluster(
+    directory: DirectoryArgument,
+    members: Annotated[
+        int | None, typer.Option(min=1, help="Synthetic members.", show_default=str(DEFAULT_MEMBER_COUNT))
+    ] = None,
+    nodes_per_member: Annotated[
+        int | None,
+        typer.Option(
+            min=1,
+            max=MAX_NODES_PER_MEMBER,
+            help="Agents of each synthetic member.",
+            show_default=str(DEFAULT_NODES_PER_MEMBER),
+        ),
+    ] = None,
+    cooperative: Annotated[
+        Path | None, typer.Option(help="A cooperative file, instead of synthetic members.")
+    ] = None,
+) -> None:
+    """Write configuration, credentials and the initial ledger in an empty directory."""
+    if cooperative is None:
+        member_count, node_count = (
+            members or DEFAULT_MEMBER_COUNT,
+            nodes_per_member or DEFAULT_NODES_PER_MEMBER,
+        )
+        if member_count * node_count > MAX_AGENT_COUNT:
+            raise InvalidInputError(
+                f"--members={member_count} with --nodes-per-member={node_count} "
+                f"exceeds the limit of {MAX_AGENT_COUNT} agents"
+            )
+        spec = create_synthetic_spec(member_count, node_count)
+    elif members or nodes_per_member:
+        raise InvalidInputError("--cooperative excludes --members and --nodes-per-member")
+    else:
+        spec = load_config(cooperative, ClusterSpec)
+    cluster = LocalCluster.create(directory, spec)
+    typer.echo(f"Configured {len(spec.members)} members and {len(cluster.list_names())} processes.")
+    typer.echo(f"Start them with: guildhall cluster up {directory}")
+
+
+@app.command("up")
+def start_cluster(directory: DirectoryArgument, names: NamesOption = None) -> None:
+    """Start each process that is not running, and return when the API answers."""
+    cluster = LocalCluster(directory)
+    cluster.start(names)
+    typer.echo(f"The API answers at {', '.join(cluster.admin.api_urls)}")
+
+
+app.command("down")(stop_processes)
+
+
+@app.command("status")
+def show_status(directory: DirectoryArgument, as_json: JsonOption = False) -> None:
+    """Show API addresses, credentials and processes."""
+    status = LocalCluster(directory).get_status()
+    if as_json:
+        print_json(status)
+        return
+    typer.echo(f"API: {', '.join(status.api_urls)}")
+    typer.echo(f"CA file: {status.ca_file}")
+    typer.echo(f"Tokens: {status.token_files['operator'].parent}")
+    print_processes(status.processes)

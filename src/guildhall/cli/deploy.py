@@ -1,0 +1,37 @@
+"""guildhall deploy"""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from guildhall.cluster.admin import ADMIN_DIRECTORY
+from guildhall.cluster.inventory import Inventory
+from guildhall.cluster.spec import CooperativeSpec
+from guildhall.config import load_config
+
+app = typer.Typer(
+    help="Prepare a deployment on several hosts.",
+    callback=lambda: None,
+    add_completion=False,
+    no_args_is_help=True,
+)
+
+
+@app.command("generate")
+def generate_directories(
+    output_directory: Annotated[Path, typer.Argument(help="An empty directory.")],
+    inventory: Annotated[Path, typer.Option(help="The TOML file that lists hosts and their roles.")],
+    cooperative: Annotated[Path, typer.Option(help="The TOML file that defines the model and members.")],
+) -> None:
+    """Write one directory per host, with only that host's configuration and credentials."""
+    hosts, spec = load_config(inventory, Inventory), load_config(cooperative, CooperativeSpec)
+    # Imported here, because it loads PyTorch.
+    from guildhall.cluster.generation import generate_deployment
+
+    for name, directory in generate_deployment(output_directory, spec, hosts).items():
+        typer.echo(f"{name}: {directory}")
+    typer.echo(
+        "Copy each directory to its host. There, run `guildhall host init` once, then `guildhall host up`."
+    )
+    typer.echo(f"Keep {output_directory / ADMIN_DIRECTORY} private: it contains all tokens and the CA keys.")

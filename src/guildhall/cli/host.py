@@ -1,0 +1,59 @@
+"""guildhall host"""
+
+import os
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from guildhall.cluster.host import Host, ProcessStatus
+from guildhall.cluster.seeding import seed_replicas
+
+app = typer.Typer(help="Run one host's part of a deployment.", add_completion=False, no_args_is_help=True)
+DirectoryArgument = Annotated[Path, typer.Argument(help="The generated directory.")]
+NamesOption = Annotated[list[str] | None, typer.Option("--name", help="Only this process; may be repeated.")]
+JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
+
+
+@app.command("init")
+def initialize_host(directory: DirectoryArgument) -> None:
+    """Create this host's replica data. Run it once for a new deployment, never on a replacement host."""
+    names = seed_replicas(Host(directory))
+    typer.echo(f"Initialized {', '.join(names)}." if names else "This host has no replica to initialize.")
+
+
+@app.command("up")
+def start_processes(directory: DirectoryArgument, names: NamesOption = None) -> None:
+    """Start each process that is not running, in the background."""
+    typer.echo(f"Started {len(Host(directory).start_processes(names))} processes.")
+
+
+@app.command("down")
+def stop_processes(directory: DirectoryArgument, names: NamesOption = None) -> None:
+    """Stop the directory's processes and their children, paused ones included. Data is kept."""
+    Host(directory).stop(names)
+    typer.echo("Stopped.")
+
+
+@app.command("status")
+def show_status(directory: DirectoryArgument, as_json: JsonOption = False) -> None:
+    """Show which processes are running."""
+    processes = Host(directory).list_processes()
+    if as_json:
+        print_json({"processes": processes})
+    else:
+        print_processes(processes)
+
+
+def print_json(value: object) -> None:
+    typer.echo(msgspec.json.encode(value, enc_hook=os.fspath).decode())
+
+
+def print_processes(processes: Sequence[ProcessStatus]) -> None:
+    for process in processes:
+        if process.role != "agent":
+            typer.echo(f"{process.name:<16}{f'pid {process.pid}' if process.pid else 'stopped'}")
+    agents = [process for process in processes if process.role == "agent"]
+    typer.echo(f"{'agents':<16}{sum(agent.pid is not None for agent in agents)} of {len(agents)} running")

@@ -1,0 +1,25 @@
+"""The `guildhall ROLE run` command, which every role's command group has."""
+
+import pkgutil
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from guildhall.config import Settings, load_config
+
+
+def create_role_app(role: str, config_type: type[Settings], help_text: str) -> typer.Typer:
+    """Return a group whose run command imports and calls guildhall.ROLE.main.run_ROLE."""
+    # The callback keeps Typer from collapsing a group that has one command.
+    app = typer.Typer(help=help_text, callback=lambda: None, add_completion=False, no_args_is_help=True)
+
+    @app.command("run")
+    def run_role(
+        config: Annotated[Path, typer.Option(help="The process's TOML configuration file.")],
+    ) -> None:
+        """Run one process in the foreground until SIGTERM or SIGINT."""
+        settings = load_config(config, config_type)
+        pkgutil.resolve_name(f"guildhall.{role}.main:run_{role}")(settings)
+
+    return app

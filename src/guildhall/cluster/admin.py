@@ -1,0 +1,66 @@
+"""The operator's directory of a deployment: API addresses, tokens and both certificate authorities."""
+
+import ssl
+from pathlib import Path
+from typing import Literal
+
+import httpx
+
+from guildhall.accounting.events import TokenRole
+from guildhall.client import Client
+from guildhall.config import ServiceConfig, Settings, load_config
+
+ADMIN_DIRECTORY = "admin"
+DEPLOYMENT_FILE = "deployment.toml"
+OPERATOR_CONFIG_FILE = "operator.toml"
+SERVICE_CA_FILE = "service-ca.crt"
+STAFF_ROLES: tuple[TokenRole, ...] = ("operator", "treasurer", "auditor")
+PROBE_TIMEOUT_SECONDS = 2.0
+
+
+class DeploymentManifest(Settings, frozen=True, kw_only=True):
+    format_version: Literal[1]
+    api_urls: tuple[str, ...]
+    # The founding members.
+    member_ids: tuple[str, ...]
+
+
+def get_token_path(admin_directory: Path, role_or_member_id: str) -> Path:
+    return admin_directory / "tokens" / f"{role_or_member_id}.token"
+
+
+class AdminDirectory:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory.absolute()
+        manifest = load_config(self.directory / DEPLOYMENT_FILE, DeploymentManifest)
+        self.api_urls = manifest.api_urls
+        self.member_ids = manifest.member_ids
+        self.ca_file = self.directory / SERVICE_CA_FILE
+        self.token_files = {
+            name: get_token_path(self.directory, name) for name in (*STAFF_ROLES, *self.member_ids)
+        }
+
+    def load_operator_config(self) -> ServiceConfig:
+        """Return the topology and the credentials for direct access to the ledger."""
+        return load_config(self.directory / OPERATOR_CONFIG_FILE, ServiceConfig)
+
+    def read_token(self, role_or_member_id: str) -> str:
+        return self.token_files[role_or_member_id].read_text().strip()
+
+    def create_client(self, role_or_member_id: str) -> Client:
+        return Client(self.api_urls, self.read_token(role_or_member_id), self.ca_file)
+
+    def is_api_ready(self, api_url: str) -> bool:
+        """Return whether the server at api_url answers a linearizable read."""
+        try:
+            response = httpx.get(
+                f"{api_url}/v1/status",
+                headers={"Authorization": f"Bearer {self.read_token('operator')}"},
+                verify=ssl.create_default_context(cafile=self.ca_file),
+                timeout=PROBE_TIMEOUT_SECONDS,
+                trust_env=False,
+            )
+        except httpx.TransportError:
+            return False
+        # Refusing a token that was revoked since generation also takes a current read.
+        return not response.is_server_error

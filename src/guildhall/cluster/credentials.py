@@ -1,0 +1,44 @@
+"""The authorities, agent certificates and tokens of a new deployment."""
+
+from dataclasses import dataclass
+
+from guildhall.accounting.events import TokenIssued
+from guildhall.cluster.admin import STAFF_ROLES
+from guildhall.cluster.spec import CooperativeSpec
+from guildhall.errors import InvalidInputError
+from guildhall.tokens import create_token, hash_token
+from guildhall.transport.certificates import Authority, Credentials
+
+
+@dataclass(frozen=True)
+class DeploymentCredentials:
+    service_authority: Authority
+    agent_authority: Authority
+    # By node_id.
+    agents: dict[str, Credentials]
+    # By staff role or member_id.
+    tokens: dict[str, str]
+    token_changes: list[TokenIssued]
+
+
+def create_credentials(spec: CooperativeSpec) -> DeploymentCredentials:
+    member_ids = [member.member_id for member in spec.members]
+    for role in STAFF_ROLES:
+        if role in member_ids:
+            raise InvalidInputError(f"member_id={role!r} is reserved for the role of that name")
+    tokens = {name: create_token() for name in (*STAFF_ROLES, *member_ids)}
+    agent_authority = Authority.create("guildhall agent authority")
+    return DeploymentCredentials(
+        service_authority=Authority.create("guildhall service authority"),
+        agent_authority=agent_authority,
+        agents={
+            node_id: agent_authority.issue_agent_certificate(member.member_id, node_id)
+            for member in spec.members
+            for node_id in member.get_node_sources()
+        },
+        tokens=tokens,
+        token_changes=[
+            *(TokenIssued(hash_token(tokens[role]), role) for role in STAFF_ROLES),
+            *(TokenIssued(hash_token(tokens[member_id]), "member", member_id) for member_id in member_ids),
+        ],
+    )

@@ -1,0 +1,155 @@
+"""Builds model version 0 and the first events of the control log. This module imports PyTorch."""
+
+import tempfile
+import time
+from collections.abc import Iterable, Iterator, Mapping
+from datetime import datetime
+from pathlib import Path
+from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
+
+import numpy as np
+
+from guildhall.accounting import events
+from guildhall.accounting.control import apply_events
+from guildhall.accounting.entries import create_entries, encode_entries
+from guildhall.accounting.manifest import Manifest, ModelSpec
+from guildhall.accounting.records import (
+    GENESIS_STEP,
+    Head,
+    StepPayload,
+    StepRecord,
+    compute_sha256,
+    encode_record,
+)
+from guildhall.accounting.weights import Checkpoint, encode_checkpoint, encode_weights
+from guildhall.cluster.seeding import Genesis
+from guildhall.cluster.spec import CooperativeSpec, SyntheticProbe, SyntheticValidation
+from guildhall.config import FileSource, SyntheticSource
+from guildhall.data.batch import Batch, count_shared_samples, encode_batch
+from guildhall.data.examples import encode_examples, read_examples
+from guildhall.data.sources import open_dataset
+from guildhall.data.synthetic import create_probe, create_validation_set
+from guildhall.errors import InvalidInputError
+from guildhall.learning.evaluation import LossEvaluator
+from guildhall.learning.update import create_second_moment
+from guildhall.ledger.keys import create_initial_keys
+from guildhall.models.factory import build_model
+from guildhall.models.flat import FlatModel
+
+
+def create_genesis(
+    spec: CooperativeSpec, certificate_serials: Mapping[str, str], tokens: Iterable[events.TokenIssued]
+) -> Genesis:
+    """Return the initial ledger content. certificate_serials maps each node_id of spec to its serial."""
+    model = build_model(spec.model)
+    manifest = _create_manifest(spec, model)
+    validation = _load_samples(spec.model, spec.validation)
+    probes = _load_probes(spec, validation)
+    changes: list[events.Change] = [
+        events.CooperativeCreated(manifest, spec.policy, _hash_batch(validation)),
+        events.RetentionChanged(spec.retention),
+        *(events.MemberAdmitted(member.member_id) for member in spec.members),
+        *_create_node_changes(spec, certificate_serials),
+        *(
+            events.SkillRegistered(skill.name, _hash_batch(probe), len(probe), skill.owner_id)
+            for skill, probe in zip(spec.skills, probes, strict=True)
+        ),
+        *(events.ProfileEdited(member.member_id, 1, member.rules) for member in spec.members if member.rules),
+        *tokens,
+    ]
+    log = tuple(events.Event(sequence, change) for sequence, change in enumerate(changes, start=1))
+    payload = _create_payload(model, validation, log)
+    head = Head(model_version=0, hash=compute_sha256(payload.record), control_sequence=len(log))
+    return Genesis(
+        payload=payload,
+        assets=[encode_batch(batch) for batch in (validation, *probes)],
+        key_values=create_initial_keys(head, manifest.first_month),
+    )
+
+
+def _create_manifest(spec: CooperativeSpec, model: FlatModel) -> Manifest:
+    try:
+        current_month = datetime.now(ZoneInfo(spec.time_zone)).strftime("%Y-%m")
+    except (ZoneInfoNotFoundError, ValueError, OSError) as error:
+        raise InvalidInputError(
+            f"time_zone={spec.time_zone!r} is not an IANA name such as 'Europe/Berlin'"
+        ) from error
+    return Manifest(
+        name=spec.name,
+        model=spec.model,
+        model_digest=model.digest,
+        parameter_shapes=model.parameter_shapes,
+        seed=spec.seed,
+        first_month=spec.first_month or current_month,
+        time_zone=spec.time_zone,
+        currency=spec.currency,
+    )
+
+
+def _create_payload(model: FlatModel, validation: Batch, log: tuple[events.Event, ...]) -> StepPayload:
+    control = apply_events(None, log)
+    loss, gradient = LossEvaluator(model, validation).compute_gradient(model.initial_weights)
+    weights = encode_weights(model.initial_weights, model.parameter_shapes)
+    cursors = np.zeros(control.node_count, np.int64)
+    checkpoint = encode_checkpoint(Checkpoint(create_second_moment(gradient), cursors))
+    record = StepRecord(
+        step=GENESIS_STEP,
+        parent_hash="",
+        epoch=0,
+        begin_revision=0,
+        control_sequence=control.sequence,
+        events=log,
+        timestamp=time.time(),
+        batch_size=0,
+        learning_rate=control.policy.learning_rate,
+        scoring=control.policy.scoring,
+        validation_set=control.validation_set,
+        validation_loss=loss,
+        weights_sha256=compute_sha256(weights),
+        checkpoint_sha256=compute_sha256(checkpoint),
+        workers=(),
+        entries=encode_entries(create_entries(0)),
+    )
+    return StepPayload(encode_record(record), weights, checkpoint)
+
+
+def _create_node_changes(
+    spec: CooperativeSpec, certificate_serials: Mapping[str, str]
+) -> Iterator[events.Change]:
+    """An agent that reads files reports its own sample count, since the files may be on another host."""
+    with tempfile.TemporaryDirectory() as cache_directory:
+        for member in spec.members:
+            for node_id, source in member.get_node_sources().items():
+                yield events.NodeEnrolled(member.member_id, node_id, (certificate_serials[node_id],))
+                if isinstance(source, SyntheticSource):
+                    dataset = open_dataset(source, spec.model, Path(cache_directory))
+                    yield events.NodeDataChanged(
+                        member.member_id, node_id, dataset.sample_count, dataset.digest
+                    )
+
+
+def _load_probes(spec: CooperativeSpec, validation: Batch) -> list[Batch]:
+    probes = [_load_samples(spec.model, skill.probe) for skill in spec.skills]
+    for skill, probe in zip(spec.skills, probes, strict=True):
+        if shared_count := count_shared_samples(probe, validation):
+            raise InvalidInputError(
+                f"the probe of skill={skill.name!r} shares {shared_count} samples with the validation set"
+            )
+    return probes
+
+
+def _load_samples(model: ModelSpec, source: SyntheticValidation | SyntheticProbe | FileSource) -> Batch:
+    match source:
+        case SyntheticValidation():
+            return create_validation_set(model, source.seed, source.sample_count)
+        case SyntheticProbe():
+            return create_probe(model, source.seed, source.task_index, source.sample_count)
+        case FileSource():
+            examples = [example for path in source.paths for example in read_examples(path, model)]
+            if not examples:
+                raise InvalidInputError(f"paths={[str(path) for path in source.paths]} contain no examples")
+            return encode_examples(model, examples)
+
+
+def _hash_batch(batch: Batch) -> str:
+    return compute_sha256(encode_batch(batch))

@@ -1,0 +1,104 @@
+"""Starts, stops and lists the processes of one host directory."""
+
+import contextlib
+import fcntl
+import subprocess
+import sys
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import BinaryIO
+
+from msgspec import Struct
+
+from guildhall.cluster.layout import STATEFUL_ROLES, HostLayout
+from guildhall.cluster.processes import read_running_pid, terminate_process_groups
+from guildhall.cluster.spec import Role
+from guildhall.errors import UnavailableError
+
+DEFAULT_AGENT_ENTRY_POINT = "guildhall.agent.main:run_agent"
+LOG_TAIL_BYTES = 2000
+
+
+class ProcessStatus(Struct, frozen=True):
+    name: str
+    role: Role
+    # None unless the process is running or paused.
+    pid: int | None
+    # None for a role that keeps no state.
+    data_directory: Path | None
+
+
+class Host(HostLayout):
+    def get_pid(self, name: str) -> int | None:
+        """Return the pid, which is also the identifier of the group of the process and its children."""
+        return read_running_pid(self.get_pid_path(name))
+
+    def list_processes(self) -> list[ProcessStatus]:
+        return [self._get_process_status(name) for name in self.list_names()]
+
+    def start_processes(
+        self,
+        names: Iterable[str] | None = None,
+        run_agent: str = DEFAULT_AGENT_ENTRY_POINT,
+        main_module: str = "guildhall",
+    ) -> list[str]:
+        """Start each of names (default: all) that is not running, and return the names started.
+
+        run_agent is the "module:function" that each forked agent calls with its AgentConfig. Services run as
+        `python -m MAIN_MODULE ROLE run --config FILE`.
+        """
+        self.log_directory.mkdir(exist_ok=True)
+        with self._lock_directory() as lock_file:
+            stopped_names = [name for name in self._select_names(names) if self.get_pid(name) is None]
+            # The launcher holds the lock as its standard output and receives no terminal signal. If this
+            # process is interrupted, stop therefore waits until every started process has a pid file.
+            launcher = subprocess.Popen(
+                [sys.executable, "-m", "guildhall.cluster.launcher", self.directory, run_agent, main_module],
+                stdin=subprocess.PIPE,
+                stdout=lock_file,
+                stderr=subprocess.PIPE,
+                text=True,
+                process_group=0,
+            )
+            _, error_text = launcher.communicate("\n".join(stopped_names))
+        if launcher.returncode != 0:
+            raise UnavailableError(
+                f"cannot start the processes of directory={self.directory}: {error_text.strip()}"
+            )
+        return stopped_names
+
+    def stop(self, names: Iterable[str] | None = None) -> None:
+        """End names (default: all) and their children, paused or not, and wait until they have exited."""
+        with self._lock_directory():
+            terminate_process_groups(pid for name in self._select_names(names) if (pid := self.get_pid(name)))
+
+    def check_running(self, names: Iterable[str]) -> None:
+        """Raise UnavailableError with the last log line of the first of names that is not running."""
+        for name in names:
+            if self.get_pid(name) is None:
+                last_line = self.read_log_tail(name).strip().rpartition("\n")[2]
+                raise UnavailableError(f"{name} exited; {self.get_log_path(name)} ends with: {last_line}")
+
+    def read_log_tail(self, name: str) -> str:
+        path = self.get_log_path(name)
+        if not path.exists():
+            return ""
+        with path.open("rb") as log_file:
+            log_file.seek(max(0, path.stat().st_size - LOG_TAIL_BYTES))
+            return log_file.read().decode(errors="replace")
+
+    def _get_process_status(self, name: str) -> ProcessStatus:
+        role = self.get_role(name)
+        data_directory = self.get_data_directory(name) if role in STATEFUL_ROLES else None
+        return ProcessStatus(name, role, self.get_pid(name), data_directory)
+
+    def _select_names(self, names: Iterable[str] | None) -> list[str]:
+        """Return names without duplicates. Raises NotFoundError for an unknown name."""
+        return self.list_names() if names is None else list({name: self.get_role(name) for name in names})
+
+    @contextlib.contextmanager
+    def _lock_directory(self) -> Iterator[BinaryIO]:
+        self.run_directory.mkdir(exist_ok=True)
+        with (self.run_directory / "lock").open("wb") as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+            yield lock_file

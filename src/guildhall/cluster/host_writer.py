@@ -1,0 +1,149 @@
+"""Writes one host's directory, with the configuration and credentials of that host's processes only."""
+
+import math
+import os
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from guildhall.cluster import layout
+from guildhall.cluster.credentials import DeploymentCredentials
+from guildhall.cluster.inventory import HostSpec
+from guildhall.cluster.placement import AgentPlacement, Placement, ServicePlacement
+from guildhall.cluster.seeding import Genesis
+from guildhall.cluster.spec import CooperativeSpec, Role
+from guildhall.config import (
+    AgentConfig,
+    ApiConfig,
+    LedgerConfig,
+    OrchestratorConfig,
+    ServiceConfig,
+    TlsConfig,
+    WorkerConfig,
+    write_config,
+)
+from guildhall.errors import InvalidInputError
+from guildhall.transport.certificates import Credentials
+
+# The credentials directory as a configuration file refers to it.
+RELATIVE_CREDENTIALS = Path("..", layout.CREDENTIALS_DIRECTORY)
+# A worker hedges the jobs of a paused scorer on a sibling.
+MIN_SCORER_COUNT = 2
+
+
+class HostWriter:
+    def __init__(
+        self,
+        directory: Path,
+        host: HostSpec,
+        spec: CooperativeSpec,
+        placement: Placement,
+        credentials: DeploymentCredentials,
+    ) -> None:
+        self._directory = directory
+        self._host = host
+        self._spec = spec
+        self._placement = placement
+        self._credentials = credentials
+        self._credentials_directory = directory / layout.CREDENTIALS_DIRECTORY
+        self._data_directory = (
+            host.data_directory or placement.inventory.data_directory or layout.DEFAULT_DATA_DIRECTORY
+        )
+
+    def write_directory(self, genesis: Genesis) -> None:
+        (self._directory / layout.CONFIG_DIRECTORY).mkdir(parents=True)
+        self._credentials_directory.mkdir(mode=0o700)
+        self._write_authorities()
+        roles: dict[str, Role] = {}
+        for service in self._placement.services:
+            if service.host is self._host:
+                roles[service.name] = service.role
+                self._write_config(service.role, self._create_service_config(service))
+        for agent in self._placement.agents:
+            if agent.host is self._host:
+                roles[agent.name] = "agent"
+                self._write_config("agent", self._create_agent_config(agent))
+        if "ledger" in self._host.roles:
+            genesis_file = self._directory / layout.GENESIS_FILE
+            genesis_file.touch(mode=0o600)
+            genesis_file.write_bytes(msgspec.msgpack.encode(genesis))
+        manifest = layout.HostManifest(format_version=1, data_directory=self._data_directory, roles=roles)
+        write_config(self._directory / layout.HOST_FILE, manifest)
+
+    def _write_authorities(self) -> None:
+        directory, agent_authority = self._credentials_directory, self._credentials.agent_authority
+        service_pem = self._credentials.service_authority.certificate_pem
+        (directory / "service-ca.crt").write_text(service_pem)
+        if "worker" in self._host.roles:
+            (directory / "worker-ca.crt").write_text(service_pem + agent_authority.certificate_pem)
+        if "api" in self._host.roles:
+            agent_authority.save(directory / "agent-ca.crt", directory / "agent-ca.key")
+
+    def _write_tls_files(self, name: str, role: Role, credentials: Credentials) -> TlsConfig:
+        credentials.save(
+            self._credentials_directory / f"{name}.crt", self._credentials_directory / f"{name}.key"
+        )
+        return TlsConfig(
+            ca_file=RELATIVE_CREDENTIALS / ("worker-ca.crt" if role == "worker" else "service-ca.crt"),
+            certificate_file=RELATIVE_CREDENTIALS / f"{name}.crt",
+            key_file=RELATIVE_CREDENTIALS / f"{name}.key",
+        )
+
+    def _create_service_config(self, service: ServicePlacement) -> ServiceConfig:
+        inventory = self._placement.inventory
+        credentials = self._credentials.service_authority.issue_service_certificate(
+            service.name, service.role, [self._host.address, "127.0.0.1", "localhost"]
+        )
+        common_fields: dict[str, Any] = {
+            "name": service.name,
+            "tls": self._write_tls_files(service.name, service.role, credentials),
+            "topology": self._placement.topology,
+            "listen_host": self._host.listen_host or inventory.listen_host,
+            "metrics_port": service.metrics_port,
+        }
+        match service.role:
+            case "ledger":
+                return LedgerConfig(
+                    **common_fields,
+                    data_directory=self._get_data_directory(service.name),
+                    max_storage_bytes=inventory.max_storage_bytes,
+                )
+            case "worker":
+                core_share = math.ceil(self._host.cores / self._host.roles.count("worker"))
+                scorer_count = max(MIN_SCORER_COUNT, core_share)
+                return WorkerConfig(**common_fields, model=self._spec.model, scorer_count=scorer_count)
+            case "api":
+                return ApiConfig(
+                    **common_fields,
+                    port=service.ports["port"],
+                    agent_ca_file=RELATIVE_CREDENTIALS / "agent-ca.crt",
+                    agent_ca_key_file=RELATIVE_CREDENTIALS / "agent-ca.key",
+                )
+            case _:
+                return OrchestratorConfig(**common_fields)
+
+    def _create_agent_config(self, agent: AgentPlacement) -> AgentConfig:
+        return AgentConfig(
+            name=agent.name,
+            tls=self._write_tls_files(agent.name, "agent", self._credentials.agents[agent.name]),
+            workers=self._placement.topology.workers,
+            model=self._spec.model,
+            data=agent.data,
+            data_directory=self._get_data_directory(agent.name),
+            api_urls=self._placement.api_urls,
+        )
+
+    def _get_data_directory(self, name: str) -> Path:
+        """Return the path for a configuration file; an absolute data directory discards the ".."."""
+        return Path("..", self._data_directory, name)
+
+    def _write_config(self, role: Role, config: ServiceConfig | AgentConfig) -> None:
+        path = self._directory / layout.CONFIG_DIRECTORY / f"{config.name}.toml"
+        if overrides := self._spec.overrides.get(role, {}) | self._spec.overrides.get(config.name, {}):
+            fields = msgspec.to_builtins(msgspec.structs.asdict(config) | overrides, enc_hook=os.fspath)
+            try:
+                config = msgspec.convert(fields, type(config), dec_hook=lambda _, value: Path(value))
+            except msgspec.ValidationError as error:
+                raise InvalidInputError(f"overrides for {config.name}: {error}") from error
+        write_config(path, config)

@@ -1,0 +1,88 @@
+"""A short-lived process that starts a host's processes in the background and writes their pid files.
+
+Usage: python -m guildhall.cluster.launcher DIRECTORY AGENT_ENTRY_POINT MAIN_MODULE < PROCESS_NAMES
+
+Each process gets its own process group but stays in the caller's session: with scheduler autogroups, the
+scorers' low priority applies only among the processes of one session.
+"""
+
+import gc
+import os
+import pkgutil
+import subprocess
+import sys
+import traceback
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import NoReturn
+
+from guildhall.cluster.layout import HostLayout
+from guildhall.cluster.processes import write_pid_file
+from guildhall.config import AgentConfig, load_config
+from guildhall.errors import GuildhallError
+from guildhall.runtime import limit_thread_counts
+
+
+def spawn_service(host: HostLayout, name: str, main_module: str) -> None:
+    command = [
+        sys.executable,
+        "-m",
+        main_module,
+        host.get_role(name),
+        "run",
+        "--config",
+        str(host.get_config_path(name)),
+    ]
+    with host.get_log_path(name).open("ab") as log_file:
+        process = subprocess.Popen(
+            command, stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file, process_group=0
+        )
+    write_pid_file(host.get_pid_path(name), process.pid)
+
+
+def fork_agents(host: HostLayout, names: Sequence[str], entry_point: str) -> None:
+    """Fork one agent per name. The agents share this process's copy of PyTorch and the model."""
+    # Imported here, so that starting only services does not load PyTorch.
+    from guildhall.agent.main import preload_agent
+
+    run_agent = pkgutil.resolve_name(entry_point)
+    preload_agent(load_config(host.get_config_path(names[0]), AgentConfig))
+    # A collection in a child would write to every tracked object, and so copy the shared pages.
+    gc.freeze()
+    for name in names:
+        pid = os.fork()
+        if pid == 0:
+            run_forked_agent(host, name, run_agent)
+        os.setpgid(pid, pid)
+        write_pid_file(host.get_pid_path(name), pid)
+
+
+def run_forked_agent(host: HostLayout, name: str, run_agent: Callable[[AgentConfig], None]) -> NoReturn:
+    exit_code = 1
+    try:
+        with host.get_log_path(name).open("ab") as log_file:
+            os.dup2(log_file.fileno(), sys.stdout.fileno())
+            os.dup2(log_file.fileno(), sys.stderr.fileno())
+        run_agent(load_config(host.get_config_path(name), AgentConfig))
+        exit_code = 0
+    except Exception:
+        traceback.print_exc()
+    finally:
+        os._exit(exit_code)
+
+
+def launch_processes(directory: Path, names: Sequence[str], agent_entry_point: str, main_module: str) -> None:
+    limit_thread_counts()
+    host = HostLayout(directory)
+    for name in names:
+        if host.get_role(name) != "agent":
+            spawn_service(host, name, main_module)
+    if agent_names := [name for name in names if host.get_role(name) == "agent"]:
+        fork_agents(host, agent_names, agent_entry_point)
+
+
+if __name__ == "__main__":
+    try:
+        launch_processes(Path(sys.argv[1]), sys.stdin.read().split(), sys.argv[2], sys.argv[3])
+    except (GuildhallError, OSError) as error:
+        sys.exit(str(error))

@@ -1,0 +1,77 @@
+"""The files of a host directory. Paths inside it are relative, so it can be copied or moved."""
+
+import contextlib
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Literal
+
+from guildhall.cluster.spec import Role
+from guildhall.config import Settings, load_config
+from guildhall.errors import ConflictError, NotFoundError
+
+HOST_FILE = "host.toml"
+GENESIS_FILE = "genesis.msgpack"
+CONFIG_DIRECTORY = "config"
+CREDENTIALS_DIRECTORY = "credentials"
+DEFAULT_DATA_DIRECTORY = Path("data")
+STATEFUL_ROLES = ("ledger", "agent")
+
+
+class HostManifest(Settings, frozen=True, kw_only=True):
+    format_version: Literal[1]
+    # The parent of each process's data directory.
+    data_directory: Path
+    # By process name.
+    roles: dict[str, Role]
+
+
+class HostLayout:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory.absolute()
+        if not (self.directory / HOST_FILE).is_file():
+            raise NotFoundError(
+                f"directory={directory} has no {HOST_FILE}; "
+                "create it with `guildhall cluster init` or `guildhall deploy generate`"
+            )
+        self._manifest = load_config(self.directory / HOST_FILE, HostManifest)
+        self.genesis_file = self.directory / GENESIS_FILE
+        self.log_directory = self.directory / "logs"
+        self.run_directory = self.directory / "run"
+
+    def list_names(self, role: Role | None = None) -> list[str]:
+        return [name for name, process_role in self._manifest.roles.items() if role in (None, process_role)]
+
+    def get_role(self, name: str) -> Role:
+        if name not in self._manifest.roles:
+            raise NotFoundError(f"directory={self.directory} has no process with name={name!r}")
+        return self._manifest.roles[name]
+
+    def get_config_path(self, name: str) -> Path:
+        return self.directory / CONFIG_DIRECTORY / f"{name}.toml"
+
+    def get_data_directory(self, name: str) -> Path:
+        return self._manifest.data_directory / name
+
+    def get_log_path(self, name: str) -> Path:
+        return self.log_directory / f"{name}.log"
+
+    def get_pid_path(self, name: str) -> Path:
+        return self.run_directory / f"{name}.pid"
+
+
+@contextlib.contextmanager
+def create_output_directory(directory: Path) -> Iterator[None]:
+    """Create directory, which must be absent or empty, and empty it again if the block raises."""
+    directory.mkdir(parents=True, exist_ok=True)
+    if any(directory.iterdir()):
+        raise ConflictError(f"directory={directory} is not empty")
+    try:
+        yield
+    except BaseException:
+        for path in directory.iterdir():
+            if path.is_dir():
+                shutil.rmtree(path)
+            else:
+                path.unlink()
+        raise

@@ -1,0 +1,128 @@
+"""A whole cluster on loopback: a deployment with one host, whose directory also contains admin/."""
+
+import os
+import subprocess
+import sys
+import time
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import Self
+
+from msgspec import Struct
+
+from guildhall.client import Client
+from guildhall.cluster.admin import ADMIN_DIRECTORY, AdminDirectory
+from guildhall.cluster.host import DEFAULT_AGENT_ENTRY_POINT, Host, ProcessStatus
+from guildhall.cluster.inventory import HostSpec, Inventory
+from guildhall.cluster.layout import create_output_directory
+from guildhall.cluster.placement import count_ports, place_processes
+from guildhall.cluster.ports import allocate_ports
+from guildhall.cluster.spec import ClusterSpec, Role
+from guildhall.config import ServiceConfig
+from guildhall.errors import UnavailableError
+
+LOOPBACK_ADDRESS = "127.0.0.1"
+MAX_STORAGE_BYTES = 10**10
+CORES_PER_WORKER = 4
+MIN_MEMBERS_PER_CORE = 4
+START_TIMEOUT_SECONDS = 180.0
+PROBE_INTERVAL_SECONDS = 0.2
+
+
+class ClusterStatus(Struct, frozen=True):
+    api_urls: tuple[str, ...]
+    ca_file: Path
+    member_ids: tuple[str, ...]
+    token_files: dict[str, Path]
+    processes: list[ProcessStatus]
+
+
+def create_local_host(spec: ClusterSpec, available_core_count: int) -> HostSpec:
+    core_count = min(available_core_count, max(2, len(spec.members) // MIN_MEMBERS_PER_CORE))
+    role_counts: dict[Role, int] = {
+        "ledger": spec.replica_count,
+        "orchestrator": spec.orchestrator_count,
+        "worker": spec.worker_count or max(2, core_count // CORES_PER_WORKER),
+        "api": spec.api_count,
+        "agent": 1,
+    }
+    roles = tuple(role for role, count in role_counts.items() for _ in range(count))
+    return HostSpec(name="local", address=LOOPBACK_ADDRESS, roles=roles, cores=core_count)
+
+
+class LocalCluster(Host):
+    """As a context manager, stops all processes on exit, even if the calling process is killed."""
+
+    def __init__(self, directory: Path) -> None:
+        super().__init__(directory)
+        self.admin = AdminDirectory(self.directory / ADMIN_DIRECTORY)
+
+    @classmethod
+    def create(cls, directory: Path, spec: ClusterSpec) -> Self:
+        """Write configuration, credentials and initial replica data in directory, which must be empty."""
+        # Imported here, so that starting and stopping a cluster do not load PyTorch.
+        from guildhall.cluster.generation import write_directories
+        from guildhall.cluster.seeding import seed_replicas
+
+        host = create_local_host(spec, len(os.sched_getaffinity(0)))
+        inventory = Inventory(
+            hosts=(host,), listen_host=LOOPBACK_ADDRESS, max_storage_bytes=MAX_STORAGE_BYTES
+        )
+        placement = place_processes(spec, inventory, allocate_ports(count_ports(host.roles)))
+        with create_output_directory(directory):
+            write_directories(spec, placement, directory / ADMIN_DIRECTORY, {host.name: directory})
+            cluster = cls(directory)
+            seed_replicas(cluster)
+        return cluster
+
+    def __enter__(self) -> Self:
+        command = [sys.executable, "-m", "guildhall.cluster.watchdog", str(self.directory)]
+        self._watchdog = subprocess.Popen(command, stdin=subprocess.PIPE, process_group=0)
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        try:
+            self.stop()
+        finally:
+            self._watchdog.communicate(b"\n")
+
+    @property
+    def admin_config(self) -> ServiceConfig:
+        return self.admin.load_operator_config()
+
+    def create_client(self, role_or_member_id: str) -> Client:
+        return self.admin.create_client(role_or_member_id)
+
+    def get_status(self) -> ClusterStatus:
+        admin = self.admin
+        return ClusterStatus(
+            admin.api_urls, admin.ca_file, admin.member_ids, admin.token_files, self.list_processes()
+        )
+
+    def start(
+        self,
+        names: Iterable[str] | None = None,
+        run_agent: str = DEFAULT_AGENT_ENTRY_POINT,
+        main_module: str = "guildhall",
+        wait: bool = True,
+    ) -> None:
+        """Call start_processes. With wait, return when the API answers, which takes a ledger quorum.
+
+        Raises UnavailableError if a started process exits meanwhile, or after START_TIMEOUT_SECONDS.
+        """
+        started_names = self.start_processes(names, run_agent, main_module)
+        deadline = time.monotonic() + START_TIMEOUT_SECONDS
+        while wait and not self._is_ready(started_names):
+            if time.monotonic() > deadline:
+                raise UnavailableError(
+                    f"the API did not answer within {START_TIMEOUT_SECONDS:.0f} s; see {self.log_directory}"
+                )
+            time.sleep(PROBE_INTERVAL_SECONDS)
+
+    def _is_ready(self, started_names: Sequence[str]) -> bool:
+        """Every API server in started_names must answer; if there is none, any one suffices."""
+        self.check_running(started_names)
+        urls = dict(zip(self.list_names("api"), self.admin.api_urls, strict=True))
+        if started_urls := [urls[name] for name in started_names if name in urls]:
+            return all(map(self.admin.is_api_ready, started_urls))
+        return any(map(self.admin.is_api_ready, urls.values()))

@@ -1,0 +1,114 @@
+"""Assigns each process a name, a host and ports. No I/O."""
+
+import itertools
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+
+from guildhall.cluster.inventory import HostSpec, Inventory
+from guildhall.cluster.spec import CooperativeSpec, DataSource, Role
+from guildhall.config import Endpoint, ReplicaEndpoint, Topology
+from guildhall.errors import InvalidInputError
+
+PORT_NAMES: Mapping[Role, tuple[str, ...]] = {
+    "ledger": ("port", "guard_port", "etcd_client_port", "etcd_peer_port"),
+    "orchestrator": (),
+    "worker": ("port",),
+    "api": ("port",),
+}
+
+
+@dataclass(frozen=True)
+class ServicePlacement:
+    name: str
+    role: Role
+    host: HostSpec
+    # By the names in PORT_NAMES[role].
+    ports: dict[str, int]
+    metrics_port: int
+
+
+@dataclass(frozen=True)
+class AgentPlacement:
+    name: str
+    member_id: str
+    host: HostSpec
+    data: DataSource
+
+
+@dataclass(frozen=True)
+class Placement:
+    inventory: Inventory
+    topology: Topology
+    services: list[ServicePlacement]
+    agents: list[AgentPlacement]
+    api_urls: tuple[str, ...]
+
+
+def count_ports(roles: Iterable[Role]) -> int:
+    return sum(len(PORT_NAMES[role]) + 1 for role in roles if role != "agent")
+
+
+def place_processes(
+    spec: CooperativeSpec, inventory: Inventory, ports: Iterable[int] | None = None
+) -> Placement:
+    """Place the processes of spec. ports, if given, replaces the consecutive ports of every host."""
+    services = _place_services(inventory, ports)
+    topology = Topology(
+        replicas=tuple(
+            ReplicaEndpoint(name=service.name, host=service.host.address, **service.ports)
+            for service in services
+            if service.role == "ledger"
+        ),
+        workers=tuple(
+            Endpoint(name=service.name, host=service.host.address, **service.ports)
+            for service in services
+            if service.role == "worker"
+        ),
+        round_trip_seconds=inventory.round_trip_seconds,
+    )
+    api_urls = tuple(
+        f"https://{service.host.address}:{service.ports['port']}"
+        for service in services
+        if service.role == "api"
+    )
+    return Placement(inventory, topology, services, _place_agents(spec, inventory, topology), api_urls)
+
+
+def _place_services(inventory: Inventory, ports: Iterable[int] | None) -> list[ServicePlacement]:
+    shared_ports = None if ports is None else iter(ports)
+    indexes = {role: itertools.count() for role in PORT_NAMES}
+    services = []
+    for host in inventory.hosts:
+        host_ports = shared_ports or itertools.count(host.base_port or inventory.base_port)
+        for role in host.roles:
+            if role != "agent":
+                name = f"{role}-{next(indexes[role])}"
+                role_ports = {port_name: next(host_ports) for port_name in PORT_NAMES[role]}
+                services.append(ServicePlacement(name, role, host, role_ports, next(host_ports)))
+    _check_port_conflicts(services)
+    return services
+
+
+def _check_port_conflicts(services: Iterable[ServicePlacement]) -> None:
+    owners: dict[tuple[str, int], str] = {}
+    for service in services:
+        for port in (*service.ports.values(), service.metrics_port):
+            owner = owners.setdefault((service.host.address, port), service.name)
+            if owner != service.name:
+                raise InvalidInputError(
+                    f"{owner} and {service.name} both use port={port} at address={service.host.address!r}; "
+                    f"change base_port of host={service.host.name!r}"
+                )
+
+
+def _place_agents(spec: CooperativeSpec, inventory: Inventory, topology: Topology) -> list[AgentPlacement]:
+    agent_hosts = [host for host in inventory.hosts if "agent" in host.roles]
+    agents: list[AgentPlacement] = []
+    for member in spec.members:
+        if member.nodes and not agent_hosts:
+            raise InvalidInputError(f"member_id={member.member_id!r} has nodes, but no host has role='agent'")
+        for node_id, source in member.get_node_sources().items():
+            agents.append(
+                AgentPlacement(node_id, member.member_id, agent_hosts[len(agents) % len(agent_hosts)], source)
+            )
+    return agents

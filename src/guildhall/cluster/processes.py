@@ -1,0 +1,81 @@
+"""Pid files and termination. Every launched process leads a process group that contains its children."""
+
+import contextlib
+import functools
+import os
+import signal
+import time
+from collections.abc import Iterable
+from pathlib import Path
+
+import psutil
+
+from guildhall.errors import UnavailableError
+
+TERMINATION_TIMEOUT_SECONDS = 10.0
+KILL_TIMEOUT_SECONDS = 60.0
+POLL_INTERVAL_SECONDS = 0.05
+
+
+def write_pid_file(path: Path, pid: int) -> None:
+    path.write_text(f"{pid}\n{_read_identity(pid)}\n")
+
+
+def read_running_pid(path: Path) -> int | None:
+    """Return the pid in path, or None if that process has exited or another process has reused the pid."""
+    try:
+        pid, identity = path.read_text().split()
+        return int(pid) if _read_identity(int(pid)) == identity else None
+    except (FileNotFoundError, ValueError):
+        return None
+
+
+def terminate_process_groups(leader_pids: Iterable[int]) -> None:
+    """End the groups with SIGTERM to each leader, then SIGKILL. Waits until all their processes exit."""
+    group_ids = set(leader_pids)
+    for pid in group_ids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGTERM)
+            os.killpg(pid, signal.SIGCONT)
+    group_ids = _wait_for_groups(group_ids, TERMINATION_TIMEOUT_SECONDS)
+    for group_id in group_ids:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(group_id, signal.SIGKILL)
+    if group_ids := _wait_for_groups(group_ids, KILL_TIMEOUT_SECONDS):
+        raise UnavailableError(f"process groups {sorted(group_ids)} still run after SIGKILL")
+
+
+def _wait_for_groups(group_ids: set[int], timeout_seconds: float) -> set[int]:
+    """Return the groups that still have a process after timeout_seconds."""
+    deadline = time.monotonic() + timeout_seconds
+    while group_ids and time.monotonic() < deadline:
+        time.sleep(POLL_INTERVAL_SECONDS)
+        group_ids = _select_running_groups(group_ids)
+    return group_ids
+
+
+def _select_running_groups(group_ids: set[int]) -> set[int]:
+    running_ids = set()
+    for pid in psutil.pids():
+        with contextlib.suppress(ProcessLookupError):
+            if (group_id := os.getpgid(pid)) in group_ids and _read_identity(pid):
+                running_ids.add(group_id)
+    return running_ids
+
+
+def _read_identity(pid: int) -> str | None:
+    """Return the boot identifier and start tick of pid, or None if it is absent or a zombie.
+
+    Unlike a creation time in seconds since the epoch, this does not change when the clock is set.
+    """
+    try:
+        # proc(5): after the parenthesized command, the state has index 0 and the start tick index 19.
+        fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].decode().split()
+    except (FileNotFoundError, ProcessLookupError):
+        return None
+    return None if fields[0] in "ZX" else f"{_read_boot_id()}/{fields[19]}"
+
+
+@functools.cache
+def _read_boot_id() -> str:
+    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()

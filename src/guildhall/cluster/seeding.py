@@ -1,0 +1,41 @@
+"""Writes the genesis into a host's replica data directories, once."""
+
+import msgspec
+
+from guildhall.accounting.records import StepPayload
+from guildhall.cluster.layout import HostLayout
+from guildhall.durable_files import sync_directory
+from guildhall.errors import ConflictError
+from guildhall.ledger.etcd.bootstrap import write_bootstrap
+from guildhall.ledger.initialize import initialize_replica
+
+
+class Genesis(msgspec.Struct, frozen=True, kw_only=True):
+    payload: StepPayload
+    assets: list[bytes]
+    # The initial content of etcd.
+    key_values: dict[str, bytes]
+
+
+def seed_replicas(host: HostLayout) -> list[str]:
+    """Initialize the host's replicas and return their names.
+
+    The genesis file is deleted afterward, so a replica that loses its disk cannot start a second history.
+    """
+    directories = {name: host.get_data_directory(name) for name in host.list_names("ledger")}
+    if not directories:
+        return []
+    if not host.genesis_file.exists():
+        raise ConflictError(f"directory={host.directory} is already initialized")
+    for directory in directories.values():
+        if directory.exists() and any(directory.iterdir()):
+            raise ConflictError(f"data_directory={directory} is not empty")
+    genesis = msgspec.msgpack.decode(host.genesis_file.read_bytes(), type=Genesis)
+    for directory in directories.values():
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        initialize_replica(directory, genesis.payload, genesis.assets)
+        write_bootstrap(directory, genesis.key_values)
+        sync_directory(directory.parent)
+    host.genesis_file.unlink()
+    sync_directory(host.directory)
+    return list(directories)
