@@ -1,0 +1,46 @@
+"""The file that authorizes a new etcd cluster and holds its initial keys."""
+
+import zlib
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from guildhall.durable_files import create_directory, write_file_atomically
+from guildhall.errors import ConflictError, IntegrityError
+from guildhall.ledger.etcd.checksums import append_checksum, remove_checksum
+
+ETCD_DIRECTORY_NAME = "etcd"
+BOOTSTRAP_FILE_NAME = "bootstrap"
+
+
+class Bootstrap(msgspec.Struct, frozen=True):
+    key_values: dict[str, bytes]
+    format_version: Literal[1] = 1
+
+    @property
+    def ledger_id(self) -> int:
+        """A 32-bit digest that distinguishes the data of ledgers with different initial keys."""
+        return zlib.crc32(msgspec.msgpack.encode(self))
+
+
+def write_bootstrap(data_directory: Path, key_values: dict[str, bytes]) -> None:
+    """Prepare a replica's data_directory for a new etcd cluster that starts with key_values, in order.
+
+    The cluster is created once every replica holds the same key_values. Raises ConflictError if
+    data_directory already holds an etcd member.
+    """
+    directory = data_directory / ETCD_DIRECTORY_NAME
+    create_directory(directory, 0o700)
+    if any(path.is_dir() for path in directory.iterdir()):
+        raise ConflictError(f"data_directory={data_directory} already holds an etcd member")
+    content = msgspec.msgpack.encode(Bootstrap(key_values))
+    write_file_atomically(directory / BOOTSTRAP_FILE_NAME, append_checksum(BOOTSTRAP_FILE_NAME, content))
+
+
+def read_bootstrap(path: Path) -> Bootstrap:
+    """Raises IntegrityError if the file is corrupt or has another format_version."""
+    try:
+        return msgspec.msgpack.decode(remove_checksum(BOOTSTRAP_FILE_NAME, path.read_bytes()), type=Bootstrap)
+    except msgspec.DecodeError as error:
+        raise IntegrityError(f"{path}: {error}") from error

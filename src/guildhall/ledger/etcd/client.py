@@ -1,0 +1,143 @@
+"""A TransactionStore on the replicas' etcd members, with hedged requests."""
+
+import asyncio
+import itertools
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import aiohttp
+
+from guildhall.config import TlsConfig, Topology
+from guildhall.errors import GuildhallError, InvalidInputError, UnavailableError
+from guildhall.ledger.etcd.gateway import Gateway, create_session, get_client_url
+from guildhall.ledger.transactions import Condition, Operation, TransactionResult
+from guildhall.transport.tls import create_tls_context
+
+# The deadline of a transaction, in units of Topology.failure_timeout_seconds. It covers several elections.
+DEADLINE_FACTOR = 5
+MIN_HEDGE_DELAY_SECONDS = 0.1
+LATENCY_PROBE_INTERVAL_SECONDS = 2.0
+# Weight of the newest sample in a member's latency estimate.
+LATENCY_SMOOTHING = 0.3
+
+_Transaction = tuple[Sequence[Condition], Sequence[Operation], Sequence[Operation]]
+_Attempt = asyncio.Task[TransactionResult | GuildhallError]
+
+
+@dataclass
+class _Member:
+    gateway: Gateway
+    latency_seconds: float = 0.0
+    # Set when a request fails or outlasts the hedge delay, and cleared by the next answer.
+    is_suspected: bool = False
+
+
+class EtcdClient:
+    """Sends a transaction to the fastest member, then to the others in turn until one answers.
+
+    etcd drops a proposal that was forwarded to a failed leader and reports that only seconds later, so
+    hedging continues during an election. Earlier attempts stay open, so that a slow cluster still answers.
+    """
+
+    def __init__(self, topology: Topology, tls: TlsConfig) -> None:
+        self._topology = topology
+        self._context = create_tls_context(tls, is_server=False)
+        self._timeout_seconds = DEADLINE_FACTOR * topology.failure_timeout_seconds
+        self._session: aiohttp.ClientSession | None = None
+        self._members: list[_Member] = []
+        self._attempts: set[_Attempt] = set()
+        self._next_probe_time = time.monotonic() + LATENCY_PROBE_INTERVAL_SECONDS
+
+    async def run_transaction(
+        self, conditions: Sequence[Condition], success: Sequence[Operation], failure: Sequence[Operation] = ()
+    ) -> TransactionResult:
+        """See TransactionStore.run_transaction."""
+        members = self._rank_members()
+        self._probe_latencies(members[1:])
+        rotation = itertools.cycle(members)
+        start_time = time.monotonic()
+        pending: set[_Attempt] = set()
+        errors: list[GuildhallError] = []
+        while (elapsed_seconds := time.monotonic() - start_time) < self._timeout_seconds:
+            member = next(rotation)
+            pending.add(self._start_attempt(member, (conditions, success, failure)))
+            delay_seconds = self._get_hedge_delay(elapsed_seconds)
+            if result := await self._wait_for_result(pending, errors, delay_seconds):
+                return result
+            member.is_suspected = True
+        raise UnavailableError(
+            f"no etcd member committed the transaction within timeout_seconds={self._timeout_seconds:g}"
+            + (f"; last error: {errors[-1]}" if errors else "")
+        )
+
+    async def close(self) -> None:
+        for attempt in self._attempts:
+            attempt.cancel()
+        await asyncio.gather(*self._attempts, return_exceptions=True)
+        if self._session:
+            await self._session.close()
+
+    def _rank_members(self) -> list[_Member]:
+        if self._session is None:
+            # A session needs a running event loop, which the constructor's caller may not have.
+            self._session = create_session(self._context)
+            self._members = [
+                _Member(Gateway(self._session, get_client_url(replica), self._timeout_seconds))
+                for replica in self._topology.replicas
+            ]
+        return sorted(self._members, key=lambda member: (member.is_suspected, member.latency_seconds))
+
+    def _probe_latencies(self, members: list[_Member]) -> None:
+        if time.monotonic() >= self._next_probe_time:
+            self._next_probe_time = time.monotonic() + LATENCY_PROBE_INTERVAL_SECONDS
+            for member in members:
+                self._start_attempt(member, ((), (), ()))
+
+    def _get_hedge_delay(self, elapsed_seconds: float) -> float:
+        """The delay grows with latency and with elapsed_seconds, so that hedging does not feed an overload."""
+        latency_seconds = min(
+            (member.latency_seconds for member in self._members if not member.is_suspected), default=0.0
+        )
+        min_delay_seconds = MIN_HEDGE_DELAY_SECONDS + 3 * self._topology.round_trip_seconds
+        delay_seconds = max(min_delay_seconds, 2 * latency_seconds, elapsed_seconds / 6)
+        return min(delay_seconds, self._topology.failure_timeout_seconds)
+
+    async def _wait_for_result(
+        self, pending: set[_Attempt], errors: list[GuildhallError], delay_seconds: float
+    ) -> TransactionResult | None:
+        """Return None when the next attempt is due. Moves failed attempts from pending to errors."""
+        hedge_time = time.monotonic() + delay_seconds
+        while pending:
+            done, _ = await asyncio.wait(
+                pending, timeout=hedge_time - time.monotonic(), return_when=asyncio.FIRST_COMPLETED
+            )
+            pending -= done
+            outcomes = [attempt.result() for attempt in done]
+            if results := [outcome for outcome in outcomes if isinstance(outcome, TransactionResult)]:
+                return max(results, key=lambda result: result.succeeded)
+            errors.extend(outcome for outcome in outcomes if isinstance(outcome, GuildhallError))
+            if errors and isinstance(errors[-1], InvalidInputError):
+                raise errors[-1]
+            if not done or len(errors) < len(self._members):
+                return None
+        await asyncio.sleep(hedge_time - time.monotonic())
+        return None
+
+    def _start_attempt(self, member: _Member, transaction: _Transaction) -> _Attempt:
+        attempt = asyncio.create_task(_run_attempt(member, transaction))
+        self._attempts.add(attempt)
+        attempt.add_done_callback(self._attempts.discard)
+        return attempt
+
+
+async def _run_attempt(member: _Member, transaction: _Transaction) -> TransactionResult | GuildhallError:
+    start_time = time.monotonic()
+    try:
+        result = await member.gateway.run_transaction(*transaction)
+    except GuildhallError as error:
+        member.is_suspected = True
+        return error
+    member.latency_seconds += LATENCY_SMOOTHING * (time.monotonic() - start_time - member.latency_seconds)
+    member.is_suspected = False
+    return result

@@ -1,0 +1,155 @@
+"""Requests to the JSON gateway of one etcd member."""
+
+import ssl
+from collections.abc import Sequence
+from typing import Any, TypeVar
+
+import aiohttp
+import msgspec
+
+from guildhall.config import ReplicaEndpoint
+from guildhall.errors import InvalidInputError, UnavailableError
+from guildhall.ledger.etcd.checksums import append_checksum, remove_checksum
+from guildhall.ledger.transactions import (
+    Condition,
+    Delete,
+    Get,
+    KeyValue,
+    Operation,
+    Put,
+    RevisionCondition,
+    TransactionResult,
+)
+
+T = TypeVar("T")
+
+MAX_CONNECTIONS_PER_MEMBER = 64
+SCAN_PAGE_KEY_COUNT = 1000
+GRPC_INVALID_ARGUMENT = 3
+# etcd answers a transaction without writes outside the Raft log, and that answer can be stale after a
+# process pause. Deleting a key that never exists forces it through the log without changing the revision.
+LOG_BARRIER = Delete("~guard/barrier")
+
+
+class ResponseHeader(msgspec.Struct):
+    cluster_id: int = 0
+    revision: int = 0
+
+
+class _StoredValue(msgspec.Struct):
+    key: bytes = b""
+    value: bytes = b""
+    mod_revision: int = 0
+
+
+class _RangeResponse(msgspec.Struct):
+    kvs: list[_StoredValue] = []
+    more: bool = False
+
+
+class _OperationResponse(msgspec.Struct):
+    response_range: _RangeResponse = msgspec.field(default_factory=_RangeResponse)
+
+
+class _TransactionResponse(msgspec.Struct):
+    header: ResponseHeader
+    succeeded: bool = False
+    responses: list[_OperationResponse] = []
+
+
+class _ErrorResponse(msgspec.Struct):
+    code: int
+    message: str = ""
+
+
+def format_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def get_client_url(replica: ReplicaEndpoint) -> str:
+    return f"https://{format_address(replica.host, replica.etcd_client_port)}"
+
+
+def create_session(context: ssl.SSLContext) -> aiohttp.ClientSession:
+    connector = aiohttp.TCPConnector(ssl=context, limit=0, limit_per_host=MAX_CONNECTIONS_PER_MEMBER)
+    return aiohttp.ClientSession(connector=connector)
+
+
+class Gateway:
+    """Sends each request once. A request raises UnavailableError if its outcome is unknown."""
+
+    def __init__(self, session: aiohttp.ClientSession, url: str, timeout_seconds: float) -> None:
+        self._session = session
+        self._url = url
+        self._timeout = aiohttp.ClientTimeout(total=timeout_seconds)
+
+    async def post_request(self, path: str, body: dict[str, Any], response_type: type[T]) -> T:
+        """Send body to /v3/path. Raises InvalidInputError if the request exceeds one of etcd's limits."""
+        url = f"{self._url}/v3/{path}"
+        try:
+            async with self._session.post(
+                url, data=msgspec.json.encode(body), timeout=self._timeout
+            ) as reply:
+                content = await reply.read()
+            if reply.ok:
+                # The gateway encodes 64-bit integers as strings, which strict=False converts.
+                return msgspec.json.decode(content, type=response_type, strict=False)
+            failure = msgspec.json.decode(content, type=_ErrorResponse)
+        except TimeoutError:
+            raise UnavailableError(f"{url}: no answer within timeout_seconds={self._timeout.total}") from None
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise UnavailableError(f"{url}: {error}") from error
+        if failure.code == GRPC_INVALID_ARGUMENT or "larger than max" in failure.message:
+            raise InvalidInputError(f"etcd refused the request: {failure.message}")
+        raise UnavailableError(f"{url}: {failure.message}")
+
+    async def run_transaction(
+        self, conditions: Sequence[Condition], success: Sequence[Operation], failure: Sequence[Operation] = ()
+    ) -> TransactionResult:
+        """Run a transaction through the Raft log. Raises IntegrityError if a returned value is corrupt."""
+        if all(isinstance(operation, Get) for operation in (*success, *failure)):
+            failure = (*failure, LOG_BARRIER)
+        body = {
+            "compare": [_encode_condition(condition) for condition in conditions],
+            "success": [_encode_operation(operation) for operation in success],
+            "failure": [_encode_operation(operation) for operation in failure],
+        }
+        response = await self.post_request("kv/txn", body, _TransactionResponse)
+        values = [_decode_value(stored) for item in response.responses for stored in item.response_range.kvs]
+        return TransactionResult(
+            response.succeeded, response.header.revision, {value.key: value for value in values}
+        )
+
+    async def verify_checksums(self) -> None:
+        """Read the member's own copy of every value. Raises IntegrityError if one is corrupt."""
+        body = {"key": b"\0", "range_end": b"\0", "limit": SCAN_PAGE_KEY_COUNT, "serializable": True}
+        while True:
+            page = await self.post_request("kv/range", body, _RangeResponse)
+            for stored in page.kvs:
+                _decode_value(stored)
+            if not page.more:
+                return
+            body["key"] = page.kvs[-1].key + b"\0"
+
+
+def _decode_value(stored: _StoredValue) -> KeyValue:
+    key = stored.key.decode(errors="replace")
+    return KeyValue(key, remove_checksum(key, stored.value), stored.mod_revision)
+
+
+def _encode_condition(condition: Condition) -> dict[str, Any]:
+    key = condition.key.encode()
+    if isinstance(condition, RevisionCondition):
+        return {"key": key, "target": "MOD", "result": "EQUAL", "mod_revision": condition.mod_revision}
+    value = append_checksum(condition.key, condition.value)
+    return {"key": key, "target": "VALUE", "result": condition.operator, "value": value}
+
+
+def _encode_operation(operation: Operation) -> dict[str, Any]:
+    key = operation.key.encode()
+    if isinstance(operation, Put):
+        return {"request_put": {"key": key, "value": append_checksum(operation.key, operation.value)}}
+    key_range = {"key": key, "range_end": (operation.range_end or "").encode()}
+    if isinstance(operation, Get):
+        return {"request_range": {**key_range, "limit": operation.limit}}
+    return {"request_delete_range": key_range}
