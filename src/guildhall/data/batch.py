@@ -47,7 +47,8 @@ def decode_batch(data: bytes) -> Batch:
         raise InvalidInputError(f"batch cannot be decoded: {error}") from error
     for name, column in columns.items():
         expected_rank = 2 if name == "tokens" else 1
-        if (column.dtype, column.ndim, column.shape[:1]) != (np.int32, expected_rank, batch.tokens.shape[:1]):
+        has_expected_shape = column.ndim == expected_rank and column.shape[:1] == batch.tokens.shape[:1]
+        if column.dtype != np.int32 or not has_expected_shape:
             raise InvalidInputError(
                 f"batch column={name!r} has dtype={column.dtype} and shape={column.shape}; "
                 f"expected int32 with {expected_rank} dimensions and one row per sample"

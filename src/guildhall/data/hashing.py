@@ -21,4 +21,5 @@ def hash_counter(key: Bits, counter: Bits) -> Bits:
     bits = (key + (counter + 1) * 0x9E3779B97F4A7C15) & UINT64_MASK
     bits = ((bits ^ (bits >> 30)) * 0xBF58476D1CE4E5B9) & UINT64_MASK
     bits = ((bits ^ (bits >> 27)) * 0x94D049BB133111EB) & UINT64_MASK
-    return bits ^ (bits >> 31)
+    bits ^= bits >> 31
+    return bits

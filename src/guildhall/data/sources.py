@@ -6,12 +6,10 @@ from typing import Protocol
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.config import FileSource, SyntheticSource
 from guildhall.data.batch import Batch, Indexes
+from guildhall.data.file_dataset import DatasetChangedError, FileDataset
 from guildhall.data.synthetic import SyntheticDataset
-from guildhall.errors import GuildhallError, InvalidInputError
 
-
-class DatasetChangedError(GuildhallError):
-    """A file changed after the dataset was opened."""
+__all__ = ["Dataset", "DatasetChangedError", "open_dataset"]
 
 
 class Dataset(Protocol):
@@ -24,6 +22,7 @@ class Dataset(Protocol):
 
 
 def open_dataset(source: SyntheticSource | FileSource, spec: ModelSpec, cache_directory: Path) -> Dataset:
+    """Open source. A new or changed file is read in full and indexed in cache_directory."""
     if isinstance(source, SyntheticSource):
         return SyntheticDataset(source, spec)
-    raise InvalidInputError("file sources are not supported")
+    return FileDataset(source.paths, spec, cache_directory)

@@ -8,6 +8,7 @@ import zlib
 from typing import Protocol
 
 from guildhall.accounting.manifest import ModelSpec
+from guildhall.errors import InvalidInputError
 
 
 class Tokenizer(Protocol):
@@ -32,7 +33,7 @@ class HashingTokenizer:
     def encode_text(self, text: str) -> list[int]:
         words = self._WORD_PATTERN.finditer(unicodedata.normalize("NFKC", text).casefold())
         return [
-            1 + zlib.crc32(word[0].encode()) % (self._vocabulary_size - 1)
+            1 + zlib.crc32(word[0].encode(errors="replace")) % (self._vocabulary_size - 1)
             for word in itertools.islice(words, self._sequence_length)
         ]
 
@@ -43,4 +44,12 @@ def load_tokenizer(spec: ModelSpec) -> Tokenizer:
 
 @functools.lru_cache(maxsize=4)
 def _load_cached_tokenizer(name: str, vocabulary_size: int, sequence_length: int) -> Tokenizer:
-    return HashingTokenizer(vocabulary_size, sequence_length)
+    if name == "hashing":
+        return HashingTokenizer(vocabulary_size, sequence_length)
+    try:
+        from guildhall.data.huggingface import HuggingFaceTokenizer
+    except ImportError as error:
+        raise InvalidInputError(
+            f"tokenizer={name!r} requires the huggingface extra: pip install 'guildhall[huggingface]'"
+        ) from error
+    return HuggingFaceTokenizer(name, vocabulary_size, sequence_length)

@@ -44,7 +44,7 @@ def _build_cached_model(encoded_spec: bytes) -> FlatModel:
 def _import_factory(name: str) -> ModelFactory:
     if name not in BUILT_IN_FACTORIES and ":" not in name:
         raise InvalidInputError(
-            f"model factory={name!r} is neither one of {list(BUILT_IN_FACTORIES)} nor 'package.module:function'"
+            f"model factory={name!r} is not in {list(BUILT_IN_FACTORIES)} or 'package.module:function'"
         )
     try:
         factory: ModelFactory = pkgutil.resolve_name(BUILT_IN_FACTORIES.get(name, name))
