@@ -151,7 +151,10 @@ class ReplicaGroup:
         return msgspec.msgpack.decode(response, type=response_type)
 
     def _add_to_backlog(self, name: str, task: asyncio.Task[Any]) -> None:
-        backlog = self._backlogs[name] = [*(other for other in self._backlogs[name] if not other.done()), task]
+        backlog = self._backlogs[name] = [
+            *(other for other in self._backlogs[name] if not other.done()),
+            task,
+        ]
         if len(backlog) > MAX_BACKLOG_LENGTH:
             backlog.pop(1).cancel()
 

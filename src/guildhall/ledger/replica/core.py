@@ -1,5 +1,6 @@
 """A replica's protocol decisions: fencing, verification, and which suffix of the chain may be replaced."""
 
+import contextlib
 import itertools
 import threading
 from collections.abc import Iterator, Sequence
@@ -58,7 +59,7 @@ def initialize_storage(storage: StepStorage, genesis: StepPayload) -> LedgerStat
 class ReplicaCore:
     """Holds the states since the latest snapshot: a committed prefix, then an uncommitted suffix.
 
-    Call recover first, and register before store_payloads. Any thread may call get_state and
+    Call recover first, and register before store_payloads. Any thread may call register, get_state and
     mark_committed, which never wait for storage. One thread at a time may call the other methods.
     """
 
@@ -84,12 +85,15 @@ class ReplicaCore:
                 break
             self._states += (state,)
             self._advance_committed_version(max(0, state.model_version - MAX_UNCOMMITTED_STEPS))
-            self.write_due_snapshots()
+            # A replica with a full disk must still start and answer reads.
+            with contextlib.suppress(OSError):
+                self.write_due_snapshots()
 
     def register(self, incarnation: int, epoch: int) -> None:
         """Adopt this process's incarnation, and the epoch that the registering transaction read."""
-        self.incarnation = incarnation
         self._epoch = max(self._epoch, epoch)
+        # Set last, because it admits store_payloads.
+        self.incarnation = incarnation
 
     def get_state(self, model_version: int) -> LedgerState | None:
         """Return the state if it is in memory. It is final only up to committed_version."""
@@ -166,6 +170,10 @@ class ReplicaCore:
             self._storage.write_snapshot(self._states[index])
             self.snapshot_version = version
             self._states = self._states[max(0, index - RECENT_STATE_COUNT) :]
+
+    def synchronize_open_segments(self) -> None:
+        """Make the records after the latest snapshot durable, including those that recover loaded."""
+        self._append_states(())
 
     def _verify_new_payloads(
         self, records: Sequence[StepRecord], payloads: Sequence[StepPayload]

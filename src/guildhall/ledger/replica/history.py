@@ -4,6 +4,7 @@ import functools
 
 from guildhall.accounting.records import Head, compute_sha256, decode_record
 from guildhall.errors import ExpiredError, NotFoundError, UnavailableError
+from guildhall.ledger.metadata import LedgerView
 from guildhall.ledger.replica.core import ReplicaCore
 from guildhall.ledger.replica.repair_queue import RepairQueue
 from guildhall.ledger.store.layout import (
@@ -13,7 +14,7 @@ from guildhall.ledger.store.layout import (
     get_segment_versions,
     list_blob_kinds,
 )
-from guildhall.ledger.store.retention import Retention
+from guildhall.ledger.store.retention import Retention, RetentionPeriod
 from guildhall.ledger.store.state import LedgerState, advance_state
 from guildhall.ledger.store.step_store import StepStore
 
@@ -31,7 +32,8 @@ class History:
         self.core = core
         self.store = store
         self.repairs = RepairQueue()
-        self.retention = Retention()
+        # None until update_retention has supplied the policy and the month ends.
+        self.retention: Retention | None = None
         self._get_segment = functools.lru_cache(CACHED_SEGMENT_COUNT)(self.read_sealed_segment)
         self._get_snapshot = functools.lru_cache(CACHED_STATE_COUNT)(self._read_snapshot)
         self._get_replayed_state = functools.lru_cache(CACHED_STATE_COUNT)(self._replay_state)
@@ -42,8 +44,29 @@ class History:
         if compute_sha256(self.get_record(head.model_version)) != head.hash:
             raise UnavailableError(f"model_version={head.model_version} does not have hash={head.hash}")
 
+    def update_retention(self, view: LedgerView) -> None:
+        """Adopt the policy of view at once: while storage is full, no step could embed it."""
+        periods = [RetentionPeriod(view.control.retention, view.head.model_version)]
+        if state := self.core.get_state(self.core.committed_version):
+            periods += [*state.past_retention, RetentionPeriod(state.control.retention, state.model_version)]
+        # A month that ends after view was read ends at or after its head, so no period may reach further.
+        self.retention = Retention(
+            tuple(RetentionPeriod(p.policy, min(p.head_version, view.head.model_version)) for p in periods),
+            frozenset(month.end_step for month in view.months if month.end_step is not None),
+        )
+
+    def is_expired(self, model_version: int) -> bool:
+        return self.retention is not None and not self.retention.is_retained(model_version)
+
+    def list_assets(self) -> frozenset[str]:
+        state = self.core.get_state(self.core.committed_version)
+        return state.assets if state else frozenset()
+
     def is_sealed(self, segment_index: int) -> bool:
         return segment_index * STEPS_PER_SEGMENT <= self.core.snapshot_version
+
+    def lacks_sealed_files(self, segment_index: int) -> bool:
+        return self.is_sealed(segment_index) and not self.store.has_sealed_files(segment_index)
 
     def get_state(self, model_version: int) -> LedgerState:
         return self.core.get_state(model_version) or self._get_replayed_state(model_version)
@@ -60,7 +83,7 @@ class History:
             raise NotFoundError(f"model_version={model_version} has no {kind}")
         if data := self.store.read_blob(decode_record(self.get_record(model_version)), kind):
             return data
-        if not self.retention.is_retained(model_version):
+        if self.is_expired(model_version):
             raise ExpiredError(f"the retention policy removed the {kind} of model_version={model_version}")
         self.repairs.add_blob(model_version, kind)
         raise UnavailableError(f"the {kind} file of model_version={model_version} is missing or damaged")
@@ -86,4 +109,6 @@ class History:
 
     def _report_damage(self, segment_index: int, file_name: str) -> UnavailableError:
         self.repairs.damaged_segments.add(segment_index)
-        return UnavailableError(f"the {file_name} file of segment_index={segment_index} is missing or damaged")
+        return UnavailableError(
+            f"the {file_name} file of segment_index={segment_index} is missing or damaged"
+        )

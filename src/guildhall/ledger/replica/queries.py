@@ -87,7 +87,10 @@ def _find_profile(history: History, head: Head, member_id: str, profile_version:
     for version in _get_rest_of_segment(_find_segment_start(history, head, has_version), head.model_version):
         for event in decode_record(history.get_record(version)).events:
             match event.change:
-                case ProfileEdited() as edit if (edit.member_id, edit.version) == (member_id, profile_version):
+                case ProfileEdited() as edit if (edit.member_id, edit.version) == (
+                    member_id,
+                    profile_version,
+                ):
                     return Profile(profile_version, edit.rules, event.effective_step)
     raise IntegrityError(f"no record embeds profile version={profile_version} of member_id={member_id!r}")
 

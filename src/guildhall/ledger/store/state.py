@@ -1,6 +1,7 @@
 """Everything that a prefix of the chain implies. A snapshot is the stored form of one such state."""
 
 import zlib
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 import msgspec
@@ -66,7 +67,10 @@ def advance_state(parent: LedgerState | None, encoded_record: bytes) -> LedgerSt
         raise IntegrityError(f"step={record.step} has an entry beyond member_count={len(control.members)}")
     entry_counts = np.bincount(entries["member_index"], minlength=len(control.members))
     past_retention = parent.past_retention if parent else ()
+    assets = list_event_assets(record.events)
     if parent:
+        # Consecutive states share one set unless it changes.
+        assets = parent.assets | assets if assets else parent.assets
         entry_counts[: len(parent.entry_counts)] += parent.entry_counts
         if parent.control.retention != control.retention:
             past_retention += (RetentionPeriod(parent.control.retention, parent.model_version),)
@@ -77,14 +81,20 @@ def advance_state(parent: LedgerState | None, encoded_record: bytes) -> LedgerSt
         control=control,
         balances=(parent.balances if parent else Balances.create_empty()).add_entries(entries),
         entry_counts=entry_counts,
-        assets=_add_assets(parent.assets if parent else frozenset(), record),
+        assets=assets,
         past_retention=past_retention,
     )
 
 
-def list_current_assets(control: ControlState) -> set[str]:
-    """Return the SHA-256 of the validation set and of each probe in control."""
-    return {control.validation_set, *(skill.probe for skill in control.skills.values())}
+def list_event_assets(log: Iterable[events.Event]) -> frozenset[str]:
+    """Return the SHA-256 of each validation set and probe that the events name."""
+    assets = set()
+    for event in log:
+        if isinstance(event.change, events.CooperativeCreated | events.ValidationSetReplaced):
+            assets.add(event.change.validation_set)
+        elif isinstance(event.change, events.SkillRegistered):
+            assets.add(event.change.probe)
+    return frozenset(assets)
 
 
 def encode_snapshot(state: LedgerState) -> bytes:
@@ -123,12 +133,3 @@ def decode_snapshot(data: bytes) -> LedgerState:
 
 def _create_head(record: StepRecord, encoded_record: bytes) -> Head:
     return Head(record.model_version, compute_sha256(encoded_record), record.control_sequence)
-
-
-def _add_assets(assets: frozenset[str], record: StepRecord) -> frozenset[str]:
-    for event in record.events:
-        if isinstance(event.change, events.CooperativeCreated | events.ValidationSetReplaced):
-            assets |= {event.change.validation_set}
-        elif isinstance(event.change, events.SkillRegistered):
-            assets |= {event.change.probe}
-    return assets

@@ -39,8 +39,9 @@ class StepStore:
     """
 
     def __init__(self, data_directory: Path) -> None:
-        self._segments_directory = data_directory / "store" / "segments"
-        self._assets_directory = data_directory / "store" / "assets"
+        self.directory = data_directory / "store"
+        self._segments_directory = self.directory / "segments"
+        self._assets_directory = self.directory / "assets"
         self._files = FileTree()
         # The records that this process has synchronized, by open segment.
         self._durable_records: dict[int, list[bytes]] = {}

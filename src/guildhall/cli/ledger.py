@@ -1,0 +1,125 @@
+"""guildhall ledger: run, inspect, replace, back up and restore replicas."""
+
+import asyncio
+import contextlib
+from datetime import timedelta
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+from rich.console import Console
+from rich.filesize import decimal
+from rich.table import Table
+
+from guildhall.accounting.records import Head
+from guildhall.config import LedgerConfig, TlsConfig, Topology, load_config
+from guildhall.errors import InvalidInputError
+from guildhall.ledger.backup import create_backup, read_manifest
+from guildhall.ledger.client import LedgerClient
+from guildhall.ledger.data_directory import move_data_aside
+from guildhall.ledger.main import run_ledger
+from guildhall.ledger.replica_client import ReplicaClient
+from guildhall.ledger.replica_messages import ReplicaStatus
+from guildhall.ledger.restore import restore_replica
+
+app = typer.Typer(add_completion=False, no_args_is_help=True, help="Run and maintain the ledger's replicas.")
+
+ReplicaConfigOption = Annotated[Path, typer.Option("--config", help="The replica's configuration file.")]
+AccessConfigOption = Annotated[
+    Path, typer.Option("--config", help="The operator's configuration file, or that of any service process.")
+]
+
+
+class AccessConfig(msgspec.Struct, frozen=True):
+    """The part of any service configuration that reaches the ledger. Other keys are ignored."""
+
+    tls: TlsConfig
+    topology: Topology
+
+
+@app.command("run")
+def run_replica(config_file: ReplicaConfigOption) -> None:
+    """Run one replica and its etcd member in the foreground."""
+    run_ledger(load_config(config_file, LedgerConfig))
+
+
+@app.command("init")
+def initialize_from_genesis(genesis_directory: Path, config_file: ReplicaConfigOption) -> None:
+    """Prepare one replica of a new ledger. Run this for every replica, with the same GENESIS_DIRECTORY."""
+    config = load_config(config_file, LedgerConfig)
+    if version := read_manifest(genesis_directory).head.model_version:
+        raise InvalidInputError(
+            f"{genesis_directory} is a backup at model_version={version}; use `guildhall ledger restore`"
+        )
+    head = restore_replica(genesis_directory, config.data_directory)
+    typer.echo(f"Initialized {config.name} with genesis hash {head.hash}.")
+
+
+@app.command("status")
+def show_status(
+    config_file: AccessConfigOption,
+    as_json: Annotated[bool, typer.Option("--json", help="Print JSON instead of a table.")] = False,
+) -> None:
+    """Show each replica's version, storage and repairs. Exits with 1 unless a majority can store steps."""
+    config = load_config(config_file, AccessConfig)
+    statuses = asyncio.run(_fetch_statuses(config))
+    if as_json:
+        typer.echo(msgspec.json.encode(statuses).decode())
+    else:
+        _print_statuses(statuses)
+    ready_count = sum(status is not None and not status.pause_reason for status in statuses.values())
+    if ready_count < config.topology.quorum_size:
+        raise typer.Exit(1)
+
+
+@app.command("replace")
+def replace_replica(config_file: ReplicaConfigOption) -> None:
+    """Move a stopped replica's data aside, so that its next start copies everything from the others."""
+    config = load_config(config_file, LedgerConfig)
+    if destination := move_data_aside(config.data_directory):
+        typer.echo(f"Moved the old data to {destination}. Delete it once the replica has caught up.")
+    typer.echo(f"{config.name} is empty. Start it with: guildhall ledger run --config {config_file}")
+
+
+@app.command("backup")
+def back_up_ledger(backup_directory: Path, config_file: AccessConfigOption) -> None:
+    """Copy the running ledger to BACKUP_DIRECTORY. Repeating the command copies only what is new."""
+    head = asyncio.run(_create_backup(load_config(config_file, AccessConfig), backup_directory))
+    typer.echo(f"Backed up model version {head.model_version} with hash {head.hash} to {backup_directory}.")
+
+
+@app.command("restore")
+def restore_from_backup(backup_directory: Path, config_file: ReplicaConfigOption) -> None:
+    """Fill one empty replica from BACKUP_DIRECTORY. Run this for every replica, then start them."""
+    config = load_config(config_file, LedgerConfig)
+    head = restore_replica(backup_directory, config.data_directory)
+    typer.echo(f"Restored {config.name} to model version {head.model_version} with hash {head.hash}.")
+
+
+async def _fetch_statuses(config: AccessConfig) -> dict[str, ReplicaStatus | None]:
+    async with contextlib.aclosing(ReplicaClient(config.topology, config.tls)) as replicas:
+        return await replicas.get_statuses()
+
+
+async def _create_backup(config: AccessConfig, backup_directory: Path) -> Head:
+    async with LedgerClient(config.topology, config.tls) as ledger:
+        return await create_backup(ledger.metadata, ledger.replicas, backup_directory)
+
+
+def _print_statuses(statuses: dict[str, ReplicaStatus | None]) -> None:
+    table = Table("Replica", "Model version", "Storage", "Full in", "Pending repairs", "State")
+    for name, status in statuses.items():
+        if status is None:
+            table.add_row(name, "", "", "", "", "unreachable")
+            continue
+        seconds = status.seconds_until_full
+        table.add_row(
+            name,
+            str(status.model_version),
+            decimal(status.storage_bytes),
+            "not growing" if seconds is None else str(timedelta(seconds=round(min(seconds, 1e12)))),
+            str(status.pending_repair_count),
+            status.pause_reason or "ready",
+        )
+    Console(markup=False).print(table)

@@ -1,0 +1,139 @@
+"""Backup of a running ledger.
+
+A backup is a step store plus a manifest with the etcd keys at one revision. The manifest is replaced last
+and the store only grows, so an interrupted update leaves the previous backup intact.
+"""
+
+import contextlib
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+
+from guildhall.accounting.records import Head, StepPayload, compute_sha256
+from guildhall.durable_files import write_file_atomically
+from guildhall.errors import ConflictError, ExpiredError, IntegrityError, InvalidInputError
+from guildhall.ledger import keys
+from guildhall.ledger.data_directory import check_no_ledger_data, lock_data_directory
+from guildhall.ledger.initialize import write_genesis
+from guildhall.ledger.metadata import MetadataStore
+from guildhall.ledger.replica.core import ReplicaCore
+from guildhall.ledger.replica.history import History
+from guildhall.ledger.replica.repair import Repairer
+from guildhall.ledger.replica.writer import Writer
+from guildhall.ledger.replica_client import ReplicaClient
+from guildhall.ledger.store.layout import (
+    decode_frames,
+    encode_frames,
+    get_segment_index,
+    list_blob_kinds,
+)
+from guildhall.ledger.store.retention import Retention, get_checkpoint_version
+from guildhall.ledger.store.state import list_event_assets
+from guildhall.ledger.store.step_store import StepStore
+
+BACKUP_FORMAT_VERSION = 1
+MANIFEST_FILE = "manifest"
+
+
+class BackupManifest(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: int = BACKUP_FORMAT_VERSION
+    # The keys that a new etcd cluster starts with, in the order of writing.
+    key_values: dict[str, bytes]
+    assets: list[str]
+    # Explains which model versions have no weights.
+    retention: Retention = Retention()
+
+    @property
+    def head(self) -> Head:
+        return keys.decode_head(self.key_values[keys.HEAD])
+
+
+async def create_backup(metadata: MetadataStore, replicas: ReplicaClient, backup_directory: Path) -> Head:
+    """Copy the committed ledger to backup_directory, or update the backup there. Returns its head."""
+    with lock_data_directory(backup_directory):
+        key_values = keys.create_restored_keys(await metadata.dump_keys())
+        head = keys.decode_head(key_values[keys.HEAD])
+        store = StepStore(backup_directory)
+        history = History(ReplicaCore(store), store)
+        with contextlib.closing(Writer(history, replicas)) as writer:
+            await writer.recover()
+            await _check_same_chain(history, replicas, head)
+            await writer.catch_up(head)
+            # A later view names every asset of the events that head does not embed yet.
+            view = await metadata.read_view()
+            later_state = await replicas.get_state(view.head, view.head.model_version)
+            assets = later_state.assets | list_event_assets(view.pending_events)
+            history.repairs.unverified_assets |= assets
+            history.update_retention(msgspec.structs.replace(view, head=head))
+            await _copy_missing_files(history, writer, replicas, head)
+        # The replicas went on deleting during the copy.
+        history.update_retention(await metadata.read_view())
+        retention = history.retention or Retention()
+        _write_manifest(
+            backup_directory,
+            BackupManifest(key_values=key_values, assets=sorted(assets), retention=retention),
+        )
+    return head
+
+
+def write_genesis_backup(backup_directory: Path, genesis: StepPayload, assets: Sequence[bytes]) -> None:
+    """Write a new ledger in the form of a backup, from which replicas on other hosts are initialized."""
+    with lock_data_directory(backup_directory):
+        check_no_ledger_data(backup_directory)
+        key_values = write_genesis(backup_directory, genesis, assets)
+        manifest = BackupManifest(key_values=key_values, assets=sorted(map(compute_sha256, assets)))
+        _write_manifest(backup_directory, manifest)
+
+
+def read_manifest(backup_directory: Path) -> BackupManifest:
+    path = backup_directory / MANIFEST_FILE
+    if not path.is_file():
+        raise InvalidInputError(
+            f"{backup_directory} is not a completed backup: it has no {MANIFEST_FILE} file"
+        )
+    try:
+        manifest = msgspec.msgpack.decode(b"".join(decode_frames(path.read_bytes())), type=BackupManifest)
+    except msgspec.DecodeError as error:
+        raise IntegrityError(f"{path} is damaged: {error}") from error
+    if manifest.format_version != BACKUP_FORMAT_VERSION:
+        raise InvalidInputError(
+            f"{path} has format_version={manifest.format_version}; expected {BACKUP_FORMAT_VERSION}"
+        )
+    return manifest
+
+
+def _write_manifest(backup_directory: Path, manifest: BackupManifest) -> None:
+    data = encode_frames([msgspec.msgpack.encode(manifest)])
+    write_file_atomically(backup_directory / MANIFEST_FILE, data, mode=0o600)
+
+
+async def _check_same_chain(history: History, replicas: ReplicaClient, head: Head) -> None:
+    state = history.core.last_state
+    if state is not None and (
+        state.model_version > head.model_version
+        or await replicas.get_records(head, state.record.step, state.model_version) != [state.encoded_record]
+    ):
+        raise ConflictError(
+            f"the directory holds model_version={state.model_version} of another history; choose a new directory"
+        )
+
+
+async def _copy_missing_files(history: History, writer: Writer, replicas: ReplicaClient, head: Head) -> None:
+    # First what a restore cannot do without, before the retention policy deletes it on the replicas.
+    for version in range(get_checkpoint_version(head.model_version), head.model_version + 1):
+        for kind in list_blob_kinds(version):
+            try:
+                await writer.copy_blob(head, history.get_state(version).record, kind)
+            except ExpiredError as error:
+                raise ExpiredError(
+                    f"{error} during the backup; raise keep_latest or pause training"
+                ) from None
+    await writer.write_due_snapshots()
+    repairer = Repairer(history, writer, replicas)
+    await repairer.repair_assets()
+    history.repairs.damaged_segments.update(
+        filter(history.lacks_sealed_files, range(get_segment_index(head.model_version) + 1))
+    )
+    await repairer.repair_segments()
+    await repairer.repair_blobs()

@@ -1,0 +1,61 @@
+"""Exclusive access to a replica's data directory."""
+
+import contextlib
+import fcntl
+import os
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from guildhall.durable_files import create_directory, sync_directory
+from guildhall.errors import ConflictError
+
+REPLACED_PREFIX = "replaced-"
+
+
+@contextlib.contextmanager
+def lock_data_directory(data_directory: Path) -> Iterator[None]:
+    """Create data_directory if it is missing, and raise ConflictError if another process uses it."""
+    create_directory(data_directory, mode=0o700)
+    descriptor = os.open(data_directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise ConflictError(
+                f"another process uses the directory {data_directory}; stop it first"
+            ) from None
+        yield
+    finally:
+        os.close(descriptor)
+
+
+def check_no_ledger_data(data_directory: Path) -> None:
+    if entries := _list_ledger_entries(data_directory):
+        raise ConflictError(
+            f"data_directory={data_directory} is not empty: it holds {entries[0].name!r}; "
+            "`guildhall ledger replace` moves its content aside"
+        )
+
+
+def move_data_aside(data_directory: Path) -> Path | None:
+    """Move the stopped replica's data to a new subdirectory, and return that; None if there is no data.
+
+    The destination is inside data_directory, which may be a mount point.
+    """
+    with lock_data_directory(data_directory):
+        entries = _list_ledger_entries(data_directory)
+        if not entries:
+            return None
+        destination = data_directory / f"{REPLACED_PREFIX}{time.time_ns()}"
+        create_directory(destination)
+        for entry in entries:
+            entry.rename(destination / entry.name)
+        sync_directory(destination)
+        sync_directory(data_directory)
+        return destination
+
+
+def _list_ledger_entries(data_directory: Path) -> list[Path]:
+    ignored_prefixes = (REPLACED_PREFIX, "lost+found")
+    return sorted(path for path in data_directory.iterdir() if not path.name.startswith(ignored_prefixes))

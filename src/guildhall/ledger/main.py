@@ -1,0 +1,47 @@
+"""The ledger role: a step store, the etcd member beside it, and the calendar that ends months."""
+
+import asyncio
+import contextlib
+
+from msgspec.structs import replace
+
+from guildhall.config import LedgerConfig
+from guildhall.errors import InvalidInputError
+from guildhall.ledger.client import LedgerClient
+from guildhall.ledger.data_directory import lock_data_directory
+from guildhall.ledger.etcd.supervisor import EtcdSupervisor
+from guildhall.ledger.replica.server import ReplicaServer
+from guildhall.ledger.replica_client import ReplicaClient
+from guildhall.metrics import start_metrics_server
+from guildhall.runtime import configure_process, run_until_signal
+
+
+def run_ledger(config: LedgerConfig) -> None:
+    """Run one replica until SIGTERM or SIGINT."""
+    ports = {replica.name: replica.port for replica in config.topology.replicas}
+    if config.name not in ports:
+        raise InvalidInputError(f"name={config.name!r} is not among topology.replicas: {sorted(ports)}")
+    configure_process(config.name)
+    with lock_data_directory(config.data_directory):
+        start_metrics_server(config)
+        run_until_signal(_serve_ledger(config, ports[config.name]))
+
+
+async def _serve_ledger(config: LedgerConfig, port: int) -> None:
+    supervisor = EtcdSupervisor(config)
+    others = tuple(replica for replica in config.topology.replicas if replica.name != config.name)
+    peers = ReplicaClient(replace(config.topology, replicas=others), config.tls)
+    async with LedgerClient(config.topology, config.tls) as ledger, contextlib.aclosing(peers):
+        server = ReplicaServer(config, ledger.metadata, peers, lambda: supervisor.pause_reason)
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(server.run(port))
+                tasks.create_task(supervisor.run())
+                tasks.create_task(ledger.treasury.run_calendar())
+        except ExceptionGroup as group:
+            raise _get_first_error(group) from None
+
+
+def _get_first_error(error: Exception) -> Exception:
+    """Unwrap task groups, so that the command line can report a port in use as one line."""
+    return _get_first_error(error.exceptions[0]) if isinstance(error, ExceptionGroup) else error

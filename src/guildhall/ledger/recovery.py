@@ -1,0 +1,46 @@
+"""Rebuilds the state that training resumes from, using only the ledger."""
+
+import asyncio
+
+from guildhall.accounting.control import apply_events
+from guildhall.accounting.entries import decode_entries
+from guildhall.accounting.records import Head, decode_record
+from guildhall.accounting.weights import Checkpoint, Vector, decode_checkpoint, decode_weights
+from guildhall.learning.update import advance_checkpoint
+from guildhall.ledger.replica_client import ReplicaClient
+from guildhall.ledger.store.retention import get_checkpoint_version
+
+
+async def load_training_state(replicas: ReplicaClient, head: Head, version: int) -> tuple[Vector, Checkpoint]:
+    """Return the weights, optimizer state and sample cursors at a committed model version.
+
+    Replays the steps since the last checkpoint, each under the policy that it pinned, so the result equals
+    the state of an uninterrupted run bit for bit.
+    """
+    start_version = get_checkpoint_version(version)
+    state, encoded_checkpoint, records, encoded_weights = await asyncio.gather(
+        replicas.get_state(head, start_version),
+        replicas.get_checkpoint(head, start_version),
+        # A checkpoint interval lies within one segment, so one call returns all of its records.
+        replicas.get_records(head, start_version, version),
+        asyncio.gather(*(replicas.get_weights(head, each) for each in range(start_version, version + 1))),
+    )
+
+    def replay_steps() -> tuple[Vector, Checkpoint]:
+        control, checkpoint = state.control, decode_checkpoint(encoded_checkpoint)
+        weights = decode_weights(encoded_weights[0])
+        for record, data in zip(map(decode_record, records), encoded_weights[1:], strict=True):
+            control, next_weights = apply_events(control, record.events), decode_weights(data)
+            checkpoint = advance_checkpoint(
+                checkpoint,
+                control.policy,
+                weights,
+                next_weights,
+                decode_entries(record.entries),
+                record.learning_rate,
+                record.batch_size,
+            )
+            weights = next_weights
+        return weights, checkpoint
+
+    return await asyncio.to_thread(replay_steps)

@@ -1,0 +1,209 @@
+"""One replica's request handlers and background tasks. Disk work runs on threads, never on the event loop."""
+
+import asyncio
+import contextlib
+import logging
+import shutil
+import time
+from collections.abc import Awaitable, Callable, Iterator
+
+from prometheus_client import Gauge, Histogram
+
+from guildhall.accounting.records import Head
+from guildhall.config import LedgerConfig
+from guildhall.errors import GuildhallError, NotFoundError, UnavailableError
+from guildhall.ledger import replica_messages as messages
+from guildhall.ledger.metadata import MetadataStore
+from guildhall.ledger.replica.capacity import CapacityMonitor
+from guildhall.ledger.replica.core import BehindHeadError, ReplicaCore
+from guildhall.ledger.replica.history import History
+from guildhall.ledger.replica.queries import answer_query
+from guildhall.ledger.replica.repair import Repairer
+from guildhall.ledger.replica.scrubber import scrub_store
+from guildhall.ledger.replica.sweeper import Sweeper
+from guildhall.ledger.replica.writer import Writer
+from guildhall.ledger.replica_client import ReplicaClient
+from guildhall.ledger.replica_transfer import FetchFragment, Fragment, TransferServer
+from guildhall.ledger.store.step_store import StepStore
+from guildhall.transport.rpc import serve_rpc
+from guildhall.transport.tls import create_tls_context
+
+CALLER_ROLES = ("orchestrator", "worker", "api", "ledger", "operator")
+REPAIR_INTERVAL_SECONDS = 0.2
+# How often etcd is read, and how long a failed background task waits before its next attempt.
+POLL_INTERVAL_SECONDS = 1.0
+# The pause between two scrubs of the whole store, and between two checks of the open segments.
+SCRUB_INTERVAL_SECONDS = 10.0
+
+MODEL_VERSION = Gauge("guildhall_ledger_model_version", "The latest committed version that the replica holds")
+STORAGE_BYTES = Gauge("guildhall_ledger_storage_bytes", "The size of the step store")
+SECONDS_UNTIL_FULL = Gauge("guildhall_ledger_seconds_until_full", "Projected time until training pauses")
+PENDING_REPAIRS = Gauge("guildhall_ledger_pending_repairs", "Segments and assets to check or copy")
+STORE_SECONDS = Histogram("guildhall_ledger_store_seconds", "Time to verify and store one group of steps")
+
+logger = logging.getLogger(__name__)
+
+
+class ReplicaServer:
+    """peers reaches the other replicas. get_etcd_pause_reason supplies the state of the etcd member."""
+
+    def __init__(
+        self,
+        config: LedgerConfig,
+        metadata: MetadataStore,
+        peers: ReplicaClient,
+        get_etcd_pause_reason: Callable[[], str | None],
+    ) -> None:
+        self._config = config
+        self._metadata = metadata
+        self._get_etcd_pause_reason = get_etcd_pause_reason
+        self._store = StepStore(config.data_directory)
+        self._core = ReplicaCore(self._store)
+        self._history = History(self._core, self._store)
+        self._writer = Writer(self._history, peers)
+        self._repairer = Repairer(self._history, self._writer, peers)
+        self._sweeper = Sweeper(self._store)
+        self._capacity = CapacityMonitor(config.name, config.max_storage_bytes, config.min_free_bytes)
+        self._latest_head: Head | None = None
+
+    async def run(self, port: int) -> None:
+        """Recover from disk, then serve on port until cancelled."""
+        with contextlib.closing(self._writer):
+            await self._writer.recover()
+            logger.info("recovered committed model_version=%d from disk", self._core.committed_version)
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._serve_requests(port))
+                tasks.create_task(self._register_incarnation())
+                for action, interval_seconds in (
+                    (self._follow_head, REPAIR_INTERVAL_SECONDS),
+                    (self._repairer.repair_assets, REPAIR_INTERVAL_SECONDS),
+                    (self._repairer.repair_segments, REPAIR_INTERVAL_SECONDS),
+                    (self._repair_blobs, REPAIR_INTERVAL_SECONDS),
+                    (self._measure_capacity, REPAIR_INTERVAL_SECONDS),
+                    (self._poll_head, POLL_INTERVAL_SECONDS),
+                    (self._apply_retention, POLL_INTERVAL_SECONDS),
+                    (self._writer.repair_open_segments, SCRUB_INTERVAL_SECONDS),
+                    (self._scrub_store, SCRUB_INTERVAL_SECONDS),
+                ):
+                    tasks.create_task(_run_periodically(action, interval_seconds))
+
+    async def _serve_requests(self, port: int) -> None:
+        await serve_rpc(
+            self._config.listen_host,
+            port,
+            create_tls_context(self._config.tls, is_server=True),
+            Fragment | FetchFragment,
+            CALLER_ROLES,
+            TransferServer(self._handle_request).handle_message,
+            self._config.topology.failure_timeout_seconds,
+        )
+
+    async def _handle_request(self, request: messages.ReplicaRequest) -> object:
+        match request:
+            case messages.StorePayloads():
+                self._observe_head(request.head)
+                with self._guard_write(), STORE_SECONDS.time():
+                    return await self._writer.store_payloads(request)
+            case messages.AnnounceHead(head):
+                self._observe_head(head)
+                return None
+            case messages.PutAsset(data):
+                with self._guard_write():
+                    return await asyncio.to_thread(self._store.write_asset, data)
+            case messages.GetAsset(sha256):
+                if asset := await asyncio.to_thread(self._store.read_asset, sha256):
+                    return asset
+                raise NotFoundError(f"no asset has sha256={sha256}")
+            case messages.GetStatus():
+                return self._get_status()
+            case _:
+                self._observe_head(request.head)
+                return await asyncio.to_thread(answer_query, self._history, request)
+
+    @contextlib.contextmanager
+    def _guard_write(self) -> Iterator[None]:
+        """Refuse the write at a storage limit, and report its failure as the pause reason."""
+        if reason := self._capacity.get_limit_reason():
+            raise UnavailableError(reason)
+        try:
+            yield
+        except OSError as error:
+            self._capacity.record_write_result(time.monotonic(), error)
+            raise UnavailableError(self._capacity.get_pause_reason(time.monotonic())) from error
+        self._capacity.record_write_result(time.monotonic(), None)
+
+    def _get_status(self) -> messages.ReplicaStatus:
+        return messages.ReplicaStatus(
+            model_version=self._core.committed_version,
+            storage_bytes=self._capacity.storage_bytes,
+            seconds_until_full=self._capacity.estimate_seconds_until_full(),
+            pause_reason=self._capacity.get_pause_reason(time.monotonic()) or self._get_etcd_pause_reason(),
+            clock_time=time.time(),
+            pending_repair_count=self._history.repairs.pending_count,
+        )
+
+    def _observe_head(self, head: Head) -> None:
+        if self._latest_head is None or head.model_version > self._latest_head.model_version:
+            self._latest_head = head
+        with contextlib.suppress(BehindHeadError):
+            self._core.mark_committed(head)
+
+    async def _register_incarnation(self) -> None:
+        while self._core.incarnation is None:
+            try:
+                incarnation, epoch, head = await self._metadata.register_replica(self._config.name)
+            except UnavailableError:
+                await asyncio.sleep(REPAIR_INTERVAL_SECONDS)
+            else:
+                self._core.register(incarnation, epoch)
+                self._observe_head(head)
+                logger.info("registered incarnation=%d at model_version=%d", incarnation, head.model_version)
+
+    async def _poll_head(self) -> None:
+        _, self._latest_head = await self._metadata.read_head()
+
+    async def _follow_head(self) -> None:
+        if self._latest_head:
+            await self._writer.catch_up(self._latest_head)
+            await self._writer.write_due_snapshots()
+
+    async def _repair_blobs(self) -> None:
+        if self._capacity.get_limit_reason() is None:
+            await self._repairer.repair_blobs()
+
+    async def _scrub_store(self) -> None:
+        while self._history.retention is None:
+            await asyncio.sleep(REPAIR_INTERVAL_SECONDS)
+        await scrub_store(self._history)
+
+    async def _apply_retention(self) -> None:
+        # Deleting by the previous view leaves readers that hold a slightly old head one interval to finish.
+        if retention := self._history.retention:
+            await asyncio.to_thread(self._sweeper.delete_expired_blobs, retention)
+        self._history.update_retention(await self._metadata.read_view())
+
+    async def _measure_capacity(self) -> None:
+        storage_bytes = await asyncio.to_thread(self._store.measure_size)
+        usage = await asyncio.to_thread(shutil.disk_usage, self._config.data_directory)
+        self._capacity.add_measurement(time.monotonic(), storage_bytes, usage.free)
+        status = self._get_status()
+        MODEL_VERSION.set(status.model_version)
+        STORAGE_BYTES.set(status.storage_bytes)
+        SECONDS_UNTIL_FULL.set(
+            float("inf") if status.seconds_until_full is None else status.seconds_until_full
+        )
+        PENDING_REPAIRS.set(status.pending_repair_count)
+
+
+async def _run_periodically(action: Callable[[], Awaitable[None]], interval_seconds: float) -> None:
+    """Repeat action until cancelled. Logs only the first of consecutive failures."""
+    is_failing = False
+    while True:
+        try:
+            await action()
+            is_failing = False
+        except (GuildhallError, OSError) as error:
+            if not is_failing:
+                logger.warning("%s failed and will be retried: %s", action.__name__.lstrip("_"), error)
+            is_failing = True
+        await asyncio.sleep(POLL_INTERVAL_SECONDS if is_failing else interval_seconds)
