@@ -1,0 +1,302 @@
+"""The synchronous Python client of the HTTP API."""
+
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Self, TypeVar
+
+import httpx
+import msgspec
+
+from guildhall import schemas
+from guildhall.accounting.events import TokenRole
+from guildhall.accounting.manifest import Identifier, RetentionPolicy, Sha256, TrainingPolicy
+from guildhall.accounting.months import Month, parse_month
+from guildhall.accounting.profiles import Profile, Rule
+from guildhall.accounting.settlement import Payout, Settlement
+from guildhall.data.examples import Example
+from guildhall.errors import InvalidInputError
+from guildhall.transport.http import FailoverSession, QueryValue
+
+T = TypeVar("T")
+
+# Each exceeds the server's own deadline, so only a paused or unreachable server causes a timeout.
+REQUEST_TIMEOUT_SECONDS = 5.0
+BULK_TIMEOUT_SECONDS = 65.0
+
+
+class Client:
+    """Thread-safe, and a context manager. Methods raise the guildhall.errors type of the HTTP status.
+
+    After 429, 503 or a network error a request moves to the next of api_urls, for up to retry_seconds.
+    """
+
+    def __init__(
+        self, api_urls: str | Sequence[str], token: str, ca_file: Path | str, *, retry_seconds: float = 10.0
+    ) -> None:
+        self.api_urls = (api_urls,) if isinstance(api_urls, str) else tuple(api_urls)
+        self.ca_file = Path(ca_file)
+        self._session = FailoverSession(self.api_urls, token.strip(), ca_file, retry_seconds)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._session.close()
+
+    # Cluster
+
+    def get_status(self) -> schemas.ClusterStatus:
+        return self._call("GET", "/status", schemas.ClusterStatus)
+
+    def get_health(self) -> schemas.ClusterHealth:
+        return self._call("GET", "/health", schemas.ClusterHealth)
+
+    def get_cooperative(self) -> schemas.Cooperative:
+        return self._call("GET", "/cooperative", schemas.Cooperative)
+
+    def set_paused(self, is_paused: bool) -> schemas.PauseState:
+        return self._call("PUT", "/training/pause", schemas.PauseState, schemas.PauseState(is_paused))
+
+    def set_policy(self, policy: TrainingPolicy) -> TrainingPolicy:
+        return self._call("PUT", "/training/policy", TrainingPolicy, policy)
+
+    def set_retention(self, retention: RetentionPolicy) -> RetentionPolicy:
+        return self._call("PUT", "/training/retention", RetentionPolicy, retention)
+
+    # Models and steps
+
+    def get_latest_model(self) -> schemas.ModelVersion:
+        return self._call("GET", "/models/latest", schemas.ModelVersion)
+
+    def get_model(self, version: int) -> schemas.ModelVersion:
+        return self._call("GET", f"/models/{version}", schemas.ModelVersion)
+
+    def download_weights(self, version: int) -> bytes:
+        """Return a safetensors file. Raises ExpiredError if the retention policy removed it."""
+        return self._download(f"/models/{version}/weights")
+
+    def download_optimizer_state(self, version: int) -> bytes:
+        """Return the input of accounting.weights.decode_checkpoint. A member receives no cursors."""
+        return self._download(f"/models/{version}/optimizer-state")
+
+    def get_history(self, point_count: int | None = None) -> schemas.History:
+        return self._call("GET", "/history", schemas.History, point_count=point_count)
+
+    def get_step(self, step: int) -> schemas.Step:
+        return self._call("GET", f"/steps/{step}", schemas.Step)
+
+    def get_step_inputs(self, member_id: str, step: int) -> schemas.StepInputs:
+        return self._call("GET", f"{_get_member_path(member_id)}/steps/{step}/inputs", schemas.StepInputs)
+
+    def download_export(self, path: Path, weights_from: int | None = 0, include_assets: bool = False) -> None:
+        """Write the ledger to path, with the retained models from version weights_from on (None: no model).
+
+        An existing file is replaced only after the download is complete.
+        """
+        partial_path = path.with_name(f"{path.name}.partial")
+
+        def save_response(response: httpx.Response) -> None:
+            with partial_path.open("wb") as file:
+                file.writelines(response.iter_bytes())
+
+        query: dict[str, QueryValue] = {
+            "include_weights": weights_from is not None,
+            "weights_from": weights_from,
+            "include_assets": include_assets,
+        }
+        try:
+            self._session.send_request(
+                "GET", "/v1/export", save_response, query=query, timeout_seconds=BULK_TIMEOUT_SECONDS
+            )
+            partial_path.replace(path)
+        finally:
+            partial_path.unlink(missing_ok=True)
+
+    # Credit
+
+    def get_balance(self, member_id: str) -> schemas.Balance:
+        return self._call("GET", f"{_get_member_path(member_id)}/balance", schemas.Balance)
+
+    def get_balances(self) -> schemas.BalanceTable:
+        return self._call("GET", "/balances", schemas.BalanceTable)
+
+    def get_entries(self, member_id: str, start_step: int = 0, limit: int | None = None) -> schemas.EntryPage:
+        path = f"{_get_member_path(member_id)}/entries"
+        return self._call("GET", path, schemas.EntryPage, start_step=start_step, limit=limit)
+
+    def iterate_entries(
+        self, member_id: str, start_step: int = 0, end_step: int | None = None
+    ) -> Iterator[schemas.Entry]:
+        """Yield the member's entries in [start_step, end_step). end_step defaults to the current version."""
+        end_step = self.get_status().model_version if end_step is None else end_step
+        next_step: int | None = start_step
+        while next_step is not None and next_step < end_step:
+            page = self.get_entries(member_id, next_step, min(end_step - next_step, schemas.MAX_PAGE_SIZE))
+            yield from (entry for entry in page.entries if entry.step < end_step)
+            next_step = page.next_step
+
+    # Profiles, skills and the validation set
+
+    def get_profile(self, member_id: str, version: int | None = None) -> Profile:
+        return self._call("GET", f"{_get_member_path(member_id)}/profile", Profile, version=version)
+
+    def edit_profile(
+        self, member_id: str, base_version: int, rules: Sequence[Rule]
+    ) -> schemas.ProfileReceipt:
+        """Create version base_version + 1. Raises ConflictError if it exists with other rules."""
+        body = schemas.ProfileEdit(base_version, tuple(rules))
+        return self._call("PUT", f"{_get_member_path(member_id)}/profile", schemas.ProfileReceipt, body)
+
+    def list_skills(self) -> list[schemas.Skill]:
+        return self._call("GET", "/skills", list[schemas.Skill])
+
+    def register_skill(
+        self, name: str, examples: Sequence[Example], allow_small_probe: bool = False
+    ) -> schemas.Skill:
+        body = schemas.SkillRequest(list(examples), allow_small_probe)
+        return self._call("PUT", _get_skill_path(name), schemas.Skill, body, BULK_TIMEOUT_SECONDS)
+
+    def download_probe(self, name: str) -> bytes:
+        """Return the input of data.batch.decode_batch."""
+        return self._download(f"{_get_skill_path(name)}/probe")
+
+    def replace_validation_set(self, examples: Sequence[Example]) -> schemas.ValidationSet:
+        body = schemas.ValidationSetRequest(list(examples))
+        return self._call("PUT", "/validation-set", schemas.ValidationSet, body, BULK_TIMEOUT_SECONDS)
+
+    def download_validation_set(self) -> bytes:
+        """Return the input of data.batch.decode_batch."""
+        return self._download("/validation-set")
+
+    # Members, nodes and tokens
+
+    def list_members(self) -> list[schemas.MemberInfo]:
+        return self._call("GET", "/members", list[schemas.MemberInfo])
+
+    def get_member(self, member_id: str) -> schemas.MemberInfo:
+        return self._call("GET", _get_member_path(member_id), schemas.MemberInfo)
+
+    def admit_member(self, member_id: str) -> schemas.MemberInfo:
+        return self._call("PUT", _get_member_path(member_id), schemas.MemberInfo)
+
+    def remove_member(self, member_id: str) -> schemas.MemberInfo:
+        return self._call("DELETE", _get_member_path(member_id), schemas.MemberInfo)
+
+    def enroll_node(self, member_id: str, node_id: str, csr_pem: str) -> schemas.NodeCertificate:
+        """Consume this client's enrollment token. If the response is lost, enroll again with a new token."""
+        path = f"{_get_node_path(member_id, node_id)}/enrollment"
+        return self._call("POST", path, schemas.NodeCertificate, schemas.EnrollmentRequest(csr_pem))
+
+    def renew_certificate(
+        self, member_id: str, node_id: str, csr_pem: str, current_serial: str
+    ) -> schemas.NodeCertificate:
+        path = f"{_get_node_path(member_id, node_id)}/certificates"
+        return self._call(
+            "POST", path, schemas.NodeCertificate, schemas.RenewalRequest(csr_pem, current_serial)
+        )
+
+    def revoke_node(self, member_id: str, node_id: str) -> schemas.NodeInfo:
+        return self._call("DELETE", f"{_get_node_path(member_id, node_id)}/certificates", schemas.NodeInfo)
+
+    def get_identity(self) -> schemas.TokenInfo:
+        return self._call("GET", "/identity", schemas.TokenInfo)
+
+    def list_tokens(self) -> list[schemas.TokenInfo]:
+        return self._call("GET", "/tokens", list[schemas.TokenInfo])
+
+    def issue_token(self, role: TokenRole, member_id: str | None = None) -> schemas.IssuedToken:
+        """A retry after a lost response leaves an additional token whose secret nobody holds."""
+        return self._call("POST", "/tokens", schemas.IssuedToken, schemas.TokenRequest(role, member_id))
+
+    def revoke_token(self, token_sha256: str) -> None:
+        path = f"/v1/tokens/{_validate_segment('token_sha256', token_sha256, Sha256)}"
+        self._session.send_request(
+            "DELETE", path, httpx.Response.read, query={}, timeout_seconds=REQUEST_TIMEOUT_SECONDS
+        )
+
+    # Months, settlements and payouts
+
+    def list_months(self) -> list[Month]:
+        return self._call("GET", "/months", list[Month])
+
+    def end_month(self, month: str) -> Month:
+        return self._call("POST", f"{_get_month_path(month)}/end", Month)
+
+    def preview_settlement(self, month: str, revenue_cents: int) -> Settlement:
+        path = f"{_get_month_path(month)}/settlement/preview"
+        return self._call("GET", path, Settlement, revenue_cents=revenue_cents)
+
+    def settle_month(self, month: str, revenue_cents: int, end_early: bool = False) -> Settlement:
+        body = schemas.SettlementRequest(revenue_cents, end_early)
+        return self._call("POST", f"{_get_month_path(month)}/settlement", Settlement, body)
+
+    def get_settlement(self, month: str) -> Settlement:
+        return self._call("GET", f"{_get_month_path(month)}/settlement", Settlement)
+
+    def list_payouts(self, month: str) -> list[Payout]:
+        return self._call("GET", f"{_get_month_path(month)}/payouts", list[Payout])
+
+    def request_payout(self, month: str, member_id: str) -> Payout:
+        return self._call("POST", _get_payout_path(month, member_id), Payout)
+
+    def mark_paid(self, month: str, member_id: str, payment_reference: str) -> Payout:
+        path = f"{_get_payout_path(month, member_id)}/payment"
+        return self._call("PUT", path, Payout, schemas.PaymentRequest(payment_reference))
+
+    def _call(
+        self,
+        method: str,
+        path: str,
+        response_type: type[T],
+        body: msgspec.Struct | None = None,
+        timeout_seconds: float = REQUEST_TIMEOUT_SECONDS,
+        **query: QueryValue,
+    ) -> T:
+        content = None if body is None else msgspec.json.encode(body)
+        data = self._session.send_request(
+            method,
+            f"/v1{path}",
+            httpx.Response.read,
+            query=query,
+            timeout_seconds=timeout_seconds,
+            content=content,
+        )
+        return msgspec.json.decode(data, type=response_type)
+
+    def _download(self, path: str) -> bytes:
+        return self._session.send_request(
+            "GET", f"/v1{path}", httpx.Response.read, query={}, timeout_seconds=BULK_TIMEOUT_SECONDS
+        )
+
+
+def _validate_segment(name: str, value: str, value_type: object = Identifier) -> str:
+    """Return value, refusing one that would change the structure of a URL."""
+    try:
+        msgspec.convert(value, value_type)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(f"{name}={value!r} is invalid: {error}") from error
+    return value
+
+
+def _get_member_path(member_id: str) -> str:
+    return f"/members/{_validate_segment('member_id', member_id)}"
+
+
+def _get_node_path(member_id: str, node_id: str) -> str:
+    return f"{_get_member_path(member_id)}/nodes/{_validate_segment('node_id', node_id)}"
+
+
+def _get_skill_path(name: str) -> str:
+    return f"/skills/{_validate_segment('skill', name)}"
+
+
+def _get_month_path(month: str) -> str:
+    parse_month(month)
+    return f"/months/{month}"
+
+
+def _get_payout_path(month: str, member_id: str) -> str:
+    return f"{_get_month_path(month)}/payouts/{_validate_segment('member_id', member_id)}"

@@ -1,0 +1,43 @@
+"""The HTTP form of errors (RFC 9457), shared by the API server and its client."""
+
+from msgspec import Struct
+
+from guildhall import errors
+
+PROBLEM_MEDIA_TYPE = "application/problem+json"
+
+
+class AuthenticationError(errors.PermissionDeniedError):
+    """The bearer token is missing, unknown or revoked."""
+
+
+class BodyTooLargeError(errors.InvalidInputError):
+    """The request body exceeds the endpoint's limit."""
+
+
+ERROR_TYPES_BY_STATUS: dict[int, type[errors.GuildhallError]] = {
+    401: AuthenticationError,
+    403: errors.PermissionDeniedError,
+    404: errors.NotFoundError,
+    409: errors.ConflictError,
+    410: errors.ExpiredError,
+    413: BodyTooLargeError,
+    422: errors.InvalidInputError,
+    429: errors.RateLimitError,
+    503: errors.UnavailableError,
+}
+_STATUSES_BY_ERROR_TYPE = {error_type: status for status, error_type in ERROR_TYPES_BY_STATUS.items()}
+
+
+class Problem(Struct, frozen=True, kw_only=True):
+    """The body of every error response."""
+
+    type: str = "about:blank"
+    title: str
+    status: int
+    detail: str
+
+
+def get_http_status(error: Exception) -> int:
+    statuses = (_STATUSES_BY_ERROR_TYPE.get(error_type) for error_type in type(error).__mro__)
+    return next(filter(None, statuses), 500)

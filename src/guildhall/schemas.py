@@ -1,0 +1,282 @@
+"""JSON bodies of the HTTP API, shared by the server and the client. Docstrings appear in OpenAPI."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from guildhall.accounting.events import TokenRole
+from guildhall.accounting.manifest import Identifier, Manifest, RetentionPolicy, ScoringMethod, TrainingPolicy
+from guildhall.accounting.profiles import Rules
+from guildhall.config import Endpoint
+from guildhall.data.examples import Example
+
+MAX_PAGE_SIZE = 1000
+MAX_PROBE_SAMPLES = 4096
+MAX_VALIDATION_SAMPLES = 65536
+# A smaller probe represents its skill poorly, so registering one needs allow_small_probe.
+RECOMMENDED_PROBE_SAMPLES = 256
+
+Count = Annotated[int, Meta(ge=0, le=2**63 - 1)]
+CertificateRequestPem = Annotated[str, Meta(max_length=4096)]
+
+
+class RequestBody(Struct, frozen=True, forbid_unknown_fields=True):
+    """Base class of request bodies, which refuse unknown fields."""
+
+
+class ProfileEdit(RequestBody, frozen=True):
+    base_version: Annotated[int, Meta(ge=0, lt=2**32 - 1)]
+    rules: Rules
+
+
+class SettlementRequest(RequestBody, frozen=True):
+    revenue_cents: Count
+    end_early: bool = False
+
+
+class PaymentRequest(RequestBody, frozen=True):
+    payment_reference: str
+
+
+class TokenRequest(RequestBody, frozen=True):
+    """member_id is required for the member and enrollment roles, and refused for the others."""
+
+    role: TokenRole
+    member_id: Identifier | None = None
+
+
+class EnrollmentRequest(RequestBody, frozen=True):
+    csr_pem: CertificateRequestPem
+
+
+class RenewalRequest(RequestBody, frozen=True):
+    """current_serial names the certificate in use, which stays valid beside the new one."""
+
+    csr_pem: CertificateRequestPem
+    current_serial: Annotated[str, Meta(max_length=40)]
+
+
+class SkillRequest(RequestBody, frozen=True):
+    examples: Annotated[list[Example], Meta(min_length=1, max_length=MAX_PROBE_SAMPLES)]
+    allow_small_probe: bool = False
+
+
+class ValidationSetRequest(RequestBody, frozen=True):
+    examples: Annotated[list[Example], Meta(min_length=1, max_length=MAX_VALIDATION_SAMPLES)]
+
+
+class PauseState(RequestBody, frozen=True):
+    is_paused: bool
+
+
+class ClusterStatus(Struct, frozen=True, kw_only=True):
+    """leader is the process name of the leading orchestrator, or null before the first election."""
+
+    model_version: int
+    open_month: str
+    leader: str | None
+    steps_in_flight: int
+    epoch: int
+    is_paused: bool
+    pause_reason: str | None
+
+
+class Cooperative(Struct, frozen=True, kw_only=True):
+    manifest: Manifest
+    policy: TrainingPolicy
+    retention: RetentionPolicy
+    validation_set: str
+    member_count: int
+    workers: tuple[Endpoint, ...]
+
+
+class ReplicaHealth(Struct, frozen=True, kw_only=True):
+    """The other fields are null unless is_reachable."""
+
+    name: str
+    is_reachable: bool
+    model_version: int | None = None
+    storage_bytes: int | None = None
+    seconds_until_full: float | None = None
+    pause_reason: str | None = None
+
+
+class WorkerHealth(Struct, frozen=True):
+    name: str
+    is_connected: bool
+
+
+class ClusterHealth(Struct, frozen=True, kw_only=True):
+    status: ClusterStatus
+    replicas: list[ReplicaHealth]
+    workers: list[WorkerHealth]
+
+
+class ServerHealth(Struct, frozen=True):
+    status: Literal["ok"]
+
+
+class ModelVersion(Struct, frozen=True):
+    version: int
+    sha256: str
+    validation_loss: float
+
+
+class HistoryPoint(Struct, frozen=True, kw_only=True):
+    """A model version, with the Unix time and entry counts of the step that created it."""
+
+    version: int
+    timestamp: float
+    validation_loss: float
+    applied_count: int
+    vetoed_count: int
+    skipped_count: int
+
+
+class History(Struct, frozen=True):
+    """steps_per_second is the rate of the latest committed steps, or null with fewer than two steps."""
+
+    points: list[HistoryPoint]
+    steps_per_second: float | None
+
+
+class Visit(Struct, frozen=True, kw_only=True):
+    """Positions [sample_start, sample_start + sample_count) of a node's permuted sample sequence."""
+
+    node_id: str
+    node_index: int
+    sample_start: int
+    sample_count: int
+    attempt: int
+    worker: str
+
+
+class Entry(Struct, frozen=True, kw_only=True):
+    """One member's result in one step.
+
+    status is applied, vetoed or skipped. An applied entry has a fingerprint, a score in units of 1e-9 loss
+    and a null reason. A vetoed entry has the rejecting rule's type as reason, its rule_index in the profile
+    and its measurement. A skipped entry has the reason absent, late, invalid, no_data or rule_error.
+    path is empty when no visit completed.
+    """
+
+    step: int
+    member_id: str
+    status: str
+    reason: str | None
+    profile_version: int
+    score: int
+    path: tuple[Visit, ...]
+    fingerprint: list[float] | None
+    rule_index: int | None
+    measurement: float | None
+
+
+class EntryPage(Struct, frozen=True, kw_only=True):
+    """next_step is the start_step of the next page, or null when no entry below model_version remains."""
+
+    model_version: int
+    entries: list[Entry]
+    next_step: int | None
+
+
+class Step(Struct, frozen=True, kw_only=True):
+    """validation_loss and weights_sha256 describe model version step + 1."""
+
+    step: int
+    hash: str
+    parent_hash: str
+    month: str
+    scoring: ScoringMethod
+    epoch: int
+    timestamp: float
+    batch_size: int
+    learning_rate: float
+    validation_set: str
+    validation_loss: float
+    weights_sha256: str
+    entries: list[Entry]
+
+
+class Totals(Struct, frozen=True):
+    credit: int
+    penalty: int
+
+
+class Balance(Totals, frozen=True):
+    """Totals over all steps below model_version, in units of 1e-9 loss."""
+
+    model_version: int
+
+
+class BalanceTable(Struct, frozen=True):
+    """Totals by member_id, departed members included, over all steps below model_version."""
+
+    model_version: int
+    balances: dict[str, Totals]
+
+
+class ProfileReceipt(Struct, frozen=True):
+    """Every committed step from effective_step on uses this version or a later one."""
+
+    version: int
+    effective_step: int
+
+
+class NodeInfo(Struct, frozen=True, kw_only=True):
+    """A node without certificate_serials is revoked."""
+
+    node_id: str
+    index: int
+    certificate_serials: tuple[str, ...]
+    sample_count: int
+    dataset_digest: str
+
+
+class MemberInfo(Struct, frozen=True, kw_only=True):
+    member_id: str
+    index: int
+    is_enrolled: bool
+    sample_count: int
+    nodes: dict[str, NodeInfo]
+
+
+class StepInputs(Struct, frozen=True, kw_only=True):
+    """What a step pinned for one member."""
+
+    policy: TrainingPolicy
+    member: MemberInfo
+    rules: Rules
+
+
+class TokenInfo(Struct, frozen=True):
+    token_sha256: str
+    role: TokenRole
+    member_id: str | None
+
+
+class IssuedToken(TokenInfo, frozen=True):
+    """The only response that contains token; the ledger stores its SHA-256."""
+
+    token: str
+
+
+class NodeCertificate(Struct, frozen=True, kw_only=True):
+    member_id: str
+    node_id: str
+    certificate_pem: str
+    serial: str
+
+
+class Skill(Struct, frozen=True, kw_only=True):
+    """probe is the SHA-256 of the tokenized samples. owner_id is null for the operator's skills."""
+
+    name: str
+    probe: str
+    sample_count: int
+    owner_id: str | None
+
+
+class ValidationSet(Struct, frozen=True):
+    sha256: str
+    sample_count: int

@@ -1,0 +1,118 @@
+"""HTTPS requests to interchangeable API servers, with failover and retries."""
+
+import contextlib
+import ssl
+import time
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+from typing import TypeVar
+
+import httpx
+import msgspec
+
+from guildhall.errors import GuildhallError, InvalidInputError, RateLimitError, UnavailableError
+from guildhall.problems import ERROR_TYPES_BY_STATUS, Problem
+
+T = TypeVar("T")
+QueryValue = str | int | None
+
+CONNECT_TIMEOUT_SECONDS = 2.0
+MAX_BACKOFF_SECONDS = 1.0
+
+
+class FailoverSession:
+    """Thread-safe. Requests go to the last server that answered, so every request must be safe to repeat.
+
+    A request tries every server once, and continues until retry_seconds have elapsed.
+    """
+
+    def __init__(
+        self, api_urls: Sequence[str], token: str, ca_file: Path | str, retry_seconds: float
+    ) -> None:
+        if not api_urls:
+            raise InvalidInputError("api_urls is empty; expected at least one https:// URL")
+        if not (token and token.isascii() and token.isprintable() and " " not in token):
+            raise InvalidInputError("token must be one nonempty word of printable ASCII characters")
+        self._api_urls = [_normalize_url(url) for url in api_urls]
+        self._retry_seconds = retry_seconds
+        self._server_index = 0
+        self._http = httpx.Client(
+            verify=_create_context(ca_file),
+            headers={"Authorization": f"Bearer {token}", "Content-Type": "application/json"},
+            # A proxy from the environment would also receive the requests for a loopback cluster.
+            trust_env=False,
+        )
+
+    def close(self) -> None:
+        self._http.close()
+
+    def send_request(
+        self,
+        method: str,
+        path: str,
+        read_response: Callable[[httpx.Response], T],
+        *,
+        query: Mapping[str, QueryValue],
+        timeout_seconds: float,
+        content: bytes | None = None,
+    ) -> T:
+        """Return read_response of the first successful response, or raise the server's error.
+
+        timeout_seconds bounds the time without progress on one server. None values of query are omitted.
+        """
+        deadline = time.monotonic() + self._retry_seconds
+        first_index, server_count = self._server_index, len(self._api_urls)
+        parameters = {name: value for name, value in query.items() if value is not None}
+        timeout = httpx.Timeout(timeout_seconds, connect=CONNECT_TIMEOUT_SECONDS)
+        attempt_count = 0
+        while True:
+            server_index = (first_index + attempt_count) % server_count
+            attempt_count += 1
+            url = self._api_urls[server_index] + path
+            request = self._http.build_request(
+                method, url, params=parameters, content=content, timeout=timeout
+            )
+            try:
+                return self._send_once(request, read_response)
+            except (UnavailableError, RateLimitError):
+                self._server_index = (server_index + 1) % server_count
+                if attempt_count < server_count:
+                    continue
+                if time.monotonic() >= deadline:
+                    raise
+                time.sleep(min(0.05 * attempt_count, MAX_BACKOFF_SECONDS))
+
+    def _send_once(self, request: httpx.Request, read_response: Callable[[httpx.Response], T]) -> T:
+        try:
+            with contextlib.closing(self._http.send(request, stream=True)) as response:
+                if not response.is_success:
+                    raise _decode_error(response)
+                return read_response(response)
+        except httpx.TransportError as error:
+            raise UnavailableError(f"{request.method} {request.url} failed: {error!r}") from error
+
+
+def _decode_error(response: httpx.Response) -> GuildhallError:
+    try:
+        problem = msgspec.json.decode(response.read(), type=Problem)
+    except msgspec.DecodeError:
+        error_type = UnavailableError if response.is_server_error else GuildhallError
+        return error_type(f"{response.url} returned status={response.status_code} without a problem body")
+    return ERROR_TYPES_BY_STATUS.get(response.status_code, GuildhallError)(problem.detail)
+
+
+def _normalize_url(api_url: str) -> str:
+    try:
+        url = httpx.URL(api_url)
+    except httpx.InvalidURL as error:
+        raise InvalidInputError(f"api_url={api_url!r} is invalid: {error}") from error
+    if url.scheme != "https" or not url.host:
+        raise InvalidInputError(f"api_url={api_url!r} must have the form https://HOST:PORT")
+    return str(url).rstrip("/")
+
+
+def _create_context(ca_file: Path | str) -> ssl.SSLContext:
+    try:
+        return ssl.create_default_context(cafile=ca_file)
+    except OSError as error:
+        raise InvalidInputError(f"cannot load ca_file={ca_file}: {error}") from error
