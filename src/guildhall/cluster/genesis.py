@@ -3,9 +3,7 @@
 import tempfile
 import time
 from collections.abc import Iterable, Iterator, Mapping
-from datetime import datetime
 from pathlib import Path
-from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 import numpy as np
 
@@ -13,9 +11,10 @@ from guildhall.accounting import events
 from guildhall.accounting.control import apply_events
 from guildhall.accounting.entries import create_entries, encode_entries
 from guildhall.accounting.manifest import Manifest, ModelSpec
+from guildhall.accounting.money import get_minor_digits
+from guildhall.accounting.months import get_calendar_month
 from guildhall.accounting.records import (
     GENESIS_STEP,
-    Head,
     StepPayload,
     StepRecord,
     compute_sha256,
@@ -32,7 +31,6 @@ from guildhall.data.synthetic import create_probe, create_validation_set
 from guildhall.errors import InvalidInputError
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.update import create_second_moment
-from guildhall.ledger.keys import create_initial_keys
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
 
@@ -58,22 +56,14 @@ def create_genesis(
         *tokens,
     ]
     log = tuple(events.Event(sequence, change) for sequence, change in enumerate(changes, start=1))
-    payload = _create_payload(model, validation, log)
-    head = Head(model_version=0, hash=compute_sha256(payload.record), control_sequence=len(log))
-    return Genesis(
-        payload=payload,
-        assets=[encode_batch(batch) for batch in (validation, *probes)],
-        key_values=create_initial_keys(head, manifest.first_month),
-    )
+    assets = [encode_batch(batch) for batch in (validation, *probes)]
+    return Genesis(payload=_create_payload(model, validation, log), assets=assets)
 
 
 def _create_manifest(spec: CooperativeSpec, model: FlatModel) -> Manifest:
-    try:
-        current_month = datetime.now(ZoneInfo(spec.time_zone)).strftime("%Y-%m")
-    except (ZoneInfoNotFoundError, ValueError, OSError) as error:
-        raise InvalidInputError(
-            f"time_zone={spec.time_zone!r} is not an IANA name such as 'Europe/Berlin'"
-        ) from error
+    # Both calls raise InvalidInputError for an unknown name.
+    current_month = get_calendar_month(time.time(), spec.time_zone)
+    get_minor_digits(spec.currency)
     return Manifest(
         name=spec.name,
         model=spec.model,

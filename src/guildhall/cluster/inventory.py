@@ -10,13 +10,13 @@ from guildhall.accounting.manifest import Identifier
 from guildhall.cluster.spec import Role
 from guildhall.config import PositiveInt, Seconds, Settings
 
-Address = Annotated[str, Meta(pattern=r"^[A-Za-z0-9.:-]{1,253}$(?!\n)")]
+Address = Annotated[str, Meta(pattern=r"^[A-Za-z0-9.-]{1,253}$(?!\n)")]
 BasePort = Annotated[int, Meta(ge=1, le=65000)]
 
 
 class HostSpec(Settings, frozen=True, kw_only=True):
     name: Identifier
-    # The DNS name or IP address at which other hosts and clients reach this host.
+    # The DNS name or IPv4 address at which other hosts and clients reach this host.
     address: Address
     # One process per item, so a role may repeat. "agent" gives the host a share of the generated agents.
     roles: Annotated[tuple[Role, ...], Meta(min_length=1, max_length=100)]

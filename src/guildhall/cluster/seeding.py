@@ -6,15 +6,12 @@ from guildhall.accounting.records import StepPayload
 from guildhall.cluster.layout import HostLayout
 from guildhall.durable_files import sync_directory
 from guildhall.errors import ConflictError
-from guildhall.ledger.etcd.bootstrap import write_bootstrap
 from guildhall.ledger.initialize import initialize_replica
 
 
 class Genesis(msgspec.Struct, frozen=True, kw_only=True):
     payload: StepPayload
     assets: list[bytes]
-    # The initial content of etcd.
-    key_values: dict[str, bytes]
 
 
 def seed_replicas(host: HostLayout) -> list[str]:
@@ -34,7 +31,6 @@ def seed_replicas(host: HostLayout) -> list[str]:
     for directory in directories.values():
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         initialize_replica(directory, genesis.payload, genesis.assets)
-        write_bootstrap(directory, genesis.key_values)
         sync_directory(directory.parent)
     host.genesis_file.unlink()
     sync_directory(host.directory)

@@ -1,0 +1,116 @@
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from guildhall.accounting.profiles import MaxSkillGain
+from guildhall.cluster.generation import generate_deployment
+from guildhall.cluster.host import Host
+from guildhall.cluster.inventory import Inventory
+from guildhall.cluster.seeding import seed_replicas
+from guildhall.cluster.spec import CooperativeSpec, MemberSpec, SkillSpec
+from guildhall.config import FileSource, LedgerConfig, OrchestratorConfig, WorkerConfig, load_config
+from guildhall.errors import ConflictError, GuildhallError, InvalidInputError
+from tests.support.docs import REPOSITORY_DIRECTORY
+
+EXAMPLE_DIRECTORY = REPOSITORY_DIRECTORY / "examples" / "deployment"
+SPEC = load_config(EXAMPLE_DIRECTORY / "cooperative.toml", CooperativeSpec)
+INVENTORY = replace(load_config(EXAMPLE_DIRECTORY / "inventory.toml", Inventory), data_directory=None)
+
+
+def test_each_host_receives_only_its_own_secrets(tmp_path):
+    directories = generate_deployment(tmp_path, SPEC, INVENTORY)
+    keys = {name: {path.stem for path in directory.rglob("*.key")} for name, directory in directories.items()}
+    assert keys["core-a"] == {"ledger-0", "orchestrator-0", "api-0", "agent-ca"}
+    assert keys["core-b"] == {"ledger-1", "orchestrator-1"}
+    assert keys["compute-b"] == {"worker-2", "worker-3"}
+    assert not Host(directories["compute-b"]).genesis_file.exists()
+    assert not list((tmp_path / "hosts").rglob("*.token"))
+    secret_paths = [*tmp_path.rglob("*.key"), *tmp_path.rglob("*.token"), *tmp_path.rglob("genesis.*")]
+    assert {path.stat().st_mode & 0o777 for path in secret_paths} == {0o600}
+
+
+def test_host_directory_is_relocatable(tmp_path):
+    directories = generate_deployment(tmp_path / "output", SPEC, INVENTORY)
+    host = Host(directories["core-a"].rename(tmp_path / "moved"))
+    config = load_config(host.get_config_path("ledger-0"), LedgerConfig)
+    assert config.data_directory == host.get_data_directory("ledger-0") == tmp_path / "moved/data/ledger-0"
+    assert config.tls.key_file.is_file()
+    assert (config.topology.replicas[1].host, config.topology.replicas[1].port) == (
+        "core-b.example.org",
+        7400,
+    )
+
+
+def test_replica_is_seeded_once_even_after_losing_its_data(tmp_path):
+    host = Host(generate_deployment(tmp_path, SPEC, INVENTORY)["core-a"])
+    assert seed_replicas(host) == ["ledger-0"]
+    shutil.rmtree(host.get_data_directory("ledger-0"))
+    with pytest.raises(ConflictError, match="already initialized"):
+        seed_replicas(host)
+
+
+def test_seeding_keeps_existing_data(tmp_path):
+    host = Host(generate_deployment(tmp_path, SPEC, INVENTORY)["core-a"])
+    (host.get_data_directory("ledger-0") / "existing").mkdir(parents=True)
+    with pytest.raises(ConflictError, match="is not empty"):
+        seed_replicas(host)
+
+
+def test_process_override_takes_precedence_over_role_override(tmp_path):
+    overrides = {"orchestrator": {"max_steps_in_flight": 9}, "orchestrator-1": {"max_steps_in_flight": 3}}
+    directories = generate_deployment(tmp_path, replace(SPEC, overrides=overrides), INVENTORY)
+    configs = [
+        load_config(path, OrchestratorConfig) for path in sorted(tmp_path.rglob("orchestrator-*.toml"))
+    ]
+    assert [config.max_steps_in_flight for config in configs] == [9, 3]
+    assert (
+        load_config(Host(directories["compute-a"]).get_config_path("worker-0"), WorkerConfig).scorer_count
+        == 4
+    )
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_message"),
+    [
+        ({"time_zone": "Berlin"}, "Berlin"),
+        ({"currency": "euros"}, "euros"),
+        ({"members": SPEC.members * 2}, "already enrolled"),
+        ({"members": (MemberSpec(member_id="operator"),)}, "reserved"),
+        ({"members": (MemberSpec(member_id="a", rules=(MaxSkillGain("unknown"),)),)}, "skill='unknown'"),
+        ({"members": (MemberSpec(member_id="a", nodes=(SPEC.validation,)),)}, "no host has role='agent'"),
+        ({"skills": (SkillSpec(name="copy", probe=SPEC.validation),)}, "validation set"),
+        ({"validation": FileSource(paths=())}, "no examples"),
+        ({"overrides": {"workers": {}}}, "workers"),
+        ({"overrides": {"worker": {"scorer_cuont": 1}}}, "scorer_cuont"),
+    ],
+)
+def test_invalid_cooperative_is_refused_and_leaves_no_files(tmp_path, fields, expected_message):
+    with pytest.raises(GuildhallError, match=expected_message):
+        generate_deployment(tmp_path, replace(SPEC, **fields), INVENTORY)
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_nonempty_output_directory_is_left_unchanged(tmp_path):
+    (tmp_path / "notes.txt").touch()
+    with pytest.raises(ConflictError, match="is not empty"):
+        generate_deployment(tmp_path, SPEC, INVENTORY)
+    assert [path.name for path in tmp_path.iterdir()] == ["notes.txt"]
+
+
+@pytest.mark.parametrize(
+    ("original", "replacement", "expected_message"),
+    [
+        ('["ledger", "api"]', '["api"]', "2 ledger roles"),
+        ('"worker", "worker"', '"api"', "no host has role='worker'"),
+        ('name = "core-b"', 'name = "core-a"', "2 hosts have name='core-a'"),
+        ("core-b.example.org", "core-a.example.org", "both use port=7400"),
+        ("core-b.example.org", "https://core-b", r"hosts\[1\].address"),
+        ("base_port", "baseport", "baseport"),
+    ],
+)
+def test_invalid_inventory_is_refused(tmp_path, original, replacement, expected_message):
+    path = tmp_path / "inventory.toml"
+    path.write_text((EXAMPLE_DIRECTORY / "inventory.toml").read_text().replace(original, replacement))
+    with pytest.raises(InvalidInputError, match=expected_message):
+        generate_deployment(tmp_path / "output", SPEC, load_config(path, Inventory))

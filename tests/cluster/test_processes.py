@@ -1,0 +1,49 @@
+import os
+import signal
+import subprocess
+
+import psutil
+import pytest
+
+from guildhall.cluster import processes
+from guildhall.cluster.processes import read_running_pid, terminate_process_groups, write_pid_file
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+def parent(tmp_path):
+    """A process and its child that both ignore SIGTERM, with pid files named parent and child."""
+    script = "trap '' TERM; sleep 600 & echo $!; wait"
+    with subprocess.Popen(["sh", "-c", script], stdout=subprocess.PIPE, process_group=0) as process:
+        write_pid_file(tmp_path / "parent", process.pid)
+        write_pid_file(tmp_path / "child", int(process.stdout.readline()))
+        yield process
+        os.killpg(process.pid, signal.SIGKILL)
+
+
+def test_zombie_is_not_running(tmp_path, parent):
+    assert read_running_pid(tmp_path / "parent") == parent.pid
+    parent.kill()
+    wait_until(lambda: psutil.Process(parent.pid).status() == psutil.STATUS_ZOMBIE)
+    assert read_running_pid(tmp_path / "parent") is None
+
+
+def test_reused_pid_is_not_running(tmp_path, parent):
+    _, identity = (tmp_path / "parent").read_text().split()
+    (tmp_path / "reused").write_text(f"{os.getpid()}\n{identity}\n")
+    assert read_running_pid(tmp_path / "reused") is None
+
+
+def test_missing_or_empty_pid_file_is_not_running(tmp_path):
+    (tmp_path / "empty").touch()
+    assert read_running_pid(tmp_path / "empty") is None
+    assert read_running_pid(tmp_path / "missing") is None
+
+
+def test_termination_ends_a_paused_group_that_ignores_sigterm(tmp_path, parent, monkeypatch):
+    monkeypatch.setattr(processes, "TERMINATION_TIMEOUT_SECONDS", 0.2)
+    os.killpg(parent.pid, signal.SIGSTOP)
+    assert read_running_pid(tmp_path / "child") is not None
+    terminate_process_groups([parent.pid])
+    assert read_running_pid(tmp_path / "parent") is None
+    assert read_running_pid(tmp_path / "child") is None
