@@ -1,6 +1,6 @@
 """Offline verification of an export in one pass. Memory use does not grow with the number of steps."""
 
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterable
 from itertools import pairwise
 from pathlib import Path
@@ -50,7 +50,13 @@ class AuditReport(Struct, frozen=True, kw_only=True):
 
 def audit_export(path: Path) -> AuditReport:
     """Verify the export at path. Raises IntegrityError that describes the first violation."""
-    return audit_frames(read_export(path))
+    frames = read_export(path)
+    try:
+        return audit_frames(frames)
+    except GuildhallError:
+        # Reach the file's digest, so that a damaged copy is not reported as a fault of the ledger.
+        deque(frames, maxlen=0)
+        raise
 
 
 def audit_frames(frames: Iterable[Frame]) -> AuditReport:

@@ -1,7 +1,8 @@
-"""The export file: a format line, length-prefixed MessagePack frames, an empty frame and a SHA-256 digest.
+"""The export file: a format line, length-prefixed frames, an empty frame and a SHA-256 digest.
 
 Frames are in this order: the header; each step from genesis on, followed by the assets that it introduces;
-the balances at the head; the settlements.
+the balances at the head; the settlements. Settlements are JSON, because cents may exceed 64 bits; the other
+frames are MessagePack.
 """
 
 import hashlib
@@ -54,7 +55,8 @@ class SettlementFrame(Struct, frozen=True, tag="settlement"):
 
 
 Frame = HeaderFrame | StepFrame | AssetFrame | BalancesFrame | SettlementFrame
-_decoder: msgspec.msgpack.Decoder[Frame] = msgspec.msgpack.Decoder(Frame)
+_msgpack_decoder: msgspec.msgpack.Decoder[Frame] = msgspec.msgpack.Decoder(Frame)
+_json_decoder: msgspec.json.Decoder[Frame] = msgspec.json.Decoder(Frame)
 
 
 class ExportEncoder:
@@ -64,7 +66,8 @@ class ExportEncoder:
         self._digest = hashlib.sha256()
 
     def encode_frame(self, frame: Frame) -> bytes:
-        data = msgspec.msgpack.encode(frame)
+        encode = msgspec.json.encode if isinstance(frame, SettlementFrame) else msgspec.msgpack.encode
+        data = encode(frame)
         self._digest.update(data)
         return _LENGTH.pack(len(data)) + data
 
@@ -97,7 +100,7 @@ def read_export(path: Path) -> Iterator[Frame]:
             data = _read_exactly(file, length)
             digest.update(data)
             try:
-                frame = _decoder.decode(data)
+                frame = (_json_decoder if data.startswith(b"{") else _msgpack_decoder).decode(data)
             except (msgspec.DecodeError, UnicodeDecodeError) as error:
                 raise IntegrityError(f"{path} is damaged before offset={file.tell()}: {error}") from error
             yield frame

@@ -75,8 +75,11 @@ def _split_number(text: str, currency: str) -> tuple[str, str]:
         )
     if len(readings) > 1:
         (whole, fraction), (thousands, _) = readings
+        alternative = (
+            f"{whole}.{fraction}0" if get_minor_digits(currency) >= len(fraction) else "fewer decimals"
+        )
         raise InvalidInputError(
             f"amount={text!r} is ambiguous: the separator may group thousands or start the decimals; "
-            f"write {thousands} or {whole}.{fraction}0"
+            f"write {thousands} or {alternative}"
         )
     return readings[0]

@@ -7,7 +7,7 @@ from msgspec import Struct
 from guildhall.accounting.balances import Balances
 from guildhall.errors import IntegrityError, InvalidInputError
 
-MAX_REVENUE_CENTS = 2**63 - 1
+MAX_REVENUE_CENTS = 10**30
 
 
 class Settlement(Struct, frozen=True, kw_only=True):

@@ -109,21 +109,24 @@ class Treasury:
         return await self._read_settlement(month)
 
     async def request_payout(self, month: str, member_id: str) -> Payout:
-        """Create or return the member's one payout. Raises ConflictError unless month is settled."""
+        """Record the member's one payout, and return it as first requested, even if it is paid by now.
+
+        Raises ConflictError unless month is settled.
+        """
         view = await self._metadata.read_view()
         view.control.get_member(member_id)
         if not _is_settled(view, month):
             raise ConflictError(f"month={month} is not settled, so it has no payouts yet")
         payout = create_payout(await self._read_settlement(month), member_id)
-        return await self._store_payout(payout, RevisionCondition(_get_payout_key(payout), 0))
+        await self._store_payout(payout, RevisionCondition(_get_payout_key(payout), 0))
+        return payout
 
     async def mark_paid(self, month: str, member_id: str, payment_reference: str) -> Payout:
         """Record the transfer of a payout, requested or not. Raises ConflictError for a second reference."""
         _validate_reference(payment_reference)
         payout = await self.request_payout(month, member_id)
-        if not payout.is_paid:
-            is_unpaid = ValueCondition(_get_payout_key(payout), keys.encode_value(payout))
-            payout = await self._store_payout(replace(payout, payment_reference=payment_reference), is_unpaid)
+        is_unpaid = ValueCondition(_get_payout_key(payout), keys.encode_value(payout))
+        payout = await self._store_payout(replace(payout, payment_reference=payment_reference), is_unpaid)
         if payout.payment_reference != payment_reference:
             raise ConflictError(
                 f"payout_id={payout.payout_id} is already paid with "

@@ -1,0 +1,62 @@
+import csv
+import io
+from fractions import Fraction
+from types import SimpleNamespace
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from guildhall.accounting.reports import format_payments, format_statement, list_payments
+from guildhall.accounting.settlement import compute_settlement, create_payout
+from guildhall.errors import IntegrityError
+
+SETTLEMENT = compute_settlement("2027-01", 0, 2, 100005, {"alder": 20000, "birch": 1, "cedar": 0})
+
+
+def read_rows(data):
+    return list(csv.DictReader(io.StringIO(data.decode("utf-8-sig"))))
+
+
+def create_statement_entries(scores):
+    return [
+        SimpleNamespace(step=step, status="applied", reason=None, profile_version=0, score=score)
+        for step, score in enumerate(scores)
+    ]
+
+
+@pytest.mark.parametrize(
+    ("currency", "expected"),
+    [("USD", ["1000.00", "0.05"]), ("JPY", ["100000", "5"]), ("KWD", ["100.000", "0.005"])],
+)
+def test_payments_list_positive_amounts_in_the_currency(currency, expected):
+    rows = read_rows(format_payments(list_payments(SETTLEMENT, []), currency))
+    assert [row["amount"] for row in rows] == expected
+
+
+@pytest.mark.parametrize(
+    ("reference", "expected"),
+    [("=1+1", "'=1+1"), (" @SUM(A1)", "' @SUM(A1)"), ('Überweisung, "1"', 'Überweisung, "1"')],
+)
+def test_payment_reference_stays_text(reference, expected):
+    paid = replace(create_payout(SETTLEMENT, "birch"), payment_reference=reference)
+    rows = read_rows(format_payments(list_payments(SETTLEMENT, [paid]), "USD"))
+    assert [row["payment_reference"] for row in rows] == ["", expected]
+
+
+@given(st.lists(st.integers(-(10**6), 10**7), max_size=30), st.integers(0, 2**60))
+def test_statement_shares_are_proportional_and_sum_to_the_amount(scores, revenue_cents):
+    weight = max(0, sum(scores))
+    settlement = compute_settlement("2027-01", 0, len(scores), revenue_cents, {"alder": weight, "birch": 77})
+    amount_cents = settlement.amounts["alder"]
+    *rows, total = read_rows(format_statement(settlement, "alder", create_statement_entries(scores)))
+    shares = [Fraction(row["share_cents"]) for row in rows]
+    assert sum(shares) == int(total["share_cents"]) == amount_cents
+    for share, score in zip(shares, scores, strict=True):
+        assert abs(share - Fraction(amount_cents * score, weight or 1)) < Fraction(1, 10**6)
+
+
+def test_statement_with_a_missing_entry_is_refused():
+    with pytest.raises(IntegrityError, match="weight=20000"):
+        format_statement(SETTLEMENT, "alder", create_statement_entries([15000]))

@@ -1,0 +1,46 @@
+import pytest
+
+from guildhall.accounting import events
+from guildhall.accounting.profiles import DenyAll
+from guildhall.errors import RateLimitError
+from guildhall.ledger.admission import MAX_PENDING_EVENTS, MAX_PENDING_PROFILE_EDITS, ChangeAdmission
+from tests.support.memory_ledger import MemoryLedger
+
+TOKEN_SHA256 = "0" * 64
+
+
+@pytest.fixture
+def full_admission():
+    pending_events = [events.Event(1, events.PauseChanged(True))] * (MAX_PENDING_EVENTS - 3)
+    admission = ChangeAdmission(MemoryLedger().control, pending_events)
+    admission.admit_change(events.PauseChanged(True))
+    admission.admit_change(events.TokenIssued(TOKEN_SHA256, "auditor"))
+    admission.admit_change(events.ProfileEdited("alder", 1, ()))
+    return admission
+
+
+@pytest.mark.parametrize(
+    ("exempt_change", "refused_change"),
+    [
+        (events.PauseChanged(False), events.PauseChanged(False)),
+        (events.TokenRevoked(TOKEN_SHA256), events.TokenIssued(TOKEN_SHA256, "auditor")),
+        (events.MemberRemoved("birch"), events.MemberAdmitted("birch")),
+        (events.NodeEnrolled("birch", "node", ()), events.NodeEnrolled("birch", "node", ())),
+        (events.ProfileEdited("birch", 1, ()), events.ProfileEdited("birch", 2, ())),
+        (events.ProfileEdited("alder", 2, (DenyAll(),)), events.ProfileEdited("alder", 3, (DenyAll(),))),
+    ],
+)
+def test_full_log_admits_each_protective_change_once(full_admission, exempt_change, refused_change):
+    full_admission.admit_change(exempt_change)
+    with pytest.raises(RateLimitError, match="pending_event_count"):
+        full_admission.admit_change(refused_change)
+
+
+def test_profile_edits_of_one_member_do_not_fill_the_log():
+    admission = ChangeAdmission(MemoryLedger().control, [])
+    for version in range(1, MAX_PENDING_PROFILE_EDITS + 1):
+        admission.admit_change(events.ProfileEdited("alder", version, ()))
+    with pytest.raises(RateLimitError):
+        admission.admit_change(events.ProfileEdited("alder", MAX_PENDING_PROFILE_EDITS + 1, ()))
+    admission.admit_change(events.MemberAdmitted("elm"))
+    admission.admit_change(events.ProfileEdited("birch", 1, ()))

@@ -1,0 +1,190 @@
+"""A ledger without processes: the production metadata code over a FaultyStore, with random updates."""
+
+import asyncio
+import functools
+from types import SimpleNamespace
+
+import numpy as np
+
+from guildhall.accounting import events
+from guildhall.accounting.balances import Balances
+from guildhall.accounting.control import apply_events
+from guildhall.accounting.entries import Reason, Status, create_entries, decode_entries, encode_entries
+from guildhall.accounting.fingerprints import Fingerprinter
+from guildhall.accounting.manifest import Manifest, ModelSpec, Task, TrainingPolicy
+from guildhall.accounting.profiles import DenyAll
+from guildhall.accounting.records import Head, StepRecord, compute_sha256, encode_record
+from guildhall.accounting.weights import decode_weights, encode_weights
+from guildhall.errors import ExpiredError
+from guildhall.ledger import keys
+from guildhall.ledger.leadership import Leadership
+from guildhall.ledger.metadata import MetadataStore
+from guildhall.ledger.treasury import Treasury
+from tests.support.faulty_store import FaultyStore, retry_until_available
+
+FIRST_MONTH = "2027-01"
+MEMBER_IDS = ("cedar", "alder", "birch")
+PARAMETER_COUNT = 512
+PARAMETER_SHAPES = {"weight": (PARAMETER_COUNT,)}
+FINGERPRINTER = Fingerprinter(7, PARAMETER_COUNT)
+VALIDATION_SET = b"validation set"
+
+
+def run_async(test):
+    """Decorate a coroutine function so that pytest runs it in a new event loop."""
+
+    @functools.wraps(test)
+    def run_test(*arguments, **keyword_arguments):
+        return asyncio.run(test(*arguments, **keyword_arguments))
+
+    return run_test
+
+
+class MemoryReplicas:
+    """Answers the reads of ReplicaClient from lists that are indexed by model version."""
+
+    def __init__(self):
+        self.records, self.weights, self.clock_times = [], [], []
+        self.control_load_count = 0
+
+    async def get_control_state(self, head):
+        self.control_load_count += 1
+        records = self.records[: head.model_version + 1]
+        return apply_events(None, [event for record in records for event in record.events])
+
+    async def get_balances(self, head, version):
+        assert version <= head.model_version
+        all_entries = (decode_entries(record.entries) for record in self.records[: version + 1])
+        return functools.reduce(Balances.add_entries, all_entries, Balances.create_empty())
+
+    async def get_records(self, head, start_step, end_step):
+        return [encode_record(record) for record in self.records[start_step + 1 : end_step + 1][:3]]
+
+    async def get_weights(self, head, version):
+        if self.weights[version] is None:
+            raise ExpiredError(f"version={version} was removed")
+        return self.weights[version]
+
+    async def get_asset(self, sha256):
+        return VALIDATION_SET
+
+    async def get_statuses(self):
+        return {
+            f"ledger-{index}": None if clock_time is None else SimpleNamespace(clock_time=clock_time)
+            for index, clock_time in enumerate(self.clock_times)
+        }
+
+
+class MemoryLedger:
+    """Has the attributes of LedgerClient, and acts as the orchestrator with one step in flight."""
+
+    def __init__(self, seed=0, time_zone="UTC", currency="USD"):
+        self._random = np.random.default_rng(seed)
+        self.replicas = MemoryReplicas()
+        self.epoch, self.head = 0, Head(-1, "", 0)
+        log = _create_genesis_events(time_zone, currency)
+        self.control = apply_events(None, log)
+        self.head = self._store_step(0, log, create_entries(0), self._create_vector(0.1))
+        self._connect(FaultyStore(keys.create_initial_keys(self.head, FIRST_MONTH), seed))
+
+    def create_metadata(self, store=None):
+        return MetadataStore(store or self.store, self.replicas.get_control_state)
+
+    def create_treasury(self, store=None):
+        return Treasury(store or self.store, self.create_metadata(store), self.replicas, quorum_size=2)
+
+    async def restore_from_dump(self):
+        self._connect(FaultyStore(keys.create_restored_keys(await self.metadata.dump_keys())))
+        await self.start_epoch()
+
+    async def start_epoch(self):
+        async def acquire_epoch():
+            try:
+                return await self.leadership.acquire_epoch(await self.leadership.read_leader())
+            except FencedError:  # An earlier election with an unknown outcome took effect.
+                return await acquire_epoch()
+
+        self.epoch, head = await retry_until_available(acquire_epoch)
+        assert head == self.head
+
+    async def commit_step(self, scores=None):
+        """Commit a step with scores by member_id; the default is random scores of both signs."""
+        if self.epoch == 0:
+            await self.start_epoch()
+        revision, log = await retry_until_available(
+            self.leadership.begin_step, self.epoch, self.head.model_version, self.control.sequence
+        )
+        self.control = apply_events(self.control, log)
+        head = self._store_step(revision, log, *self._compute_step(scores))
+        await retry_until_available(self.leadership.commit_steps, self.epoch, self.head, head, {})
+        self.head = head
+        return self.replicas.records[-1]
+
+    def _connect(self, store):
+        self.store = store
+        self.metadata = self.create_metadata()
+        self.treasury = self.create_treasury()
+        self.leadership = Leadership(store, "orchestrator-0")
+
+    def _create_vector(self, scale):
+        return self._random.normal(0, scale, PARAMETER_COUNT).astype(np.float32)
+
+    def _compute_step(self, scores):
+        members = self.control.list_enrolled_members()
+        entries, total_update = create_entries(len(members)), np.zeros(PARAMETER_COUNT, np.float32)
+        for member, entry in zip(members, entries, strict=True):
+            entry["member_index"], entry["profile_version"] = member.index, member.profile.version
+            if member.profile.rules == (DenyAll(),):
+                entry["status"], entry["reason"] = Status.VETOED, Reason.DENY_ALL
+            elif not member.nodes:
+                entry["reason"] = Reason.NO_DATA
+            else:
+                update = self._create_vector(1e-4)
+                total_update += update
+                entry["status"], entry["sample_count"] = Status.APPLIED, 2
+                entry["node_index"] = member.nodes["node"].index
+                entry["fingerprint"] = FINGERPRINTER.compute_fingerprint(update)
+                random_score = self._random.integers(-300, 1000)
+                entry["score"] = random_score if scores is None else scores.get(member.member_id, 0)
+        return entries, decode_weights(self.replicas.weights[-1]) + total_update
+
+    def _store_step(self, begin_revision, log, entries, weights):
+        encoded_weights = encode_weights(weights, PARAMETER_SHAPES)
+        record = StepRecord(
+            step=self.head.model_version,
+            parent_hash=self.head.hash,
+            epoch=self.epoch,
+            begin_revision=begin_revision,
+            control_sequence=self.control.sequence,
+            events=log,
+            timestamp=0.0,
+            batch_size=6,
+            learning_rate=0.003,
+            scoring="direct",
+            validation_set=self.control.validation_set,
+            validation_loss=1.0,
+            weights_sha256=compute_sha256(encoded_weights),
+            checkpoint_sha256=None,
+            workers=("worker-0",),
+            entries=encode_entries(entries),
+        )
+        self.replicas.records.append(record)
+        self.replicas.weights.append(encoded_weights)
+        return Head(record.model_version, compute_sha256(encode_record(record)), self.control.sequence)
+
+
+def _create_genesis_events(time_zone, currency):
+    manifest = Manifest(
+        name="test",
+        model=ModelSpec(tasks=(Task("task", ("no", "yes")),)),
+        model_digest="",
+        parameter_shapes=PARAMETER_SHAPES,
+        seed=7,
+        first_month=FIRST_MONTH,
+        time_zone=time_zone,
+        currency=currency,
+    )
+    changes = [events.CooperativeCreated(manifest, TrainingPolicy(), compute_sha256(VALIDATION_SET))]
+    for member_id in MEMBER_IDS:
+        changes += [events.MemberAdmitted(member_id), events.NodeEnrolled(member_id, "node", ("1",))]
+    return tuple(events.Event(sequence, change) for sequence, change in enumerate(changes, 1))
