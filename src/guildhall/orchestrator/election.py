@@ -1,0 +1,58 @@
+"""When a standby takes over and when a leader yields. No I/O.
+
+These decisions affect only liveness: the epoch comparison in every etcd transaction provides safety.
+"""
+
+from guildhall.ledger.leadership import Leader
+
+# An orchestrator that has yielded or reaches no worker waits this many failure timeouts before it takes
+# over, so that a better connected one is first.
+IMPAIRED_TIMEOUT_FACTOR = 3
+
+
+class Election:
+    """All times are seconds on this process's monotonic clock; no two clocks are ever compared."""
+
+    def __init__(self, name: str, failure_timeout_seconds: float) -> None:
+        self._name = name
+        self._failure_timeout_seconds = failure_timeout_seconds
+        self._observed: Leader | None = None
+        self._first_observation_time = 0.0
+        self._yielded_epoch: int | None = None
+
+    def observe_leader(
+        self, leader: Leader, request_time: float, response_time: float, *, has_workers: bool
+    ) -> bool:
+        """Return whether to acquire the next epoch, given a read of leader between the two times."""
+        if leader != self._observed:
+            self._observed, self._first_observation_time = leader, response_time
+        is_impaired = not has_workers or leader.epoch == self._yielded_epoch
+        if leader.name is None or (leader.name == self._name and not is_impaired):
+            return True
+        timeout_seconds = self._failure_timeout_seconds * (IMPAIRED_TIMEOUT_FACTOR if is_impaired else 1)
+        return request_time - self._first_observation_time >= timeout_seconds
+
+    def record_yield(self, epoch: int) -> None:
+        self._yielded_epoch = epoch
+
+
+class IsolatedError(Exception):
+    """The leader yields, because a standby may reach a dependency that it does not."""
+
+
+class OutageTimer:
+    """Detects that dependency has not been reachable for timeout_seconds, counted from now at the earliest."""
+
+    def __init__(self, dependency: str, timeout_seconds: float, now: float) -> None:
+        self._dependency = dependency
+        self._timeout_seconds = timeout_seconds
+        self._reachable_time = now
+
+    def observe_reachability(self, is_reachable: bool, now: float) -> None:
+        """Raise IsolatedError if the leader should yield."""
+        if is_reachable:
+            self._reachable_time = now
+        elif now - self._reachable_time >= self._timeout_seconds:
+            raise IsolatedError(
+                f"cannot reach {self._dependency} for timeout_seconds={self._timeout_seconds}"
+            )

@@ -1,0 +1,187 @@
+"""Performs the I/O of one epoch's Pipeline."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from guildhall.accounting.control import ControlState
+from guildhall.accounting.events import NodeDataChanged
+from guildhall.errors import ConflictError, GuildhallError, IntegrityError, UnavailableError
+from guildhall.ledger.leadership import Leadership
+from guildhall.ledger.metadata import MetadataStore
+from guildhall.orchestrator.connections import WorkerConnections
+from guildhall.orchestrator.membership import Membership
+from guildhall.orchestrator.metrics import COMMITTED_STEPS, STEPS_IN_FLIGHT, StageTimer
+from guildhall.orchestrator.pacing import Pacer
+from guildhall.orchestrator.pipeline import Pipeline, Snapshot
+from guildhall.orchestrator.routes import Router
+from guildhall.orchestrator.storage import RETRY_DELAY_SECONDS, LedgerWriter
+from guildhall.transport.step_messages import WorkerMessage
+
+TICK_SECONDS = 0.05
+# How often the control log is read while no step begins, and how often data changes are appended to it.
+CONTROL_INTERVAL_SECONDS = 0.25
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True, kw_only=True)
+class Components:
+    """The parts of an orchestrator that outlive an epoch."""
+
+    leadership: Leadership
+    metadata: MetadataStore
+    writer: LedgerWriter
+    connections: WorkerConnections
+    router: Router
+    pacer: Pacer
+    get_unix_time: Callable[[], float]
+
+
+class EpochRunner:
+    def __init__(self, epoch: int, committed: Snapshot, components: Components) -> None:
+        self._components = components
+        self._connections = components.connections
+        self._timer = StageTimer()
+        self.membership = Membership(
+            epoch, committed.state.control, self._connections.pool, components.router
+        )
+        self._pipeline = Pipeline(committed, self.membership, components.pacer, self._timer.end_stage)
+        self._get_time = asyncio.get_running_loop().time
+        self._may_begin = asyncio.Event()
+        self._may_commit = asyncio.Event()
+
+    async def run_steps(self) -> None:
+        """Train until steps are aborted and the earlier ones are committed."""
+        # Workers reject agents that their control state does not know, so they must start from the latest.
+        while not await self._follow_control_log(is_broadcast=False):
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
+        pool = self._connections.pool
+        pool.start_epoch(self._get_time())
+        self._connections.send_messages(self.membership.initialize_workers(pool.connected_names))
+        self._connections.listener = self
+        try:
+            async with asyncio.TaskGroup() as group:
+                tasks = [
+                    group.create_task(self._begin_steps()),
+                    group.create_task(self._append_data_changes()),
+                ]
+                await self._commit_steps()
+                for task in tasks:
+                    task.cancel()
+        finally:
+            self._connections.listener = None
+            STEPS_IN_FLIGHT.set(0)
+
+    def handle_connect(self, name: str) -> None:
+        self._connections.send_messages(self.membership.initialize_workers([name]))
+
+    def handle_message(self, name: str, message: WorkerMessage) -> None:
+        self._connections.send_messages(self._pipeline.handle_message(name, message, self._get_time()))
+        self._wake_tasks()
+
+    def handle_disconnect(self, name: str, reason: str) -> None:
+        self._pipeline.fail_worker(name, reason, self._get_time())
+        self._wake_tasks()
+
+    def _wake_tasks(self) -> None:
+        STEPS_IN_FLIGHT.set(self._pipeline.steps_in_flight)
+        self._may_begin.set()
+        self._may_commit.set()
+
+    async def _begin_steps(self) -> None:
+        """The only reader of the control log, so that the pipeline receives each event once and in order."""
+        read_time = self._get_time()
+        while True:
+            now = self._get_time()
+            self._connections.send_messages(self.membership.update_routes(now))
+            for name in self._pipeline.find_stalled_workers(now):
+                self._connections.close_connection(name, "its results are overdue")
+            if self._pipeline.can_begin_step(now):
+                await self._begin_step()
+                read_time = self._get_time()
+            elif now - read_time >= CONTROL_INTERVAL_SECONDS:
+                await self._follow_control_log(is_broadcast=True)
+                read_time = self._get_time()
+            else:
+                await self._wait_for_change(self._components.pacer.get_next_begin_time() - now)
+
+    async def _wait_for_change(self, begin_delay_seconds: float) -> None:
+        timeout_seconds = min(begin_delay_seconds, TICK_SECONDS) if begin_delay_seconds > 0 else TICK_SECONDS
+        self._may_begin.clear()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                await self._may_begin.wait()
+
+    async def _begin_step(self) -> None:
+        membership, step = self.membership, self._pipeline.next_step
+        self._timer.start_step(step)
+        try:
+            revision, events = await self._components.leadership.begin_step(
+                membership.epoch, step, membership.control.sequence
+            )
+        except UnavailableError:
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
+            return
+        sends = self._pipeline.start_step(
+            revision, events, self._get_time(), self._components.get_unix_time()
+        )
+        self._connections.send_messages(sends)
+        self._wake_tasks()
+
+    async def _follow_control_log(self, *, is_broadcast: bool) -> bool:
+        """Return whether the log could be read."""
+        try:
+            events = await self._components.leadership.read_events(self.membership.control.sequence)
+        except UnavailableError:
+            return False
+        sends = self._pipeline.add_events(events)
+        if is_broadcast:
+            self._connections.send_messages(sends)
+        return True
+
+    async def _commit_steps(self) -> None:
+        pipeline = self._pipeline
+        while not pipeline.is_finished:
+            head, group = pipeline.committed.head, pipeline.get_commit_group()
+            if not group:
+                self._may_commit.clear()
+                await self._may_commit.wait()
+                continue
+            try:
+                await self._components.writer.commit_group(self.membership.epoch, head, group, self._timer)
+            except (IntegrityError, ConflictError) as error:
+                pipeline.abort_steps(head.model_version, f"the replicas refused a payload: {error}")
+            else:
+                pipeline.record_commit(group)
+                COMMITTED_STEPS.inc(len(group))
+            self._wake_tasks()
+
+    async def _append_data_changes(self) -> None:
+        metadata, statuses = self._components.metadata, self._connections.pool.statuses
+        while True:
+            await asyncio.sleep(CONTROL_INTERVAL_SECONDS)
+            changes = {
+                (change.member_id, change.node_id): change
+                for status in statuses.values()
+                for change in status.data_changes
+            }
+            if changes:
+                with contextlib.suppress(UnavailableError):
+                    # A worker reports a change until it receives the event, so compare with the log itself.
+                    control = (await metadata.read_view()).control
+                    new_changes = (change for change in changes.values() if not _is_recorded(change, control))
+                    await asyncio.gather(*map(self._append_data_change, new_changes))
+
+    async def _append_data_change(self, change: NodeDataChanged) -> None:
+        try:
+            await self._components.metadata.append_change(change)
+        except GuildhallError as error:
+            logger.warning("cannot record the data of node_id=%s yet: %s", change.node_id, error)
+
+
+def _is_recorded(change: NodeDataChanged, control: ControlState) -> bool:
+    node = control.members[change.member_id].nodes[change.node_id]
+    return (node.sample_count, node.dataset_digest) == (change.sample_count, change.dataset_digest)

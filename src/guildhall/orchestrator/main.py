@@ -1,0 +1,21 @@
+"""Entry point of the orchestrator role."""
+
+import time
+
+from guildhall.config import OrchestratorConfig
+from guildhall.ledger.client import LedgerClient
+from guildhall.metrics import start_metrics_server
+from guildhall.orchestrator.server import Orchestrator
+from guildhall.runtime import configure_process, run_until_signal
+
+
+def run_orchestrator(config: OrchestratorConfig) -> None:
+    """Run until SIGTERM or SIGINT."""
+    configure_process(config.name)
+    start_metrics_server(config)
+    run_until_signal(_serve_orchestrator(config))
+
+
+async def _serve_orchestrator(config: OrchestratorConfig) -> None:
+    async with LedgerClient(config.topology, config.tls) as ledger:
+        await Orchestrator(config, ledger.store, ledger.metadata, ledger.replicas, time.time).run()

@@ -1,0 +1,211 @@
+"""The steps in flight during one epoch. No I/O: each handler returns the messages to send.
+
+A step is traversed, reduced, scored and committed. Only the newest step is being traversed, because the next
+one needs its result. An epoch begins each step at most once, so when a step cannot be completed, it and all
+later steps are dropped, the earlier ones are committed, and the driver continues in a new epoch.
+"""
+
+import logging
+from collections import deque
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+from guildhall.accounting.events import Event
+from guildhall.accounting.records import Head, StepPayload, compute_sha256
+from guildhall.errors import IntegrityError
+from guildhall.orchestrator.membership import Membership, Send
+from guildhall.orchestrator.pacing import Pacer
+from guildhall.orchestrator.step import PendingStep, Pin, TrainingState
+from guildhall.transport.step_messages import (
+    ModelLoss,
+    ShardFailed,
+    ShardScores,
+    ShardUpdate,
+    StepKey,
+    WorkerMessage,
+    WorkerStatus,
+)
+
+# A commit group exceeds this size only if it consists of one step.
+MAX_GROUP_BYTES = 16 << 20
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    """The state from which training continues after the steps up to head."""
+
+    head: Head
+    state: TrainingState
+
+
+@dataclass(frozen=True)
+class ScoredStep:
+    payload: StepPayload
+    snapshot: Snapshot
+
+
+class Pipeline:
+    """now is a monotonic time in seconds. on_stage_end receives a step and the stage that it finished."""
+
+    def __init__(
+        self,
+        committed: Snapshot,
+        membership: Membership,
+        pacer: Pacer,
+        on_stage_end: Callable[[int, str], None],
+    ) -> None:
+        self.committed = committed
+        self.membership = membership
+        self.abort_reason: str | None = None
+        self._pool = membership.pool
+        self._pacer = pacer
+        self._on_stage_end = on_stage_end
+        self._unpinned_events: list[Event] = []
+        # The steps in flight, in order: _scored, then _pending.
+        self._scored: deque[ScoredStep] = deque()
+        self._pending: deque[PendingStep] = deque()
+        # When each worker last delivered a result or received work while it owed none.
+        self._progress_times: dict[str, float] = {}
+
+    @property
+    def steps_in_flight(self) -> int:
+        return len(self._scored) + len(self._pending)
+
+    @property
+    def next_step(self) -> int:
+        return self.committed.head.model_version + self.steps_in_flight
+
+    @property
+    def is_finished(self) -> bool:
+        return self.abort_reason is not None and not self.steps_in_flight
+
+    def can_begin_step(self, now: float) -> bool:
+        """Return whether the driver should run the begin transaction of next_step, then call start_step."""
+        return (
+            self.abort_reason is None
+            and self._get_latest_state() is not None
+            and now >= self._pacer.get_next_begin_time()
+            and self.steps_in_flight < self._pacer.get_depth_limit(len(self._scored))
+            and self.membership.can_start_step(now)
+        )
+
+    def add_events(self, events: tuple[Event, ...]) -> list[Send]:
+        """Follow the control log. The next step to start embeds the events."""
+        self._unpinned_events += events
+        return self.membership.add_events(events)
+
+    def start_step(
+        self, revision: int, events: tuple[Event, ...], now: float, unix_time: float
+    ) -> list[Send]:
+        """Start the step whose begin transaction returned revision and events."""
+        membership, parent = self.membership, self._get_latest_state()
+        sends = self.add_events(events) + membership.update_routes(now)
+        self._pacer.record_begin(now)
+        if self.abort_reason or parent is None or not membership.can_start_step(now):
+            self.abort_steps(self.next_step, membership.get_pause_reason(now) or "the workers have changed")
+            return sends
+        key = StepKey(membership.epoch, self.next_step, parent.weights_sha256)
+        pin = Pin(revision, tuple(self._unpinned_events), membership.control, unix_time)
+        self._unpinned_events.clear()
+        step = PendingStep(key, pin, parent, membership.quotas, membership.assign_shards())
+        self._progress_times |= dict.fromkeys(step.awaited_workers - self._get_awaited_workers(), now)
+        self._pending.append(step)
+        self._on_stage_end(key.step, "begin")
+        return sends + [Send((name,), request) for name, request in step.build_requests()]
+
+    def handle_message(self, name: str, message: WorkerMessage, now: float) -> list[Send]:
+        if isinstance(message, WorkerStatus):
+            if message.epoch == self.membership.epoch:
+                self._pool.statuses[name] = message
+            return []
+        step = next((step for step in self._pending if step.key == message.key), None)
+        if step is None:
+            return []
+        self._progress_times[name] = now
+        try:
+            match message:
+                case ShardUpdate():
+                    step.record_update(name, message)
+                    return self._reduce_step(step, name) if step.can_reduce else []
+                case ShardScores():
+                    step.record_scores(name, message)
+                case ModelLoss():
+                    step.record_loss(name, message)
+                case ShardFailed():
+                    self.fail_worker(name, message.reason, now)
+        except IntegrityError as error:
+            self.fail_worker(name, str(error), now)
+        self._collect_scored_steps(now)
+        return []
+
+    def fail_worker(self, name: str, reason: str, now: float) -> None:
+        """Abort the steps that need a result from the worker, if there are any."""
+        if step := next((step for step in self._pending if name in step.awaited_workers), None):
+            self._pool.record_failure(name, now)
+            self.abort_steps(step.key.step, f"worker={name} failed: {reason}")
+
+    def find_stalled_workers(self, now: float) -> list[str]:
+        """Return the workers whose connections the driver must close because their results are overdue."""
+        oldest_time = now - self._pacer.stall_timeout_seconds
+        names = sorted(
+            name for name in self._get_awaited_workers() if self._progress_times[name] < oldest_time
+        )
+        if names:
+            self._pacer.record_stall()
+            self._progress_times |= dict.fromkeys(names, now)
+        return names
+
+    def abort_steps(self, first_step: int, reason: str) -> None:
+        """Drop first_step and all later steps, and begin no more in this epoch."""
+        logger.warning(
+            "epoch=%d aborts the steps from step=%d: %s", self.membership.epoch, first_step, reason
+        )
+        self.abort_reason = self.abort_reason or reason
+        while self.next_step > first_step:
+            (self._pending or self._scored).pop()
+
+    def get_commit_group(self) -> list[ScoredStep]:
+        """Return the next steps to store and commit together, followed by a call of record_commit."""
+        group: list[ScoredStep] = []
+        byte_count = 0
+        for step in self._scored:
+            payload = step.payload
+            byte_count += len(payload.record) + len(payload.weights) + len(payload.checkpoint or b"")
+            if group and byte_count > MAX_GROUP_BYTES:
+                break
+            group.append(step)
+        return group
+
+    def record_commit(self, group: Sequence[ScoredStep]) -> None:
+        for _ in group:
+            self.committed = self._scored.popleft().snapshot
+
+    def _get_latest_snapshot(self) -> Snapshot:
+        return self._scored[-1].snapshot if self._scored else self.committed
+
+    def _get_latest_state(self) -> TrainingState | None:
+        """Return the parent of next_step, or None during a traversal."""
+        return self._pending[-1].result if self._pending else self._get_latest_snapshot().state
+
+    def _get_awaited_workers(self) -> set[str]:
+        return {name for step in self._pending for name in step.awaited_workers}
+
+    def _reduce_step(self, step: PendingStep, sender: str) -> list[Send]:
+        """sender delivered the last shard, so it is known to be live and evaluates the model."""
+        self._on_stage_end(step.key.step, "traversal")
+        request = step.reduce_shards(sender)
+        self._pacer.record_reduction(step.applied_count)
+        self._on_stage_end(step.key.step, "reduce")
+        return [Send((sender,), request)]
+
+    def _collect_scored_steps(self, now: float) -> None:
+        """Build payloads in step order, since each record contains its parent's hash."""
+        while self._pending and (state := self._pending[0].result) and not self._pending[0].awaited_workers:
+            step = self._pending.popleft()
+            payload = step.build_payload(state, self._get_latest_snapshot().head.hash)
+            head = Head(step.key.step + 1, compute_sha256(payload.record), state.control.sequence)
+            self._scored.append(ScoredStep(payload, Snapshot(head, state)))
+            self._pacer.record_completion(now)
+            self._on_stage_end(step.key.step, "scoring_wait")

@@ -1,0 +1,64 @@
+"""Which workers a member's agents stay connected to, and which of them serves the member in a step."""
+
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence, Set
+
+from guildhall.config import Endpoint
+from guildhall.data.hashing import derive_seed
+
+Route = tuple[str, ...]
+# For each usable worker, the members that it reports ready.
+Readiness = Mapping[str, Set[str]]
+
+
+class Router:
+    """Uses rendezvous hashing: every leader derives the same routes, and a lost worker changes only its own."""
+
+    def __init__(self, workers: Iterable[Endpoint]) -> None:
+        self._hosts = {worker.name: worker.host for worker in workers}
+        self._rankings: dict[str, list[str]] = {}
+
+    def compute_routes(self, member_ids: Iterable[str], readiness: Readiness) -> dict[str, Route]:
+        """Return two workers per member, or one if readiness, which must not be empty, has only one."""
+        return {member_id: self._compute_route(member_id, readiness) for member_id in member_ids}
+
+    def _compute_route(self, member_id: str, readiness: Readiness) -> Route:
+        first, *others = (name for name in self._rank_workers(member_id) if name in readiness)
+        if not others:
+            return (first,)
+        second = next((name for name in others if self._hosts[name] != self._hosts[first]), others[0])
+        if member_id not in readiness[first] and member_id not in readiness[second]:
+            # Retain an existing connection until the agents have connected to first.
+            second = next((name for name in others if member_id in readiness[name]), second)
+        return first, second
+
+    def _rank_workers(self, member_id: str) -> Sequence[str]:
+        if member_id not in self._rankings:
+            self._rankings[member_id] = sorted(
+                self._hosts, key=lambda name: derive_seed("route", member_id, name)
+            )
+        return self._rankings[member_id]
+
+
+def assign_members(routes: Mapping[str, Route], readiness: Readiness) -> dict[str, list[str]]:
+    """Return the nonempty shards by worker name, in name order, each with its members in the order of routes.
+
+    A member that is ready nowhere adds no load. It is assigned all the same, because it needs an entry.
+    """
+    choices = {
+        member_id: [name for name in route if member_id in readiness[name]]
+        for member_id, route in routes.items()
+    }
+    # An unassigned member counts toward each of its choices in equal parts.
+    loads: Counter[str] = Counter()
+    for names in choices.values():
+        for name in names:
+            loads[name] += 2 // len(names)
+    shards: dict[str, list[str]] = {}
+    for member_id, names in choices.items():
+        chosen, *others = sorted(names, key=loads.__getitem__) or routes[member_id][:1]
+        for other in others:
+            loads[chosen] += 1
+            loads[other] -= 1
+        shards.setdefault(chosen, []).append(member_id)
+    return dict(sorted(shards.items()))

@@ -1,0 +1,109 @@
+"""The orchestrator's life cycle: stand by, acquire an epoch, lead it, and stand by again."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable
+
+from guildhall.accounting.records import Head
+from guildhall.config import OrchestratorConfig
+from guildhall.errors import FencedError, UnavailableError
+from guildhall.ledger.leadership import Leadership, LeaderStatus
+from guildhall.ledger.metadata import MetadataStore
+from guildhall.ledger.replica_client import ReplicaClient
+from guildhall.ledger.transactions import TransactionStore
+from guildhall.orchestrator.connections import WorkerConnections
+from guildhall.orchestrator.election import Election, IsolatedError, OutageTimer
+from guildhall.orchestrator.epoch import Components, EpochRunner
+from guildhall.orchestrator.metrics import EPOCHS, IS_LEADER
+from guildhall.orchestrator.pacing import Pacer
+from guildhall.orchestrator.routes import Router
+from guildhall.orchestrator.storage import LedgerWriter
+
+HEARTBEATS_PER_TIMEOUT = 5
+LEADER_READS_PER_TIMEOUT = 10
+
+logger = logging.getLogger(__name__)
+
+
+class Orchestrator:
+    def __init__(
+        self,
+        config: OrchestratorConfig,
+        store: TransactionStore,
+        metadata: MetadataStore,
+        replicas: ReplicaClient,
+        get_unix_time: Callable[[], float],
+    ) -> None:
+        self._topology = config.topology
+        self._timeout_seconds = config.topology.failure_timeout_seconds
+        self._election = Election(config.name, self._timeout_seconds)
+        self._leadership = Leadership(store, config.name)
+        self._components = Components(
+            leadership=self._leadership,
+            metadata=metadata,
+            writer=LedgerWriter(config.topology, self._leadership, replicas),
+            connections=WorkerConnections(config),
+            router=Router(config.topology.workers),
+            pacer=Pacer(config),
+            get_unix_time=get_unix_time,
+        )
+        self._pool = self._components.connections.pool
+        self._runner: EpochRunner | None = None
+
+    async def run(self) -> None:
+        """Serve until cancelled."""
+        async with asyncio.TaskGroup() as group:
+            for endpoint in self._topology.workers:
+                group.create_task(self._components.connections.maintain_connection(endpoint))
+            while True:
+                epoch, head = await self._acquire_epoch()
+                logger.info("leading epoch=%d from model_version=%d", epoch, head.model_version)
+                EPOCHS.inc()
+                with IS_LEADER.track_inprogress():
+                    await self._lead_epoch(epoch, head)
+
+    async def _acquire_epoch(self) -> tuple[int, Head]:
+        loop = asyncio.get_running_loop()
+        while True:
+            with contextlib.suppress(UnavailableError, FencedError):
+                request_time = loop.time()
+                leader = await self._leadership.read_leader()
+                has_workers = bool(self._pool.connected_names)
+                if self._election.observe_leader(leader, request_time, loop.time(), has_workers=has_workers):
+                    return await self._leadership.acquire_epoch(leader)
+            await asyncio.sleep(self._timeout_seconds / LEADER_READS_PER_TIMEOUT)
+
+    async def _lead_epoch(self, epoch: int, head: Head) -> None:
+        try:
+            async with asyncio.TaskGroup() as group:
+                heartbeats = group.create_task(self._send_heartbeats(epoch))
+                committed = await self._components.writer.load_snapshot(head)
+                self._runner = EpochRunner(epoch, committed, self._components)
+                await self._runner.run_steps()
+                heartbeats.cancel()
+        except* FencedError:
+            logger.warning("epoch=%d was superseded", epoch)
+        except* IsolatedError as errors:
+            logger.warning("yielding epoch=%d: %r", epoch, errors.exceptions[0])
+            self._election.record_yield(epoch)
+        finally:
+            self._runner = None
+
+    async def _send_heartbeats(self, epoch: int) -> None:
+        loop = asyncio.get_running_loop()
+        # Half a timeout suffices, because a connection has already timed out when it leaves the pool.
+        outage = OutageTimer("any worker", self._timeout_seconds / 2, loop.time())
+        while True:
+            with contextlib.suppress(UnavailableError):
+                await self._leadership.send_heartbeat(epoch, self._get_status(loop.time()))
+            outage.observe_reachability(bool(self._pool.connected_names), loop.time())
+            await asyncio.sleep(self._timeout_seconds / HEARTBEATS_PER_TIMEOUT)
+
+    def _get_status(self, now: float) -> LeaderStatus:
+        pause_reason = self._runner.membership.get_pause_reason(now) if self._runner else None
+        return LeaderStatus(
+            live_workers=tuple(sorted(self._pool.connected_names)),
+            agent_count=self._pool.count_agents(),
+            pause_reason=self._components.writer.pause_reason or pause_reason,
+        )

@@ -1,0 +1,193 @@
+"""One step on the orchestrator: reduces the shards, collects the scores and builds the payload. No I/O."""
+
+import math
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from guildhall.accounting.control import ControlState
+from guildhall.accounting.entries import ENTRY_DTYPE, Entries, Status, encode_entries
+from guildhall.accounting.events import Event
+from guildhall.accounting.records import (
+    CHECKPOINT_INTERVAL,
+    StepPayload,
+    StepRecord,
+    compute_sha256,
+    encode_record,
+)
+from guildhall.accounting.weights import Checkpoint, Vector, encode_checkpoint, encode_weights
+from guildhall.errors import IntegrityError
+from guildhall.learning.update import advance_checkpoint, compute_scale, get_learning_rate
+from guildhall.transport.step_messages import (
+    EvaluateModel,
+    MemberPlan,
+    ModelLoss,
+    ShardScores,
+    ShardUpdate,
+    StartStep,
+    StepKey,
+)
+
+
+class TrainingState:
+    """One model version, committed or speculative, with the optimizer state and cursors that follow it."""
+
+    def __init__(self, weights: Vector, checkpoint: Checkpoint, control: ControlState) -> None:
+        self.weights = weights
+        self.checkpoint = checkpoint
+        # The control state that the step which produced this version pinned.
+        self.control = control
+        self.encoded_weights = encode_weights(weights, control.manifest.parameter_shapes)
+        self.weights_sha256 = compute_sha256(self.encoded_weights)
+
+
+@dataclass(frozen=True)
+class Pin:
+    """The result of a begin transaction. events lead from the parent step's control state to control."""
+
+    revision: int
+    events: tuple[Event, ...]
+    control: ControlState
+    unix_time: float
+
+
+class PendingStep:
+    """The record_ methods ignore duplicates, and raise IntegrityError for a result that contradicts the plan."""
+
+    def __init__(
+        self,
+        key: StepKey,
+        pin: Pin,
+        parent: TrainingState,
+        quotas: Mapping[str, int],
+        shards: Mapping[str, Sequence[str]],
+    ) -> None:
+        self.key = key
+        # The speculative model; None until reduce_shards.
+        self.result: TrainingState | None = None
+        self.applied_count = 0
+        self._pin = pin
+        self._parent = parent
+        self._quotas = quotas
+        self._shards = shards
+        self._batch_size = sum(quotas.values())
+        self._learning_rate = get_learning_rate(pin.control.policy, key.step)
+        self._entries: dict[str, Entries] = {}
+        self._update_sums: dict[str, Vector] = {}
+        self._unscored_workers = set(shards)
+        self._evaluating_workers: set[str] = set()
+        self._validation_loss = math.nan
+
+    @property
+    def can_reduce(self) -> bool:
+        return len(self._update_sums) == len(self._shards)
+
+    @property
+    def awaited_workers(self) -> set[str]:
+        """The workers that owe a result. Empty once the step is ready to commit."""
+        return self._unscored_workers | self._evaluating_workers
+
+    def build_requests(self) -> Iterator[tuple[str, StartStep]]:
+        control, checkpoint = self._pin.control, self._parent.checkpoint
+        scale = compute_scale(control.policy, checkpoint.second_moment)
+        cursors = checkpoint.cursors.tolist() + [0] * (control.node_count - len(checkpoint.cursors))
+
+        def build_plan(member_id: str) -> MemberPlan:
+            nodes = control.members[member_id].nodes.values()
+            return MemberPlan(
+                member_id, self._quotas[member_id], tuple(cursors[node.index] for node in nodes)
+            )
+
+        for name, member_ids in self._shards.items():
+            request = StartStep(
+                key=self.key,
+                control_sequence=control.sequence,
+                learning_rate=self._learning_rate,
+                batch_size=self._batch_size,
+                plans=tuple(map(build_plan, member_ids)),
+                weights=self._parent.weights.data,
+                scale=scale.data,
+            )
+            yield name, request
+
+    def record_update(self, name: str, message: ShardUpdate) -> None:
+        if name not in self._shards or name in self._entries:
+            return
+        sizes = len(message.entries), message.update_sum.nbytes
+        expected_sizes = len(self._shards[name]) * ENTRY_DTYPE.itemsize, self._parent.weights.nbytes
+        if sizes != expected_sizes:
+            raise IntegrityError(f"entries and update_sum have {sizes} bytes; expected {expected_sizes}")
+        self._entries[name] = np.frombuffer(message.entries, ENTRY_DTYPE).copy()
+        self._entries[name]["worker_index"] = list(self._shards).index(name)
+        self._update_sums[name] = np.frombuffer(message.update_sum, np.float32)
+
+    def reduce_shards(self, evaluating_worker: str) -> EvaluateModel:
+        """Compute result. Return the request for its validation loss, to be sent to evaluating_worker."""
+        parent, control, entries = self._parent, self._pin.control, self._merge_entries()
+        self.applied_count = int(np.count_nonzero(entries["status"] == Status.APPLIED))
+        # Summing in shard order makes the model independent of the order in which the shards arrived.
+        update = np.zeros_like(parent.weights)
+        for name in self._shards:
+            update += self._update_sums.pop(name)
+        # Adding zero would turn a weight of -0.0 into 0.0, and so change the hash of an unchanged model.
+        weights = parent.weights + update if self.applied_count else parent.weights
+        checkpoint = advance_checkpoint(
+            parent.checkpoint,
+            control.policy,
+            parent.weights,
+            weights,
+            entries,
+            self._learning_rate,
+            self._batch_size,
+        )
+        self.result = TrainingState(weights, checkpoint, control)
+        self._evaluating_workers.add(evaluating_worker)
+        return EvaluateModel(self.key, control.validation_set, weights.data)
+
+    def record_scores(self, name: str, message: ShardScores) -> None:
+        if name not in self._unscored_workers:
+            return
+        if (entries := self._entries.get(name)) is None:
+            raise IntegrityError("ShardScores arrived before ShardUpdate")
+        is_applied = entries["status"] == Status.APPLIED
+        member_indexes = entries["member_index"][is_applied].tolist()
+        if sorted(message.scores) != member_indexes:
+            raise IntegrityError(
+                f"scores cover the members {sorted(message.scores)}; expected {member_indexes}"
+            )
+        entries["score"][is_applied] = [message.scores[index] for index in member_indexes]
+        self._unscored_workers.remove(name)
+
+    def record_loss(self, name: str, message: ModelLoss) -> None:
+        if name in self._evaluating_workers:
+            self._evaluating_workers.remove(name)
+            self._validation_loss = message.validation_loss
+
+    def build_payload(self, result: TrainingState, parent_hash: str) -> StepPayload:
+        control = self._pin.control
+        has_checkpoint = (self.key.step + 1) % CHECKPOINT_INTERVAL == 0
+        checkpoint = encode_checkpoint(result.checkpoint) if has_checkpoint else None
+        record = StepRecord(
+            step=self.key.step,
+            parent_hash=parent_hash,
+            epoch=self.key.epoch,
+            begin_revision=self._pin.revision,
+            control_sequence=control.sequence,
+            events=self._pin.events,
+            timestamp=self._pin.unix_time,
+            batch_size=self._batch_size,
+            learning_rate=self._learning_rate,
+            scoring=control.policy.scoring,
+            validation_set=control.validation_set,
+            validation_loss=self._validation_loss,
+            weights_sha256=result.weights_sha256,
+            checkpoint_sha256=compute_sha256(checkpoint) if checkpoint else None,
+            workers=tuple(self._shards),
+            entries=encode_entries(self._merge_entries()),
+        )
+        return StepPayload(encode_record(record), result.encoded_weights, checkpoint)
+
+    def _merge_entries(self) -> Entries:
+        entries = np.concatenate(list(self._entries.values()))
+        return entries[np.argsort(entries["member_index"])]

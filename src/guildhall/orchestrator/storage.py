@@ -1,0 +1,98 @@
+"""The leader's use of the ledger: loading the committed state, and storing and committing steps."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
+from typing import TypeVar
+
+from guildhall.accounting.records import Head
+from guildhall.config import Topology
+from guildhall.errors import ConflictError, UnavailableError
+from guildhall.ledger.leadership import Leadership
+from guildhall.ledger.recovery import load_training_state
+from guildhall.ledger.replica_client import ReplicaClient
+from guildhall.orchestrator.election import OutageTimer
+from guildhall.orchestrator.metrics import StageTimer
+from guildhall.orchestrator.pipeline import ScoredStep, Snapshot
+from guildhall.orchestrator.step import TrainingState
+
+T = TypeVar("T")
+RETRY_DELAY_SECONDS = 0.05
+# Longer, because each attempt sends the payloads again.
+STORE_RETRY_DELAY_SECONDS = 0.25
+
+logger = logging.getLogger(__name__)
+
+
+class LedgerWriter:
+    """Retries while the ledger is unavailable. Raises FencedError or IsolatedError when the epoch must end."""
+
+    def __init__(self, topology: Topology, leadership: Leadership, replicas: ReplicaClient) -> None:
+        # Why the replicas refuse the current request.
+        self.pause_reason: str | None = None
+        self._topology = topology
+        self._leadership = leadership
+        self._replicas = replicas
+        self._committed: Snapshot | None = None
+
+    async def load_snapshot(self, head: Head) -> Snapshot:
+        """Return the state at head: from memory after a rollback, and from the replicas after a takeover."""
+        if self._committed is None or self._committed.head != head:
+            control = await self._call_replicas(partial(self._replicas.get_control_state, head))
+            load_state = partial(load_training_state, self._replicas, head, head.model_version)
+            weights, checkpoint = await self._call_replicas(load_state)
+            self._committed = Snapshot(head, TrainingState(weights, checkpoint, control))
+        return self._committed
+
+    async def commit_group(
+        self, epoch: int, previous_head: Head, group: Sequence[ScoredStep], timer: StageTimer
+    ) -> None:
+        """Return once group is committed. Raises IntegrityError or ConflictError if the replicas refuse it."""
+        head = group[-1].snapshot.head
+        steps = range(previous_head.model_version, head.model_version)
+        store = partial(self._replicas.store_payloads, epoch, previous_head, [step.payload for step in group])
+        incarnations = await self._call_replicas(store)
+        for step in steps:
+            timer.end_stage(step, "store")
+        # The group must not change between attempts: any of them can still take effect.
+        while True:
+            try:
+                await self._leadership.commit_steps(epoch, previous_head, head, incarnations)
+                break
+            except UnavailableError:
+                await asyncio.sleep(RETRY_DELAY_SECONDS)
+            except ConflictError as error:
+                logger.warning(
+                    "storing the steps below model_version=%d again: %s", head.model_version, error
+                )
+                await asyncio.sleep(RETRY_DELAY_SECONDS)
+                incarnations = await self._call_replicas(store)
+        self._committed = group[-1].snapshot
+        for step in steps:
+            timer.end_stage(step, "commit")
+        await self._replicas.announce_head(head)
+
+    async def _call_replicas(self, call: Callable[[], Awaitable[T]]) -> T:
+        loop = asyncio.get_running_loop()
+        outage = OutageTimer("a majority of replicas", self._topology.failure_timeout_seconds, loop.time())
+        try:
+            while True:
+                try:
+                    return await call()
+                except UnavailableError as error:
+                    outage.observe_reachability(await self._diagnose_failure(error), loop.time())
+                await asyncio.sleep(STORE_RETRY_DELAY_SECONDS)
+        finally:
+            self.pause_reason = None
+
+    async def _diagnose_failure(self, error: UnavailableError) -> bool:
+        """Set pause_reason, and return whether a majority of replicas is reachable."""
+        statuses = {name: status for name, status in (await self._replicas.get_statuses()).items() if status}
+        reasons = [
+            f"{name}: {status.pause_reason}" for name, status in statuses.items() if status.pause_reason
+        ]
+        if self.pause_reason is None:
+            logger.warning("training waits for the replicas: %s", error)
+        self.pause_reason = "; ".join(reasons) or str(error)
+        return len(statuses) >= self._topology.quorum_size

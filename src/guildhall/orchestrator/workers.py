@@ -1,0 +1,70 @@
+"""The orchestrator's view of the workers: which are connected, which may receive work. No I/O."""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass
+
+from guildhall.transport.step_messages import WorkerStatus
+
+# After its n-th consecutive failure, a worker must stay connected this long before it receives work again.
+PROBATION_SECONDS = (0.0, 2.0, 4.0, 8.0, 16.0, 32.0, 60.0)
+# Failures that are further apart are not consecutive.
+FAILURE_WINDOW_SECONDS = 120.0
+
+
+@dataclass
+class _FailureHistory:
+    count: int = 0
+    last_failure_time: float = -math.inf
+    connect_time: float = -math.inf
+
+    def is_on_probation(self, now: float) -> bool:
+        index = min(self.count, len(PROBATION_SECONDS)) - 1
+        return index >= 0 and now < max(self.last_failure_time, self.connect_time) + PROBATION_SECONDS[index]
+
+
+class WorkerPool:
+    """Outlives epochs and leadership. A worker is live once it has sent a status in the current epoch."""
+
+    def __init__(self, failure_timeout_seconds: float) -> None:
+        self.connected_names: list[str] = []
+        self.statuses: dict[str, WorkerStatus] = {}
+        self._failure_timeout_seconds = failure_timeout_seconds
+        self._histories: defaultdict[str, _FailureHistory] = defaultdict(_FailureHistory)
+        self._reconnect_deadline = -math.inf
+        self._status_deadline = -math.inf
+
+    def add_connection(self, name: str, now: float) -> None:
+        if not self.connected_names:
+            self._reconnect_deadline = now + self._failure_timeout_seconds / 4
+        self.connected_names.append(name)
+        self._histories[name].connect_time = now
+
+    def remove_connection(self, name: str) -> None:
+        self.connected_names.remove(name)
+        self.statuses.pop(name, None)
+
+    def start_epoch(self, now: float) -> None:
+        self.statuses.clear()
+        self._status_deadline = now + self._failure_timeout_seconds
+
+    def record_failure(self, name: str, now: float) -> None:
+        """Note that the worker caused steps to be aborted."""
+        history = self._histories[name]
+        history.count = history.count + 1 if now - history.last_failure_time < FAILURE_WINDOW_SECONDS else 1
+        history.last_failure_time = now
+
+    def is_discovering(self, now: float) -> bool:
+        """Return whether more workers are about to become live. Planning earlier would skip their members."""
+        has_all_statuses = len(self.statuses) == len(self.connected_names)
+        return now < self._reconnect_deadline or (not has_all_statuses and now < self._status_deadline)
+
+    def get_readiness(self, now: float) -> dict[str, frozenset[str]]:
+        """Return the ready members of the live workers that are not on probation, or of all if all are."""
+        names = [name for name in self.statuses if not self._histories[name].is_on_probation(now)]
+        return {name: self.statuses[name].ready_member_ids for name in names or self.statuses}
+
+    def count_agents(self) -> int:
+        """Estimate the number of connected agents, each of which keeps a connection to two workers."""
+        counts = [status.agent_count for status in self.statuses.values()]
+        return max([math.ceil(sum(counts) / 2), *counts])
