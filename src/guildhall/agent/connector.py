@@ -55,7 +55,7 @@ class Connector:
         self._drain_timer = asyncio.get_running_loop().call_later(DRAIN_SECONDS, self._leave_other_workers)
 
     def _choose_workers(self) -> set[Endpoint]:
-        """Return the route, plus one random worker while none is connected, since the route may be outdated."""
+        """Return the route, plus a random worker while none is connected, as the route may be outdated."""
         workers = set(self._route)
         if not self._connected_workers and self._tasks.keys() <= workers:
             workers.add(random.choice(self._known_workers))

@@ -19,7 +19,7 @@ from guildhall.transport.tensors import decode_tensor
 
 
 class VisitRunner:
-    """Retains one forward pass: a node is visited once per step, so a new request supersedes the previous one."""
+    """Retains one forward pass: a node is visited once per step, so a new request supersedes the last."""
 
     def __init__(self, model: FlatModel, dataset: Dataset) -> None:
         self.hello = Hello(model.digest, dataset.sample_count, dataset.digest)

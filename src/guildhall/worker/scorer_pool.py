@@ -1,8 +1,8 @@
 """Distributes loss evaluations over scorer processes, in submission order.
 
 Each scorer has private shared-memory slots, and a slot is rewritten only after its scorer has answered. A
-paused scorer therefore never reads another job's tensor. Its jobs are repeated on a sibling, and it is replaced
-if it stays silent.
+paused scorer therefore never reads another job's tensor. Its jobs are repeated on a sibling, and it is
+replaced if it stays silent.
 """
 
 import asyncio

@@ -96,7 +96,7 @@ class SessionRegistry:
             self._slow_sessions[session.link] = session
 
     def record_timeout(self, session: AgentSession, now: float) -> None:
-        """Exclude the node until it answers a ping; each consecutive timeout doubles the first ping's delay."""
+        """Exclude the node until it answers a ping; consecutive timeouts delay that ping exponentially."""
         self.record_delay(session, math.inf)
         exponent = min(session.consecutive_timeout_count, MAX_BACKOFF_EXPONENT)
         session.next_ping_time = now + PING_INTERVAL_SECONDS * (2**exponent - 1)

@@ -67,7 +67,9 @@ class MemberTraversal:
         elif not self._plan.quota or not self._untried_nodes:
             self.skip_member(Reason.NO_DATA)
         else:
-            yield from self._start_attempt(Reason.ABSENT, now)
+            member_id = self.member.member_id
+            is_connected = any(self._sessions.find_session(member_id, node) for node in self._untried_nodes)
+            yield from self._start_attempt(Reason.LATE if is_connected else Reason.ABSENT, now)
 
     def skip_member(self, reason: Reason) -> None:
         """Decide the entry as skipped, unless a visit has completed."""

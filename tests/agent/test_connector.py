@@ -1,0 +1,43 @@
+import asyncio
+
+from guildhall.agent import connector
+from guildhall.config import Endpoint
+from guildhall.errors import UnavailableError
+
+SEED, FIRST, SECOND = (
+    Endpoint(name=f"worker-{index}", host="127.0.0.1", port=index + 1) for index in range(3)
+)
+
+
+def test_agent_follows_its_route_and_returns_to_a_seed_when_the_route_is_lost(monkeypatch):
+    for name in ("MIN_RETRY_SECONDS", "MAX_RETRY_SECONDS", "DRAIN_SECONDS"):
+        monkeypatch.setattr(connector, name, 0.01)
+    live_workers, route, connected_workers = {SEED, FIRST, SECOND}, [FIRST, SECOND], set()
+
+    async def serve_worker(endpoint):
+        if endpoint in live_workers:
+            agent.set_route(endpoint, tuple(route))
+            connected_workers.add(endpoint)
+        try:
+            while endpoint in live_workers:
+                await asyncio.sleep(0.001)
+        finally:
+            connected_workers.discard(endpoint)
+        raise UnavailableError(f"{endpoint.name} is down")
+
+    async def wait_for_route():
+        async with asyncio.timeout(30):
+            while connected_workers != set(route):
+                await asyncio.sleep(0.001)
+        return set(connected_workers)
+
+    async def run_scenario():
+        task = asyncio.create_task(agent.run())
+        assert await wait_for_route() == {FIRST, SECOND}
+        live_workers.difference_update(route)
+        route[:] = [SEED]
+        assert await wait_for_route() == {SEED}
+        task.cancel()
+
+    agent = connector.Connector([SEED], serve_worker)
+    asyncio.run(run_scenario())
