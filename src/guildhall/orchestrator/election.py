@@ -41,7 +41,7 @@ class IsolatedError(Exception):
 
 
 class OutageTimer:
-    """Detects that dependency has not been reachable for timeout_seconds, counted from now at the earliest."""
+    """Detects that dependency has been unreachable for timeout_seconds, counted from now at the earliest."""
 
     def __init__(self, dependency: str, timeout_seconds: float, now: float) -> None:
         self._dependency = dependency

@@ -12,7 +12,7 @@ Readiness = Mapping[str, Set[str]]
 
 
 class Router:
-    """Uses rendezvous hashing: every leader derives the same routes, and a lost worker changes only its own."""
+    """Rendezvous hashing: all leaders derive the same routes, and a lost worker changes only its own."""
 
     def __init__(self, workers: Iterable[Endpoint]) -> None:
         self._hosts = {worker.name: worker.host for worker in workers}

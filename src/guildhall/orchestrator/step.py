@@ -53,7 +53,7 @@ class Pin:
 
 
 class PendingStep:
-    """The record_ methods ignore duplicates, and raise IntegrityError for a result that contradicts the plan."""
+    """The record_ methods ignore duplicates, and raise IntegrityError if a result contradicts the plan."""
 
     def __init__(
         self,

@@ -26,7 +26,7 @@ logger = logging.getLogger(__name__)
 
 
 class LedgerWriter:
-    """Retries while the ledger is unavailable. Raises FencedError or IsolatedError when the epoch must end."""
+    """Retries while the ledger is unavailable. Raises FencedError or IsolatedError to end the epoch."""
 
     def __init__(self, topology: Topology, leadership: Leadership, replicas: ReplicaClient) -> None:
         # Why the replicas refuse the current request.
@@ -48,7 +48,7 @@ class LedgerWriter:
     async def commit_group(
         self, epoch: int, previous_head: Head, group: Sequence[ScoredStep], timer: StageTimer
     ) -> None:
-        """Return once group is committed. Raises IntegrityError or ConflictError if the replicas refuse it."""
+        """Return once group is committed. Raises IntegrityError or ConflictError if replicas refuse it."""
         head = group[-1].snapshot.head
         steps = range(previous_head.model_version, head.model_version)
         store = partial(self._replicas.store_payloads, epoch, previous_head, [step.payload for step in group])
