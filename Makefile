@@ -1,28 +1,33 @@
 PYTHON ?= python3
 VENV ?= .venv
 BIN := $(VENV)/bin
+PIP_INSTALL := $(BIN)/python -m pip install --disable-pip-version-check --quiet --editable
 # Many tests start a cluster, so each pytest worker gets about three cores.
 TEST_WORKERS ?= $(shell $(PYTHON) -c "import os; print(max(2, len(os.sched_getaffinity(0)) // 3))")
 
 .PHONY: install demo lint format test
 
 install: $(VENV)/.installed
-	$(BIN)/python -c "from guildhall.ledger.etcd.binary import find_etcd_binary; print('etcd:', find_etcd_binary(None))"
+	@$(BIN)/python -c "from guildhall.ledger.etcd import binary; print('etcd:', binary.find_etcd_binary(None))"
 
 $(VENV)/.installed: pyproject.toml
 	$(PYTHON) -m venv $(VENV)
-	$(BIN)/python -m pip install --disable-pip-version-check --quiet --editable '.[dev]'
-	touch $@
+	$(PIP_INSTALL) .
+	@touch $@
+
+$(VENV)/.installed-dev: $(VENV)/.installed
+	$(PIP_INSTALL) '.[dev,huggingface]'
+	@touch $@
 
 demo: install
 	$(BIN)/guildhall demo
 
-lint: $(VENV)/.installed
+lint: $(VENV)/.installed-dev
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 
-format: $(VENV)/.installed
+format: $(VENV)/.installed-dev
 	$(BIN)/ruff check --fix .
 	$(BIN)/ruff format .
 

@@ -10,10 +10,9 @@ from typing import BinaryIO
 
 from msgspec import Struct
 
-from guildhall.cluster.layout import STATEFUL_ROLES, HostLayout
-from guildhall.cluster.processes import read_running_pid, terminate_process_groups
-from guildhall.cluster.spec import Role
-from guildhall.errors import UnavailableError
+from guildhall.cluster.layout import STATEFUL_ROLES, HostLayout, Role
+from guildhall.cluster.processes import kill_process_groups, read_running_pid, terminate_process_groups
+from guildhall.errors import NotFoundError, UnavailableError
 
 DEFAULT_AGENT_ENTRY_POINT = "guildhall.agent.main:run_agent"
 LOG_TAIL_BYTES = 2000
@@ -71,6 +70,13 @@ class Host(HostLayout):
         """End names (default: all) and their children, paused or not, and wait until they have exited."""
         with self._lock_directory():
             terminate_process_groups(pid for name in self._select_names(names) if (pid := self.get_pid(name)))
+
+    def kill_process(self, name: str) -> None:
+        """Crash the running process and its children with SIGKILL, and wait until they have exited."""
+        pid = self.get_pid(name)
+        if pid is None:
+            raise NotFoundError(f"process name={name!r} is not running")
+        kill_process_groups({pid})
 
     def check_running(self, names: Iterable[str]) -> None:
         """Raise UnavailableError with the last log line of the first of names that is not running."""

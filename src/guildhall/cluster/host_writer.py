@@ -10,9 +10,10 @@ import msgspec
 from guildhall.cluster import layout
 from guildhall.cluster.credentials import DeploymentCredentials
 from guildhall.cluster.inventory import HostSpec
+from guildhall.cluster.layout import Role
 from guildhall.cluster.placement import AgentPlacement, Placement, ServicePlacement
 from guildhall.cluster.seeding import Genesis
-from guildhall.cluster.spec import CooperativeSpec, Role
+from guildhall.cluster.spec import CooperativeSpec
 from guildhall.config import (
     AgentConfig,
     ApiConfig,

@@ -7,7 +7,7 @@ from typing import Annotated
 from msgspec import Meta
 
 from guildhall.accounting.manifest import Identifier
-from guildhall.cluster.spec import Role
+from guildhall.cluster.layout import Role
 from guildhall.config import PositiveInt, Seconds, Settings
 
 Address = Annotated[str, Meta(pattern=r"^[A-Za-z0-9.-]{1,253}$(?!\n)")]

@@ -6,9 +6,10 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Literal
 
-from guildhall.cluster.spec import Role
 from guildhall.config import Settings, load_config
 from guildhall.errors import ConflictError, NotFoundError
+
+Role = Literal["ledger", "orchestrator", "worker", "api", "agent"]
 
 HOST_FILE = "host.toml"
 GENESIS_FILE = "genesis.msgpack"

@@ -14,10 +14,10 @@ from guildhall.client import Client
 from guildhall.cluster.admin import ADMIN_DIRECTORY, AdminDirectory
 from guildhall.cluster.host import DEFAULT_AGENT_ENTRY_POINT, Host, ProcessStatus
 from guildhall.cluster.inventory import HostSpec, Inventory
-from guildhall.cluster.layout import create_output_directory
+from guildhall.cluster.layout import Role, create_output_directory
 from guildhall.cluster.placement import count_ports, place_processes
 from guildhall.cluster.ports import allocate_ports
-from guildhall.cluster.spec import ClusterSpec, Role
+from guildhall.cluster.spec import ClusterSpec
 from guildhall.config import ServiceConfig
 from guildhall.errors import UnavailableError
 
@@ -29,7 +29,7 @@ START_TIMEOUT_SECONDS = 180.0
 PROBE_INTERVAL_SECONDS = 0.2
 
 
-class ClusterStatus(Struct, frozen=True):
+class LocalClusterStatus(Struct, frozen=True):
     api_urls: tuple[str, ...]
     ca_file: Path
     member_ids: tuple[str, ...]
@@ -93,9 +93,9 @@ class LocalCluster(Host):
     def create_client(self, role_or_member_id: str) -> Client:
         return self.admin.create_client(role_or_member_id)
 
-    def get_status(self) -> ClusterStatus:
+    def get_status(self) -> LocalClusterStatus:
         admin = self.admin
-        return ClusterStatus(
+        return LocalClusterStatus(
             admin.api_urls, admin.ca_file, admin.member_ids, admin.token_files, self.list_processes()
         )
 

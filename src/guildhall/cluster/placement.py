@@ -5,7 +5,8 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 
 from guildhall.cluster.inventory import HostSpec, Inventory
-from guildhall.cluster.spec import CooperativeSpec, DataSource, Role
+from guildhall.cluster.layout import Role
+from guildhall.cluster.spec import CooperativeSpec, DataSource
 from guildhall.config import Endpoint, ReplicaEndpoint, Topology
 from guildhall.errors import InvalidInputError
 

@@ -37,7 +37,11 @@ def terminate_process_groups(leader_pids: Iterable[int]) -> None:
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, signal.SIGTERM)
             os.killpg(pid, signal.SIGCONT)
-    group_ids = _wait_for_groups(group_ids, TERMINATION_TIMEOUT_SECONDS)
+    kill_process_groups(_wait_for_groups(group_ids, TERMINATION_TIMEOUT_SECONDS))
+
+
+def kill_process_groups(group_ids: set[int]) -> None:
+    """Send SIGKILL to the groups, and wait until all their processes exit."""
     for group_id in group_ids:
         with contextlib.suppress(ProcessLookupError):
             os.killpg(group_id, signal.SIGKILL)

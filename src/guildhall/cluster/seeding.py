@@ -6,6 +6,7 @@ from guildhall.accounting.records import StepPayload
 from guildhall.cluster.layout import HostLayout
 from guildhall.durable_files import sync_directory
 from guildhall.errors import ConflictError
+from guildhall.ledger.data_directory import check_no_ledger_data
 from guildhall.ledger.initialize import initialize_replica
 
 
@@ -25,13 +26,11 @@ def seed_replicas(host: HostLayout) -> list[str]:
     if not host.genesis_file.exists():
         raise ConflictError(f"directory={host.directory} is already initialized")
     for directory in directories.values():
-        if directory.exists() and any(directory.iterdir()):
-            raise ConflictError(f"data_directory={directory} is not empty")
+        if directory.exists():
+            check_no_ledger_data(directory)
     genesis = msgspec.msgpack.decode(host.genesis_file.read_bytes(), type=Genesis)
     for directory in directories.values():
-        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         initialize_replica(directory, genesis.payload, genesis.assets)
-        sync_directory(directory.parent)
     host.genesis_file.unlink()
     sync_directory(host.directory)
     return list(directories)

@@ -11,7 +11,6 @@ from guildhall.accounting.profiles import Rules
 from guildhall.config import FileSource, PositiveInt, Settings, SyntheticSource
 from guildhall.data.synthetic import SYNTHETIC_TASKS
 
-Role = Literal["ledger", "orchestrator", "worker", "api", "agent"]
 DataSource = SyntheticSource | FileSource
 
 # A synthetic node holds 20 to 200 GB at 1,000 bytes per sample.

@@ -1,0 +1,93 @@
+import json
+import os
+import signal
+import subprocess
+import sys
+from collections import Counter
+
+import psutil
+import pytest
+
+from guildhall.cluster.local import LocalCluster, create_local_host
+from guildhall.cluster.spec import create_synthetic_spec
+from guildhall.errors import UnavailableError
+from tests.support.cluster import create_test_spec, wait_for_steps
+from tests.support.commands import run_guildhall
+from tests.support.waiting import wait_until
+
+OWNER_SCRIPT = """
+import os, pathlib, signal, sys
+from guildhall.cluster.local import LocalCluster
+
+with LocalCluster(pathlib.Path(sys.argv[1])) as cluster:
+    cluster.start(["api-0"], wait=False)
+    print(cluster.get_pid("api-0"), flush=True)
+    os.kill(os.getpid(), signal.SIGKILL)
+"""
+
+
+def get_pids(cluster):
+    return {process.name: process.pid for process in cluster.list_processes()}
+
+
+def has_exited(process):
+    try:
+        return process.status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True
+
+
+@pytest.mark.parametrize(
+    ("member_count", "core_count", "expected_workers", "expected_cores"),
+    [(4, 32, 2, 2), (400, 2, 2, 2), (400, 32, 8, 32)],
+)
+def test_worker_count_follows_cores_and_members(member_count, core_count, expected_workers, expected_cores):
+    host = create_local_host(create_synthetic_spec(member_count, 1), core_count)
+    assert (host.roles.count("worker"), host.cores) == (expected_workers, expected_cores)
+
+
+def test_cluster_commands_start_restart_and_stop_every_process(tmp_path):
+    run_guildhall("cluster", "init", tmp_path, "--members", 2, "--nodes-per-member", 2)
+    with LocalCluster(tmp_path) as cluster:
+        run_guildhall("cluster", "up", tmp_path)
+        status = json.loads(run_guildhall("cluster", "status", tmp_path, "--json").stdout)
+        role_counts = Counter(process["role"] for process in status["processes"])
+        assert role_counts == {"ledger": 3, "orchestrator": 2, "worker": 2, "api": 2, "agent": 4}
+        assert set(status["token_files"]) == {"operator", "treasurer", "auditor", *status["member_ids"]}
+        pids = {process["name"]: process["pid"] for process in status["processes"]}
+        assert len(set(pids.values()) - {None}) == 13
+
+        killed_names = {"worker-1", "member-001-node-0"}
+        for name in killed_names:
+            cluster.kill_process(name)
+        run_guildhall("cluster", "up", tmp_path)
+        assert {
+            name for name, pid in get_pids(cluster).items() if pid not in (None, pids[name])
+        } == killed_names
+        version = wait_for_steps(cluster, 3)
+
+        parents = [psutil.Process(pid) for pid in get_pids(cluster).values()]
+        children = [child for parent in parents for child in parent.children(recursive=True)]
+        assert "etcd" in {child.name() for child in children}
+        for name in ("ledger-0", "worker-0", "member-000-node-0"):
+            os.killpg(cluster.get_pid(name), signal.SIGSTOP)
+        run_guildhall("cluster", "down", tmp_path)
+        assert all(map(has_exited, parents + children))
+
+        run_guildhall("cluster", "up", tmp_path)
+        assert wait_for_steps(cluster, 1) > version
+
+
+def test_start_reports_the_error_of_a_process_that_exits(tmp_path):
+    with LocalCluster.create(tmp_path, create_test_spec()) as cluster:
+        cluster.get_config_path("api-0").write_text("prot = 1")
+        with pytest.raises(UnavailableError, match=r"api-0 exited.*unknown field `prot`"):
+            cluster.start(["api-0"])
+
+
+def test_processes_stop_when_the_owning_process_is_killed(tmp_path):
+    with LocalCluster.create(tmp_path, create_test_spec()) as cluster:
+        owner = subprocess.run([sys.executable, "-c", OWNER_SCRIPT, tmp_path], stdout=subprocess.PIPE)
+        assert owner.returncode == -signal.SIGKILL
+        assert int(owner.stdout) > 0
+        assert wait_until(lambda: cluster.get_pid("api-0") is None)
