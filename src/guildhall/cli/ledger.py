@@ -1,7 +1,6 @@
 """guildhall ledger: run, inspect, replace, back up and restore replicas."""
 
 import asyncio
-import contextlib
 from datetime import timedelta
 from pathlib import Path
 from typing import Annotated
@@ -13,17 +12,16 @@ from rich.filesize import decimal
 from rich.table import Table
 
 from guildhall.accounting.records import Head
+from guildhall.cli.roles import create_role_app
 from guildhall.config import LedgerConfig, TlsConfig, Topology, load_config
-from guildhall.errors import InvalidInputError
-from guildhall.ledger.backup import create_backup, read_manifest
+from guildhall.ledger.backup import create_backup
 from guildhall.ledger.client import LedgerClient
 from guildhall.ledger.data_directory import move_data_aside
-from guildhall.ledger.main import run_ledger
 from guildhall.ledger.replica_client import ReplicaClient
 from guildhall.ledger.replica_messages import ReplicaStatus
 from guildhall.ledger.restore import restore_replica
 
-app = typer.Typer(add_completion=False, no_args_is_help=True, help="Run and maintain the ledger's replicas.")
+app = create_role_app("ledger", LedgerConfig, "Run and maintain the ledger's replicas.")
 
 ReplicaConfigOption = Annotated[Path, typer.Option("--config", help="The replica's configuration file.")]
 AccessConfigOption = Annotated[
@@ -36,24 +34,6 @@ class AccessConfig(msgspec.Struct, frozen=True):
 
     tls: TlsConfig
     topology: Topology
-
-
-@app.command("run")
-def run_replica(config_file: ReplicaConfigOption) -> None:
-    """Run one replica and its etcd member in the foreground."""
-    run_ledger(load_config(config_file, LedgerConfig))
-
-
-@app.command("init")
-def initialize_from_genesis(genesis_directory: Path, config_file: ReplicaConfigOption) -> None:
-    """Prepare one replica of a new ledger. Run this for every replica, with the same GENESIS_DIRECTORY."""
-    config = load_config(config_file, LedgerConfig)
-    if version := read_manifest(genesis_directory).head.model_version:
-        raise InvalidInputError(
-            f"{genesis_directory} is a backup at model_version={version}; use `guildhall ledger restore`"
-        )
-    head = restore_replica(genesis_directory, config.data_directory)
-    typer.echo(f"Initialized {config.name} with genesis hash {head.hash}.")
 
 
 @app.command("status")
@@ -93,12 +73,18 @@ def back_up_ledger(backup_directory: Path, config_file: AccessConfigOption) -> N
 def restore_from_backup(backup_directory: Path, config_file: ReplicaConfigOption) -> None:
     """Fill one empty replica from BACKUP_DIRECTORY. Run this for every replica, then start them."""
     config = load_config(config_file, LedgerConfig)
-    head = restore_replica(backup_directory, config.data_directory)
+    head, lost_versions = restore_replica(backup_directory, config.data_directory)
+    if lost_versions:
+        typer.echo(
+            f"Warning: the backup has missing or damaged files for {len(lost_versions)} old model versions, "
+            f"from {lost_versions[0]} to {lost_versions[-1]}. Their entries are intact.",
+            err=True,
+        )
     typer.echo(f"Restored {config.name} to model version {head.model_version} with hash {head.hash}.")
 
 
 async def _fetch_statuses(config: AccessConfig) -> dict[str, ReplicaStatus | None]:
-    async with contextlib.aclosing(ReplicaClient(config.topology, config.tls)) as replicas:
+    async with ReplicaClient(config.topology, config.tls) as replicas:
         return await replicas.get_statuses()
 
 

@@ -5,17 +5,15 @@ and the store only grows, so an interrupted update leaves the previous backup in
 """
 
 import contextlib
-from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
 
-from guildhall.accounting.records import Head, StepPayload, compute_sha256
+from guildhall.accounting.records import Head
 from guildhall.durable_files import write_file_atomically
 from guildhall.errors import ConflictError, ExpiredError, IntegrityError, InvalidInputError
 from guildhall.ledger import keys
-from guildhall.ledger.data_directory import check_no_ledger_data, lock_data_directory
-from guildhall.ledger.initialize import write_genesis
+from guildhall.ledger.data_directory import lock_data_directory
 from guildhall.ledger.metadata import MetadataStore
 from guildhall.ledger.replica.core import ReplicaCore
 from guildhall.ledger.replica.history import History
@@ -58,7 +56,7 @@ async def create_backup(metadata: MetadataStore, replicas: ReplicaClient, backup
         history = History(ReplicaCore(store), store)
         with contextlib.closing(Writer(history, replicas)) as writer:
             await writer.recover()
-            await _check_same_chain(history, replicas, head)
+            await _check_same_chain(backup_directory, history, replicas, head)
             await writer.catch_up(head)
             # A later view names every asset of the events that head does not embed yet.
             view = await metadata.read_view()
@@ -75,15 +73,6 @@ async def create_backup(metadata: MetadataStore, replicas: ReplicaClient, backup
             BackupManifest(key_values=key_values, assets=sorted(assets), retention=retention),
         )
     return head
-
-
-def write_genesis_backup(backup_directory: Path, genesis: StepPayload, assets: Sequence[bytes]) -> None:
-    """Write a new ledger in the form of a backup, from which replicas on other hosts are initialized."""
-    with lock_data_directory(backup_directory):
-        check_no_ledger_data(backup_directory)
-        key_values = write_genesis(backup_directory, genesis, assets)
-        manifest = BackupManifest(key_values=key_values, assets=sorted(map(compute_sha256, assets)))
-        _write_manifest(backup_directory, manifest)
 
 
 def read_manifest(backup_directory: Path) -> BackupManifest:
@@ -108,15 +97,19 @@ def _write_manifest(backup_directory: Path, manifest: BackupManifest) -> None:
     write_file_atomically(backup_directory / MANIFEST_FILE, data, mode=0o600)
 
 
-async def _check_same_chain(history: History, replicas: ReplicaClient, head: Head) -> None:
-    state = history.core.last_state
-    if state is not None and (
-        state.model_version > head.model_version
-        or await replicas.get_records(head, state.record.step, state.model_version) != [state.encoded_record]
-    ):
-        raise ConflictError(
-            f"the directory holds model_version={state.model_version} of another history; choose a new directory"
-        )
+async def _check_same_chain(
+    backup_directory: Path, history: History, replicas: ReplicaClient, head: Head
+) -> None:
+    """Raise ConflictError unless head extends what a completed or an interrupted backup has left."""
+    old_heads = [state.head] if (state := history.get_committed_state()) else []
+    if (backup_directory / MANIFEST_FILE).exists():
+        old_heads.append(read_manifest(backup_directory).head)
+    for old_head in old_heads:
+        version = old_head.model_version
+        if version > head.model_version or (await replicas.get_state(head, version)).head != old_head:
+            raise ConflictError(
+                f"{backup_directory} holds model_version={version} of another history; choose a new directory"
+            )
 
 
 async def _copy_missing_files(history: History, writer: Writer, replicas: ReplicaClient, head: Head) -> None:

@@ -13,21 +13,16 @@ from guildhall.ledger.store.state import advance_state
 from guildhall.ledger.store.step_store import StepStore
 
 
-def write_genesis(directory: Path, genesis: StepPayload, assets: Sequence[bytes]) -> dict[str, bytes]:
-    """Write genesis and the assets that it names to a step store, and return the initial etcd keys."""
+def initialize_replica(data_directory: Path, genesis: StepPayload, assets: Sequence[bytes]) -> None:
+    """Fill an empty data_directory. The ledger starts once all replicas hold the same genesis."""
     state = advance_state(None, genesis.record)
     if missing := state.assets - set(map(compute_sha256, assets)):
         raise InvalidInputError(f"genesis names the asset with sha256={min(missing)}, which assets lacks")
     key_values = create_initial_keys(state.head, state.control.manifest.first_month)
-    store = StepStore(directory)
-    for asset in assets:
-        store.write_asset(asset)
-    initialize_storage(store, genesis)
-    return key_values
-
-
-def initialize_replica(data_directory: Path, genesis: StepPayload, assets: Sequence[bytes]) -> None:
-    """Fill an empty data_directory. The ledger starts once all replicas hold the same genesis."""
     with lock_data_directory(data_directory):
         check_no_ledger_data(data_directory)
-        write_bootstrap(data_directory, write_genesis(data_directory, genesis, assets))
+        store = StepStore(data_directory)
+        for asset in assets:
+            store.write_asset(asset)
+        initialize_storage(store, genesis)
+        write_bootstrap(data_directory, key_values)

@@ -1,7 +1,6 @@
 """The ledger role: a step store, the etcd member beside it, and the calendar that ends months."""
 
 import asyncio
-import contextlib
 
 from msgspec.structs import replace
 
@@ -31,7 +30,7 @@ async def _serve_ledger(config: LedgerConfig, port: int) -> None:
     supervisor = EtcdSupervisor(config)
     others = tuple(replica for replica in config.topology.replicas if replica.name != config.name)
     peers = ReplicaClient(replace(config.topology, replicas=others), config.tls)
-    async with LedgerClient(config.topology, config.tls) as ledger, contextlib.aclosing(peers):
+    async with LedgerClient(config.topology, config.tls) as ledger, peers:
         server = ReplicaServer(config, ledger.metadata, peers, lambda: supervisor.pause_reason)
         try:
             async with asyncio.TaskGroup() as tasks:

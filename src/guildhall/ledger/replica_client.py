@@ -7,6 +7,7 @@ NotFoundError beyond it, and UnavailableError when no reachable replica holds it
 import asyncio
 from collections.abc import Iterator, Sequence
 from types import NoneType
+from typing import Self
 
 from guildhall.accounting.balances import Balances, decode_balances
 from guildhall.accounting.control import ControlState
@@ -27,6 +28,12 @@ MAX_STORE_REQUEST_BYTES = 32 << 20
 class ReplicaClient:
     def __init__(self, topology: Topology, tls: TlsConfig) -> None:
         self._group = ReplicaGroup(topology, tls)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
 
     async def close(self) -> None:
         self._group.close()

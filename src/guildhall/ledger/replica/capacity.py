@@ -1,4 +1,4 @@
-"""Decides from measurements of the disk whether a replica may store more, and projects when it will be full."""
+"""Decides from disk measurements whether a replica may store more, and projects when it will be full."""
 
 from collections import deque
 

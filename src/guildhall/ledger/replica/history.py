@@ -47,7 +47,7 @@ class History:
     def update_retention(self, view: LedgerView) -> None:
         """Adopt the policy of view at once: while storage is full, no step could embed it."""
         periods = [RetentionPeriod(view.control.retention, view.head.model_version)]
-        if state := self.core.get_state(self.core.committed_version):
+        if state := self.get_committed_state():
             periods += [*state.past_retention, RetentionPeriod(state.control.retention, state.model_version)]
         # A month that ends after view was read ends at or after its head, so no period may reach further.
         self.retention = Retention(
@@ -59,7 +59,7 @@ class History:
         return self.retention is not None and not self.retention.is_retained(model_version)
 
     def list_assets(self) -> frozenset[str]:
-        state = self.core.get_state(self.core.committed_version)
+        state = self.get_committed_state()
         return state.assets if state else frozenset()
 
     def is_sealed(self, segment_index: int) -> bool:
@@ -67,6 +67,10 @@ class History:
 
     def lacks_sealed_files(self, segment_index: int) -> bool:
         return self.is_sealed(segment_index) and not self.store.has_sealed_files(segment_index)
+
+    def get_committed_state(self) -> LedgerState | None:
+        """Return the latest committed state, or None for an empty store."""
+        return self.core.get_state(self.core.committed_version)
 
     def get_state(self, model_version: int) -> LedgerState:
         return self.core.get_state(model_version) or self._get_replayed_state(model_version)

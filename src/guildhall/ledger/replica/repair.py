@@ -24,7 +24,7 @@ logger = logging.getLogger(__name__)
 
 
 class Repairer:
-    """Each repair method makes one pass over its queue, keeps what fails queued, and raises the last error."""
+    """Each repair method makes one pass over its queue, requeues what fails and raises the last error."""
 
     def __init__(self, history: History, writer: Writer, peers: ReplicaClient) -> None:
         self._history = history
@@ -71,7 +71,7 @@ class Repairer:
             raise last_error
 
     def _get_head(self) -> Head:
-        state = self._history.core.get_state(self._history.core.committed_version)
+        state = self._history.get_committed_state()
         if state is None:
             raise UnavailableError("the replica holds no committed record yet")
         return state.head
@@ -115,7 +115,7 @@ class Repairer:
         records = await self._peers.get_records(self._get_head(), versions.start - 1, versions.stop - 1)
         if len(records) != len(versions):
             raise IntegrityError(
-                f"a peer sent {len(records)} records of segment_index={segment_index}; expected {len(versions)}"
+                f"segment_index={segment_index} has {len(records)} records; expected {len(versions)}"
             )
         return records
 
@@ -132,7 +132,7 @@ class Repairer:
             raise errors[0]
 
     def _list_needed_blobs(self, segment_index: int) -> list[tuple[int, BlobKind]]:
-        """Return the segment's missing and damaged blobs, newest first. Also queues its other missing files."""
+        """Return the segment's missing and damaged blobs, newest first. Queues its other missing files."""
         history = self._history
         if history.lacks_sealed_files(segment_index):
             self._queue.damaged_segments.add(segment_index)

@@ -109,7 +109,8 @@ class ReplicaServer:
                 return None
             case messages.PutAsset(data):
                 with self._guard_write():
-                    return await asyncio.to_thread(self._store.write_asset, data)
+                    await asyncio.to_thread(self._store.write_asset, data)
+                return None
             case messages.GetAsset(sha256):
                 if asset := await asyncio.to_thread(self._store.read_asset, sha256):
                     return asset

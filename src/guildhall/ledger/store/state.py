@@ -1,7 +1,7 @@
 """Everything that a prefix of the chain implies. A snapshot is the stored form of one such state."""
 
 import zlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 import msgspec
@@ -72,8 +72,7 @@ def advance_state(parent: LedgerState | None, encoded_record: bytes) -> LedgerSt
         # Consecutive states share one set unless it changes.
         assets = parent.assets | assets if assets else parent.assets
         entry_counts[: len(parent.entry_counts)] += parent.entry_counts
-        if parent.control.retention != control.retention:
-            past_retention += (RetentionPeriod(parent.control.retention, parent.model_version),)
+        past_retention += tuple(_list_replaced_policies(parent, record))
     return LedgerState(
         head=_create_head(record, encoded_record),
         record=record,
@@ -133,3 +132,11 @@ def decode_snapshot(data: bytes) -> LedgerState:
 
 def _create_head(record: StepRecord, encoded_record: bytes) -> Head:
     return Head(record.model_version, compute_sha256(encoded_record), record.control_sequence)
+
+
+def _list_replaced_policies(parent: LedgerState, record: StepRecord) -> Iterator[RetentionPeriod]:
+    policy = parent.control.retention
+    for event in record.events:
+        if isinstance(event.change, events.RetentionChanged):
+            yield RetentionPeriod(policy, parent.model_version)
+            policy = event.change.retention
