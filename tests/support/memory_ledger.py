@@ -15,7 +15,7 @@ from guildhall.accounting.manifest import Manifest, ModelSpec, Task, TrainingPol
 from guildhall.accounting.profiles import DenyAll
 from guildhall.accounting.records import Head, StepRecord, compute_sha256, encode_record
 from guildhall.accounting.weights import decode_weights, encode_weights
-from guildhall.errors import ExpiredError
+from guildhall.errors import ExpiredError, FencedError
 from guildhall.ledger import keys
 from guildhall.ledger.leadership import Leadership
 from guildhall.ledger.metadata import MetadataStore
