@@ -124,9 +124,7 @@ class Demo:
         )
         if self._auditor.get_step(last_step.step).hash != last_step.hash:
             raise IntegrityError(f"committed step={last_step.step} changed during failover")
-        self._console.print(
-            f"Step {last_step.step} still has hash {last_step.hash[:12]}, so no committed step was lost."
-        )
+        self._console.print(f"Step {last_step.step} still has hash {last_step.hash[:12]}.")
 
     def settle_month(self) -> None:
         month = self._auditor.get_status().open_month

@@ -6,7 +6,7 @@ import subprocess
 import sys
 from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, Self
 
 from msgspec import Struct
 
@@ -28,6 +28,19 @@ class ProcessStatus(Struct, frozen=True):
 
 
 class Host(HostLayout):
+    """As a context manager, stops all processes on exit, even if the calling process is killed."""
+
+    def __enter__(self) -> Self:
+        command = [sys.executable, "-m", "guildhall.cluster.watchdog", str(self.directory)]
+        self._watchdog = subprocess.Popen(command, stdin=subprocess.PIPE, process_group=0)
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        try:
+            self.stop()
+        finally:
+            self._watchdog.communicate(b"\n")
+
     def get_pid(self, name: str) -> int | None:
         """Return the pid, which is also the identifier of the group of the process and its children."""
         return read_running_pid(self.get_pid_path(name))

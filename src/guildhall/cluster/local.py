@@ -1,8 +1,6 @@
 """A whole cluster on loopback: a deployment with one host, whose directory also contains admin/."""
 
 import os
-import subprocess
-import sys
 import time
 from collections.abc import Iterable, Sequence
 from pathlib import Path
@@ -51,8 +49,6 @@ def create_local_host(spec: ClusterSpec, available_core_count: int) -> HostSpec:
 
 
 class LocalCluster(Host):
-    """As a context manager, stops all processes on exit, even if the calling process is killed."""
-
     def __init__(self, directory: Path) -> None:
         super().__init__(directory)
         self.admin = AdminDirectory(self.directory / ADMIN_DIRECTORY)
@@ -74,17 +70,6 @@ class LocalCluster(Host):
             cluster = cls(directory)
             seed_replicas(cluster)
         return cluster
-
-    def __enter__(self) -> Self:
-        command = [sys.executable, "-m", "guildhall.cluster.watchdog", str(self.directory)]
-        self._watchdog = subprocess.Popen(command, stdin=subprocess.PIPE, process_group=0)
-        return self
-
-    def __exit__(self, *exception_info: object) -> None:
-        try:
-            self.stop()
-        finally:
-            self._watchdog.communicate(b"\n")
 
     @property
     def admin_config(self) -> ServiceConfig:

@@ -9,6 +9,7 @@ from guildhall.cluster.layout import Role
 from guildhall.cluster.spec import CooperativeSpec, DataSource
 from guildhall.config import Endpoint, ReplicaEndpoint, Topology
 from guildhall.errors import InvalidInputError
+from guildhall.orchestrator.routes import Router
 
 PORT_NAMES: Mapping[Role, tuple[str, ...]] = {
     "ledger": ("port", "guard_port", "etcd_client_port", "etcd_peer_port"),
@@ -72,7 +73,8 @@ def place_processes(
         for service in services
         if service.role == "api"
     )
-    return Placement(inventory, topology, services, _place_agents(spec, inventory, topology), api_urls)
+    agents = _place_agents(spec, inventory, topology, services)
+    return Placement(inventory, topology, services, agents, api_urls)
 
 
 def _place_services(inventory: Inventory, ports: Iterable[int] | None) -> list[ServicePlacement]:
@@ -102,14 +104,22 @@ def _check_port_conflicts(services: Iterable[ServicePlacement]) -> None:
                 )
 
 
-def _place_agents(spec: CooperativeSpec, inventory: Inventory, topology: Topology) -> list[AgentPlacement]:
+def _place_agents(
+    spec: CooperativeSpec, inventory: Inventory, topology: Topology, services: Iterable[ServicePlacement]
+) -> list[AgentPlacement]:
+    """Alternate a member's agents between the two hosts of its route if both run agents; else use any."""
     agent_hosts = [host for host in inventory.hosts if "agent" in host.roles]
+    service_hosts = {service.name: service.host.name for service in services}
+    routes = Router(topology.workers).compute_routes(
+        (member.member_id for member in spec.members), {worker.name: set() for worker in topology.workers}
+    )
     agents: list[AgentPlacement] = []
     for member in spec.members:
         if member.nodes and not agent_hosts:
             raise InvalidInputError(f"member_id={member.member_id!r} has nodes, but no host has role='agent'")
+        route_host_names = {service_hosts[name] for name in routes[member.member_id]}
+        route_hosts = [host for host in agent_hosts if host.name in route_host_names]
+        hosts = route_hosts if len(route_hosts) > 1 else agent_hosts
         for node_id, source in member.get_node_sources().items():
-            agents.append(
-                AgentPlacement(node_id, member.member_id, agent_hosts[len(agents) % len(agent_hosts)], source)
-            )
+            agents.append(AgentPlacement(node_id, member.member_id, hosts[len(agents) % len(hosts)], source))
     return agents

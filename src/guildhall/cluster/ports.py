@@ -15,7 +15,10 @@ _reservations: list[socket.socket] = []
 
 
 def allocate_ports(port_count: int) -> list[int]:
-    """Return port_count free loopback ports, reserved for the lifetime of the calling process."""
+    """Return port_count free loopback ports, reserved for the lifetime of the calling process.
+
+    The first port begins a range of BLOCK_SIZE - 1 consecutive reserved ports.
+    """
     block_starts = list(PORT_RANGE[::BLOCK_SIZE])
     random.SystemRandom().shuffle(block_starts)
     ports: list[int] = []
@@ -24,7 +27,9 @@ def allocate_ports(port_count: int) -> list[int]:
             return ports[:port_count]
         if reservation := _bind_port(block_start):
             _reservations.append(reservation)
-            ports += filter(_is_port_free, range(block_start + 1, block_start + BLOCK_SIZE))
+            block = range(block_start + 1, block_start + BLOCK_SIZE)
+            if all(map(_is_port_free, block)):
+                ports += block
     raise UnavailableError(f"fewer than port_count={port_count} loopback ports are free in {PORT_RANGE}")
 
 
