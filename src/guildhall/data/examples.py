@@ -45,10 +45,9 @@ class NameIndex:
             return indexes[0]
         # name is not quoted, because in a file with shifted columns it is private text.
         problem = "unknown" if name.strip() else "missing"
-        ellipsis = " ..." if len(self._names) > MAX_NAMES_IN_MESSAGE else ""
-        raise InvalidInputError(
-            f"{self._description} is {problem}; expected one of {self._names[:MAX_NAMES_IN_MESSAGE]}{ellipsis}"
-        )
+        names = ", ".join(map(repr, self._names[:MAX_NAMES_IN_MESSAGE]))
+        ellipsis = ", ..." if len(self._names) > MAX_NAMES_IN_MESSAGE else ""
+        raise InvalidInputError(f"{self._description} is {problem}; expected one of {names}{ellipsis}")
 
 
 class _ExampleValidator:

@@ -21,5 +21,5 @@ def hash_counter(key: Bits, counter: Bits) -> Bits:
     bits = (key + (counter + 1) * 0x9E3779B97F4A7C15) & UINT64_MASK
     bits = ((bits ^ (bits >> 30)) * 0xBF58476D1CE4E5B9) & UINT64_MASK
     bits = ((bits ^ (bits >> 27)) * 0x94D049BB133111EB) & UINT64_MASK
-    bits ^= bits >> 31
-    return bits
+    # NumPy's stubs infer a signed type for these operators with a Python integer; the dtype stays uint64.
+    return bits ^ (bits >> 31)  # type: ignore[return-value]

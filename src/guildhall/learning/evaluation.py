@@ -6,7 +6,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from guildhall.accounting.weights import Vector
-from guildhall.data.batch import Batch, IntArray, validate_batch
+from guildhall.data.batch import Batch, validate_batch
 from guildhall.models.flat import FlatModel
 
 # Bounds memory, and keeps a small model's intermediate tensors in the CPU cache.
@@ -38,13 +38,6 @@ class LossEvaluator:
     def compute_gradient_float64(self, weights: FloatVector) -> tuple[float, NDArray[np.float64]]:
         loss, gradient = self._compute_gradient(torch.tensor(weights, dtype=torch.float64))
         return loss, gradient.numpy()
-
-    def predict_labels(self, weights: Vector) -> tuple[IntArray, NDArray[np.float64]]:
-        """Return the index of each sample's most probable label, and its probability."""
-        parameters = torch.tensor(weights)
-        logits = torch.cat([self._compute_logits(parameters, chunk) for chunk in self._chunks])
-        probabilities, columns = logits.softmax(1).max(1)
-        return self.model.get_label_indexes(columns, self.batch.tasks), probabilities.numpy()
 
     def _compute_loss(self, weights: Tensor) -> float:
         with torch.no_grad():

@@ -43,7 +43,9 @@ def run_trunk(
     _check_shape("labels", labels.shape, tasks.shape)
     validate_targets(model.spec, tasks, labels)
     cut, parameters = torch.tensor(activations, requires_grad=True), torch.tensor(weights, requires_grad=True)
-    loss = model.sum_losses(model.run_trunk(parameters, cut, tasks, dropout_seed=seed + 1), tasks, labels)
+    # Autograd forbids in-place operations on a leaf tensor, and a trunk may start with one.
+    logits = model.run_trunk(parameters, cut.clone(), tasks, dropout_seed=seed + 1)
+    loss = model.sum_losses(logits, tasks, labels)
     gradients = torch.autograd.grad(loss, (cut, parameters), materialize_grads=True)
     cut_gradient, gradient = (tensor.detach().contiguous().numpy() for tensor in gradients)
     if not (np.isfinite(activations).all() and np.isfinite(cut_gradient).all()):

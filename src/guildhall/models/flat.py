@@ -65,9 +65,9 @@ class FlatModel:
         targets = torch.from_numpy(self._label_offsets[tasks] + labels)
         return functional.cross_entropy(logits, targets, reduction="sum")
 
-    def get_label_indexes(self, columns: Tensor, tasks: IntArray) -> IntArray:
-        """Convert columns of the logits to indexes into each sample's own task's labels."""
-        return np.asarray(columns.numpy() - self._label_offsets[tasks], np.int32)
+    def select_task_logits(self, logits: Tensor, task_index: int) -> Tensor:
+        """Return the columns of the output of run_trunk that belong to one task."""
+        return logits[:, torch.from_numpy(~self._is_other_task[task_index])]
 
     def _get_parts(self, dtype: torch.dtype) -> tuple["_Part", "_Part"]:
         return self._float64_parts if dtype == torch.float64 else self._float32_parts

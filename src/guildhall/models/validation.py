@@ -48,7 +48,7 @@ def _check_interface(outputs: dict[str, Tensor], spec: ModelSpec) -> None:
     for name in "encoder", "trunk":
         if name not in outputs or outputs[name].dtype != torch.float32:
             raise InvalidInputError(f"the {name} must return one float32 tensor with one row per sample")
-    shape, expected_shape = tuple(outputs["trunk"].shape[1:]), (int(count_labels(spec).sum()),)
+    shape, expected_shape = tuple(outputs["trunk"].shape), (int(count_labels(spec).sum()),)
     if shape != expected_shape:
         raise InvalidInputError(
             f"the trunk returns shape={shape} per sample; expected {expected_shape}, "
@@ -64,7 +64,7 @@ def _check_sample_independence(
         for name, output in first_outputs.items()
         if (other := second_outputs.get(name)) is not None
         and other.shape == output.shape
-        and not torch.allclose(output[0], other[0], rtol=1e-4, atol=1e-5, equal_nan=True)
+        and not torch.allclose(output, other, rtol=1e-4, atol=1e-5, equal_nan=True)
     ]
     # An inner layer may order its dimensions differently, so only the interface proves a dependence.
     if "encoder" in changed_names or "trunk" in changed_names:
@@ -72,13 +72,13 @@ def _check_sample_independence(
 
 
 def _record_outputs(module: SplitModel, batch: Batch) -> dict[str, Tensor]:
-    """Run module and return each layer output that has one row per sample, in order of completion."""
+    """Run module and return each layer's output for the first sample, in order of completion."""
     names = {layer: name for name, layer in module.named_modules()}
     outputs = {}
 
     def record_output(layer: nn.Module, _inputs: object, output: object) -> None:
         if isinstance(output, Tensor) and output.shape[:1] == (len(batch),):
-            outputs[names[layer]] = output.clone()
+            outputs[names[layer]] = output[0].clone()
 
     hooks = [layer.register_forward_hook(record_output) for layer in names]
     torch.default_generator.manual_seed(0)

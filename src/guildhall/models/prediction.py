@@ -1,0 +1,44 @@
+"""Classification of text with an exported model version."""
+
+from pathlib import Path
+
+import msgspec
+import torch
+
+from guildhall.data.examples import Example, NameIndex, encode_examples
+from guildhall.errors import IntegrityError, InvalidInputError
+from guildhall.models.export import read_model_export
+from guildhall.models.factory import build_model
+
+
+class Prediction(msgspec.Struct, frozen=True):
+    label: str
+    probabilities: dict[str, float]
+
+
+class Predictor:
+    """Loads the output of `guildhall model export`. The model's factory must be installed locally."""
+
+    def __init__(self, directory: Path) -> None:
+        metadata, weights = read_model_export(directory)
+        self._model = build_model(metadata.model)
+        if self._model.digest != metadata.model_digest:
+            raise IntegrityError(
+                f"the locally built model has digest={self._model.digest}, but {directory} requires "
+                f"model_digest={metadata.model_digest}; its code, frozen weights or tokenizer differ"
+            )
+        self._weights = torch.tensor(weights)
+        self._tasks = NameIndex("task", [task.name for task in metadata.model.tasks])
+
+    def classify_text(self, text: str, task_name: str = "") -> Prediction:
+        """Return the most probable label. task_name may be omitted if the model has one task."""
+        if not text.strip():
+            raise InvalidInputError("text is empty")
+        model, task_index = self._model, self._tasks.find_index(task_name)
+        task = model.spec.tasks[task_index]
+        # The label does not affect the logits.
+        batch = encode_examples(model.spec, [Example(text, task.name, task.labels[0])])
+        logits = model.run_trunk(self._weights, model.run_encoder(self._weights, batch), batch.tasks)
+        probabilities = model.select_task_logits(logits, task_index)[0].softmax(0)
+        label = task.labels[int(probabilities.argmax())]
+        return Prediction(label, dict(zip(task.labels, probabilities.tolist(), strict=True)))

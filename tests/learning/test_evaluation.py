@@ -1,0 +1,36 @@
+import dataclasses
+
+import numpy as np
+import pytest
+
+from guildhall.learning.evaluation import LossEvaluator
+from guildhall.models.factory import build_model
+from tests.support.centralized import CentralizedModel, compute_relative_error
+from tests.support.models import create_padded_batch, create_small_spec
+from tests.support.traversal import run_visit
+
+
+def test_chunked_evaluation_after_training_matches_the_reference_without_dropout():
+    model = build_model(create_small_spec(dropout=0.5))
+    batch, weights = create_padded_batch(model.spec, 0, 300), model.initial_weights
+    evaluator, reference = LossEvaluator(model, batch), CentralizedModel(model)
+    expected_loss = reference.compute_loss(weights, batch)
+    expected_gradient = reference.sum_gradients(weights, batch) / len(batch)
+    run_visit(model, weights, batch[:2])
+
+    for compute_loss, compute_gradient, tolerance in [
+        (evaluator.compute_loss_float64, evaluator.compute_gradient_float64, 1e-12),
+        (evaluator.compute_loss, evaluator.compute_gradient, 2e-6),
+    ]:
+        loss, gradient = compute_gradient(weights)
+        assert [loss, compute_loss(weights)] == pytest.approx([expected_loss] * 2, abs=tolerance)
+        assert compute_relative_error(gradient, expected_gradient) < tolerance
+
+
+@pytest.mark.parametrize("cut", ["pooled", "token"])
+def test_loss_depends_neither_on_padded_tokens_nor_on_the_cut(cut):
+    pooled_model, model = build_model(create_small_spec()), build_model(create_small_spec(cut=cut))
+    batch = create_padded_batch(model.spec, 0, 20)
+    other_padding = dataclasses.replace(batch, tokens=np.where(batch.tokens == 0, 77, batch.tokens))
+    expected = LossEvaluator(pooled_model, batch).compute_loss(model.initial_weights)
+    assert LossEvaluator(model, other_padding).compute_loss(model.initial_weights) == expected

@@ -1,0 +1,93 @@
+import functools
+
+import numpy as np
+import pytest
+
+from guildhall.accounting.entries import Reason, Status
+from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxSkillLoss, MaxUpdateNorm
+from guildhall.data.synthetic import create_probe, create_validation_set
+from guildhall.learning.evaluation import LossEvaluator
+from guildhall.learning.filter import UpdateFilter
+from guildhall.learning.verdict import PASSED, Verdict
+from guildhall.models.factory import build_model
+from tests.support.centralized import CentralizedModel, find_rejecting_rule
+from tests.support.models import create_small_spec
+from tests.support.traversal import run_visit
+
+
+class FilterFixture:
+    def __init__(self):
+        self.model = build_model(create_small_spec())
+        self.weights = self.model.initial_weights
+        self.probe = create_probe(self.model.spec, 0, 7, 32)
+        self.reference = CentralizedModel(self.model)
+        self.probe_gradient = self.reference.sum_gradients(self.weights, self.probe) / len(self.probe)
+        self.get_evaluator = functools.cache({"skill": LossEvaluator(self.model, self.probe)}.__getitem__)
+        self.evaluate_rules = UpdateFilter(self.weights, self.get_evaluator).evaluate_rules
+
+    def create_update(self, seed):
+        batch = create_validation_set(self.model.spec, seed, 8)
+        return np.float32(-0.01) * run_visit(self.model, self.weights, batch)
+
+    def compute_gains(self, update):
+        """Return the directional and the measured gain."""
+        loss = self.reference.compute_loss(np.float64(self.weights) + update, self.probe)
+        return -self.probe_gradient @ update, self.reference.compute_loss(self.weights, self.probe) - loss
+
+
+@pytest.fixture
+def fixture():
+    return FilterFixture()
+
+
+def test_verdicts_match_the_reference_and_share_one_baseline(fixture):
+    rules = [MaxSkillGain("skill"), MaxSkillLoss("skill", 3e-4), MaxUpdateNorm(0.033)]
+    reasons = set()
+    for seed in range(60):
+        update = fixture.create_update(seed)
+        verdict = fixture.evaluate_rules(update, rules)
+        probes = {"skill": fixture.probe}
+        expected_index = find_rejecting_rule(fixture.reference, fixture.weights, update, rules, probes)
+        assert (None if verdict == PASSED else verdict.rule_index) == expected_index
+        assert verdict == PASSED or verdict.measurement > rules[verdict.rule_index].limit
+        reasons.add(verdict.reason)
+    assert reasons == {Reason.NONE, Reason.MAX_SKILL_GAIN, Reason.MAX_SKILL_LOSS, Reason.MAX_UPDATE_NORM}
+    assert fixture.get_evaluator.cache_info().hits == 0
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_limit_closer_than_float32_error_is_decided_correctly(fixture, seed):
+    update = fixture.create_update(seed)
+    gain = max(fixture.compute_gains(update), key=abs)
+    rule_type = MaxSkillGain if gain > 0 else MaxSkillLoss
+    assert fixture.evaluate_rules(update, [rule_type("skill", abs(gain) + 1e-13)]) == PASSED
+    assert fixture.evaluate_rules(update, [rule_type("skill", abs(gain) - 1e-13)]).status == Status.VETOED
+
+
+def test_directional_gain_vetoes_an_update_whose_measured_gain_is_negative(fixture):
+    update = np.float32(-30 * fixture.probe_gradient)
+    directional_gain, measured_gain = fixture.compute_gains(update)
+    assert measured_gain < 0
+    verdict = fixture.evaluate_rules(update, [MaxSkillGain("skill")])
+    assert verdict == Verdict(Status.VETOED, Reason.MAX_SKILL_GAIN, 0, pytest.approx(directional_gain, 1e-5))
+
+
+def test_zero_update_passes_every_limit_but_not_deny_all(fixture):
+    rules = [MaxSkillGain("skill"), MaxSkillLoss("skill"), MaxUpdateNorm(0), DenyAll()]
+    verdict = fixture.evaluate_rules(np.zeros_like(fixture.weights), rules)
+    assert verdict == Verdict(Status.VETOED, Reason.DENY_ALL, 3)
+
+
+@pytest.mark.parametrize(
+    ("rule", "factor"),
+    [
+        (MaxSkillGain("unavailable"), 1),
+        (MaxSkillGain("skill"), np.nan),
+        (MaxUpdateNorm(1), np.nan),
+        # The directional gain is finite and negative, but the model overflows at the updated weights.
+        (MaxSkillGain("skill"), 1e30),
+    ],
+)
+def test_rule_that_cannot_be_evaluated_skips_the_update(fixture, rule, factor):
+    verdict = fixture.evaluate_rules(np.float32(factor * fixture.probe_gradient), [rule])
+    assert verdict == Verdict(Status.SKIPPED, Reason.RULE_ERROR)

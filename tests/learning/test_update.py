@@ -1,0 +1,51 @@
+import numpy as np
+import pytest
+
+from guildhall.accounting.entries import Status, create_entries
+from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.weights import Checkpoint
+from guildhall.errors import InvalidInputError
+from guildhall.learning.update import advance_checkpoint, build_update, compute_scale, create_second_moment
+from tests.support.centralized import CentralizedOptimizer
+
+POLICY = TrainingPolicy()
+VALIDATION_GRADIENT, GRADIENT, WEIGHTS = np.random.default_rng(0).standard_normal((3, 500), np.float32)
+CHECKPOINT = Checkpoint(create_second_moment(VALIDATION_GRADIENT), np.zeros(0, np.int64))
+
+
+def build_test_update(gradient):
+    return build_update(gradient, compute_scale(POLICY, CHECKPOINT.second_moment), POLICY, 0.003, 8, 64)
+
+
+def advance_second_moment(next_weights, statuses):
+    entries = create_entries(len(statuses))
+    entries["status"], entries["sample_count"] = statuses, 8
+    return advance_checkpoint(CHECKPOINT, POLICY, WEIGHTS, next_weights, entries, 0.003, 64).second_moment
+
+
+@pytest.mark.parametrize("magnitude", [1e-6, 1, 1e3, 1e18])
+def test_update_matches_the_reference_with_and_without_clipping(magnitude):
+    update = build_test_update(GRADIENT * magnitude)
+    optimizer = CentralizedOptimizer(POLICY, np.float64(VALIDATION_GRADIENT))
+    assert update.dtype == np.float32
+    assert update == pytest.approx(optimizer.compute_update(np.float64(GRADIENT) * magnitude, 8, 64), 1e-5)
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("value", [np.nan, np.inf, 3e38, 1e30])
+def test_gradient_that_is_not_finite_or_overflows_is_refused(value):
+    with pytest.raises(InvalidInputError, match="not finite or overflows"):
+        build_test_update(np.full(500, value, np.float32))
+
+
+def test_second_moment_decays_by_the_applied_samples_only():
+    update = build_test_update(GRADIENT * 100)
+    optimizer = CentralizedOptimizer(POLICY, np.float64(VALIDATION_GRADIENT))
+    optimizer.record_step(update, applied_fraction=8 / 64)
+    second_moment = advance_second_moment(WEIGHTS + update, [Status.APPLIED, Status.VETOED])
+    assert second_moment.dtype == np.float32
+    assert second_moment == pytest.approx(optimizer.second_moment, 1e-5)
+
+
+def test_step_without_applied_updates_leaves_the_second_moment_unchanged():
+    assert np.array_equal(advance_second_moment(WEIGHTS, [Status.VETOED]), CHECKPOINT.second_moment)

@@ -1,0 +1,76 @@
+import numpy as np
+import pytest
+import torch
+from msgspec.structs import replace
+
+from guildhall.data.examples import Example, encode_examples
+from guildhall.errors import InvalidInputError
+from guildhall.learning.evaluation import LossEvaluator
+from guildhall.models.disclosure import check_disclosure
+from guildhall.models.factory import build_model
+from tests.support.centralized import CentralizedModel, compute_relative_error
+from tests.support.models import TEXT_SPEC
+from tests.support.pretrained import PRETRAINED_MODEL, require_pretrained_model
+from tests.support.traversal import run_visit
+
+SPEC = replace(
+    TEXT_SPEC,
+    factory="huggingface",
+    options={"lora_dropout": 0.1},
+    tokenizer=PRETRAINED_MODEL,
+    vocabulary_size=30522,
+    sequence_length=12,
+)
+EXAMPLES = [
+    Example("Wonderful.", "sentiment", "positive"),
+    Example("The parcel arrived late and the box was crushed, so I sent it back.", "stars", "1"),
+    Example("Not what I ordered", "sentiment", "negative"),
+]
+
+
+@pytest.fixture(scope="module", autouse=True)
+def model():
+    require_pretrained_model()
+    return build_model(SPEC)
+
+
+def test_only_adapters_are_trainable_in_the_encoder(model):
+    check_disclosure(model, allow_token_activations=False, allow_embedding_gradients=False)
+    assert all("lora_" in name for name in model.parameter_shapes if name.startswith("encoder."))
+    assert (model.encoder_parameter_count, model.cut_shape) == (73_728, (384,))
+
+
+def test_visit_with_dropout_and_padding_equals_centralized_backpropagation(model):
+    batch = encode_examples(SPEC, EXAMPLES)
+    assert batch.lengths.tolist() == [4, 12, 6]
+    # One factor of each adapter starts at zero, which would make the gradient of the other zero.
+    weights = model.initial_weights + np.random.default_rng(0).random(model.parameter_count, np.float32) / 100
+    reference = CentralizedModel(model)
+    expected = reference.sum_gradients(weights, batch, dropout_seed=3)
+    assert compute_relative_error(run_visit(model, weights, batch, 3), expected) < 1e-4
+    loss = LossEvaluator(model, batch).compute_loss_float64(weights)
+    assert loss == pytest.approx(reference.compute_loss(weights, batch), abs=1e-12)
+
+
+def test_padded_initial_activations_equal_the_unpadded_pretrained_model(model):
+    import transformers
+
+    inputs = transformers.AutoTokenizer.from_pretrained(PRETRAINED_MODEL)("Wonderful.", return_tensors="pt")
+    expected = transformers.AutoModel.from_pretrained(PRETRAINED_MODEL)(**inputs).last_hidden_state[0].mean(0)
+    activations = model.run_encoder(torch.tensor(model.initial_weights), encode_examples(SPEC, EXAMPLES))
+    assert torch.allclose(activations[0], expected, atol=1e-5)
+
+
+@pytest.mark.parametrize(
+    ("fields", "message"),
+    [
+        ({"tokenizer": "hashing"}, "requires tokenizer to name a pretrained model"),
+        ({"vocabulary_size": 8192}, "set vocabulary_size=30522"),
+        ({"sequence_length": 513}, "must be at most 30522 and 512"),
+        ({"sequence_length": 2}, "holds only the special tokens"),
+        ({"options": {"target_modules": "missing_layer"}}, "missing_layer"),
+    ],
+)
+def test_inconsistent_spec_is_refused(fields, message):
+    with pytest.raises(InvalidInputError, match=message):
+        build_model(replace(SPEC, **fields))
