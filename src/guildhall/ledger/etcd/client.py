@@ -95,7 +95,7 @@ class EtcdClient:
                 self._start_attempt(member, ((), (), ()))
 
     def _get_hedge_delay(self, elapsed_seconds: float) -> float:
-        """The delay grows with latency and with elapsed_seconds, so that hedging does not feed an overload."""
+        """The delay grows with latency and elapsed_seconds, so that hedging does not worsen an overload."""
         latency_seconds = min(
             (member.latency_seconds for member in self._members if not member.is_suspected), default=0.0
         )

@@ -1,0 +1,265 @@
+"""Decides when a replica may run an etcd member. A state machine without I/O.
+
+Raft loses committed entries when a member returns with an old disk, so no member is ever started twice.
+A replica whose member stopped registers a new one if the others still commit. Otherwise a recovery round
+starts a new generation from the longest log.
+
+    Wait, Inspect -> Register     a peer is serving
+    Register      -> RunMember    etcd assigned a member ID
+    not serving   -> Inspect      JoinRound with the current nonce and a higher generation
+    Inspect       -> RunMember    StartGeneration of that round
+    any           -> Wait         the task failed, or the member is obsolete or unresponsive
+"""
+
+import itertools
+from dataclasses import dataclass
+
+from guildhall.config import ReplicaEndpoint, Topology
+from guildhall.errors import InvalidInputError
+from guildhall.ledger.etcd.generations import derive_member_id, split_cluster_id
+from guildhall.ledger.etcd.messages import (
+    GetStatus,
+    GuardRequest,
+    JoinRound,
+    Phase,
+    Report,
+    RoundId,
+    StartGeneration,
+    Status,
+)
+from guildhall.ledger.etcd.recovery import (
+    RecoveryBlockedError,
+    RecoveryRound,
+    check_participants,
+    choose_seed,
+)
+
+# Durations in units of Topology.failure_timeout_seconds. They affect liveness only.
+# Before a round when a majority of members is known to be stopped, and when that is only suspected.
+ROUND_DELAY = 0.2
+STALL_TIMEOUT = 5
+# Added for each stopped replica with a lower name, so that normally only one replica coordinates.
+RANK_DELAY = 0.5
+# Added while a replica is unreachable: with its report, a round tolerates one more damaged disk.
+ABSENCE_DELAY = 1
+# A member is replaced when it commits nothing for this long after its start, or while a peer is serving.
+MEMBER_TIMEOUT = 10
+RETRY_DELAY = 0.2
+PAUSE_REASON_DELAY = 2
+# Consecutive failures double the timeouts up to this factor, so that an overloaded machine recovers too.
+MAX_BACKOFF_FACTOR = 8
+
+
+@dataclass(frozen=True)
+class Wait:
+    """Run no member."""
+
+
+@dataclass(frozen=True)
+class Inspect:
+    """With the member stopped, promise the generation durably, read the disk and call handle_report."""
+
+    round_id: RoundId
+
+
+@dataclass(frozen=True)
+class Register:
+    """Replace this replica's stopped member through peer, then call handle_registration."""
+
+    peer: ReplicaEndpoint
+    cluster_id: int
+    # Whether the peer's topology has this replica's current address.
+    is_address_known: bool
+    timeout_seconds: float
+
+
+@dataclass(frozen=True)
+class RunMember:
+    """Promise the generation durably, run a member in a new directory and call handle_probe regularly."""
+
+    cluster_id: int
+    member_id: int
+    # For the seed, which starts from this replica's log, the generation's replicas. Others start empty.
+    seeded_replicas: tuple[ReplicaEndpoint, ...] = ()
+
+
+Task = Wait | Inspect | Register | RunMember
+
+
+class Guard:
+    """The caller polls every replica, this one included, with get_request and handle_response.
+
+    It also executes task. When that attribute refers to a new object, it must stop the old task's member
+    before it begins the new task, and drop the old task's results. incarnation is unique to this instance.
+    """
+
+    def __init__(self, topology: Topology, name: str, incarnation: str, promised_generation: int) -> None:
+        self._replicas = {replica.name: replica for replica in topology.replicas}
+        if name not in self._replicas:
+            raise InvalidInputError(f"name={name!r} is not one of topology.replicas={list(self._replicas)}")
+        self.replica = self._replicas[name]
+        self.pause_reason: str | None = None
+        self._topology = topology
+        self._nonces = (f"{incarnation}-{number}" for number in itertools.count())
+        self._promised_generation = promised_generation
+        self._statuses: dict[str, Status] = {}
+        self._round: RecoveryRound | None = None
+        self._failure_count = 0
+        self._outage_duration = 0.0
+        self._recoverable_duration = 0.0
+        self._begin_task(Wait(), Phase.STOPPED)
+
+    def handle_request(self, request: GuardRequest) -> Status:
+        if isinstance(request, JoinRound):
+            self._join_round(request)
+        elif isinstance(request, StartGeneration) and self.task == Inspect(request.round_id):
+            member_id = derive_member_id(request.cluster_id, self.replica.name)
+            seeded_replicas = request.replicas if request.seed_name == self.replica.name else ()
+            self._begin_task(RunMember(request.cluster_id, member_id, seeded_replicas), Phase.RUNNING)
+        return Status(
+            nonce=self._nonce,
+            phase=self.phase,
+            cluster_id=self.task.cluster_id if isinstance(self.task, RunMember) else None,
+            promised_generation=self._promised_generation,
+            round_id=self.task.round_id if isinstance(self.task, Inspect) else None,
+            report=self._report,
+            is_coordinating=self._round is not None,
+            replicas=self._topology.replicas,
+        )
+
+    def get_request(self, name: str) -> GuardRequest:
+        return self._round.get_request(name) if self._round else GetStatus()
+
+    def handle_response(self, name: str, request: GuardRequest, status: Status | None) -> None:
+        """status is None if the replica called name did not answer request."""
+        if status:
+            self._statuses[name] = status
+        else:
+            self._statuses.pop(name, None)
+        if self._round:
+            self._round.handle_response(name, request, status)
+
+    def handle_report(self, report: Report) -> None:
+        self._report: Report | None = report
+        if report.position:
+            self._promised_generation = max(self._promised_generation, report.position.generation)
+
+    def handle_registration(self, cluster_id: int, member_id: int) -> None:
+        self._promised_generation = max(self._promised_generation, split_cluster_id(cluster_id)[1])
+        self._begin_task(RunMember(cluster_id, member_id), Phase.RUNNING)
+
+    def handle_probe(self, is_committed: bool) -> None:
+        self.phase = Phase.SERVING if is_committed else Phase.RUNNING
+        if is_committed:
+            self._has_served = True
+            self._failure_count = 0
+
+    def handle_task_failure(self) -> None:
+        self._failure_count += 1
+        self._begin_task(Wait(), Phase.STOPPED)
+
+    def advance_time(self, seconds: float) -> None:
+        duration = seconds / self._topology.failure_timeout_seconds
+        self._task_duration += duration
+        if self._round:
+            self._round.advance_time(seconds)
+            self._round = None if self._round.is_finished else self._round
+        serving_clusters = self._get_serving_clusters()
+        self._update_pause_reason(duration, is_available=bool(serving_clusters))
+        if isinstance(self.task, RunMember):
+            self._check_member(self.task, set(serving_clusters.values()), duration)
+        elif self.phase is Phase.STOPPED and serving_clusters:
+            self._request_registration(serving_clusters)
+        is_recoverable = self.phase is Phase.STOPPED and not serving_clusters and self._can_coordinate()
+        self._recoverable_duration = self._recoverable_duration + duration if is_recoverable else 0.0
+        if is_recoverable and self._recoverable_duration > self._get_round_delay():
+            self._begin_round()
+
+    @property
+    def _backoff_factor(self) -> int:
+        return min(1 << self._failure_count, MAX_BACKOFF_FACTOR)
+
+    def _begin_task(self, task: Task, phase: Phase) -> None:
+        self.task = task
+        self.phase = phase
+        self._nonce = next(self._nonces)
+        self._report = None
+        self._has_served = False
+        self._task_duration = 0.0
+        self._lag_duration = 0.0
+
+    def _join_round(self, request: JoinRound) -> None:
+        is_current = request.nonce == self._nonce and request.round_id.generation > self._promised_generation
+        if is_current and self.phase is not Phase.SERVING:
+            self._promised_generation = request.round_id.generation
+            self._begin_task(Inspect(request.round_id), Phase.STOPPED)
+
+    def _get_stopped_names(self) -> list[str]:
+        return [name for name, status in self._statuses.items() if status.phase is Phase.STOPPED]
+
+    def _is_quorum_lost(self) -> bool:
+        return len(self._replicas) - len(self._get_stopped_names()) < self._topology.quorum_size
+
+    def _get_serving_clusters(self) -> dict[str, int]:
+        """Return the cluster ID of each replica that commits, ignoring statuses that must be outdated."""
+        if self._is_quorum_lost():
+            return {}
+        return {
+            name: status.cluster_id
+            for name, status in self._statuses.items()
+            if status.phase is Phase.SERVING and status.cluster_id
+        }
+
+    def _check_member(self, task: RunMember, serving_cluster_ids: set[int], duration: float) -> None:
+        is_lagging = self.phase is Phase.RUNNING and (bool(serving_cluster_ids) or not self._has_served)
+        self._lag_duration = self._lag_duration + duration if is_lagging else 0.0
+        is_obsolete = is_lagging and bool(serving_cluster_ids) and task.cluster_id not in serving_cluster_ids
+        if is_obsolete or self._lag_duration > MEMBER_TIMEOUT * self._backoff_factor:
+            self.handle_task_failure()
+
+    def _request_registration(self, serving_clusters: dict[str, int]) -> None:
+        # Different delays keep two replicas from repeatedly interrupting each other's replacement.
+        stagger = 1 + list(self._replicas).index(self.replica.name) / len(self._replicas)
+        if self._failure_count and self._task_duration < RETRY_DELAY * self._backoff_factor * stagger:
+            return
+        name = sorted(serving_clusters)[self._failure_count % len(serving_clusters)]
+        task = Register(
+            self._replicas[name],
+            serving_clusters[name],
+            is_address_known=self.replica in self._statuses[name].replicas,
+            timeout_seconds=self._topology.failure_timeout_seconds * self._backoff_factor,
+        )
+        self._begin_task(task, Phase.REGISTERING)
+
+    def _can_coordinate(self) -> bool:
+        try:
+            check_participants(self._topology, self._statuses)
+        except RecoveryBlockedError:
+            return False
+        return not (self._round or any(status.is_coordinating for status in self._statuses.values()))
+
+    def _get_round_delay(self) -> float:
+        delay = ROUND_DELAY if self._is_quorum_lost() else STALL_TIMEOUT * self._backoff_factor
+        rank = sum(name < self.replica.name for name in self._get_stopped_names())
+        return delay + RANK_DELAY * rank + ABSENCE_DELAY * (len(self._statuses) < len(self._replicas))
+
+    def _begin_round(self) -> None:
+        self._failure_count += not self._is_quorum_lost()
+        generation = 1 + max(status.promised_generation for status in self._statuses.values())
+        nonces = {name: status.nonce for name, status in self._statuses.items()}
+        self._round = RecoveryRound(self._topology, RoundId(generation, next(self._nonces)), nonces)
+
+    def _update_pause_reason(self, duration: float, *, is_available: bool) -> None:
+        self._outage_duration = 0.0 if is_available else self._outage_duration + duration
+        if self._outage_duration < PAUSE_REASON_DELAY:
+            self.pause_reason = None
+            return
+        reports = {name: status.report for name, status in self._statuses.items() if status.report}
+        try:
+            check_participants(self._topology, self._statuses)
+            # While reports are outstanding, the previous reason remains.
+            if len(reports) == len(self._statuses):
+                choose_seed(self._topology, reports)
+                self.pause_reason = None
+        except RecoveryBlockedError as error:
+            self.pause_reason = str(error)

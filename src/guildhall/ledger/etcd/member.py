@@ -1,0 +1,137 @@
+"""Executes the guard's tasks on the local disk and etcd process."""
+
+import asyncio
+import logging
+from collections.abc import AsyncGenerator, Callable
+from concurrent.futures import Executor
+from pathlib import Path
+from typing import TypeVar, TypeVarTuple
+
+from guildhall.config import LedgerConfig, ReplicaEndpoint
+from guildhall.errors import IntegrityError, UnavailableError
+from guildhall.ledger.etcd.gateway import Gateway, create_session, format_address, get_client_url
+from guildhall.ledger.etcd.generations import split_cluster_id
+from guildhall.ledger.etcd.guard import MAX_BACKOFF_FACTOR, Inspect, Register, RunMember
+from guildhall.ledger.etcd.membership import MemberReplacement
+from guildhall.ledger.etcd.messages import Report
+from guildhall.ledger.etcd.process import QUOTA_BYTES, create_member_options, run_etcd
+from guildhall.ledger.etcd.quota import resolve_space_alarm
+from guildhall.ledger.etcd.raft_log import RaftLog, create_seed_log
+from guildhall.ledger.etcd.storage import MemberStorage
+from guildhall.ledger.etcd.verification import isolate_log, verify_database
+from guildhall.transport.tls import create_tls_context
+
+T = TypeVar("T")
+Arguments = TypeVarTuple("Arguments")
+
+PROBE_INTERVAL_SECONDS = 0.5
+PROBE_RETRY_SECONDS = 0.05
+MAINTENANCE_INTERVAL_SECONDS = 10
+MAINTENANCE_TIMEOUT_SECONDS = 60
+
+logger = logging.getLogger(__name__)
+
+
+class MemberRunner:
+    """disk_executor has one thread, so disk work that outlives a cancelled task precedes the next task's."""
+
+    def __init__(
+        self, config: LedgerConfig, replica: ReplicaEndpoint, binary: Path, disk_executor: Executor
+    ) -> None:
+        self.pause_reason: str | None = None
+        self._config = config
+        self._replica = replica
+        self._binary = binary
+        self._disk_executor = disk_executor
+        self._storage = MemberStorage(config.data_directory)
+
+    async def inspect_storage(self, task: Inspect) -> Report:
+        log = await self._run_on_disk(self._storage.read_log)
+        position = log.position if log else None
+        try:
+            await self._run_on_disk(self._storage.prepare_generation, task.round_id.generation)
+            # Without a snapshot, a seed rebuilds the database from the checksummed log alone.
+            if log and log.snapshot_files:
+                directory = await self._run_on_disk(self._storage.create_scratch_directory, isolate_log(log))
+                await verify_database(self._binary, directory)
+        except IntegrityError as error:
+            logger.error("the etcd database is corrupt: %s", error)
+            return Report(None)
+        except (OSError, UnavailableError) as error:
+            return Report(position, storage_error=str(error))
+        return Report(position)
+
+    async def register_member(self, task: Register) -> int:
+        """Return the new member ID. A replica that cannot write fails before it changes the membership."""
+        await self._run_on_disk(self._storage.prepare_generation, split_cluster_id(task.cluster_id)[1])
+        # A replaced machine that returns with its old address and data must not evict its replacement.
+        allow_address_change = task.is_address_known or not await self._run_on_disk(self._storage.has_data)
+        async with create_session(create_tls_context(self._config.tls, is_server=False)) as session:
+            gateway = Gateway(session, get_client_url(task.peer), task.timeout_seconds)
+            replacement = MemberReplacement(gateway, self._config.topology, self._replica, task.cluster_id)
+            return await replacement.register_member(allow_address_change=allow_address_change)
+
+    async def run_member(self, task: RunMember, handle_probe: Callable[[bool], None]) -> None:
+        """Run etcd until it exits or is found corrupt. handle_probe is told whether each probe committed."""
+        directory = await self._run_on_disk(self._create_directory, task)
+        context = create_tls_context(self._config.tls, is_server=False)
+        # The certificate names the advertised host, but the local member is dialed at listen_host.
+        context.check_hostname = False
+        url = f"https://{format_address(self._config.listen_host, self._replica.etcd_client_port)}"
+        options = create_member_options(self._config, self._replica)
+        async with (
+            run_etcd(self._binary, directory, options) as process,
+            create_session(context) as session,
+            asyncio.TaskGroup() as tasks,
+        ):
+            has_committed = asyncio.Event()
+            gateway = Gateway(session, url, MAINTENANCE_TIMEOUT_SECONDS)
+            tasks.create_task(self._maintain_member(gateway, directory, has_committed))
+            async for is_committed in self._probe_member(gateway):
+                handle_probe(is_committed)
+                if is_committed:
+                    has_committed.set()
+                await process.monitor_exit(PROBE_INTERVAL_SECONDS if is_committed else PROBE_RETRY_SECONDS)
+
+    def _create_directory(self, task: RunMember) -> Path:
+        self._storage.prepare_generation(split_cluster_id(task.cluster_id)[1])
+        if not task.seeded_replicas:
+            return self._storage.create_member_directory(RaftLog(task.cluster_id, task.member_id))
+        log = self._storage.read_log()
+        if log is None:
+            raise IntegrityError("the log became unreadable after it was reported")
+        seed_log = create_seed_log(log, task.cluster_id, task.member_id, task.seeded_replicas)
+        return self._storage.create_member_directory(seed_log)
+
+    async def _probe_member(self, gateway: Gateway) -> AsyncGenerator[bool]:
+        backoff_factor = 1
+        while True:
+            try:
+                async with asyncio.timeout(backoff_factor * self._config.topology.failure_timeout_seconds):
+                    await gateway.run_transaction((), ())
+            except TimeoutError:
+                backoff_factor = 1 + backoff_factor % MAX_BACKOFF_FACTOR
+                yield False
+            except UnavailableError:
+                yield False
+            else:
+                backoff_factor = 1
+                yield True
+
+    async def _maintain_member(self, gateway: Gateway, directory: Path, has_committed: asyncio.Event) -> None:
+        await has_committed.wait()
+        logger.info("the etcd member in %s is serving", directory)
+        await self._run_on_disk(self._storage.confirm_member, directory)
+        while True:
+            try:
+                await gateway.verify_checksums()
+                is_writable = await resolve_space_alarm(gateway, QUOTA_BYTES)
+                self.pause_reason = (
+                    None if is_writable else f"the keys in etcd exceed quota_bytes={QUOTA_BYTES}"
+                )
+            except UnavailableError as error:
+                logger.debug("etcd maintenance is postponed: %s", error)
+            await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
+
+    async def _run_on_disk(self, function: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._disk_executor, function, *arguments)

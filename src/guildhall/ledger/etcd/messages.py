@@ -1,0 +1,75 @@
+"""Messages between supervisors on guard_port. Every request is idempotent and answered with a Status."""
+
+from enum import Enum
+
+from msgspec import Struct
+
+from guildhall.config import ReplicaEndpoint
+from guildhall.ledger.etcd.generations import LogPosition
+
+
+class RoundId(Struct, frozen=True):
+    """Identifies a recovery round. nonce is never reused, not even by a coordinator with an old disk."""
+
+    generation: int
+    nonce: str
+
+
+class Report(Struct, frozen=True):
+    """What a replica found on its disk after it stopped its member."""
+
+    # None if the data is absent or corrupt.
+    position: LogPosition | None
+    # None if the round's generation is durably promised and the replica can run a new member.
+    storage_error: str | None = None
+
+
+class Phase(Enum):
+    STOPPED = "stopped"
+    REGISTERING = "registering"
+    # The member runs, but its latest probe did not commit.
+    RUNNING = "running"
+    SERVING = "serving"
+
+
+class Status(Struct, frozen=True, kw_only=True):
+    # Changes whenever the supervisor restarts or begins another task.
+    nonce: str
+    phase: Phase
+    # The cluster of the running member.
+    cluster_id: int | None
+    promised_generation: int
+    # The round for which the member is stopped, and its report once that is ready.
+    round_id: RoundId | None
+    report: Report | None
+    is_coordinating: bool
+    replicas: tuple[ReplicaEndpoint, ...]
+
+
+class GetStatus(Struct, frozen=True, tag=True):
+    pass
+
+
+class JoinRound(Struct, frozen=True, tag=True):
+    """Stop the member and prepare a report. Ignored unless nonce is the recipient's current one."""
+
+    round_id: RoundId
+    nonce: str
+
+
+class ConfirmRound(Struct, frozen=True, tag=True):
+    """Has no effect. It is sent only after all reports arrived, so its response is known to be later."""
+
+    round_id: RoundId
+
+
+class StartGeneration(Struct, frozen=True, tag=True):
+    """Start a member of cluster_id: seed_name with its log, every other replica with an empty one."""
+
+    round_id: RoundId
+    cluster_id: int
+    seed_name: str
+    replicas: tuple[ReplicaEndpoint, ...]
+
+
+GuardRequest = GetStatus | JoinRound | ConfirmRound | StartGeneration

@@ -1,0 +1,112 @@
+"""Runs etcd as a child process that never outlives its parent."""
+
+import asyncio
+import contextlib
+import functools
+import os
+import subprocess
+from collections.abc import AsyncIterator, Mapping
+from pathlib import Path
+
+from guildhall.config import LedgerConfig, ReplicaEndpoint
+from guildhall.errors import UnavailableError
+from guildhall.ledger.etcd.gateway import format_address, get_client_url
+from guildhall.runtime import exit_with_parent
+
+QUOTA_BYTES = 2 << 30
+# The ledger reads only current values, so history is kept just long enough to batch the compactions.
+HISTORY_RETENTION_SECONDS = 10
+RETAINED_OUTPUT_BYTES = 4096
+# With the default of one thread per core, idle Go schedulers take processor time from training.
+MAX_THREAD_COUNT = 4
+
+
+class EtcdExitedError(UnavailableError):
+    """etcd exited by itself. A negative exit_status is a signal number."""
+
+    def __init__(self, exit_status: int, output: str) -> None:
+        super().__init__(f"etcd exited with exit_status={exit_status}: {output}")
+        self.exit_status = exit_status
+
+
+def create_member_options(config: LedgerConfig, replica: ReplicaEndpoint) -> dict[str, object]:
+    # etcd draws each election timeout between this value and twice this value.
+    election_timeout_ms = min(round(500 + 5000 * config.topology.round_trip_seconds), 50_000)
+    tls_options = {
+        "cert-file": config.tls.certificate_file.absolute(),
+        "key-file": config.tls.key_file.absolute(),
+        "trusted-ca-file": config.tls.ca_file.absolute(),
+        "client-cert-auth": "true",
+    }
+    return {
+        "name": replica.name,
+        "listen-client-urls": f"https://{format_address(config.listen_host, replica.etcd_client_port)}",
+        "listen-peer-urls": f"https://{format_address(config.listen_host, replica.etcd_peer_port)}",
+        "advertise-client-urls": get_client_url(replica),
+        "initial-advertise-peer-urls": f"https://{format_address(replica.host, replica.etcd_peer_port)}",
+        **tls_options,
+        **{f"peer-{name}": value for name, value in tls_options.items()},
+        # Behind address translation, a peer's source address is not in its certificate.
+        "experimental-peer-skip-client-san-verification": "true",
+        "election-timeout": election_timeout_ms,
+        "heartbeat-interval": election_timeout_ms // 10,
+        "pre-vote": "true",
+        # The check refuses any change for 5 s after a member connects; membership.py has the needed rule.
+        "strict-reconfig-check": "false",
+        "snapshot-count": 5000,
+        "max-snapshots": 3,
+        "max-wals": 1,
+        "auto-compaction-retention": f"{HISTORY_RETENTION_SECONDS}s",
+        "quota-backend-bytes": QUOTA_BYTES,
+    }
+
+
+class EtcdProcess(asyncio.Protocol):
+    """Collects the end of the child's standard error, which a full disk could not store."""
+
+    def __init__(self, child: subprocess.Popen[bytes]) -> None:
+        self._child = child
+        self._output = b""
+        self._is_output_closed = asyncio.Event()
+
+    def data_received(self, data: bytes) -> None:
+        self._output = (self._output + data)[-RETAINED_OUTPUT_BYTES:]
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self._is_output_closed.set()
+
+    async def monitor_exit(self, duration_seconds: float) -> None:
+        """Wait for duration_seconds. Raises EtcdExitedError as soon as the process has exited."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(duration_seconds):
+                await self._is_output_closed.wait()
+        if self._is_output_closed.is_set():
+            exit_status = await asyncio.to_thread(self._child.wait)
+            raise EtcdExitedError(exit_status, self._output.decode(errors="replace").strip())
+
+
+@contextlib.asynccontextmanager
+async def run_etcd(
+    binary: Path, member_directory: Path, options: Mapping[str, object]
+) -> AsyncIterator[EtcdProcess]:
+    """Run etcd in member_directory. SIGKILL ends it, since it acknowledges only synchronized entries."""
+    all_options = {"data-dir": ".", "logger": "zap", "log-level": "error", **options}
+    child = subprocess.Popen(
+        [binary, *(f"--{name}={value}" for name, value in all_options.items())],
+        cwd=member_directory,
+        # Inherited ETCD_* variables would change options, and proxy variables would redirect peers.
+        env={"GOMAXPROCS": str(MAX_THREAD_COUNT), "ETCD_UNSUPPORTED_ARCH": "arm64"},
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.DEVNULL,
+        stderr=subprocess.PIPE,
+        preexec_fn=functools.partial(exit_with_parent, os.getpid()),
+    )
+    try:
+        pipe, process = await asyncio.get_running_loop().connect_read_pipe(
+            lambda: EtcdProcess(child), child.stderr
+        )
+        with contextlib.closing(pipe):
+            yield process
+    finally:
+        child.kill()
+        await asyncio.to_thread(child.wait)

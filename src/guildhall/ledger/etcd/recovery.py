@@ -1,0 +1,149 @@
+"""The coordinator's side of a recovery round, without I/O. docs/recovery.md has the safety argument."""
+
+from collections import Counter
+from collections.abc import Collection, Iterable, Mapping
+
+from guildhall.config import Topology
+from guildhall.errors import UnavailableError
+from guildhall.ledger.etcd.generations import LogPosition, create_cluster_id
+from guildhall.ledger.etcd.messages import (
+    ConfirmRound,
+    GetStatus,
+    GuardRequest,
+    JoinRound,
+    Report,
+    RoundId,
+    StartGeneration,
+    Status,
+)
+
+# Both in units of Topology.failure_timeout_seconds. After REPORT_TIMEOUT a round proceeds without the
+# outstanding reports if the others suffice. A blocked round is repeated, since a disk may have been freed.
+REPORT_TIMEOUT = 10
+BLOCKED_ROUND_DURATION = 2
+
+
+class RecoveryBlockedError(UnavailableError):
+    """The available replicas do not prove a recovery safe. The message names the replicas needed."""
+
+
+def check_participants(topology: Topology, names: Collection[str]) -> None:
+    """Require a majority plus one: it shares two replicas with every majority, and so one intact disk."""
+    required_count = min(topology.quorum_size + 1, len(topology.replicas))
+    if (deficit := required_count - len(names)) > 0:
+        absent_names = _get_other_names(topology, names)
+        quantifier = "" if deficit == len(absent_names) else f"{deficit} of "
+        raise RecoveryBlockedError(
+            f"the ledger has no quorum, and a safe recovery needs {required_count} of "
+            f"{len(topology.replicas)} replicas: start or reconnect {quantifier}{_join_names(absent_names)}"
+        )
+
+
+def choose_seed(topology: Topology, reports: Mapping[str, Report]) -> tuple[str, LogPosition]:
+    """Return a replica whose log holds every committed entry. Raises RecoveryBlockedError."""
+    check_participants(topology, reports)
+    positions = _get_comparable_positions(reports)
+    needed_names = _join_names(_get_other_names(topology, positions))
+    if len(positions) < topology.quorum_size:
+        raise RecoveryBlockedError(
+            f"a safe recovery needs this ledger's data on {topology.quorum_size} replicas, but it is absent "
+            f"or corrupt on {needed_names}: reattach their disks, or initialize or restore every replica"
+        )
+    last_position = max(positions.values())
+    if last_position.generation == 0 and needed_names:
+        raise RecoveryBlockedError(
+            f"a new ledger needs every replica, initialized identically: initialize and start {needed_names}"
+        )
+    errors = {name: report.storage_error for name, report in reports.items() if report.storage_error}
+    seed_names = {name for name, position in positions.items() if position == last_position} - errors.keys()
+    if not seed_names or len(reports) - len(errors) < topology.quorum_size:
+        causes = _join_names(f"{name} ({error})" for name, error in errors.items())
+        raise RecoveryBlockedError(f"recovery needs working storage on {causes}")
+    return min(seed_names), last_position
+
+
+def _get_comparable_positions(reports: Mapping[str, Report]) -> dict[str, LogPosition]:
+    """Return the positions in the ledger that most replicas hold. Another ledger's data counts as lost."""
+    positions = {name: report.position for name, report in sorted(reports.items()) if report.position}
+    counts = Counter(position.ledger_id for position in positions.values())
+    ledger_id = max(counts, key=counts.__getitem__, default=None)
+    return {name: position for name, position in positions.items() if position.ledger_id == ledger_id}
+
+
+def _get_other_names(topology: Topology, names: Collection[str]) -> list[str]:
+    return [replica.name for replica in topology.replicas if replica.name not in names]
+
+
+def _join_names(names: Iterable[str]) -> str:
+    return ", ".join(sorted(names))
+
+
+class RecoveryRound:
+    """Collects reports, confirms that every reporter is still stopped, then starts the next generation.
+
+    The confirmation proves that all reporters were stopped at one instant. Members never restart, so no
+    earlier generation can commit after it. nonces holds each participant's Status.nonce.
+    """
+
+    def __init__(self, topology: Topology, round_id: RoundId, nonces: Mapping[str, str]) -> None:
+        self._topology = topology
+        self._round_id = round_id
+        self._nonces = dict(nonces)
+        self._reports: dict[str, Report] = {}
+        self._decision: StartGeneration | None = None
+        self._unconfirmed_names: set[str] = set()
+        self._elapsed_seconds = 0.0
+
+    @property
+    def is_finished(self) -> bool:
+        return not self._nonces
+
+    def get_request(self, name: str) -> GuardRequest:
+        if name not in self._nonces:
+            return GetStatus()
+        if self._decision is None:
+            return JoinRound(self._round_id, self._nonces[name])
+        return ConfirmRound(self._round_id) if self._unconfirmed_names else self._decision
+
+    def handle_response(self, name: str, request: GuardRequest, status: Status | None) -> None:
+        """status is None if the request failed."""
+        if isinstance(request, GetStatus) or request != self.get_request(name):
+            return
+        if isinstance(request, StartGeneration):
+            del self._nonces[name]
+        elif status is None or status.round_id != self._round_id:
+            self._nonces.clear()
+        elif isinstance(request, ConfirmRound):
+            self._unconfirmed_names.discard(name)
+        elif status.report and name not in self._reports:
+            self._reports[name] = status.report
+            if self._has_all_reports():
+                self._decide_seed()
+
+    def advance_time(self, seconds: float) -> None:
+        self._elapsed_seconds += seconds
+        elapsed_timeouts = self._elapsed_seconds / self._topology.failure_timeout_seconds
+        if self._decision or self.is_finished:
+            return
+        if self._has_all_reports() and elapsed_timeouts > BLOCKED_ROUND_DURATION:
+            self._nonces.clear()
+        elif elapsed_timeouts > REPORT_TIMEOUT:
+            self._decide_seed()
+
+    def _has_all_reports(self) -> bool:
+        return len(self._reports) == len(self._nonces)
+
+    def _decide_seed(self) -> None:
+        try:
+            seed_name, position = choose_seed(self._topology, self._reports)
+        except RecoveryBlockedError:
+            # Every guard derives its pause_reason from the same reports.
+            return
+        if position.generation >= self._round_id.generation:
+            # Promises were lost. Guard.handle_report restores them for the next round.
+            self._nonces.clear()
+            return
+        cluster_id = create_cluster_id(position.ledger_id, self._round_id.generation)
+        self._decision = StartGeneration(self._round_id, cluster_id, seed_name, self._topology.replicas)
+        self._nonces = {name: self._nonces[name] for name in self._reports}
+        self._unconfirmed_names = set(self._reports)

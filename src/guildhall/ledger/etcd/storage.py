@@ -1,0 +1,117 @@
+"""A supervisor's files: the bootstrap, one data directory per member, and the promised generation."""
+
+import errno
+import logging
+import shutil
+from pathlib import Path
+
+from guildhall.durable_files import create_directory, sync_directory, write_file_atomically
+from guildhall.errors import IntegrityError
+from guildhall.ledger.etcd.bootstrap import BOOTSTRAP_FILE_NAME, ETCD_DIRECTORY_NAME, read_bootstrap
+from guildhall.ledger.etcd.checksums import append_checksum, remove_checksum
+from guildhall.ledger.etcd.raft_log import SNAPSHOT_PATH, RaftLog, create_bootstrap_log, read_log, write_log
+from guildhall.ledger.etcd.wal import SEGMENT_BYTES
+
+PROMISE_FILE_NAME = "promise.v1"
+MEMBER_PREFIX = "member-"
+# etcd preallocates two log segments; the third allows for the database.
+MIN_FREE_BYTES = 3 * SEGMENT_BYTES
+
+logger = logging.getLogger(__name__)
+
+
+class MemberStorage:
+    """All methods block on the disk and must not run concurrently.
+
+    The replica's log is in the newest member directory whose log includes that member's own admission: the
+    admission follows every committed entry that the replica's earlier members acknowledged.
+    """
+
+    def __init__(self, data_directory: Path) -> None:
+        self._directory = data_directory / ETCD_DIRECTORY_NAME
+        # Member directories are built and deleted under this name, so that none is ever seen incomplete.
+        self._scratch_directory = self._directory / "scratch"
+
+    def has_data(self) -> bool:
+        return self._find_log()[0] is not None
+
+    def read_log(self) -> RaftLog | None:
+        """Return the replica's log, or None if it is absent or corrupt. etcd must not be running."""
+        return self._find_log()[1]
+
+    def read_promise(self) -> int:
+        """Return the highest generation that this replica took part in; 0 if the record is lost."""
+        try:
+            return int(remove_checksum(PROMISE_FILE_NAME, (self._directory / PROMISE_FILE_NAME).read_bytes()))
+        except (OSError, IntegrityError):
+            return 0
+
+    def prepare_generation(self, generation: int) -> None:
+        """Durably promise generation and delete superseded data. Raises OSError if no new member fits."""
+        create_directory(self._directory, 0o700)
+        self.remove_scratch_directory()
+        if len(self._list_sources()) > 1:
+            source, log = self._find_log()
+            # Data older than an unreadable directory is kept until a new member is confirmed.
+            if log or not source:
+                self._remove_sources_except(source)
+        promise = str(max(generation, self.read_promise())).encode()
+        write_file_atomically(
+            self._directory / PROMISE_FILE_NAME, append_checksum(PROMISE_FILE_NAME, promise)
+        )
+        if (free_bytes := shutil.disk_usage(self._directory).free) < MIN_FREE_BYTES:
+            raise OSError(
+                errno.ENOSPC, f"{self._directory} has free_bytes={free_bytes}; etcd needs {MIN_FREE_BYTES}"
+            )
+
+    def create_scratch_directory(self, log: RaftLog) -> Path:
+        self.remove_scratch_directory()
+        write_log(self._scratch_directory, log)
+        return self._scratch_directory
+
+    def remove_scratch_directory(self) -> None:
+        if self._scratch_directory.exists():
+            shutil.rmtree(self._scratch_directory)
+
+    def create_member_directory(self, log: RaftLog) -> Path:
+        numbers = [int(path.name.removeprefix(MEMBER_PREFIX)) for path in self._list_member_directories()]
+        member_directory = self._directory / f"{MEMBER_PREFIX}{max(numbers, default=0) + 1:08d}"
+        self.create_scratch_directory(log).rename(member_directory)
+        sync_directory(self._directory)
+        return member_directory
+
+    def confirm_member(self, member_directory: Path) -> None:
+        """Delete the older data. Call this once the member in member_directory has applied a new entry."""
+        self._remove_sources_except(member_directory)
+
+    def _list_member_directories(self) -> list[Path]:
+        return sorted(self._directory.glob(MEMBER_PREFIX + "[0-9]" * 8), reverse=True)
+
+    def _list_sources(self) -> list[Path]:
+        """Return the paths that can hold a log, newest first."""
+        return [*self._list_member_directories(), *self._directory.glob(BOOTSTRAP_FILE_NAME)]
+
+    def _find_log(self) -> tuple[Path | None, RaftLog | None]:
+        for source in self._list_sources():
+            try:
+                if source.name == BOOTSTRAP_FILE_NAME:
+                    return source, create_bootstrap_log(read_bootstrap(source))
+                log = read_log(source)
+            except (IntegrityError, OSError) as error:
+                logger.error("the etcd data in %s is unusable: %s", source, error)
+                return source, None
+            if log.includes_own_admission():
+                return source, log
+        return None, None
+
+    def _remove_sources_except(self, retained: Path | None) -> None:
+        if retained and (retained / SNAPSHOT_PATH).is_dir():
+            # etcd does not synchronize this directory after it stores a snapshot.
+            sync_directory(retained / SNAPSHOT_PATH)
+        for source in set(self._list_sources()) - {retained}:
+            if source.is_dir():
+                source.rename(self._scratch_directory)
+                sync_directory(self._directory)
+                self.remove_scratch_directory()
+            else:
+                source.unlink()

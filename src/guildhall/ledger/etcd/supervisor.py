@@ -1,0 +1,118 @@
+"""Connects the guard to the network, the clock and the local etcd member."""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+from concurrent.futures import ThreadPoolExecutor
+
+from guildhall.config import Endpoint, LedgerConfig, ReplicaEndpoint
+from guildhall.errors import GuildhallError
+from guildhall.ledger.etcd.binary import find_etcd_binary
+from guildhall.ledger.etcd.guard import Guard, Inspect, Register, RunMember, Task
+from guildhall.ledger.etcd.member import MemberRunner
+from guildhall.ledger.etcd.messages import GuardRequest, Phase, Status
+from guildhall.ledger.etcd.storage import MemberStorage
+from guildhall.transport.rpc import RpcClient, serve_rpc
+from guildhall.transport.tls import PeerIdentity, create_tls_context
+
+TICK_SECONDS = 0.05
+SERVING_POLL_INTERVAL_SECONDS = 0.5
+# In units of Topology.failure_timeout_seconds. Commits do not depend on it, so it is generous.
+PEER_TIMEOUT_FACTOR = 2
+PEER_ROLE = "ledger"
+
+logger = logging.getLogger(__name__)
+
+
+class EtcdSupervisor:
+    """Keeps an etcd member running on this replica whenever the guard finds that safe."""
+
+    def __init__(self, config: LedgerConfig) -> None:
+        self._config = config
+        self._timeout_seconds = PEER_TIMEOUT_FACTOR * config.topology.failure_timeout_seconds
+        promised_generation = MemberStorage(config.data_directory).read_promise()
+        self._guard = Guard(config.topology, config.name, secrets.token_hex(16), promised_generation)
+        self._disk_executor = ThreadPoolExecutor(max_workers=1, thread_name_prefix="etcd-storage")
+        binary = find_etcd_binary(config.etcd_binary)
+        self._runner = MemberRunner(config, self._guard.replica, binary, self._disk_executor)
+
+    @property
+    def pause_reason(self) -> str | None:
+        """Why etcd cannot commit until a named replica returns or the operator acts; otherwise None."""
+        return self._guard.pause_reason or self._runner.pause_reason
+
+    async def run(self) -> None:
+        """Supervise until cancelled, which also ends the etcd process."""
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._serve_peers())
+                tasks.create_task(self._advance_clock())
+                for replica in self._config.topology.replicas:
+                    if replica.name != self._config.name:
+                        tasks.create_task(self._poll_peer(replica))
+                while True:
+                    task = self._guard.task
+                    execution = tasks.create_task(self._execute_task(task))
+                    while self._guard.task is task:
+                        await asyncio.sleep(TICK_SECONDS)
+                    execution.cancel()
+                    await asyncio.wait([execution])
+        finally:
+            self._disk_executor.shutdown(cancel_futures=True)
+
+    async def _serve_peers(self) -> None:
+        async def handle_request(request: GuardRequest, _: PeerIdentity) -> Status:
+            return self._guard.handle_request(request)
+
+        context = create_tls_context(self._config.tls, is_server=True)
+        host, port = self._config.listen_host, self._guard.replica.guard_port
+        await serve_rpc(host, port, context, GuardRequest, [PEER_ROLE], handle_request, self._timeout_seconds)
+
+    async def _poll_peer(self, replica: ReplicaEndpoint) -> None:
+        endpoint = Endpoint(name=replica.name, host=replica.host, port=replica.guard_port)
+        context = create_tls_context(self._config.tls, is_server=False)
+        with contextlib.closing(RpcClient(endpoint, context, PEER_ROLE, self._timeout_seconds)) as client:
+            while True:
+                request, status = self._guard.get_request(replica.name), None
+                with contextlib.suppress(GuildhallError):
+                    status = await client.call(request, Status, self._timeout_seconds)
+                self._guard.handle_response(replica.name, request, status)
+                is_serving = self._guard.phase is Phase.SERVING
+                await asyncio.sleep(SERVING_POLL_INTERVAL_SECONDS if is_serving else TICK_SECONDS)
+
+    async def _advance_clock(self) -> None:
+        """Counting ticks instead of elapsed time keeps a pause of this process from expiring timeouts."""
+        while True:
+            request = self._guard.get_request(self._config.name)
+            self._guard.handle_response(self._config.name, request, self._guard.handle_request(request))
+            previous_reason = self._guard.pause_reason
+            self._guard.advance_time(TICK_SECONDS)
+            if self._guard.pause_reason not in (None, previous_reason):
+                logger.warning("%s", self._guard.pause_reason)
+            await asyncio.sleep(TICK_SECONDS)
+
+    async def _execute_task(self, task: Task) -> None:
+        """Pass the results of task to the guard, unless the guard has begun another task meanwhile."""
+
+        def handle_probe(is_committed: bool) -> None:
+            if self._guard.task is task:
+                self._guard.handle_probe(is_committed)
+
+        logger.info("etcd guard task: %s", task)
+        try:
+            if isinstance(task, Inspect):
+                report = await self._runner.inspect_storage(task)
+                logger.info("etcd guard report: %s", report)
+                if self._guard.task is task:
+                    self._guard.handle_report(report)
+            elif isinstance(task, Register):
+                member_id = await self._runner.register_member(task)
+                if self._guard.task is task:
+                    self._guard.handle_registration(task.cluster_id, member_id)
+            elif isinstance(task, RunMember):
+                await self._runner.run_member(task, handle_probe)
+        except* (GuildhallError, OSError) as errors:
+            logger.warning("etcd guard task %s failed: %s", type(task).__name__, errors.exceptions[0])
+            if self._guard.task is task:
+                self._guard.handle_task_failure()

@@ -1,0 +1,68 @@
+"""Checks a stopped member's database before its log may seed a generation."""
+
+import asyncio
+import os
+from pathlib import Path
+
+import aiohttp
+
+from guildhall.errors import IntegrityError, UnavailableError
+from guildhall.ledger.etcd.gateway import Gateway
+from guildhall.ledger.etcd.generations import create_cluster_id, derive_member_id
+from guildhall.ledger.etcd.process import EtcdExitedError, EtcdProcess, run_etcd
+from guildhall.ledger.etcd.raft_log import RaftLog, replace_members
+
+TIMEOUT_SECONDS = 60
+POLL_INTERVAL_SECONDS = 0.02
+# etcd requires the form host:port, and uses it as the name of a socket file in its working directory.
+CLIENT_SOCKET_NAME = "client:0"
+PEER_URL = "unix://peer:0"
+ISOLATED_OPTIONS = {
+    "listen-client-urls": f"unix://{CLIENT_SOCKET_NAME}",
+    "advertise-client-urls": f"unix://{CLIENT_SOCKET_NAME}",
+    "listen-peer-urls": PEER_URL,
+    "initial-advertise-peer-urls": PEER_URL,
+    "heartbeat-interval": 5,
+    "election-timeout": 25,
+}
+
+
+def isolate_log(log: RaftLog) -> RaftLog:
+    """Return log as the only member of a cluster that no replica belongs to."""
+    cluster_id = create_cluster_id(0, log.position.generation + 1)
+    member_id = derive_member_id(cluster_id, "")
+    return replace_members(log, cluster_id, member_id, {member_id: PEER_URL})
+
+
+async def verify_database(binary: Path, scratch_directory: Path) -> None:
+    """Run etcd on an isolated copy in scratch_directory, and read every value.
+
+    Raises IntegrityError if etcd cannot load the copy or a checksum differs, and UnavailableError if the
+    check ends without a result.
+    """
+    # A socket path is limited to 107 bytes, so it is addressed through a descriptor of its directory.
+    descriptor = os.open(scratch_directory, os.O_PATH)
+    connector = aiohttp.UnixConnector(f"/proc/self/fd/{descriptor}/{CLIENT_SOCKET_NAME}")
+    try:
+        async with (
+            aiohttp.ClientSession(connector=connector) as session,
+            run_etcd(binary, scratch_directory, ISOLATED_OPTIONS) as process,
+            asyncio.timeout(TIMEOUT_SECONDS),
+        ):
+            await _verify_when_ready(Gateway(session, "http://localhost", TIMEOUT_SECONDS), process)
+    except EtcdExitedError as error:
+        if error.exit_status < 0:
+            raise
+        raise IntegrityError(f"the database cannot be loaded: {error}") from error
+    except TimeoutError:
+        raise UnavailableError(f"the database check exceeded timeout_seconds={TIMEOUT_SECONDS}") from None
+    finally:
+        os.close(descriptor)
+
+
+async def _verify_when_ready(gateway: Gateway, process: EtcdProcess) -> None:
+    while True:
+        try:
+            return await gateway.verify_checksums()
+        except UnavailableError:
+            await process.monitor_exit(POLL_INTERVAL_SECONDS)

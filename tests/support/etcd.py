@@ -1,0 +1,158 @@
+"""Real etcd clusters whose supervisors are separate processes. As a script, runs one supervisor."""
+
+import contextlib
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import psutil
+
+from guildhall.cluster.ports import allocate_ports
+from guildhall.config import LedgerConfig, ReplicaEndpoint, Topology, load_config, write_config
+from guildhall.errors import UnavailableError
+from guildhall.ledger.etcd.bootstrap import write_bootstrap
+from guildhall.ledger.etcd.client import EtcdClient
+from guildhall.ledger.etcd.supervisor import EtcdSupervisor
+from guildhall.ledger.transactions import Get, Put, ValueCondition
+from guildhall.runtime import configure_process, exit_with_parent, run_until_signal
+from tests.support.certificates import CertificateFactory
+from tests.support.waiting import wait_until_async
+
+COUNTER_KEY = "counter"
+REPOSITORY_ROOT = Path(__file__).parents[2]
+
+
+def create_replica_endpoint(name):
+    port, guard_port, client_port, peer_port = allocate_ports(4)
+    return ReplicaEndpoint(
+        name=name,
+        host="127.0.0.1",
+        port=port,
+        guard_port=guard_port,
+        etcd_client_port=client_port,
+        etcd_peer_port=peer_port,
+    )
+
+
+class EtcdCluster:
+    """An asynchronous context manager. Replicas are addressed by index, and none is started on entry."""
+
+    def __init__(self, directory, replica_count=3, **config_overrides):
+        self.directory = directory
+        self.indexes = range(replica_count)
+        self.topology = Topology(
+            replicas=tuple(create_replica_endpoint(f"ledger-{index}") for index in self.indexes), workers=()
+        )
+        self.tls = CertificateFactory(directory / "tls").create_service_tls("ledger", "ledger")
+        self.client = EtcdClient(self.topology, self.tls)
+        self.processes = {}
+        self.acknowledged_count = 0
+        self._config_overrides = config_overrides
+        self._log_offsets = {}
+        for index in self.indexes:
+            write_bootstrap(self.get_data_directory(index), {"first": b"", COUNTER_KEY: b"0"})
+
+    async def __aenter__(self):
+        return self
+
+    async def __aexit__(self, *_):
+        self.kill_replicas(*self.processes)
+        await self.client.close()
+
+    def get_data_directory(self, index):
+        return self.directory / f"ledger-{index}"
+
+    def list_member_directories(self, index):
+        return sorted(self.get_data_directory(index).glob("etcd/member-*"))
+
+    def start_replicas(self, *indexes):
+        for index in indexes:
+            config = LedgerConfig(
+                name=f"ledger-{index}",
+                tls=self.tls,
+                topology=self.topology,
+                data_directory=self.get_data_directory(index),
+                **self._config_overrides,
+            )
+            config_path = self.directory / f"ledger-{index}.toml"
+            write_config(config_path, config)
+            with config_path.with_suffix(".log").open("ab") as log:
+                self._log_offsets[index] = log.tell()
+                command = [sys.executable, "-m", __name__, config_path]
+                self.processes[index] = psutil.Popen(command, stderr=log, cwd=REPOSITORY_ROOT)
+
+    def signal_replica(self, index, signal_number):
+        """Signal the supervisor and its etcd process, and return them."""
+        self.processes[index].suspend()
+        processes = [*self.processes[index].children(), self.processes[index]]
+        for process in processes:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.send_signal(signal_number)
+        return processes
+
+    def kill_replicas(self, *indexes):
+        for index in indexes:
+            self.signal_replica(index, signal.SIGKILL)
+        for index in indexes:
+            self.processes.pop(index).wait()
+
+    def save_disk(self, index):
+        saved_directory = self.directory / f"saved-{index}"
+        shutil.rmtree(saved_directory, ignore_errors=True)
+        copy_directory(self.get_data_directory(index), saved_directory)
+
+    def restore_disk(self, index):
+        self.erase_disk(index)
+        copy_directory(self.directory / f"saved-{index}", self.get_data_directory(index))
+
+    def erase_disk(self, index):
+        shutil.rmtree(self.get_data_directory(index))
+
+    def read_log(self, index):
+        """Return what the supervisor has logged since its latest start."""
+        return (self.directory / f"ledger-{index}.log").read_text()[self._log_offsets[index] :]
+
+    async def wait_for_log(self, index, text, count=1):
+        await wait_until_async(lambda: self.read_log(index).count(text) >= count)
+
+    async def wait_until_serving(self, *indexes):
+        for index in indexes:
+            await self.wait_for_log(index, "is serving")
+
+    async def start_and_wait(self, *indexes):
+        self.start_replicas(*indexes)
+        await self.wait_until_serving(*indexes)
+
+    async def run_transaction(self, *transaction):
+        """Retry until the cluster answers."""
+
+        async def attempt_transaction():
+            with contextlib.suppress(UnavailableError):
+                return await self.client.run_transaction(*transaction)
+
+        return await wait_until_async(attempt_transaction)
+
+    async def increment_counter(self):
+        """Commit one write, and check that the counter includes every write acknowledged so far."""
+        old_value, new_value = (str(self.acknowledged_count + offset).encode() for offset in (0, 1))
+        result = await self.run_transaction(
+            [ValueCondition(COUNTER_KEY, old_value)], [Put(COUNTER_KEY, new_value)], [Get(COUNTER_KEY)]
+        )
+        assert result.succeeded or result.values[COUNTER_KEY].value == new_value, (result, old_value)
+        self.acknowledged_count += 1
+
+    async def read_counter(self):
+        return int((await self.run_transaction([], [Get(COUNTER_KEY)])).values[COUNTER_KEY].value)
+
+
+def copy_directory(source, destination):
+    subprocess.run(["cp", "--archive", "--sparse=always", source, destination], check=True)
+
+
+if __name__ == "__main__":
+    exit_with_parent()
+    ledger_config = load_config(Path(sys.argv[1]), LedgerConfig)
+    configure_process(ledger_config.name)
+    run_until_signal(EtcdSupervisor(ledger_config).run())
