@@ -103,7 +103,8 @@ class Demo:
         entries = self._auditor.iterate_entries(VETOING_MEMBER, receipt.effective_step, end_step)
         counts = Counter(entry.status for entry in entries)
         self._console.print(
-            f"Of its next {VETO_STEP_COUNT} updates, {counts['vetoed']} were vetoed and {counts['applied']} applied."
+            f"Of its next {VETO_STEP_COUNT} updates, "
+            f"{counts['vetoed']} were vetoed and {counts['applied']} applied."
         )
 
     def kill_leader(self) -> None:
