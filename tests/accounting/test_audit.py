@@ -73,7 +73,7 @@ def edit_last_entries(ledger):
 
 def test_honest_ledger_passes(ledger, export_ledger):
     report = audit_export(export_ledger())
-    assert (report.head, report.fingerprinted_step_count, report.payout_count) == (ledger.head, 7, 1)
+    assert (report.head, report.fingerprinted_step_count, len(report.payouts)) == (ledger.head, 7, 1)
     assert report.entry_counts == {"applied": 18, "vetoed": 1, "skipped": 3}
     assert report.settlements == {FIRST_MONTH: asyncio.run(ledger.treasury.get_settlement(FIRST_MONTH))}
 
@@ -149,6 +149,26 @@ def test_any_lost_step_balance_or_settlement_is_detected(export_ledger):
     for index in range(len(frames)):
         with pytest.raises(IntegrityError):
             audit_frames(frames[:index] + frames[index + 1 :])
+
+
+def test_rollback_is_detected_by_comparison_with_an_earlier_audit(ledger, export_ledger):
+    frames = list(read_export(export_ledger()))
+    asyncio.run(ledger.commit_step())
+    later = audit_export(export_ledger(), earlier=audit_frames(frames))
+    with pytest.raises(IntegrityError, match="committed steps were lost"):
+        audit_frames(frames, earlier=later)
+
+
+@pytest.mark.parametrize(
+    ("revenue_cents", "message"),
+    [(5, "earlier settlement"), (100003, "earlier payout_id=payout-2027-01-birch")],
+)
+def test_replaced_settlement_or_lost_payout_is_detected(ledger, export_ledger, revenue_cents, message):
+    *frames, last = read_export(export_ledger())
+    settlement = asyncio.run(ledger.treasury.preview_settlement(FIRST_MONTH, revenue_cents))
+    earlier = audit_frames([*frames, last])
+    with pytest.raises(IntegrityError, match=message):
+        audit_frames([*frames, replace(last, settlement=settlement, payouts=())], earlier)
 
 
 def test_rewritten_step_is_detected(ledger, export_ledger):

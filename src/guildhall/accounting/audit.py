@@ -25,7 +25,13 @@ from guildhall.accounting.export_format import (
 from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.months import Month, find_month, get_next_month
 from guildhall.accounting.records import GENESIS_STEP, Head, StepRecord, compute_sha256, decode_record
-from guildhall.accounting.settlement import Settlement, compute_settlement, compute_weights, create_payout
+from guildhall.accounting.settlement import (
+    Payout,
+    Settlement,
+    compute_settlement,
+    compute_weights,
+    create_payout,
+)
 from guildhall.accounting.verification import verify_entries, verify_fingerprints, verify_successor
 from guildhall.accounting.weights import Vector, decode_weights
 from guildhall.errors import GuildhallError, IntegrityError
@@ -36,6 +42,7 @@ class AuditReport(Struct, frozen=True, kw_only=True):
 
     head: Head
     currency: str
+    months: tuple[Month, ...]
     # By status name, in lower case.
     entry_counts: dict[str, int]
     event_count: int
@@ -45,29 +52,42 @@ class AuditReport(Struct, frozen=True, kw_only=True):
     restored_steps: list[int]
     # Recomputed from the entries, and equal to the stored ones.
     settlements: dict[str, Settlement]
-    payout_count: int
+    # By payout_id.
+    payouts: dict[str, Payout]
 
 
-def audit_export(path: Path) -> AuditReport:
-    """Verify the export at path. Raises IntegrityError that describes the first violation."""
+def audit_export(path: Path, earlier: AuditReport | None = None) -> AuditReport:
+    """Verify the export at path, and that it retains everything that the earlier audit covered.
+
+    Raises IntegrityError that describes the first violation.
+    """
     frames = read_export(path)
     try:
-        return audit_frames(frames)
+        return audit_frames(frames, earlier)
     except GuildhallError:
         # Reach the file's digest, so that a damaged copy is not reported as a fault of the ledger.
         deque(frames, maxlen=0)
         raise
 
 
-def audit_frames(frames: Iterable[Frame]) -> AuditReport:
+def audit_frames(frames: Iterable[Frame], earlier: AuditReport | None = None) -> AuditReport:
     remaining = iter(frames)
     header, genesis = next(remaining, None), next(remaining, None)
     if not (isinstance(header, HeaderFrame) and isinstance(genesis, StepFrame)):
         raise IntegrityError("the export does not start with a header and the genesis record")
-    auditor = _Auditor(header, genesis)
+    chain = _Chain(genesis)
+    auditor = _Auditor(header, chain)
+    missing_head = earlier.head if earlier else None
     for frame in remaining:
+        if chain.head == missing_head:
+            missing_head = None
         auditor.verify_frame(frame)
-    return auditor.create_report()
+    report = auditor.create_report()
+    if missing_head:
+        raise IntegrityError(f"committed steps were lost: the chain lacks the earlier {missing_head}")
+    if earlier:
+        _verify_treasury_retained(earlier, report)
+    return report
 
 
 class _Chain:
@@ -124,15 +144,15 @@ class _Chain:
 class _Auditor:
     """Compares the head, balances, settlements and payouts that an export states with its chain."""
 
-    def __init__(self, header: HeaderFrame, genesis: StepFrame) -> None:
+    def __init__(self, header: HeaderFrame, chain: _Chain) -> None:
         self._header = header
-        self._chain = _Chain(genesis)
+        self._chain = chain
         _verify_months(header.months, self._chain.control.manifest.first_month, header.head)
         self._start_steps = {month.start_step for month in header.months}
         self._boundary_balances = {0: self._chain.balances}
         self._is_chain_complete = False
         self._settlements: dict[str, Settlement] = {}
-        self._payout_count = 0
+        self._payouts: dict[str, Payout] = {}
 
     def verify_frame(self, frame: Frame) -> None:
         match frame:
@@ -147,7 +167,7 @@ class _Auditor:
             case SettlementFrame() if self._is_chain_complete:
                 self._verify_settlement(frame.settlement)
                 _verify_payouts(frame)
-                self._payout_count += len(frame.payouts)
+                self._payouts |= {payout.payout_id: payout for payout in frame.payouts}
             case _:
                 raise IntegrityError(f"the export has a {type(frame).__name__} out of order")
 
@@ -160,12 +180,13 @@ class _Auditor:
         return AuditReport(
             head=self._chain.head,
             currency=self._chain.control.manifest.currency,
+            months=self._header.months,
             entry_counts={status.name.lower(): int(self._chain.status_counts[status]) for status in Status},
             event_count=self._chain.control.sequence,
             fingerprinted_step_count=self._chain.fingerprinted_step_count,
             restored_steps=self._chain.restored_steps,
             settlements=self._settlements,
-            payout_count=self._payout_count,
+            payouts=self._payouts,
         )
 
     def _complete_chain(self, balances: Balances) -> None:
@@ -219,6 +240,19 @@ def _verify_months(months: tuple[Month, ...], first_month: str, head: Head) -> N
             raise IntegrityError(f"{successor} does not continue {month}")
     if months[-1].state != "open" or months[-1].start_step > head.model_version:
         raise IntegrityError(f"{months[-1]} is not open at model_version={head.model_version}")
+
+
+def _verify_treasury_retained(earlier: AuditReport, report: AuditReport) -> None:
+    end_steps = {month.month: month.end_step for month in report.months}
+    for month in earlier.months[:-1]:
+        if end_steps.get(month.month) != month.end_step:
+            raise IntegrityError(f"month={month.month} no longer ends at end_step={month.end_step}")
+    for name, settlement in earlier.settlements.items():
+        if report.settlements.get(name) != settlement:
+            raise IntegrityError(f"the earlier settlement of month={name} was lost or replaced")
+    for payout_id, payout in earlier.payouts.items():
+        if payout_id not in report.payouts or (payout.is_paid and report.payouts[payout_id] != payout):
+            raise IntegrityError(f"the earlier payout_id={payout_id} was lost or replaced")
 
 
 def _verify_payouts(frame: SettlementFrame) -> None:

@@ -1,0 +1,42 @@
+# Fingerprints
+
+## Problem
+
+A replica sees a step's entries and its new model, never the members' updates: 400 of them are 225 MB. It must still
+refuse a step that drops, doubles or fails to credit one. A false rejection stops training, so the check needs a
+tolerance above all honest rounding and below the smallest update.
+
+## Projection
+
+Time per fingerprint of 140,768 float32 values, best of five, on one core of a shared AMD EPYC:
+
+| Option | Time | Memory per parameter | Drawback |
+| --- | --- | --- | --- |
+| Dense 4 x N signs, float32 BLAS | 0.043 ms | 16 bytes | The sum's error depends on the BLAS kernel |
+| Dense 4 x N signs, float64 BLAS | 0.121 ms | 32 bytes | 3.2 GB per process at 100M parameters |
+| One sign vector, four interleaved float64 sums (chosen) | 0.148 ms | 4 bytes | Slowest |
+
+The guess that a quarter of the multiplications would make the last option the fastest was wrong: its strided,
+converting sums cost more than a BLAS call. It stays because its own error is negligible on every machine, which keeps the
+tolerance simple, and because 400 fingerprints take only 60 ms of CPU time per step.
+
+The signs come from SHAKE-256. NumPy's `Generator` does not promise the same stream across versions, and an audit may run
+years later.
+
+## Tolerance
+
+Storing a weight rounds it by at most 2^-24 of its value. With random signs, Hoeffding's inequality bounds the projected
+error by 8 x 2^-24 x the norm of the weights, except with probability 3e-14. Summing n updates adds n more roundings. Their
+worst case, n x the total of the updates' norms, exceeds a whole update at 2,000 members, so the tolerance uses sqrt(n): an
+assumption of independent errors, not a proof.
+
+Synthetic updates of about the size of a clipped two-sample visit, partly correlated, summed serially; five steps per row:
+
+| Applied updates | Largest honest residual | Tolerance | Worst-case summation term (rejected) | One update: median, smallest |
+| --- | --- | --- | --- | --- |
+| 4 | 9.0e-7 | 1.3e-5 | 4.5e-8 | 6.1e-3, 2.5e-3 |
+| 400 | 9.5e-7 | 4.2e-5 | 6.0e-4 | 6.2e-3, 7.8e-4 |
+| 2,000 | 4.6e-6 | 3.4e-4 | 1.5e-2 | 5.9e-3, 6.6e-4 |
+
+An update below the tolerance is not detected: at 400 members, one with less than about 1% of the typical norm. A step without
+applied entries has no rounding, so its weights are compared exactly.

@@ -1,0 +1,118 @@
+"""guildhall payout: payment files, statements and the record of transfers for a settled month."""
+
+from pathlib import Path
+from typing import Annotated
+
+import rich
+import typer
+from rich.table import Column, Table
+from rich.text import Text
+
+from guildhall.accounting.money import format_amount
+from guildhall.accounting.reports import format_payments, format_statement, list_payments
+from guildhall.accounting.settlement import Payout
+from guildhall.cli.connection import MemberOption, pass_client, resolve_member_id
+from guildhall.cli.month import MonthArgument, get_currency
+from guildhall.client import Client
+from guildhall.durable_files import write_file_atomically
+from guildhall.errors import InvalidInputError
+
+app = typer.Typer(add_completion=False, no_args_is_help=True, help="Pay the amounts of a settled month.")
+
+MembersOption = Annotated[list[str] | None, typer.Option("--member", help="Member identifier; repeatable.")]
+
+
+@app.command("list")
+@pass_client
+def list_payouts(client: Client, month: MonthArgument) -> None:
+    """Show whether each positive amount is unpaid, requested by its member, or paid."""
+    currency, payouts = get_currency(client), client.list_payouts(month)
+    table = Table(*(Column(name, overflow="fold") for name in ("Member", "Amount", "State", "Reference")))
+    for payment in list_payments(client.get_settlement(month), payouts):
+        unpaid_state = "requested" if payment in payouts else "unpaid"
+        table.add_row(
+            payment.member_id,
+            format_amount(payment.amount_cents, currency),
+            "paid" if payment.is_paid else unpaid_state,
+            Text(payment.payment_reference or ""),
+        )
+    rich.print(table)
+
+
+@app.command("request")
+@pass_client
+def request_payout(client: Client, month: MonthArgument, member_id: MemberOption = None) -> None:
+    """As a member, request your settled amount. Repeating the request has no further effect."""
+    payout = client.request_payout(month, resolve_member_id(client, member_id))
+    print(f"{payout.payout_id}: {format_amount(payout.amount_cents, get_currency(client))}")
+
+
+@app.command("export")
+@pass_client
+def export_payments(
+    client: Client,
+    month: MonthArgument,
+    output_file: Annotated[Path, typer.Argument(dir_okay=False, help="The CSV file to write.")],
+    include_paid: Annotated[bool, typer.Option("--include-paid", help="Also list paid amounts.")] = False,
+) -> None:
+    """Write the amounts that remain to be paid as CSV."""
+    currency, payments = get_currency(client), _fetch_payments(client, month, include_paid)
+    output_file.parent.mkdir(parents=True, exist_ok=True)
+    write_file_atomically(output_file, format_payments(payments, currency))
+    print(f"Wrote {_summarize_payments(payments, currency)} to {output_file}.")
+
+
+@app.command("statements")
+@pass_client
+def write_statements(
+    client: Client,
+    month: MonthArgument,
+    output_directory: Annotated[
+        Path, typer.Argument(file_okay=False, help="Receives MONTH-MEMBER.csv files.")
+    ],
+    member_ids: MembersOption = None,
+) -> None:
+    """Write one CSV file per member that traces its amount to the month's steps."""
+    settlement = client.get_settlement(month)
+    selected_ids = _validate_member_ids(client, member_ids) if member_ids else list(settlement.amounts)
+    output_directory.mkdir(parents=True, exist_ok=True)
+    for member_id in selected_ids:
+        entries = client.iterate_entries(member_id, settlement.start_step, settlement.end_step)
+        path = output_directory / f"{month}-{member_id}.csv"
+        write_file_atomically(path, format_statement(settlement, member_id, entries))
+        print(path)
+
+
+@app.command("mark-paid")
+@pass_client
+def mark_paid(
+    client: Client,
+    month: MonthArgument,
+    reference: Annotated[str, typer.Option(help="The bank's reference of the transfer or batch.")],
+    member_ids: MembersOption = None,
+    all_unpaid: Annotated[bool, typer.Option("--all", help="Every amount that is still unpaid.")] = False,
+) -> None:
+    """Record completed transfers. This cannot be undone; an interrupted run can be repeated."""
+    if bool(member_ids) == all_unpaid:
+        raise InvalidInputError("pass either --member or --all")
+    if member_ids:
+        selected_ids = _validate_member_ids(client, member_ids)
+    else:
+        selected_ids = [payment.member_id for payment in _fetch_payments(client, month, include_paid=False)]
+    payments = [client.mark_paid(month, member_id, reference) for member_id in selected_ids]
+    print(f"Marked {_summarize_payments(payments, get_currency(client))} as paid.")
+
+
+def _fetch_payments(client: Client, month: str, include_paid: bool) -> list[Payout]:
+    payments = list_payments(client.get_settlement(month), client.list_payouts(month))
+    return [payment for payment in payments if include_paid or not payment.is_paid]
+
+
+def _validate_member_ids(client: Client, member_ids: list[str]) -> list[str]:
+    """Return member_ids without repetitions. Raises NotFoundError for an unknown one, before any write."""
+    return [client.get_member(member_id).member_id for member_id in dict.fromkeys(member_ids)]
+
+
+def _summarize_payments(payments: list[Payout], currency: str) -> str:
+    total = format_amount(sum(payment.amount_cents for payment in payments), currency)
+    return f"{len(payments)} payment{'' if len(payments) == 1 else 's'} totaling {total}"
