@@ -3,18 +3,18 @@
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Self, TypeVar
+from urllib.parse import quote
 
 import httpx
 import msgspec
 
 from guildhall import schemas
 from guildhall.accounting.events import TokenRole
-from guildhall.accounting.manifest import Identifier, RetentionPolicy, Sha256, TrainingPolicy
+from guildhall.accounting.manifest import RetentionPolicy, TrainingPolicy
 from guildhall.accounting.months import Month, parse_month
 from guildhall.accounting.profiles import Profile, Rule
 from guildhall.accounting.settlement import Payout, Settlement
 from guildhall.data.examples import Example
-from guildhall.errors import InvalidInputError
 from guildhall.transport.http import FailoverSession, QueryValue
 
 T = TypeVar("T")
@@ -212,7 +212,7 @@ class Client:
         return self._call("POST", "/tokens", schemas.IssuedToken, schemas.TokenRequest(role, member_id))
 
     def revoke_token(self, token_sha256: str) -> None:
-        path = f"/v1/tokens/{_validate_segment('token_sha256', token_sha256, Sha256)}"
+        path = f"/v1/tokens/{quote(token_sha256, safe='')}"
         self._session.send_request(
             "DELETE", path, httpx.Response.read, query={}, timeout_seconds=REQUEST_TIMEOUT_SECONDS
         )
@@ -239,8 +239,8 @@ class Client:
     def list_payouts(self, month: str) -> list[Payout]:
         return self._call("GET", f"{_get_month_path(month)}/payouts", list[Payout])
 
-    def request_payout(self, month: str, member_id: str) -> Payout:
-        return self._call("POST", _get_payout_path(month, member_id), Payout)
+    def request_payout(self, month: str, member_id: str) -> schemas.PayoutReceipt:
+        return self._call("POST", _get_payout_path(month, member_id), schemas.PayoutReceipt)
 
     def mark_paid(self, month: str, member_id: str, payment_reference: str) -> Payout:
         path = f"{_get_payout_path(month, member_id)}/payment"
@@ -272,25 +272,16 @@ class Client:
         )
 
 
-def _validate_segment(name: str, value: str, value_type: object = Identifier) -> str:
-    """Return value, refusing one that would change the structure of a URL."""
-    try:
-        msgspec.convert(value, value_type)
-    except msgspec.ValidationError as error:
-        raise InvalidInputError(f"{name}={value!r} is invalid: {error}") from error
-    return value
-
-
 def _get_member_path(member_id: str) -> str:
-    return f"/members/{_validate_segment('member_id', member_id)}"
+    return f"/members/{schemas.validate_identifier('member_id', member_id)}"
 
 
 def _get_node_path(member_id: str, node_id: str) -> str:
-    return f"{_get_member_path(member_id)}/nodes/{_validate_segment('node_id', node_id)}"
+    return f"{_get_member_path(member_id)}/nodes/{schemas.validate_identifier('node_id', node_id)}"
 
 
 def _get_skill_path(name: str) -> str:
-    return f"/skills/{_validate_segment('skill', name)}"
+    return f"/skills/{schemas.validate_identifier('skill', name)}"
 
 
 def _get_month_path(month: str) -> str:
@@ -299,4 +290,4 @@ def _get_month_path(month: str) -> str:
 
 
 def _get_payout_path(month: str, member_id: str) -> str:
-    return f"{_get_month_path(month)}/payouts/{_validate_segment('member_id', member_id)}"
+    return f"{_get_month_path(month)}/payouts/{schemas.validate_identifier('member_id', member_id)}"

@@ -2,6 +2,7 @@
 
 from typing import Annotated, Literal
 
+import msgspec
 from msgspec import Meta, Struct
 
 from guildhall.accounting.events import TokenRole
@@ -9,6 +10,7 @@ from guildhall.accounting.manifest import Identifier, Manifest, RetentionPolicy,
 from guildhall.accounting.profiles import Rules
 from guildhall.config import Endpoint
 from guildhall.data.examples import Example
+from guildhall.errors import InvalidInputError
 
 MAX_PAGE_SIZE = 1000
 MAX_PROBE_SAMPLES = 4096
@@ -18,6 +20,18 @@ RECOMMENDED_PROBE_SAMPLES = 256
 
 Count = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 CertificateRequestPem = Annotated[str, Meta(max_length=4096)]
+
+
+def validate_identifier(name: str, value: str) -> str:
+    """Return value. Raises InvalidInputError, with the parameter's name, unless it is an Identifier."""
+    try:
+        msgspec.convert(value, Identifier)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(
+            f"{name}={value!r} must have 1 to 63 lower-case letters, digits, '.', '_' or '-', "
+            "and start with a letter or digit"
+        ) from error
+    return value
 
 
 class RequestBody(Struct, frozen=True, forbid_unknown_fields=True):
@@ -99,6 +113,7 @@ class ReplicaHealth(Struct, frozen=True, kw_only=True):
     storage_bytes: int | None = None
     seconds_until_full: float | None = None
     pause_reason: str | None = None
+    pending_repair_count: int | None = None
 
 
 class WorkerHealth(Struct, frozen=True):
@@ -110,6 +125,8 @@ class ClusterHealth(Struct, frozen=True, kw_only=True):
     status: ClusterStatus
     replicas: list[ReplicaHealth]
     workers: list[WorkerHealth]
+    connected_agent_count: int
+    enrolled_node_count: int
 
 
 class ServerHealth(Struct, frozen=True):
@@ -221,6 +238,13 @@ class ProfileReceipt(Struct, frozen=True):
 
     version: int
     effective_step: int
+
+
+class PayoutReceipt(Struct, frozen=True):
+    payout_id: str
+    month: str
+    member_id: str
+    amount_cents: int
 
 
 class NodeInfo(Struct, frozen=True, kw_only=True):

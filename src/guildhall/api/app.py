@@ -1,0 +1,57 @@
+"""Assembles the ASGI application."""
+
+import inspect
+
+from fastapi import FastAPI, Response
+
+from guildhall.api.context import Services
+from guildhall.api.dispatch import create_endpoint, encode_unavailability, start_deadline
+from guildhall.api.openapi import HEALTH_PATH, create_openapi_document
+from guildhall.api.responses import add_error_handlers, encode_result
+from guildhall.api.routes import cluster, credit, datasets, members, models, months, profiles, tokens
+from guildhall.errors import UnavailableError
+from guildhall.schemas import ServerHealth
+
+GROUPS = [module.group for module in (cluster, models, credit, profiles, datasets, members, tokens, months)]
+OPERATIONS = [operation for group in GROUPS for operation in group.operations]
+DESCRIPTION = (
+    "Reads are linearizable on every server; one that has no current answer returns 503. "
+    "Step t turns model version t into t + 1. Scores are integers in units of 1e-9 validation loss."
+)
+
+
+def create_app(services: Services) -> FastAPI:
+    # Without openapi_url FastAPI serves no documentation pages, which would load scripts from other hosts.
+    app = FastAPI(title="Guildhall", version="1", description=DESCRIPTION, openapi_url=None)
+    add_error_handlers(app)
+    for group in GROUPS:
+        for operation in group.operations:
+            app.add_api_route(
+                operation.path,
+                create_endpoint(services, operation),
+                methods=[operation.method],
+                name=operation.handler.__name__,
+                operation_id=operation.handler.__name__,
+                description=inspect.getdoc(operation.handler),
+                tags=[group.tag],
+            )
+    _add_public_routes(app, services)
+    return app
+
+
+def _add_public_routes(app: FastAPI, services: Services) -> None:
+    @app.get(HEALTH_PATH, operation_id="check_health", tags=[cluster.group.tag])
+    async def check_health() -> Response:
+        """Succeed if this server can give current answers. Needs no token; for load balancers."""
+        try:
+            async with start_deadline(services):
+                await services.ledger.metadata.read_view()
+        except (UnavailableError, TimeoutError) as error:
+            return encode_unavailability(services, error)
+        return encode_result(ServerHealth("ok"))
+
+    document = create_openapi_document(app, OPERATIONS)
+
+    @app.get("/openapi.json")
+    async def get_openapi_document() -> Response:
+        return encode_result(document)

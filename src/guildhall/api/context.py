@@ -1,0 +1,44 @@
+"""What a request handler works with."""
+
+from dataclasses import dataclass
+
+from guildhall.accounting.events import Change, Event, TokenIssued
+from guildhall.api.monitor import ReplicaMonitor
+from guildhall.api.rate_limits import RateLimiter
+from guildhall.api.reader import LedgerReader
+from guildhall.config import Topology
+from guildhall.ledger.client import LedgerClient
+from guildhall.ledger.metadata import LedgerView
+from guildhall.transport.certificates import Authority
+
+
+class Services:
+    """The objects that all requests of one server share."""
+
+    def __init__(self, ledger: LedgerClient, topology: Topology, agent_authority: Authority) -> None:
+        self.ledger = ledger
+        self.topology = topology
+        self.agent_authority = agent_authority
+        self.reader = LedgerReader(ledger.replicas)
+        self.monitor = ReplicaMonitor(ledger.replicas)
+        self.rate_limiter = RateLimiter()
+
+
+@dataclass
+class RequestContext:
+    services: Services
+    caller: TokenIssued
+    # The linearizable read that authenticated caller. A read request answers from it.
+    view: LedgerView
+
+    @property
+    def ledger(self) -> LedgerClient:
+        return self.services.ledger
+
+    async def append_change(self, change: Change) -> Event:
+        return await self.ledger.metadata.append_change(change)
+
+    async def refresh_view(self) -> LedgerView:
+        """Advance view past this request's own write, or past the concurrent write that refused it."""
+        self.view = await self.ledger.metadata.read_view()
+        return self.view

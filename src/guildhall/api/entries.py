@@ -1,0 +1,54 @@
+"""The JSON form of ledger entries."""
+
+from collections.abc import Iterable
+
+from guildhall.accounting.control import Member
+from guildhall.accounting.entries import Entries, Reason, Status
+from guildhall.schemas import Entry, Visit
+
+_STATUS_NAMES = {status.value: status.name.lower() for status in Status}
+_REASON_NAMES = {reason.value: reason.name.lower() for reason in Reason if reason != Reason.NONE}
+_VERDICT_COLUMNS = ["status", "reason", "profile_version", "score", "rule_index", "measurement"]
+_PATH_COLUMNS = ["node_index", "sample_start", "sample_count", "attempt"]
+
+
+def describe_entries(entries: Entries, origins: Iterable[tuple[int, Member, str]]) -> list[Entry]:
+    """origins has the step, the member and the worker name of each row of entries."""
+    columns = (
+        entries[_VERDICT_COLUMNS].tolist(),
+        entries[_PATH_COLUMNS].tolist(),
+        entries["fingerprint"].tolist(),
+    )
+    described = []
+    for (step, member, worker), verdict, path, fingerprint in zip(origins, *columns, strict=True):
+        status, reason, profile_version, score, rule_index, measurement = verdict
+        entry = Entry(
+            step=step,
+            member_id=member.member_id,
+            status=_STATUS_NAMES[status],
+            reason=_REASON_NAMES.get(reason),
+            profile_version=profile_version,
+            score=score,
+            path=_describe_path(member, worker, *path),
+            fingerprint=fingerprint if status == Status.APPLIED else None,
+            rule_index=rule_index if status == Status.VETOED else None,
+            measurement=measurement if status == Status.VETOED else None,
+        )
+        described.append(entry)
+    return described
+
+
+def _describe_path(
+    member: Member, worker: str, node_index: int, sample_start: int, sample_count: int, attempt: int
+) -> tuple[Visit, ...]:
+    if sample_count == 0:
+        return ()
+    visit = Visit(
+        node_id=next(node.node_id for node in member.nodes.values() if node.index == node_index),
+        node_index=node_index,
+        sample_start=sample_start,
+        sample_count=sample_count,
+        attempt=attempt,
+        worker=worker,
+    )
+    return (visit,)

@@ -1,0 +1,27 @@
+"""The entry point of an API server, which keeps no state of its own."""
+
+import asyncio
+
+from guildhall.api.app import create_app
+from guildhall.api.context import Services
+from guildhall.api.server import serve_https
+from guildhall.config import ApiConfig
+from guildhall.ledger.client import LedgerClient
+from guildhall.metrics import start_metrics_server
+from guildhall.runtime import configure_process, run_until_signal
+from guildhall.transport.certificates import Authority
+
+
+def run_api(config: ApiConfig) -> None:
+    """Serve the API until SIGTERM or SIGINT."""
+    configure_process(config.name)
+    start_metrics_server(config)
+    run_until_signal(serve_api(config))
+
+
+async def serve_api(config: ApiConfig) -> None:
+    agent_authority = Authority.load(config.agent_ca_file, config.agent_ca_key_file)
+    async with LedgerClient(config.topology, config.tls) as ledger, asyncio.TaskGroup() as tasks:
+        services = Services(ledger, config.topology, agent_authority)
+        tasks.create_task(services.monitor.poll_statuses())
+        await serve_https(create_app(services), config.listen_host, config.port, config.tls)

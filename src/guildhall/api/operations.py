@@ -1,0 +1,74 @@
+"""The declaration of endpoints. FastAPI parses path and query parameters; bodies are msgspec types."""
+
+import inspect
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from typing import Annotated, Any, TypeVar
+
+from fastapi import Path, Query
+
+from guildhall.api.access import Roles
+from guildhall.api.rate_limits import RequestKind
+
+Handler = TypeVar("Handler", bound=Callable[..., Awaitable[Any]])
+
+DEFAULT_MAX_BODY_BYTES = 64 << 10
+# Leaves room for arithmetic on a step number within 64 bits.
+MAX_NUMBER = 2**53
+PathNumber = Annotated[int, Path(ge=0, le=MAX_NUMBER)]
+QueryNumber = Annotated[int, Query(ge=0, le=MAX_NUMBER)]
+
+
+@dataclass(frozen=True)
+class Operation:
+    """One endpoint. handler takes context, optionally body, and the path and query parameters.
+
+    A token that belongs to a member is refused when the parameter member_id names another member.
+    """
+
+    method: str
+    path: str
+    roles: Roles
+    kind: RequestKind
+    max_body_bytes: int
+    handler: Callable[..., Awaitable[Any]]
+
+    @property
+    def body_type(self) -> Any:
+        """None for an operation without a request body."""
+        return self.handler.__annotations__.get("body")
+
+    @property
+    def result_type(self) -> Any:
+        """A type that msgspec encodes as JSON, None for no content, or bytes or AsyncIterator[bytes]."""
+        return self.handler.__annotations__["return"]
+
+    def list_url_parameters(self) -> list[inspect.Parameter]:
+        parameters = inspect.signature(self.handler).parameters
+        return [parameter for name, parameter in parameters.items() if name not in ("context", "body")]
+
+
+class OperationGroup:
+    """The operations under one OpenAPI tag."""
+
+    def __init__(self, tag: str) -> None:
+        self.tag = tag
+        self.operations: list[Operation] = []
+
+    def add_operation(
+        self,
+        method: str,
+        path: str,
+        roles: Roles,
+        *,
+        is_bulk: bool = False,
+        max_body_bytes: int = DEFAULT_MAX_BODY_BYTES,
+    ) -> Callable[[Handler], Handler]:
+        """Return a decorator that registers a handler. is_bulk selects the long deadline and a lower rate."""
+        kind: RequestKind = "bulk" if is_bulk else "read" if method == "GET" else "write"
+
+        def register_handler(handler: Handler) -> Handler:
+            self.operations.append(Operation(method, path, roles, kind, max_body_bytes, handler))
+            return handler
+
+        return register_handler

@@ -1,0 +1,91 @@
+"""Cached reads of the committed prefix that a view identifies."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from guildhall.accounting.balances import Balances
+from guildhall.accounting.entries import Entries, Status, decode_entries
+from guildhall.accounting.epochs import get_generation
+from guildhall.accounting.events import ProfileEdited
+from guildhall.accounting.profiles import Profile
+from guildhall.accounting.records import StepRecord, compute_sha256, decode_record
+from guildhall.api.cache import LoadingCache
+from guildhall.errors import NotFoundError
+from guildhall.ledger.metadata import LedgerView
+from guildhall.ledger.replica_client import ReplicaClient
+from guildhall.schemas import HistoryPoint
+
+
+@dataclass(frozen=True)
+class CommittedStep:
+    hash: str
+    record: StepRecord
+    entries: Entries
+
+
+class LedgerReader:
+    def __init__(self, replicas: ReplicaClient) -> None:
+        self._replicas = replicas
+        self._steps: LoadingCache[CommittedStep] = LoadingCache(max_size=128)
+        self._balances: LoadingCache[Balances] = LoadingCache(max_size=8)
+        self._history_points: LoadingCache[HistoryPoint] = LoadingCache(max_size=4096)
+
+    async def get_step(self, view: LedgerView, step: int) -> CommittedStep:
+        """Step -1 is the genesis record. Raises NotFoundError for a step that view does not include."""
+
+        async def load_step() -> CommittedStep:
+            [data] = await self._replicas.get_records(view.head, step, step + 1)
+            record = decode_record(data)
+            return CommittedStep(compute_sha256(data), record, decode_entries(record.entries))
+
+        return await self._steps.get_value(_get_step_key(view, step), load_step)
+
+    async def get_history_point(self, view: LedgerView, version: int) -> HistoryPoint:
+        async def load_point() -> HistoryPoint:
+            step = await self.get_step(view, version - 1)
+            counts = np.bincount(step.entries["status"], minlength=len(Status)).tolist()
+            return HistoryPoint(
+                version=version,
+                timestamp=step.record.timestamp,
+                validation_loss=step.record.validation_loss,
+                applied_count=counts[Status.APPLIED],
+                vetoed_count=counts[Status.VETOED],
+                skipped_count=counts[Status.SKIPPED],
+            )
+
+        return await self._history_points.get_value(_get_step_key(view, version - 1), load_point)
+
+    async def get_balances(self, view: LedgerView) -> Balances:
+        head = view.head
+        return await self._balances.get_value(
+            head.hash, lambda: self._replicas.get_balances(head, head.model_version)
+        )
+
+    async def get_profile(self, view: LedgerView, member_id: str, version: int) -> Profile:
+        current = view.control.get_member(member_id).profile
+        if version == current.version:
+            return current
+        if version > current.version:
+            raise NotFoundError(
+                f"member_id={member_id!r} has no profile version={version}; the latest is {current.version}"
+            )
+        for event in view.pending_events:
+            edit = event.change
+            if isinstance(edit, ProfileEdited) and (edit.member_id, edit.version) == (member_id, version):
+                return Profile(version, edit.rules, event.effective_step)
+        return await self._replicas.get_profile(view.head, member_id, version)
+
+
+def require_committed_step(view: LedgerView, step: int) -> None:
+    if step >= view.head.model_version:
+        raise NotFoundError(
+            f"step={step}, which creates model version {step + 1}, is not committed; "
+            f"the latest model version is {view.head.model_version}"
+        )
+
+
+def _get_step_key(view: LedgerView, step: int) -> tuple[int, int]:
+    """A restore from a backup starts a new generation, in which a step number can have another record."""
+    require_committed_step(view, step)
+    return get_generation(view.epoch), step

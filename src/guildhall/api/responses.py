@@ -1,0 +1,68 @@
+"""Encoding of handlers' results and of errors as HTTP responses."""
+
+import logging
+from collections.abc import AsyncIterator, Mapping
+from http import HTTPStatus
+
+import msgspec
+from fastapi import FastAPI, Request, Response
+from fastapi.exceptions import RequestValidationError
+from fastapi.responses import StreamingResponse
+from starlette.exceptions import HTTPException
+
+from guildhall.errors import GuildhallError
+from guildhall.problems import PROBLEM_MEDIA_TYPE, Problem, get_http_status
+
+logger = logging.getLogger(__name__)
+
+JSON_MEDIA_TYPE = "application/json"
+BINARY_MEDIA_TYPE = "application/octet-stream"
+MAX_DETAIL_LENGTH = 2000
+
+# A cached response would be a stale read.
+_COMMON_HEADERS = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff"}
+_HEADERS_BY_STATUS = {
+    401: {"WWW-Authenticate": "Bearer"},
+    429: {"Retry-After": "1"},
+    503: {"Retry-After": "1"},
+}
+
+
+def encode_result(result: object) -> Response:
+    if result is None:
+        return Response(status_code=204, headers=_COMMON_HEADERS)
+    if isinstance(result, bytes):
+        return Response(result, headers=_COMMON_HEADERS, media_type=BINARY_MEDIA_TYPE)
+    if isinstance(result, AsyncIterator):
+        return StreamingResponse(result, headers=_COMMON_HEADERS, media_type=BINARY_MEDIA_TYPE)
+    return Response(msgspec.json.encode(result), headers=_COMMON_HEADERS, media_type=JSON_MEDIA_TYPE)
+
+
+def encode_error(error: Exception) -> Response:
+    if isinstance(error, HTTPException):
+        return encode_problem(error.status_code, error.detail, error.headers)
+    if isinstance(error, RequestValidationError):
+        details = (f"{item['loc'][-1]}={item['input']!r}: {item['msg']}" for item in error.errors())
+        return encode_problem(422, "; ".join(details))
+    if not isinstance(error, GuildhallError):
+        return encode_problem(500, "unexpected error; the server's log has the traceback")
+    status = get_http_status(error)
+    if status == 500:
+        logger.error("request failed", exc_info=error)
+    return encode_problem(status, str(error))
+
+
+def encode_problem(status: int, detail: str, headers: Mapping[str, str] | None = None) -> Response:
+    problem = Problem(title=HTTPStatus(status).phrase, status=status, detail=detail[:MAX_DETAIL_LENGTH])
+    all_headers = {**_COMMON_HEADERS, **_HEADERS_BY_STATUS.get(status, {}), **(headers or {})}
+    return Response(msgspec.json.encode(problem), status, all_headers, PROBLEM_MEDIA_TYPE)
+
+
+def add_error_handlers(app: FastAPI) -> None:
+    """Give the errors that FastAPI itself raises, and unexpected ones, a problem body."""
+
+    async def handle_error(_: Request, error: Exception) -> Response:
+        return encode_error(error)
+
+    for error_type in (HTTPException, RequestValidationError, Exception):
+        app.add_exception_handler(error_type, handle_error)

@@ -1,0 +1,101 @@
+"""The state of the cluster, and the operator's controls over training."""
+
+from guildhall import schemas
+from guildhall.accounting import events
+from guildhall.accounting.manifest import RetentionPolicy, TrainingPolicy
+from guildhall.api.access import ALL_ROLES, READERS
+from guildhall.api.context import RequestContext
+from guildhall.api.operations import OperationGroup
+from guildhall.ledger.replica_messages import ReplicaStatus
+
+group = OperationGroup("cluster")
+
+
+@group.add_operation("GET", "/v1/status", READERS)
+async def get_status(context: RequestContext) -> schemas.ClusterStatus:
+    """Return the committed model version, the open month and the leader, all from one ledger revision."""
+    view = context.view
+    return schemas.ClusterStatus(
+        model_version=view.head.model_version,
+        open_month=view.open_month,
+        leader=view.leader,
+        steps_in_flight=view.steps_in_flight,
+        epoch=view.epoch,
+        is_paused=view.control.is_paused,
+        pause_reason=view.leader_status.pause_reason,
+    )
+
+
+@group.add_operation("GET", "/v1/health", READERS)
+async def get_health(context: RequestContext) -> schemas.ClusterHealth:
+    """Return the replicas as this server last polled them, and the workers as the leader last reported."""
+    services, leader_status = context.services, context.view.leader_status
+    return schemas.ClusterHealth(
+        status=await get_status(context),
+        replicas=[
+            _describe_replica(replica.name, services.monitor.statuses.get(replica.name))
+            for replica in services.topology.replicas
+        ],
+        workers=[
+            schemas.WorkerHealth(worker.name, worker.name in leader_status.live_workers)
+            for worker in services.topology.workers
+        ],
+        connected_agent_count=leader_status.agent_count,
+        enrolled_node_count=sum(
+            bool(node.certificate_serials)
+            for member in context.view.control.list_enrolled_members()
+            for node in member.nodes.values()
+        ),
+    )
+
+
+@group.add_operation("GET", "/v1/cooperative", ALL_ROLES)
+async def get_cooperative(context: RequestContext) -> schemas.Cooperative:
+    """Return the cooperative's manifest and policies, and the workers to which agents connect."""
+    control = context.view.control
+    return schemas.Cooperative(
+        manifest=control.manifest,
+        policy=control.policy,
+        retention=control.retention,
+        validation_set=control.validation_set,
+        member_count=len(control.list_enrolled_members()),
+        workers=context.services.topology.workers,
+    )
+
+
+@group.add_operation("PUT", "/v1/training/pause", ("operator",))
+async def set_paused(context: RequestContext, body: schemas.PauseState) -> schemas.PauseState:
+    """Pause or resume training. Steps that are in flight still commit."""
+    if body.is_paused != context.view.control.is_paused:
+        await context.append_change(events.PauseChanged(body.is_paused))
+    return body
+
+
+@group.add_operation("PUT", "/v1/training/policy", ("operator",))
+async def set_policy(context: RequestContext, body: TrainingPolicy) -> TrainingPolicy:
+    """Replace the training policy from the next step that begins. An omitted field takes its default."""
+    if body != context.view.control.policy:
+        await context.append_change(events.PolicyChanged(body))
+    return body
+
+
+@group.add_operation("PUT", "/v1/training/retention", ("operator",))
+async def set_retention(context: RequestContext, body: RetentionPolicy) -> RetentionPolicy:
+    """Replace the retention policy. Replicas permanently delete the model versions that it does not keep."""
+    if body != context.view.control.retention:
+        await context.append_change(events.RetentionChanged(body))
+    return body
+
+
+def _describe_replica(name: str, status: ReplicaStatus | None) -> schemas.ReplicaHealth:
+    if status is None:
+        return schemas.ReplicaHealth(name=name, is_reachable=False)
+    return schemas.ReplicaHealth(
+        name=name,
+        is_reachable=True,
+        model_version=status.model_version,
+        storage_bytes=status.storage_bytes,
+        seconds_until_full=status.seconds_until_full,
+        pause_reason=status.pause_reason,
+        pending_repair_count=status.pending_repair_count,
+    )

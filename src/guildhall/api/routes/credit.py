@@ -1,0 +1,92 @@
+"""Steps, entries and balances."""
+
+from typing import Annotated
+
+from fastapi import Query
+
+from guildhall import schemas
+from guildhall.accounting.months import get_month_of_step
+from guildhall.api.access import READERS, STAFF
+from guildhall.api.context import RequestContext
+from guildhall.api.entries import describe_entries
+from guildhall.api.operations import OperationGroup, PathNumber, QueryNumber
+from guildhall.api.reader import CommittedStep
+
+group = OperationGroup("credit")
+
+
+@group.add_operation("GET", "/v1/members/{member_id}/balance", READERS)
+async def get_balance(context: RequestContext, member_id: str) -> schemas.Balance:
+    """Return the member's credit and penalty over all committed steps."""
+    member = context.view.control.get_member(member_id)
+    balances = await context.services.reader.get_balances(context.view)
+    return schemas.Balance(*balances.get_totals(member.index), context.view.head.model_version)
+
+
+@group.add_operation("GET", "/v1/balances", STAFF)
+async def get_balances(context: RequestContext) -> schemas.BalanceTable:
+    """Return every member's credit and penalty at one model version."""
+    balances = await context.services.reader.get_balances(context.view)
+    totals = {
+        member_id: schemas.Totals(*balances.get_totals(member.index))
+        for member_id, member in context.view.control.members.items()
+    }
+    return schemas.BalanceTable(context.view.head.model_version, totals)
+
+
+@group.add_operation("GET", "/v1/members/{member_id}/entries", READERS)
+async def get_entries(
+    context: RequestContext,
+    member_id: str,
+    start_step: QueryNumber = 0,
+    limit: Annotated[int, Query(ge=1, le=schemas.MAX_PAGE_SIZE)] = 100,
+) -> schemas.EntryPage:
+    """Return the member's first limit entries from start_step on, in step order."""
+    member, head = context.view.control.get_member(member_id), context.view.head
+    if start_step >= head.model_version:
+        return schemas.EntryPage(model_version=head.model_version, entries=[], next_step=None)
+    steps, entries, workers = await context.ledger.replicas.get_member_entries(
+        head, member.index, start_step, limit
+    )
+    origins = ((step, member, worker) for step, worker in zip(steps, workers, strict=True))
+    has_next_page = len(steps) == limit and steps[-1] + 1 < head.model_version
+    return schemas.EntryPage(
+        model_version=head.model_version,
+        entries=describe_entries(entries, origins),
+        next_step=steps[-1] + 1 if has_next_page else None,
+    )
+
+
+@group.add_operation("GET", "/v1/steps/{step}", READERS)
+async def get_step(context: RequestContext, step: PathNumber) -> schemas.Step:
+    """Return a step, or 404 until it is committed. A member receives only its own entry."""
+    committed = await context.services.reader.get_step(context.view, step)
+    record = committed.record
+    return schemas.Step(
+        step=step,
+        hash=committed.hash,
+        parent_hash=record.parent_hash,
+        month=get_month_of_step(context.view.months, step).month,
+        scoring=record.scoring,
+        epoch=record.epoch,
+        timestamp=record.timestamp,
+        batch_size=record.batch_size,
+        learning_rate=record.learning_rate,
+        validation_set=record.validation_set,
+        validation_loss=record.validation_loss,
+        weights_sha256=record.weights_sha256,
+        entries=_list_visible_entries(context, committed),
+    )
+
+
+def _list_visible_entries(context: RequestContext, committed: CommittedStep) -> list[schemas.Entry]:
+    control, entries = context.view.control, committed.entries
+    if context.caller.member_id is not None:
+        entries = entries[entries["member_index"] == control.get_member(context.caller.member_id).index]
+    members, workers = list(control.members.values()), dict(enumerate(committed.record.workers))
+    origins = (
+        # The worker_index of an entry without a visit has no meaning.
+        (committed.record.step, members[member_index], workers.get(worker_index, ""))
+        for member_index, worker_index in entries[["member_index", "worker_index"]].tolist()
+    )
+    return describe_entries(entries, origins)

@@ -1,0 +1,119 @@
+"""Membership, and the certificates of members' nodes."""
+
+import contextlib
+
+import msgspec
+
+from guildhall import schemas
+from guildhall.accounting.control import Member, Node
+from guildhall.accounting.events import MemberAdmitted, MemberRemoved, NodeEnrolled
+from guildhall.api.access import PROFILE_READERS, READERS, STAFF
+from guildhall.api.context import RequestContext
+from guildhall.api.operations import OperationGroup, PathNumber
+from guildhall.api.reader import require_committed_step
+from guildhall.errors import ConflictError, NotFoundError
+
+group = OperationGroup("members")
+
+
+@group.add_operation("GET", "/v1/members", STAFF)
+async def list_members(context: RequestContext) -> list[schemas.MemberInfo]:
+    """List the members in admission order, departed ones included."""
+    return [_describe_member(member) for member in context.view.control.members.values()]
+
+
+@group.add_operation("GET", "/v1/members/{member_id}", READERS)
+async def get_member(context: RequestContext, member_id: str) -> schemas.MemberInfo:
+    """Describe a member and its nodes."""
+    return _describe_member(context.view.control.get_member(member_id))
+
+
+@group.add_operation("PUT", "/v1/members/{member_id}", ("operator",))
+async def admit_member(context: RequestContext, member_id: str) -> schemas.MemberInfo:
+    """Admit a new member, or readmit a departed one with its profile and nodes. Idempotent."""
+    schemas.validate_identifier("member_id", member_id)
+    return await _change_membership(context, MemberAdmitted(member_id))
+
+
+@group.add_operation("DELETE", "/v1/members/{member_id}", ("operator", "member"))
+async def remove_member(context: RequestContext, member_id: str) -> schemas.MemberInfo:
+    """End a membership. The member's tokens still read its records and request its payouts. Idempotent."""
+    context.view.control.get_member(member_id)
+    return await _change_membership(context, MemberRemoved(member_id))
+
+
+@group.add_operation("GET", "/v1/members/{member_id}/steps/{step}/inputs", PROFILE_READERS, is_bulk=True)
+async def get_step_inputs(context: RequestContext, member_id: str, step: PathNumber) -> schemas.StepInputs:
+    """Return the policy, nodes and rules that a step pinned, with which a member recomputes its entry."""
+    require_committed_step(context.view, step)
+    control = (await context.ledger.replicas.get_state(context.view.head, step + 1)).control
+    member = control.get_member(member_id)
+    return schemas.StepInputs(
+        policy=control.policy, member=_describe_member(member), rules=member.profile.rules
+    )
+
+
+@group.add_operation("POST", "/v1/members/{member_id}/nodes/{node_id}/enrollment", ("enrollment",))
+async def enroll_node(
+    context: RequestContext, member_id: str, node_id: str, body: schemas.EnrollmentRequest
+) -> schemas.NodeCertificate:
+    """Sign a node's public key and consume the enrollment token. Its earlier certificates become invalid."""
+    schemas.validate_identifier("node_id", node_id)
+    certificate = _sign_request(context, member_id, node_id, body.csr_pem)
+    await context.append_change(
+        NodeEnrolled(member_id, node_id, (certificate.serial,), context.caller.token_sha256)
+    )
+    return certificate
+
+
+@group.add_operation("POST", "/v1/members/{member_id}/nodes/{node_id}/certificates", ("member",))
+async def renew_certificate(
+    context: RequestContext, member_id: str, node_id: str, body: schemas.RenewalRequest
+) -> schemas.NodeCertificate:
+    """Issue a new certificate. current_serial stays valid until the next renewal or a revocation."""
+    if body.current_serial not in _get_node(context, member_id, node_id).certificate_serials:
+        raise ConflictError(
+            f"current_serial={body.current_serial!r} is not a valid certificate of node_id={node_id!r}; "
+            "enroll the node again"
+        )
+    certificate = _sign_request(context, member_id, node_id, body.csr_pem)
+    await context.append_change(NodeEnrolled(member_id, node_id, (body.current_serial, certificate.serial)))
+    return certificate
+
+
+@group.add_operation("DELETE", "/v1/members/{member_id}/nodes/{node_id}/certificates", ("operator", "member"))
+async def revoke_node(context: RequestContext, member_id: str, node_id: str) -> schemas.NodeInfo:
+    """Revoke all certificates of a node. Steps that begin afterward do not visit it. Idempotent."""
+    if _get_node(context, member_id, node_id).certificate_serials:
+        await context.append_change(NodeEnrolled(member_id, node_id, certificate_serials=()))
+        await context.refresh_view()
+    return (await get_member(context, member_id)).nodes[node_id]
+
+
+async def _change_membership(
+    context: RequestContext, change: MemberAdmitted | MemberRemoved
+) -> schemas.MemberInfo:
+    # The only conflict is that the member is already in the requested state.
+    with contextlib.suppress(ConflictError):
+        await context.append_change(change)
+    await context.refresh_view()
+    return await get_member(context, change.member_id)
+
+
+def _get_node(context: RequestContext, member_id: str, node_id: str) -> Node:
+    nodes = context.view.control.get_member(member_id).nodes
+    if node_id not in nodes:
+        raise NotFoundError(f"member_id={member_id!r} has no node_id={node_id!r}")
+    return nodes[node_id]
+
+
+def _sign_request(
+    context: RequestContext, member_id: str, node_id: str, csr_pem: str
+) -> schemas.NodeCertificate:
+    """Workers accept the certificate only after the control log lists its serial."""
+    pem, serial = context.services.agent_authority.sign_agent_request(csr_pem, member_id, node_id)
+    return schemas.NodeCertificate(member_id=member_id, node_id=node_id, certificate_pem=pem, serial=serial)
+
+
+def _describe_member(member: Member) -> schemas.MemberInfo:
+    return msgspec.convert(member, schemas.MemberInfo, from_attributes=True)

@@ -1,0 +1,97 @@
+"""Committed model versions and the history of training."""
+
+import itertools
+from collections.abc import AsyncIterator
+from dataclasses import replace
+from typing import Annotated
+
+from fastapi import Query
+
+from guildhall import schemas
+from guildhall.accounting.weights import encode_checkpoint
+from guildhall.api.access import READERS, STAFF, authorize_caller
+from guildhall.api.context import RequestContext
+from guildhall.api.operations import OperationGroup, PathNumber, QueryNumber
+from guildhall.api.reader import require_committed_step
+from guildhall.ledger.export import stream_export
+from guildhall.ledger.recovery import load_training_state
+
+group = OperationGroup("models")
+
+MAX_HISTORY_POINTS = 512
+# The number of latest steps over which the step rate is measured.
+RATE_WINDOW_STEPS = 20
+
+
+@group.add_operation("GET", "/v1/models/latest", READERS)
+async def get_latest_model(context: RequestContext) -> schemas.ModelVersion:
+    """Describe the latest committed model version."""
+    return await get_model(context, context.view.head.model_version)
+
+
+@group.add_operation("GET", "/v1/models/{version}", READERS)
+async def get_model(context: RequestContext, version: PathNumber) -> schemas.ModelVersion:
+    """Describe a committed model version, even one whose weights have expired."""
+    record = (await context.services.reader.get_step(context.view, version - 1)).record
+    return schemas.ModelVersion(version, record.weights_sha256, record.validation_loss)
+
+
+@group.add_operation("GET", "/v1/models/{version}/weights", READERS, is_bulk=True)
+async def download_weights(context: RequestContext, version: PathNumber) -> bytes:
+    """Return the trainable parameters as safetensors, or 410 if the retention policy removed them."""
+    require_committed_step(context.view, version - 1)
+    return await context.ledger.replicas.get_weights(context.view.head, version)
+
+
+@group.add_operation("GET", "/v1/models/{version}/optimizer-state", READERS, is_bulk=True)
+async def download_optimizer_state(context: RequestContext, version: PathNumber) -> bytes:
+    """Return second_moment and cursors as safetensors. cursors is empty for a member."""
+    require_committed_step(context.view, version - 1)
+    _, checkpoint = await load_training_state(context.ledger.replicas, context.view.head, version)
+    if context.caller.role == "member":
+        # The cursors of two versions reveal the paths in other members' entries.
+        checkpoint = replace(checkpoint, cursors=checkpoint.cursors[:0])
+    return encode_checkpoint(checkpoint)
+
+
+@group.add_operation("GET", "/v1/history", READERS, is_bulk=True)
+async def get_history(
+    context: RequestContext, point_count: Annotated[int, Query(ge=2, le=MAX_HISTORY_POINTS)] = 128
+) -> schemas.History:
+    """Return at most point_count model versions from 0 to the latest, and the current step rate."""
+    versions = select_versions(context.view.head.model_version, point_count)
+    points = [await context.services.reader.get_history_point(context.view, version) for version in versions]
+    return schemas.History(points, await _measure_step_rate(context, points[-1]))
+
+
+@group.add_operation("GET", "/v1/export", STAFF, is_bulk=True)
+async def export_ledger(
+    context: RequestContext,
+    include_weights: bool = True,
+    weights_from: QueryNumber = 0,
+    include_assets: bool = False,
+) -> AsyncIterator[bytes]:
+    """Stream the ledger for `guildhall audit`, with the retained models from version weights_from on.
+
+    include_assets adds the validation sets and probes, and is refused for the treasurer.
+    """
+    if include_assets:
+        authorize_caller(context.caller, ("operator", "auditor"), member_id=None)
+    return stream_export(context.ledger, weights_from if include_weights else None, include_assets)
+
+
+def select_versions(latest_version: int, point_count: int) -> list[int]:
+    """The stride is a power of two, so consecutive requests select mostly the same, cached versions."""
+    strides = (1 << exponent for exponent in itertools.count())
+    stride = next(stride for stride in strides if stride * (point_count - 1) >= latest_version)
+    return [*range(0, latest_version, stride), latest_version]
+
+
+async def _measure_step_rate(context: RequestContext, latest: schemas.HistoryPoint) -> float | None:
+    # Version 0 has the time of the cooperative's creation, not of a step.
+    start_version = max(1, latest.version - RATE_WINDOW_STEPS)
+    if start_version >= latest.version:
+        return None
+    start = await context.services.reader.get_history_point(context.view, start_version)
+    elapsed_seconds = latest.timestamp - start.timestamp
+    return (latest.version - start_version) / elapsed_seconds if elapsed_seconds > 0 else None

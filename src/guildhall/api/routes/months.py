@@ -1,0 +1,76 @@
+"""Months, settlements and payouts."""
+
+from msgspec.structs import replace
+
+from guildhall import schemas
+from guildhall.accounting.months import Month, parse_month
+from guildhall.accounting.settlement import Payout, Settlement
+from guildhall.api.access import READERS, STAFF, can_access_member
+from guildhall.api.context import RequestContext
+from guildhall.api.operations import OperationGroup
+
+group = OperationGroup("months")
+
+
+@group.add_operation("GET", "/v1/months", READERS)
+async def list_months(context: RequestContext) -> list[Month]:
+    """List the months in order. The last one is open and has no end_step."""
+    return list(context.view.months)
+
+
+@group.add_operation("POST", "/v1/months/{month}/end", ("treasurer",), is_bulk=True)
+async def end_month(context: RequestContext, month: str) -> Month:
+    """Fix the month's step range now and open the next month. Idempotent."""
+    return await context.ledger.treasury.end_month(month)
+
+
+@group.add_operation("GET", "/v1/months/{month}/settlement/preview", STAFF, is_bulk=True)
+async def preview_settlement(context: RequestContext, month: str, revenue_cents: int) -> Settlement:
+    """Compute a settlement without storing it. An open month covers the steps committed so far."""
+    return await context.ledger.treasury.preview_settlement(month, revenue_cents)
+
+
+@group.add_operation("POST", "/v1/months/{month}/settlement", ("treasurer",), is_bulk=True)
+async def settle_month(context: RequestContext, month: str, body: schemas.SettlementRequest) -> Settlement:
+    """Settle a month, once. An open month needs end_early.
+
+    An identical retry returns the settlement again, and another revenue gets 409.
+    """
+    return await context.ledger.treasury.settle_month(month, body.revenue_cents, body.end_early)
+
+
+@group.add_operation("GET", "/v1/months/{month}/settlement", READERS)
+async def get_settlement(context: RequestContext, month: str) -> Settlement:
+    """Return a month's settlement, or 404 until it is settled. A member receives only its own amount."""
+    settlement = await context.ledger.treasury.get_settlement(month)
+    member_ids = [
+        member_id for member_id in settlement.amounts if can_access_member(context.caller, member_id)
+    ]
+    return replace(
+        settlement,
+        amounts={member_id: settlement.amounts[member_id] for member_id in member_ids},
+        weights={member_id: settlement.weights[member_id] for member_id in member_ids},
+    )
+
+
+@group.add_operation("GET", "/v1/months/{month}/payouts", READERS)
+async def list_payouts(context: RequestContext, month: str) -> list[Payout]:
+    """List the month's requested or paid payouts. A member receives only its own."""
+    parse_month(month)
+    payouts = await context.ledger.treasury.list_payouts(month)
+    return [payout for payout in payouts if can_access_member(context.caller, payout.member_id)]
+
+
+@group.add_operation("POST", "/v1/months/{month}/payouts/{member_id}", ("member",))
+async def request_payout(context: RequestContext, month: str, member_id: str) -> schemas.PayoutReceipt:
+    """Request the member's one payout. Every retry gets the same response; 409 unless the month is settled."""
+    payout = await context.ledger.treasury.request_payout(month, member_id)
+    return schemas.PayoutReceipt(payout.payout_id, payout.month, payout.member_id, payout.amount_cents)
+
+
+@group.add_operation("PUT", "/v1/months/{month}/payouts/{member_id}/payment", ("treasurer",))
+async def mark_paid(
+    context: RequestContext, month: str, member_id: str, body: schemas.PaymentRequest
+) -> Payout:
+    """Record the transfer of a payout. Idempotent; another payment_reference gets 409."""
+    return await context.ledger.treasury.mark_paid(month, member_id, body.payment_reference)

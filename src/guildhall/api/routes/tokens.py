@@ -1,0 +1,90 @@
+"""API tokens. A token is renewed by issuing a new one, storing it, and then revoking the old one."""
+
+import contextlib
+from typing import Annotated
+
+from fastapi import Path
+
+from guildhall import schemas
+from guildhall.accounting.events import TokenIssued, TokenRevoked
+from guildhall.api.access import ALL_ROLES, READERS
+from guildhall.api.context import RequestContext
+from guildhall.api.operations import OperationGroup
+from guildhall.errors import ConflictError, NotFoundError, PermissionDeniedError
+from guildhall.tokens import create_token, hash_token
+
+group = OperationGroup("tokens")
+
+# Bounds the control state. Counts the unrevoked tokens with the same role and member.
+MAX_TOKEN_COUNT = 128
+
+
+@group.add_operation("GET", "/v1/identity", ALL_ROLES)
+async def get_identity(context: RequestContext) -> schemas.TokenInfo:
+    """Describe the token of this request."""
+    return _describe_token(context.caller)
+
+
+@group.add_operation("GET", "/v1/tokens", READERS)
+async def list_tokens(context: RequestContext) -> list[schemas.TokenInfo]:
+    """List the unrevoked tokens that the caller may revoke, in order of issue."""
+    tokens = context.view.control.tokens.values()
+    return [_describe_token(token) for token in tokens if _can_manage(context.caller, token)]
+
+
+@group.add_operation("POST", "/v1/tokens", READERS)
+async def issue_token(context: RequestContext, body: schemas.TokenRequest) -> schemas.IssuedToken:
+    """Issue a token.
+
+    The operator issues any token, a member its own member and single-use enrollment tokens, and the
+    treasurer and the auditor tokens of their own role.
+    """
+    secret = create_token()
+    token = TokenIssued(hash_token(secret), body.role, body.member_id)
+    _require_management(context.caller, token)
+    tokens = context.view.control.tokens.values()
+    if (
+        sum((other.role, other.member_id) == (token.role, token.member_id) for other in tokens)
+        >= MAX_TOKEN_COUNT
+    ):
+        raise ConflictError(
+            f"role={token.role} with member_id={token.member_id!r} has {MAX_TOKEN_COUNT} tokens, the limit; "
+            "revoke one first"
+        )
+    await context.append_change(token)
+    return schemas.IssuedToken(token.token_sha256, token.role, token.member_id, secret)
+
+
+@group.add_operation("DELETE", "/v1/tokens/{token_sha256}", READERS)
+async def revoke_token(
+    context: RequestContext, token_sha256: Annotated[str, Path(pattern="^[0-9a-f]{64}$")]
+) -> None:
+    """Revoke a token that the caller could issue. Succeeds if it is already revoked.
+
+    Revoking an operator token takes another operator token, so a usable one always remains.
+    """
+    if token := context.view.control.tokens.get(token_sha256):
+        _require_management(context.caller, token)
+        if token == context.caller and token.role == "operator":
+            raise ConflictError("an operator token cannot revoke itself; issue another one and use that")
+        # A concurrent request can revoke the token first.
+        with contextlib.suppress(NotFoundError):
+            await context.append_change(TokenRevoked(token_sha256))
+
+
+def _can_manage(caller: TokenIssued, token: TokenIssued) -> bool:
+    if caller.role == "member":
+        return token.member_id == caller.member_id and token.role in ("member", "enrollment")
+    return caller.role in ("operator", token.role)
+
+
+def _require_management(caller: TokenIssued, token: TokenIssued) -> None:
+    if not _can_manage(caller, token):
+        raise PermissionDeniedError(
+            f"role={caller.role} with member_id={caller.member_id!r} cannot manage tokens of "
+            f"role={token.role} with member_id={token.member_id!r}"
+        )
+
+
+def _describe_token(token: TokenIssued) -> schemas.TokenInfo:
+    return schemas.TokenInfo(token.token_sha256, token.role, token.member_id)
