@@ -18,7 +18,6 @@ MAX_VALIDATION_SAMPLES = 65536
 # A smaller probe represents its skill poorly, so registering one needs allow_small_probe.
 RECOMMENDED_PROBE_SAMPLES = 256
 
-Count = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 CertificateRequestPem = Annotated[str, Meta(max_length=4096)]
 
 
@@ -44,7 +43,7 @@ class ProfileEdit(RequestBody, frozen=True):
 
 
 class SettlementRequest(RequestBody, frozen=True):
-    revenue_cents: Count
+    revenue_cents: int
     end_early: bool = False
 
 

@@ -5,12 +5,35 @@ from collections.abc import Generator
 
 import uvicorn
 from fastapi import FastAPI
+from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
 from guildhall.config import TlsConfig
 
 # Longer than common clients keep an idle connection, so that the client closes it first.
 KEEP_ALIVE_SECONDS = 75
 SHUTDOWN_TIMEOUT_SECONDS = 1
+MAX_HEADER_BYTES = 64 << 10
+
+
+class _BoundedHttpProtocol(HttpToolsProtocol):
+    """Limits the request line and the headers, which httptools buffers without a bound."""
+
+    # Bytes received since the last read that contained body data or the end of a request.
+    _header_byte_count = 0
+
+    def data_received(self, data: bytes | memoryview) -> None:
+        self._header_byte_count += len(data)
+        super().data_received(data)
+        if self._header_byte_count > MAX_HEADER_BYTES and not self.transport.is_closing():
+            self.send_400_response(f"the request headers exceed max_header_bytes={MAX_HEADER_BYTES}")
+
+    def on_body(self, body: bytes) -> None:
+        self._header_byte_count = 0
+        super().on_body(body)
+
+    def on_message_complete(self) -> None:
+        self._header_byte_count = 0
+        super().on_message_complete()
 
 
 class _Server(uvicorn.Server):
@@ -26,7 +49,7 @@ async def serve_https(app: FastAPI, host: str, port: int, tls: TlsConfig) -> Non
         app,
         host=host,
         port=port,
-        http="httptools",
+        http=_BoundedHttpProtocol,
         ws="none",
         lifespan="off",
         ssl_certfile=tls.certificate_file,

@@ -63,7 +63,7 @@ async def list_payouts(context: RequestContext, month: str) -> list[Payout]:
 
 @group.add_operation("POST", "/v1/months/{month}/payouts/{member_id}", ("member",))
 async def request_payout(context: RequestContext, month: str, member_id: str) -> schemas.PayoutReceipt:
-    """Request the member's one payout. Every retry gets the same response; 409 unless the month is settled."""
+    """Request the member's one payout. Idempotent; 409 unless the month is settled."""
     payout = await context.ledger.treasury.request_payout(month, member_id)
     return schemas.PayoutReceipt(payout.payout_id, payout.month, payout.member_id, payout.amount_cents)
 
