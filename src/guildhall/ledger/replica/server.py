@@ -65,6 +65,7 @@ class ReplicaServer:
         self._sweeper = Sweeper(self._store)
         self._capacity = CapacityMonitor(config.name, config.max_storage_bytes, config.min_free_bytes)
         self._latest_head: Head | None = None
+        self._catch_up_failure: str | None = None
 
     async def run(self, port: int) -> None:
         """Recover from disk, then serve on port until cancelled."""
@@ -138,7 +139,7 @@ class ReplicaServer:
             model_version=self._core.committed_version,
             storage_bytes=self._capacity.storage_bytes,
             seconds_until_full=self._capacity.estimate_seconds_until_full(),
-            pause_reason=self._capacity.get_pause_reason(time.monotonic()) or self._get_etcd_pause_reason(),
+            pause_reason=self._capacity.get_pause_reason(time.monotonic()) or self._get_etcd_pause_reason() or self._catch_up_failure,
             clock_time=time.time(),
             pending_repair_count=self._history.repairs.pending_count,
         )
@@ -164,9 +165,17 @@ class ReplicaServer:
         _, self._latest_head = await self._metadata.read_head()
 
     async def _follow_head(self) -> None:
-        if self._latest_head:
+        if self._latest_head is None:
+            return
+        try:
             await self._writer.catch_up(self._latest_head)
-            await self._writer.write_due_snapshots()
+        except UnavailableError as error:
+            self._catch_up_failure = (
+                f"{self._config.name} lacks committed steps; start a replica that holds them: {error}"
+            )
+            raise
+        self._catch_up_failure = None
+        await self._writer.write_due_snapshots()
 
     async def _repair_blobs(self) -> None:
         if self._capacity.get_limit_reason() is None:

@@ -1,0 +1,159 @@
+"""Writes a long valid history into the data directories of a cluster that has never started.
+
+The steps have realistic entries but leave the model unchanged: the fingerprints of each step cancel in
+pairs. Only the weights that recovery needs are stored; the history's own retention policy explains the rest.
+"""
+
+import shutil
+import time
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+from msgspec.structs import replace
+
+from guildhall.accounting.control import ControlState
+from guildhall.accounting.entries import (
+    FINGERPRINT_SIZE,
+    Entries,
+    Reason,
+    Status,
+    create_entries,
+    encode_entries,
+)
+from guildhall.accounting.events import Event, RetentionChanged
+from guildhall.accounting.manifest import RetentionPolicy
+from guildhall.accounting.profiles import DenyAll
+from guildhall.accounting.records import CHECKPOINT_INTERVAL, Head, compute_sha256, encode_record
+from guildhall.accounting.weights import Checkpoint, decode_checkpoint, encode_checkpoint
+from guildhall.errors import ConflictError, InvalidInputError
+from guildhall.learning.planner import advance_cursors, compute_quotas
+from guildhall.ledger import keys
+from guildhall.ledger.etcd.bootstrap import write_bootstrap
+from guildhall.ledger.store.layout import STEPS_PER_SEGMENT, get_segment_index
+from guildhall.ledger.store.retention import get_checkpoint_version
+from guildhall.ledger.store.state import LedgerState, advance_state
+from guildhall.ledger.store.step_store import StepStore
+
+PRELOAD_EPOCH = 1
+MIN_STEP_COUNT = 2
+SCORE_RANGE = (-200_000, 1_000_000)
+
+
+def preload_history(data_directories: Sequence[Path], step_count: int, seed: int = 0) -> Head:
+    """Append step_count steps to the genesis in each of data_directories, and return the new head."""
+    if step_count < MIN_STEP_COUNT:
+        raise InvalidInputError(f"step_count={step_count} is less than {MIN_STEP_COUNT}")
+    source, *others = [StepStore(directory) for directory in data_directories]
+    generator = _HistoryGenerator(source, step_count, seed)
+    state = generator.write_history()
+    for store in others:
+        shutil.copytree(source.directory, store.directory, dirs_exist_ok=True)
+    key_values = keys.create_initial_keys(state.head, state.control.manifest.first_month)
+    # As after a restore, a new generation lets etcd's revisions start below the recorded ones.
+    key_values = keys.create_restored_keys(key_values | {keys.EPOCH: keys.encode_number(PRELOAD_EPOCH)})
+    for directory in data_directories:
+        write_bootstrap(directory, key_values)
+    return state.head
+
+
+class _HistoryGenerator:
+    def __init__(self, store: StepStore, step_count: int, seed: int) -> None:
+        genesis = store.read_snapshot(0)
+        weights = store.read_blob(genesis.record, "weights") if genesis else None
+        checkpoint = store.read_blob(genesis.record, "checkpoint") if genesis else None
+        if not (genesis and weights and checkpoint) or store.read_segment(1):
+            raise ConflictError(f"{store.directory} must hold a genesis and no steps")
+        self._store = store
+        self._step_count = step_count
+        self._seed = seed
+        self._genesis = genesis
+        self._weights = weights
+        self._checkpoint = decode_checkpoint(checkpoint)
+        self._template = _create_entry_template(genesis.control)
+        self._batch_size = sum(compute_quotas(genesis.control).values())
+        # The temporary policy is last in force at the parent of the last step.
+        self._first_stored_version = get_checkpoint_version(step_count - 1)
+
+    def write_history(self) -> LedgerState:
+        state, records = self._genesis, []
+        for encoded_entries in self._generate_entries():
+            state = self._append_step(state, encoded_entries)
+            records.append(state.encoded_record)
+            if len(records) == STEPS_PER_SEGMENT or state.model_version == self._step_count:
+                self._store.replace_segment(get_segment_index(state.model_version), records)
+            if len(records) == STEPS_PER_SEGMENT:
+                self._store.write_snapshot(state)
+                records = []
+        return state
+
+    def _generate_entries(self) -> Iterator[bytes]:
+        # Compression dominates, and it releases the interpreter lock.
+        with ThreadPoolExecutor(4) as executor:
+            for start_step in range(0, self._step_count, STEPS_PER_SEGMENT):
+                steps = range(start_step, min(start_step + STEPS_PER_SEGMENT, self._step_count))
+                yield from list(executor.map(encode_entries, list(map(self._create_entries, steps))))
+
+    def _create_entries(self, step: int) -> Entries:
+        generator = np.random.default_rng([self._seed, step])
+        entries = self._template.copy()
+        entries["sample_start"] = step * entries["sample_count"].astype(np.int64)
+        applied = np.flatnonzero(entries["status"] == Status.APPLIED)
+        entries["score"][applied] = generator.integers(*SCORE_RANGE, len(applied))
+        half = generator.standard_normal((len(applied) // 2, FINGERPRINT_SIZE), np.float32)
+        entries["fingerprint"][applied[: 2 * len(half)]] = np.concatenate([half, -half])
+        return entries
+
+    def _append_step(self, parent: LedgerState, encoded_entries: bytes) -> LedgerState:
+        step, version = parent.model_version, parent.model_version + 1
+        is_stored = version >= self._first_stored_version
+        has_checkpoint = version % CHECKPOINT_INTERVAL == 0
+        events = self._create_events(parent)
+        record = replace(
+            self._genesis.record,
+            step=step,
+            parent_hash=parent.head.hash,
+            epoch=PRELOAD_EPOCH,
+            begin_revision=version,
+            control_sequence=parent.control.sequence + len(events),
+            events=events,
+            timestamp=time.time(),
+            batch_size=self._batch_size,
+            checkpoint_sha256=self._genesis.record.checkpoint_sha256 if has_checkpoint else None,
+            workers=("preload",),
+            entries=encoded_entries,
+        )
+        if is_stored and has_checkpoint:
+            cursors = advance_cursors(self._checkpoint.cursors, self._create_entries(step))
+            checkpoint = encode_checkpoint(Checkpoint(self._checkpoint.second_moment, cursors))
+            record = replace(record, checkpoint_sha256=compute_sha256(checkpoint))
+            self._store.write_blob(record, "checkpoint", checkpoint)
+        if is_stored:
+            self._store.write_blob(record, "weights", self._weights)
+        return advance_state(parent, encode_record(record))
+
+    def _create_events(self, parent: LedgerState) -> tuple[Event, ...]:
+        """The first step sets a policy that keeps only the latest version; the last step reverts it."""
+        step = parent.model_version
+        if 0 < step < self._step_count - 1:
+            return ()
+        policy = self._genesis.control.retention if step else RetentionPolicy(keep_latest=1)
+        return (Event(parent.control.sequence + 1, RetentionChanged(policy), step, revision=step + 1),)
+
+
+def _create_entry_template(control: ControlState) -> Entries:
+    """Apply every member that has data and no deny_all rule, through its largest node."""
+    members, quotas = control.list_enrolled_members(), compute_quotas(control)
+    entries = create_entries(len(members))
+    for row, member in zip(entries, members, strict=True):
+        row["member_index"], row["profile_version"] = member.index, member.profile.version
+        if DenyAll() in member.profile.rules:
+            row["status"], row["reason"] = Status.VETOED, Reason.DENY_ALL
+            row["rule_index"] = member.profile.rules.index(DenyAll())
+        elif quota := quotas[member.member_id]:
+            row["status"], row["sample_count"] = Status.APPLIED, quota
+            row["node_index"] = max(member.nodes.values(), key=lambda node: node.sample_count).index
+        else:
+            row["reason"] = Reason.NO_DATA
+    return entries

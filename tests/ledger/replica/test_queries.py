@@ -1,0 +1,98 @@
+import pytest
+from msgspec.structs import replace
+
+from guildhall.accounting.balances import decode_balances
+from guildhall.accounting.entries import decode_entries
+from guildhall.accounting.events import MemberAdmitted, MemberRemoved, ProfileEdited
+from guildhall.accounting.profiles import MaxUpdateNorm, Profile
+from guildhall.errors import InvalidInputError, NotFoundError, UnavailableError
+from guildhall.ledger import replica_messages as messages
+from guildhall.ledger.replica.core import ReplicaCore, initialize_storage
+from guildhall.ledger.replica.history import History
+from guildhall.ledger.replica.queries import answer_query
+from guildhall.ledger.store.step_store import StepStore
+from tests.support.replica_chain import Chain, create_member_changes
+
+STEP_COUNT = 1400
+EDIT_STEPS = [0, 255, 256, 700, 1390, 1399]
+
+
+@pytest.fixture(scope="module")
+def chain():
+    changes = {
+        step: [ProfileEdited("member-0", version, (MaxUpdateNorm(step),))]
+        for version, step in enumerate(EDIT_STEPS, 1)
+    }
+    changes[100] = [MemberRemoved("member-1"), MemberRemoved("member-2")]
+    changes[1100] = [MemberAdmitted("member-1"), *create_member_changes("member-3")]
+    chain = Chain()
+    for step in range(STEP_COUNT):
+        chain.append_step(*changes.get(step, ()))
+    return chain
+
+
+@pytest.fixture(scope="module")
+def history(tmp_path_factory, chain):
+    store = StepStore(tmp_path_factory.mktemp("queries"))
+    initialize_storage(store, chain.payloads[0])
+    core = ReplicaCore(store)
+    core.recover()
+    core.import_records([payload.record for payload in chain.payloads[1:]])
+    return History(core, store)
+
+
+@pytest.mark.parametrize("version", [0, 1, 255, 256, 257, 777, 1280, STEP_COUNT])
+def test_balances_equal_the_sum_of_the_entries(history, chain, version):
+    balances = decode_balances(answer_query(history, messages.GetBalances(chain.head, version)))
+    assert [balances.get_totals(index) for index in range(4)] == [chain.sum_scores(index, version) for index in range(4)]
+
+
+def test_every_profile_version_is_retrievable(history, chain):
+    expected = [Profile(version, (MaxUpdateNorm(step),), step) for version, step in enumerate(EDIT_STEPS, 1)]
+    for profile in [Profile(), *expected]:
+        assert answer_query(history, messages.GetProfile(chain.head, "member-0", profile.version)) == profile
+
+
+def test_record_pages_cover_the_chain(history, chain):
+    records = []
+    while page := answer_query(history, messages.GetRecords(chain.head, len(records) - 1, STEP_COUNT)):
+        records += page
+    assert records == [payload.record for payload in chain.payloads]
+
+
+@pytest.mark.parametrize(
+    ("member_index", "start_step", "expected_steps"),
+    [(0, 254, [254, 255, 256]), (1, 98, [98, 99, 1100]), (2, 99, [99]), (3, 0, [1100, 1101, 1102]), (0, 1399, [1399]), (9, 0, [])],
+)
+def test_member_entries_skip_steps_outside_the_membership(history, chain, member_index, start_step, expected_steps):
+    response = answer_query(history, messages.GetMemberEntries(chain.head, member_index, start_step, 3))
+    assert response.steps == expected_steps
+    assert response.worker_names == ["worker-0"] * len(expected_steps)
+    expected_rows = [row for step in expected_steps for row in chain.entries[step + 1] if row["member_index"] == member_index]
+    assert list(decode_entries(response.entries)) == expected_rows
+
+
+def test_nothing_beyond_the_callers_head_is_visible(history, chain):
+    head = chain.heads[256]
+    for request in (
+        messages.GetBalances(head, 257),
+        messages.GetBlob(head, 257, "weights"),
+        messages.GetRecords(head, 256, 257),
+        messages.GetProfile(head, "member-0", 3),
+    ):
+        with pytest.raises(NotFoundError):
+            answer_query(history, request)
+    assert answer_query(history, messages.GetMemberEntries(head, 0, 255, 5)).steps == [255]
+    assert answer_query(history, messages.GetControlState(head)).sequence == head.control_sequence
+
+
+@pytest.mark.parametrize("version", [5, STEP_COUNT, STEP_COUNT + 1])
+def test_unknown_head_gets_no_answer(history, chain, version):
+    head = replace(chain.head, model_version=version, hash="0" * 64)
+    with pytest.raises(UnavailableError):
+        answer_query(history, messages.GetBalances(head, 1))
+
+
+def test_entry_limit_is_bounded(history, chain):
+    with pytest.raises(InvalidInputError, match="limit=1000000"):
+        answer_query(history, messages.GetMemberEntries(chain.head, 0, 0, 10**6))

@@ -1,0 +1,119 @@
+import contextlib
+import errno
+import os
+import shutil
+
+import pytest
+
+from guildhall.accounting.events import RetentionChanged
+from guildhall.accounting.manifest import RetentionPolicy
+from guildhall.errors import ConflictError, ExpiredError, UnavailableError
+from guildhall.ledger.recovery import load_training_state
+from guildhall.ledger.treasury import Treasury
+from tests.support.replica_chain import Chain
+from tests.support.replica_set import REPLICA_NAMES, run_with_replicas
+from tests.support.waiting import wait_until_async
+
+
+def list_stored_versions(data_directory):
+    return sorted(int(path.stem.removeprefix("weights-")) for path in data_directory.rglob("weights-*"))
+
+
+async def wait_for_stored_versions(directory, expected):
+    await wait_until_async(lambda: all(list_stored_versions(directory / name) == expected for name in REPLICA_NAMES))
+
+
+async def list_pause_reasons(replicas):
+    statuses = await replicas.client.get_statuses()
+    return [status.pause_reason for status in statuses.values() if status and status.pause_reason]
+
+
+def test_restart_voids_earlier_acknowledgements(tmp_path):
+    async def run_scenario(replicas):
+        await replicas.stop_replicas("ledger-2")
+        await replicas.commit_steps(1)
+        await replicas.begin_steps(1)
+        incarnations = await replicas.store_steps()
+        await replicas.stop_replicas("ledger-0")
+        await replicas.start_replicas("ledger-0")
+
+        async def store_again():
+            with contextlib.suppress(UnavailableError):
+                return await replicas.store_steps()
+
+        assert (await wait_until_async(store_again))["ledger-0"] > incarnations["ledger-0"]
+        with pytest.raises(ConflictError):
+            await replicas.leadership.commit_steps(replicas.epoch, replicas.head, replicas.chain.head, incarnations)
+
+    run_with_replicas(tmp_path, run_scenario)
+
+
+def test_full_disk_is_reported_and_reads_continue(tmp_path, monkeypatch):
+    def fail_fsync(_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    async def run_scenario(replicas):
+        await replicas.commit_steps(2)
+        await replicas.wait_until_identical()
+        await replicas.begin_steps(1)
+        with monkeypatch.context() as patch:
+            patch.setattr(os, "fsync", fail_fsync)
+            with pytest.raises(UnavailableError, match="free disk space"):
+                await replicas.store_steps()
+            assert "No space left" in (await list_pause_reasons(replicas))[0]
+            assert await replicas.client.get_weights(replicas.head, 2) == replicas.chain.payloads[2].weights
+        await replicas.commit_begun_steps()
+
+    run_with_replicas(tmp_path, run_scenario)
+
+
+def test_storage_limit_pauses_until_a_retention_policy_frees_space(tmp_path):
+    async def run_scenario(replicas):
+        async def is_paused():
+            return len(await list_pause_reasons(replicas)) == len(REPLICA_NAMES)
+
+        await replicas.commit_steps(34)
+        await wait_until_async(is_paused)
+        await replicas.begin_steps(1)
+        with pytest.raises(UnavailableError, match="max_storage_bytes=1000000"):
+            await replicas.store_steps()
+        await replicas.metadata.append_change(RetentionChanged(RetentionPolicy(keep_latest=1)))
+        await replicas.commit_begun_steps()
+        await wait_for_stored_versions(tmp_path, [32, 33, 34, 35])
+
+    run_with_replicas(tmp_path, run_scenario, Chain(parameter_count=10_000), max_storage_bytes=10**6)
+
+
+def test_retention_keeps_entries_and_what_recovery_needs(tmp_path):
+    async def run_scenario(replicas):
+        await replicas.commit_steps(7)
+        await Treasury(replicas.store, replicas.metadata, replicas.client, 2).end_month("2999-01")
+        await replicas.metadata.append_change(RetentionChanged(RetentionPolicy(keep_latest=2, keep_every=10)))
+        await replicas.commit_steps(20)
+        await wait_for_stored_versions(tmp_path, [0, 7, 10, 20, 24, 25, 26, 27])
+        with pytest.raises(ExpiredError, match="model_version=5"):
+            await replicas.client.get_weights(replicas.head, 5)
+        weights, _ = await load_training_state(replicas.client, replicas.head, 27)
+        assert (weights == replicas.chain.weights[27]).all()
+        balances = await replicas.client.get_balances(replicas.head, 5)
+        assert balances.get_totals(0) == replicas.chain.sum_scores(0, 5)
+
+    run_with_replicas(tmp_path, run_scenario)
+
+
+def test_deleted_versions_stay_expired_after_the_policy_is_lifted(tmp_path):
+    async def run_scenario(replicas):
+        await replicas.metadata.append_change(RetentionChanged(RetentionPolicy(keep_latest=1)))
+        await replicas.commit_steps(9)
+        await wait_for_stored_versions(tmp_path, [8, 9])
+        await replicas.metadata.append_change(RetentionChanged(RetentionPolicy()))
+        await replicas.commit_steps(11)
+        await replicas.stop_replicas("ledger-0")
+        shutil.rmtree(tmp_path / "ledger-0" / "store")
+        await replicas.start_replicas("ledger-0")
+        await replicas.wait_until_identical()
+        assert list_stored_versions(tmp_path / "ledger-0") == list(range(8, 21))
+        with pytest.raises(ExpiredError):
+            await replicas.client.get_weights(replicas.head, 7)
+
+    run_with_replicas(tmp_path, run_scenario)

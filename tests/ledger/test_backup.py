@@ -1,0 +1,90 @@
+import pytest
+
+from guildhall.accounting.events import SkillRegistered
+from guildhall.errors import ConflictError, IntegrityError, InvalidInputError
+from guildhall.ledger.backup import create_backup
+from guildhall.ledger.restore import restore_replica
+from guildhall.ledger.store.layout import STEPS_PER_SEGMENT
+from tests.support.replica_chain import Chain
+from tests.support.replica_set import REPLICA_NAMES, corrupt_file, read_store_files, run_with_replicas
+
+
+@pytest.fixture
+def backup_directory(tmp_path):
+    async def run_scenario(replicas):
+        await replicas.commit_steps(10)
+        await create_backup(replicas.metadata, replicas.client, tmp_path / "backup")
+
+    run_with_replicas(tmp_path / "original", run_scenario)
+    return tmp_path / "backup"
+
+
+def test_incremental_backup_restores_history_and_pending_events(tmp_path):
+    chain, backup = Chain(), tmp_path / "backup"
+
+    async def run_original(replicas):
+        for step_count in (0, 5, 2 * STEPS_PER_SEGMENT, 3):
+            await replicas.commit_steps(step_count)
+            probe = await replicas.client.put_asset(b"probe %d" % step_count)
+            await replicas.metadata.append_change(SkillRegistered(f"skill-{step_count}", probe, 1))
+            assert await create_backup(replicas.metadata, replicas.client, backup) == replicas.head
+        assert len(list(backup.rglob("weights-*"))) == len(chain.payloads)
+
+    async def run_restored(replicas):
+        await replicas.commit_steps(2)
+        assert await replicas.client.get_asset(chain.control.skills["skill-3"].probe) == b"probe 3"
+        assert await replicas.client.get_weights(replicas.head, 100) == chain.payloads[100].weights
+
+    run_with_replicas(tmp_path / "original", run_original, chain)
+    for name in REPLICA_NAMES:
+        assert restore_replica(backup, tmp_path / "restored" / name) == (chain.head, [])
+        assert read_store_files(tmp_path / "restored" / name) == read_store_files(backup)
+    run_with_replicas(tmp_path / "restored", run_restored, chain)
+
+
+def test_interrupted_update_leaves_the_previous_backup_restorable(tmp_path):
+    manifest = tmp_path / "backup" / "manifest"
+
+    async def run_scenario(replicas):
+        await replicas.commit_steps(5)
+        await create_backup(replicas.metadata, replicas.client, manifest.parent)
+        previous_manifest = manifest.read_bytes()
+        await replicas.commit_steps(STEPS_PER_SEGMENT)
+        await create_backup(replicas.metadata, replicas.client, manifest.parent)
+        manifest.write_bytes(previous_manifest)
+        assert restore_replica(manifest.parent, tmp_path / "restored") == (replicas.chain.heads[5], [])
+        assert len(list((tmp_path / "restored").rglob("snapshot"))) == 1
+
+    run_with_replicas(tmp_path / "original", run_scenario)
+
+
+def test_backup_of_another_history_is_not_overwritten(tmp_path, backup_directory):
+    async def run_scenario(replicas):
+        await replicas.commit_steps(12)
+        with pytest.raises(ConflictError, match="another history"):
+            await create_backup(replicas.metadata, replicas.client, backup_directory)
+
+    expected = read_store_files(backup_directory)
+    run_with_replicas(tmp_path / "other", run_scenario, Chain(member_count=2))
+    assert read_store_files(backup_directory) == expected
+
+
+@pytest.mark.parametrize("pattern", ["manifest", "00000001/records", "weights-9.*", "checkpoint-8.*", "assets/*"])
+def test_damaged_backup_is_refused_and_leaves_no_data(tmp_path, backup_directory, pattern):
+    corrupt_file(next(backup_directory.rglob(pattern)))
+    with pytest.raises(IntegrityError, match="damaged"):
+        restore_replica(backup_directory, tmp_path / "restored")
+    assert list(tmp_path.glob("restored/*")) == []
+
+
+def test_damaged_old_weights_are_reported_without_blocking_the_restore(tmp_path, backup_directory):
+    corrupt_file(next(backup_directory.rglob("weights-3.*")))
+    head, lost_versions = restore_replica(backup_directory, tmp_path / "restored")
+    assert (head.model_version, lost_versions) == (10, [3])
+
+
+def test_restore_refuses_existing_data_and_other_directories(tmp_path, backup_directory):
+    with pytest.raises(ConflictError, match="not empty"):
+        restore_replica(backup_directory, tmp_path / "original" / "ledger-0")
+    with pytest.raises(InvalidInputError, match="not a completed backup"):
+        restore_replica(tmp_path / "original", tmp_path / "restored")

@@ -1,0 +1,93 @@
+import asyncio
+
+import pytest
+
+from guildhall.accounting.records import compute_sha256
+from guildhall.errors import FencedError, NotFoundError, UnavailableError
+from guildhall.ledger import replica_group, replica_transfer
+from guildhall.ledger.replica.server import ReplicaServer
+from guildhall.transport import connection
+from tests.support.replica_chain import Chain
+from tests.support.replica_set import REPLICA_NAMES, run_with_replicas
+
+
+def test_write_needs_a_majority_and_names_the_missing_replicas(tmp_path):
+    async def run_scenario(replicas):
+        await replicas.stop_replicas("ledger-0", "ledger-2")
+        await replicas.begin_steps(1)
+        with pytest.raises(UnavailableError, match=r"ledger-0.*ledger-2"):
+            await replicas.store_steps()
+
+    run_with_replicas(tmp_path, run_scenario)
+
+
+def test_superseded_leader_is_fenced(tmp_path):
+    async def run_scenario(replicas):
+        head, stale_payloads = replicas.head, replicas.chain.create_fork().append_steps(1)
+        await replicas.acquire_epoch()
+        await replicas.commit_steps(1)
+        with pytest.raises(FencedError):
+            await replicas.client.store_payloads(1, head, stale_payloads)
+
+    run_with_replicas(tmp_path, run_scenario)
+
+
+def test_asset_is_absent_only_if_every_replica_says_so(tmp_path):
+    async def run_scenario(replicas):
+        for name in REPLICA_NAMES:
+            await replicas.stop_replicas(name)
+            sha256 = await replicas.client.put_asset(name.encode())
+            with pytest.raises(UnavailableError):
+                await replicas.client.get_asset(compute_sha256(b"unknown"))
+            await replicas.start_replicas(name)
+            assert await replicas.client.get_asset(sha256) == name.encode()
+        with pytest.raises(NotFoundError):
+            await replicas.client.get_asset(compute_sha256(b"unknown"))
+
+    run_with_replicas(tmp_path, run_scenario)
+
+
+def test_unresponsive_replica_blocks_neither_writes_nor_reads(tmp_path, monkeypatch):
+    gates = {}
+    handle_request = ReplicaServer._handle_request
+
+    async def handle_after_gate(server, request):
+        if gate := gates.get(server._config.name):
+            await gate.wait()
+        return await handle_request(server, request)
+
+    async def run_scenario(replicas):
+        for name in REPLICA_NAMES:
+            gates[name] = asyncio.Event()
+            await replicas.commit_steps(3 * replica_group.MAX_BACKLOG_LENGTH, group_size=1)
+            weights = await replicas.client.get_weights(replicas.head, replicas.head.model_version)
+            assert weights == replicas.chain.payloads[-1].weights
+            writes = [task for task in asyncio.all_tasks() if task.get_coro().__name__ == "_write_to_replica"]
+            assert len(writes) == replica_group.MAX_BACKLOG_LENGTH
+            gates.pop(name).set()
+            await replicas.wait_until_identical()
+
+    monkeypatch.setattr(ReplicaServer, "_handle_request", handle_after_gate)
+    monkeypatch.setattr(replica_group, "FRAGMENT_TIMEOUT_SECONDS", 3600)
+    run_with_replicas(tmp_path, run_scenario)
+
+
+def test_large_model_travels_in_bounded_frames(tmp_path, monkeypatch):
+    frame_sizes = []
+    send_frame = connection.Connection.send_frame
+
+    def record_frame(self, frame):
+        frame_sizes.append(len(frame))
+        send_frame(self, frame)
+
+    async def run_scenario(replicas):
+        await replicas.stop_replicas("ledger-2")
+        await replicas.commit_steps(4)
+        await replicas.start_replicas("ledger-2")
+        await replicas.wait_until_identical()
+        weights = await replicas.client.get_weights(replicas.head, 4)
+        assert weights == replicas.chain.payloads[4].weights
+        assert max(frame_sizes) < replica_transfer.FRAGMENT_BYTES + 1024 < len(weights) / 2
+
+    monkeypatch.setattr(connection.Connection, "send_frame", record_frame)
+    run_with_replicas(tmp_path, run_scenario, Chain(member_count=1, parameter_count=2_500_000))
