@@ -69,7 +69,9 @@ def test_backup_of_another_history_is_not_overwritten(tmp_path, backup_directory
     assert read_store_files(backup_directory) == expected
 
 
-@pytest.mark.parametrize("pattern", ["manifest", "00000001/records", "weights-9.*", "checkpoint-8.*", "assets/*"])
+@pytest.mark.parametrize(
+    "pattern", ["manifest", "00000001/records", "weights-9.*", "checkpoint-8.*", "assets/*"]
+)
 def test_damaged_backup_is_refused_and_leaves_no_data(tmp_path, backup_directory, pattern):
     corrupt_file(next(backup_directory.rglob(pattern)))
     with pytest.raises(IntegrityError, match="damaged"):

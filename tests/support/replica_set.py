@@ -70,7 +70,9 @@ class ReplicaSet:
                 initialize_replica(directory / name, chain.payloads[0], [VALIDATION_SET])
         bootstrap = read_bootstrap(directory / REPLICA_NAMES[0] / ETCD_DIRECTORY_NAME / BOOTSTRAP_FILE_NAME)
         self.store = MemoryStore(bootstrap.key_values)
-        self.client = ReplicaClient(self.topology, self.certificates.create_service_tls("leader", "orchestrator"))
+        self.client = ReplicaClient(
+            self.topology, self.certificates.create_service_tls("leader", "orchestrator")
+        )
         self.metadata = MetadataStore(self.store, self.client.get_control_state)
         self.leadership = Leadership(self.store, "leader")
         self._tasks = {}
@@ -102,7 +104,9 @@ class ReplicaSet:
     async def begin_steps(self, step_count):
         for _ in range(step_count):
             step, sequence = self.chain.head.model_version, self.chain.control.sequence
-            self.chain.append_pinned_step(self.epoch, *await self.leadership.begin_step(self.epoch, step, sequence))
+            self.chain.append_pinned_step(
+                self.epoch, *await self.leadership.begin_step(self.epoch, step, sequence)
+            )
 
     async def store_steps(self):
         payloads = self.chain.payloads[self.head.model_version + 1 :]
@@ -111,7 +115,9 @@ class ReplicaSet:
     async def commit_begun_steps(self):
         async def try_commit():
             with contextlib.suppress(UnavailableError, ConflictError):
-                await self.leadership.commit_steps(self.epoch, self.head, self.chain.head, await self.store_steps())
+                await self.leadership.commit_steps(
+                    self.epoch, self.head, self.chain.head, await self.store_steps()
+                )
                 return True
 
         await wait_until_async(try_commit)
@@ -123,13 +129,25 @@ class ReplicaSet:
             await self.begin_steps(min(group_size, step_count - offset))
             await self.commit_begun_steps()
 
+    async def wait_for_pause_reason(self, name):
+        async def get_pause_reason():
+            status = (await self.client.get_statuses())[name]
+            return status and status.pause_reason
+
+        return await wait_until_async(get_pause_reason)
+
     async def wait_until_identical(self):
         """Wait until all replicas hold the same files, and return those."""
 
         async def read_common_files():
             statuses = (await self.client.get_statuses()).values()
-            if all(s and (s.model_version, s.pending_repair_count) == (self.head.model_version, 0) for s in statuses):
-                first, *others = [await asyncio.to_thread(read_store_files, self.directory / name) for name in REPLICA_NAMES]
+            if all(
+                s and (s.model_version, s.pending_repair_count) == (self.head.model_version, 0)
+                for s in statuses
+            ):
+                first, *others = [
+                    await asyncio.to_thread(read_store_files, self.directory / name) for name in REPLICA_NAMES
+                ]
                 return all(files == first for files in others) and first
             return None
 
@@ -138,7 +156,11 @@ class ReplicaSet:
     async def _run_replica(self, name):
         tls = self.certificates.create_service_tls(name, "ledger")
         config = LedgerConfig(
-            name=name, tls=tls, topology=self.topology, data_directory=self.directory / name, **self._config_fields
+            name=name,
+            tls=tls,
+            topology=self.topology,
+            data_directory=self.directory / name,
+            **self._config_fields,
         )
         others = tuple(replica for replica in self.topology.replicas if replica.name != name)
         async with ReplicaClient(replace(self.topology, replicas=others), tls) as peers:

@@ -25,7 +25,9 @@ def test_preloaded_steps_pass_verification(tmp_path):
         PayloadVerifier().verify_step(parent, genesis.weights, state, genesis.weights)
     assert (state.head, head.model_version) == (head, 600)
     cursors = decode_checkpoint(store.read_blob(state.record, "checkpoint")).cursors
-    assert cursors.tolist() == [600 * count for count in decode_entries(state.record.entries)["sample_count"].tolist()]
+    assert cursors.tolist() == [
+        600 * count for count in decode_entries(state.record.entries)["sample_count"].tolist()
+    ]
     assert read_store_files(directories[0]) == read_store_files(directories[1])
     with pytest.raises(ConflictError, match="no steps"):
         preload_history(directories, 10)

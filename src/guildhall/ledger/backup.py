@@ -106,7 +106,7 @@ async def _check_same_chain(
         old_heads.append(read_manifest(backup_directory).head)
     for old_head in old_heads:
         version = old_head.model_version
-        if version > head.model_version or (await replicas.get_state(head, version)).head != old_head:
+        if not await replicas.contains_head(head, old_head):
             raise ConflictError(
                 f"{backup_directory} holds model_version={version} of another history; choose a new directory"
             )

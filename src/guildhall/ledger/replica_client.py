@@ -66,6 +66,14 @@ class ReplicaClient:
         """Return the encoded records of a prefix of [start_step, end_step). The genesis step is -1."""
         return await self._group.read_from_any(messages.GetRecords(head, start_step, end_step), list[bytes])
 
+    async def contains_head(self, head: Head, earlier_head: Head) -> bool:
+        """Return whether the chain that ends at head passes through earlier_head."""
+        version = earlier_head.model_version
+        if version > head.model_version:
+            return False
+        (record,) = await self.get_records(head, version - 1, version)
+        return compute_sha256(record) == earlier_head.hash
+
     async def get_blob(self, head: Head, version: int, kind: BlobKind) -> bytes:
         """Raises ExpiredError if the retention policy removed the model version."""
         return await self._group.read_from_any(messages.GetBlob(head, version, kind), bytes)

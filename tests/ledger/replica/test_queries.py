@@ -44,7 +44,9 @@ def history(tmp_path_factory, chain):
 @pytest.mark.parametrize("version", [0, 1, 255, 256, 257, 777, 1280, STEP_COUNT])
 def test_balances_equal_the_sum_of_the_entries(history, chain, version):
     balances = decode_balances(answer_query(history, messages.GetBalances(chain.head, version)))
-    assert [balances.get_totals(index) for index in range(4)] == [chain.sum_scores(index, version) for index in range(4)]
+    assert [balances.get_totals(index) for index in range(4)] == [
+        chain.sum_scores(index, version) for index in range(4)
+    ]
 
 
 def test_every_profile_version_is_retrievable(history, chain):
@@ -62,13 +64,27 @@ def test_record_pages_cover_the_chain(history, chain):
 
 @pytest.mark.parametrize(
     ("member_index", "start_step", "expected_steps"),
-    [(0, 254, [254, 255, 256]), (1, 98, [98, 99, 1100]), (2, 99, [99]), (3, 0, [1100, 1101, 1102]), (0, 1399, [1399]), (9, 0, [])],
+    [
+        (0, 254, [254, 255, 256]),
+        (1, 98, [98, 99, 1100]),
+        (2, 99, [99]),
+        (3, 0, [1100, 1101, 1102]),
+        (0, 1399, [1399]),
+        (9, 0, []),
+    ],
 )
-def test_member_entries_skip_steps_outside_the_membership(history, chain, member_index, start_step, expected_steps):
+def test_member_entries_skip_steps_outside_the_membership(
+    history, chain, member_index, start_step, expected_steps
+):
     response = answer_query(history, messages.GetMemberEntries(chain.head, member_index, start_step, 3))
     assert response.steps == expected_steps
     assert response.worker_names == ["worker-0"] * len(expected_steps)
-    expected_rows = [row for step in expected_steps for row in chain.entries[step + 1] if row["member_index"] == member_index]
+    expected_rows = [
+        row
+        for step in expected_steps
+        for row in chain.entries[step + 1]
+        if row["member_index"] == member_index
+    ]
     assert list(decode_entries(response.entries)) == expected_rows
 
 

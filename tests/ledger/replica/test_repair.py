@@ -104,12 +104,7 @@ def test_rolled_back_and_lagging_replicas_wait_for_the_one_with_the_head(tmp_pat
             await replicas.store_steps()
         with pytest.raises(UnavailableError):
             await replicas.client.get_balances(replicas.head, 0)
-
-        async def get_pause_reason():
-            status = (await replicas.client.get_statuses())["ledger-1"]
-            return status and status.pause_reason
-
-        assert "ledger-0" in await wait_until_async(get_pause_reason)
+        assert "ledger-0" in await replicas.wait_for_pause_reason("ledger-1")
         await replicas.start_replicas("ledger-0")
         await replicas.commit_begun_steps()
         balances = await replicas.client.get_balances(replicas.head, 4)
@@ -130,4 +125,25 @@ def test_snapshots_lost_on_all_replicas_are_rebuilt_from_records(tmp_path):
         await replicas.start_replicas("ledger-0")
         await wait_until_async(lambda: read_store_files(tmp_path / "ledger-0") == expected)
 
+    run_with_replicas(tmp_path, run_scenario)
+
+
+def test_disk_of_another_history_is_never_served_or_extended(tmp_path):
+    async def commit_other_history(replicas):
+        await replicas.commit_steps(STEPS_PER_SEGMENT)
+        await replicas.commit_steps(1)
+        await replicas.wait_until_identical()
+
+    async def run_scenario(replicas):
+        await replicas.stop_replicas("ledger-1")
+        await register_skill(replicas, "skill")
+        await replicas.commit_steps(3 * STEPS_PER_SEGMENT)
+        shutil.copytree(tmp_path / "other" / "ledger-1", tmp_path / "ledger-1", dirs_exist_ok=True)
+        await replicas.start_replicas("ledger-1")
+        assert "guildhall ledger replace" in await replicas.wait_for_pause_reason("ledger-1")
+        await replicas.stop_replicas("ledger-0", "ledger-2")
+        with pytest.raises(UnavailableError):
+            await replicas.client.get_balances(replicas.head, 100)
+
+    run_with_replicas(tmp_path / "other", commit_other_history)
     run_with_replicas(tmp_path, run_scenario)

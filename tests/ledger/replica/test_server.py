@@ -20,7 +20,9 @@ def list_stored_versions(data_directory):
 
 
 async def wait_for_stored_versions(directory, expected):
-    await wait_until_async(lambda: all(list_stored_versions(directory / name) == expected for name in REPLICA_NAMES))
+    await wait_until_async(
+        lambda: all(list_stored_versions(directory / name) == expected for name in REPLICA_NAMES)
+    )
 
 
 async def list_pause_reasons(replicas):
@@ -43,7 +45,9 @@ def test_restart_voids_earlier_acknowledgements(tmp_path):
 
         assert (await wait_until_async(store_again))["ledger-0"] > incarnations["ledger-0"]
         with pytest.raises(ConflictError):
-            await replicas.leadership.commit_steps(replicas.epoch, replicas.head, replicas.chain.head, incarnations)
+            await replicas.leadership.commit_steps(
+                replicas.epoch, replicas.head, replicas.chain.head, incarnations
+            )
 
     run_with_replicas(tmp_path, run_scenario)
 
@@ -69,11 +73,9 @@ def test_full_disk_is_reported_and_reads_continue(tmp_path, monkeypatch):
 
 def test_storage_limit_pauses_until_a_retention_policy_frees_space(tmp_path):
     async def run_scenario(replicas):
-        async def is_paused():
-            return len(await list_pause_reasons(replicas)) == len(REPLICA_NAMES)
-
         await replicas.commit_steps(34)
-        await wait_until_async(is_paused)
+        for name in REPLICA_NAMES:
+            assert "retention policy" in await replicas.wait_for_pause_reason(name)
         await replicas.begin_steps(1)
         with pytest.raises(UnavailableError, match="max_storage_bytes=1000000"):
             await replicas.store_steps()

@@ -137,7 +137,9 @@ class Repairer:
         if history.lacks_sealed_files(segment_index):
             self._queue.damaged_segments.add(segment_index)
         versions, committed_version = get_segment_versions(segment_index), history.core.committed_version
-        candidates = self._queue.damaged_blobs.union(self._store.list_missing_blobs(segment_index))
+        damaged_blobs = self._queue.damaged_blobs
+        damaged_blobs -= {blob for blob in damaged_blobs.copy() if history.is_expired(blob[0])}
+        candidates = damaged_blobs.union(self._store.list_missing_blobs(segment_index))
         return [
             (version, kind)
             for version, kind in sorted(candidates, reverse=True)

@@ -13,7 +13,7 @@ class RepairQueue:
     damaged_segments: set[int] = field(default_factory=set)
     # Segments in which a file may be absent.
     incomplete_segments: set[int] = field(default_factory=set)
-    # Blobs that failed a read, by model version and kind. A corrupt file stays until a copy replaces it.
+    # Blobs to verify again, by model version and kind. A corrupt file stays until a copy replaces it.
     damaged_blobs: set[tuple[int, BlobKind]] = field(default_factory=set)
     unverified_assets: set[str] = field(default_factory=set)
     # Repairs that have left the sets and are in progress.

@@ -2,13 +2,17 @@
 
 import asyncio
 import contextlib
+import time
+from collections.abc import Callable
 
 from guildhall.errors import ExpiredError, UnavailableError
 from guildhall.ledger.replica.history import History
-from guildhall.ledger.store.layout import BlobKind, get_segment_index, get_segment_versions, list_blob_kinds
+from guildhall.ledger.store.layout import get_segment_index, get_segment_versions, list_blob_kinds
 
-# About 1.4 TB a day, for a few percent of one core.
-SCRUB_BYTES_PER_SECOND = 16 << 20
+# About 700 GB a day.
+SCRUB_BYTES_PER_SECOND = 8 << 20
+# On a slow disk, the pause after a read is at least this multiple of the read's duration.
+MIN_IDLE_RATIO = 4
 
 
 async def scrub_store(history: History) -> None:
@@ -16,20 +20,33 @@ async def scrub_store(history: History) -> None:
     history.repairs.unverified_assets |= history.list_assets()
     for segment_index in range(get_segment_index(history.core.committed_version), -1, -1):
         await asyncio.to_thread(history.store.prepare_scrub, segment_index)
-        if history.is_sealed(segment_index):
-            try:
-                records = await asyncio.to_thread(history.read_sealed_segment, segment_index)
-            except UnavailableError:
-                history.repairs.incomplete_segments.add(segment_index)
-                continue
-            await asyncio.sleep(sum(map(len, records)) / SCRUB_BYTES_PER_SECOND)
+        if history.is_sealed(segment_index) and not await _run_check(_check_records, history, segment_index):
+            history.repairs.incomplete_segments.add(segment_index)
+            continue
         for version in reversed(get_segment_versions(segment_index)):
             if version <= history.core.committed_version and not history.is_expired(version):
-                for kind in list_blob_kinds(version):
-                    await _scrub_blob(history, version, kind)
+                await _run_check(_check_blobs, history, version)
 
 
-async def _scrub_blob(history: History, model_version: int, kind: BlobKind) -> None:
-    with contextlib.suppress(UnavailableError, ExpiredError):
-        data = await asyncio.to_thread(history.read_blob, model_version, kind)
-        await asyncio.sleep(len(data) / SCRUB_BYTES_PER_SECOND)
+async def _run_check(check: Callable[[History, int], int], history: History, index: int) -> int:
+    """Run check on a thread, pause to limit the load, and return the number of intact bytes that it read."""
+    start_time = time.monotonic()
+    byte_count = await asyncio.to_thread(check, history, index)
+    duration_seconds = time.monotonic() - start_time
+    await asyncio.sleep(max(byte_count / SCRUB_BYTES_PER_SECOND, MIN_IDLE_RATIO * duration_seconds))
+    return byte_count
+
+
+def _check_records(history: History, segment_index: int) -> int:
+    try:
+        return sum(map(len, history.read_sealed_segment(segment_index)))
+    except UnavailableError:
+        return 0
+
+
+def _check_blobs(history: History, model_version: int) -> int:
+    byte_count = 0
+    for kind in list_blob_kinds(model_version):
+        with contextlib.suppress(UnavailableError, ExpiredError):
+            byte_count += len(history.read_blob(model_version, kind))
+    return byte_count

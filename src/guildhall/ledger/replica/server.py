@@ -139,7 +139,9 @@ class ReplicaServer:
             model_version=self._core.committed_version,
             storage_bytes=self._capacity.storage_bytes,
             seconds_until_full=self._capacity.estimate_seconds_until_full(),
-            pause_reason=self._capacity.get_pause_reason(time.monotonic()) or self._get_etcd_pause_reason() or self._catch_up_failure,
+            pause_reason=self._capacity.get_pause_reason(time.monotonic())
+            or self._get_etcd_pause_reason()
+            or self._catch_up_failure,
             clock_time=time.time(),
             pending_repair_count=self._history.repairs.pending_count,
         )
@@ -171,7 +173,7 @@ class ReplicaServer:
             await self._writer.catch_up(self._latest_head)
         except UnavailableError as error:
             self._catch_up_failure = (
-                f"{self._config.name} lacks committed steps; start a replica that holds them: {error}"
+                f"{self._config.name} lacks committed steps and cannot copy them: {error}"
             )
             raise
         self._catch_up_failure = None

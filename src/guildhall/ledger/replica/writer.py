@@ -8,12 +8,12 @@ from typing import TypeVar, TypeVarTuple
 
 from guildhall.accounting.records import Head, StepRecord
 from guildhall.errors import ExpiredError, NotFoundError, UnavailableError
-from guildhall.ledger.replica.core import BehindHeadError, MissingWeightsError
+from guildhall.ledger.replica.core import MAX_UNCOMMITTED_STEPS, BehindHeadError, MissingWeightsError
 from guildhall.ledger.replica.history import History
 from guildhall.ledger.replica.payloads import verify_blob
 from guildhall.ledger.replica_client import ReplicaClient
 from guildhall.ledger.replica_messages import StorePayloads
-from guildhall.ledger.store.layout import STEPS_PER_SEGMENT, BlobKind
+from guildhall.ledger.store.layout import STEPS_PER_SEGMENT, BlobKind, list_blob_kinds
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
@@ -53,21 +53,15 @@ class Writer:
     async def catch_up(self, head: Head) -> None:
         """Copy the records that the core needs to continue from head; queue the rest for repair."""
         async with self._catch_up_lock:
-            while not await self._has_head(head):
-                first_version = self._core.committed_version + 1
-                snapshot_version = head.model_version - head.model_version % STEPS_PER_SEGMENT
-                try:
-                    if first_version == 0 or snapshot_version - first_version >= STEPS_PER_SEGMENT:
-                        logger.info("skipping from model_version=%d to %d", first_version, snapshot_version)
-                        state = await self._peers.get_state(head, snapshot_version)
-                        await self._run_on_thread(self._core.install_snapshot, state)
-                    else:
-                        records = await self._peers.get_records(head, first_version - 1, head.model_version)
-                        await self._run_on_thread(self._core.import_records, records)
-                finally:
-                    self._history.repairs.add_versions(first_version, self._core.committed_version)
+            if not await self._has_head(head):
+                await self._verify_common_prefix(head)
+                while not await self._has_head(head):
+                    await self._copy_next_steps(head)
 
     async def copy_blob(self, head: Head, record: StepRecord, kind: BlobKind) -> None:
+        """Fetch the blob from a peer, unless an intact copy is stored."""
+        if await asyncio.to_thread(self._history.store.read_blob, record, kind):
+            return
         data = await self._peers.get_blob(head, record.model_version, kind)
         await asyncio.to_thread(verify_blob, record, kind, data)
         await asyncio.to_thread(self._history.store.write_blob, record, kind, data)
@@ -84,13 +78,35 @@ class Writer:
             # On the thread, so that a write in progress, which may supply head, finishes first.
             await self._run_on_thread(self._core.mark_committed, head)
         except BehindHeadError:
-            if head.model_version <= self._core.committed_version:
-                raise UnavailableError(
-                    f"model_version={head.model_version} is stored as committed with another hash than "
-                    f"{head.hash}: data_directory belongs to another ledger; run `guildhall ledger replace`"
-                ) from None
             return False
         return True
+
+    async def _verify_common_prefix(self, head: Head) -> None:
+        """Refuse to extend a history that head does not continue, such as one that a restore abandoned."""
+        state = self._history.get_committed_state()
+        if state and not await self._peers.contains_head(head, state.head):
+            raise UnavailableError(
+                f"the stored model_version={state.model_version} belongs to another history; "
+                "stop the replica and run `guildhall ledger replace`"
+            )
+
+    async def _copy_next_steps(self, head: Head) -> None:
+        first_version = self._core.committed_version + 1
+        snapshot_version = head.model_version - head.model_version % STEPS_PER_SEGMENT
+        try:
+            if first_version == 0 or snapshot_version - first_version >= STEPS_PER_SEGMENT:
+                logger.info("skipping from model_version=%d to %d", first_version, snapshot_version)
+                state = await self._peers.get_state(head, snapshot_version)
+                await self._run_on_thread(self._core.install_snapshot, state)
+            else:
+                records = await self._peers.get_records(head, first_version - 1, head.model_version)
+                await self._run_on_thread(self._core.import_records, records)
+        finally:
+            self._history.repairs.add_versions(first_version, self._core.committed_version)
+            # The files of these versions may exist and belong to aborted steps.
+            for version in range(first_version, self._core.committed_version + 1)[:MAX_UNCOMMITTED_STEPS]:
+                for kind in list_blob_kinds(version):
+                    self._history.repairs.add_blob(version, kind)
 
     async def _store_once(self, request: StorePayloads) -> int:
         return await self._run_on_thread(

@@ -47,7 +47,8 @@ def decode_frames(data: bytes) -> list[bytes]:
         magic, size, checksum = FRAME_HEADER.unpack_from(data, offset)
         offset += FRAME_HEADER.size + size
         body = data[offset - size : offset]
-        if magic != FRAME_MAGIC or len(body) != size or zlib.crc32(body) != checksum:
+        # A header torn after the magic number reads as zeros, and 0 is the CRC-32 of an empty body.
+        if magic != FRAME_MAGIC or not 0 < len(body) == size or zlib.crc32(body) != checksum:
             break
         bodies.append(body)
     return bodies

@@ -1,0 +1,87 @@
+"""The ledger commands against replica processes with real etcd members."""
+
+import contextlib
+import json
+import subprocess
+import sys
+
+import uvloop
+
+from guildhall.accounting.events import MemberAdmitted
+from guildhall.cluster.local import LocalCluster
+from guildhall.errors import UnavailableError
+from guildhall.ledger.client import LedgerClient
+from guildhall.testing.preload import preload_history
+from tests.support.cluster import create_test_spec, wait_for_steps
+from tests.support.replica_set import read_store_files
+from tests.support.waiting import wait_until
+
+PRELOADED_STEP_COUNT = 600
+
+
+def run_ledger_command(cluster, name, *arguments):
+    command = [
+        sys.executable,
+        "-m",
+        "guildhall",
+        "ledger",
+        *arguments,
+        "--config",
+        cluster.get_config_path(name),
+    ]
+    return subprocess.run(command, capture_output=True, text=True)
+
+
+def call_metadata(cluster, operation):
+    async def run_operation():
+        async with LedgerClient(cluster.admin_config.topology, cluster.admin_config.tls) as ledger:
+            with contextlib.suppress(UnavailableError):
+                return await operation(ledger.metadata)
+
+    return wait_until(lambda: uvloop.run(run_operation()))
+
+
+@contextlib.contextmanager
+def run_preloaded_cluster(directory):
+    with LocalCluster.create(directory, create_test_spec()) as cluster:
+        preload_history(
+            list(map(cluster.get_data_directory, cluster.list_names("ledger"))), PRELOADED_STEP_COUNT
+        )
+        cluster.start()
+        assert wait_for_steps(cluster, 3) > PRELOADED_STEP_COUNT
+        yield cluster
+
+
+def test_replaced_replica_copies_the_whole_ledger(tmp_path):
+    with run_preloaded_cluster(tmp_path) as cluster:
+        assert "stop it first" in run_ledger_command(cluster, "ledger-1", "replace").stderr
+        cluster.stop(["ledger-1"])
+        assert "Moved the old data" in run_ledger_command(cluster, "ledger-1", "replace").stdout
+        data_directory = cluster.get_data_directory("ledger-1")
+        assert read_store_files(data_directory) == {}
+        cluster.start(["ledger-1"])
+        expected_paths = set(read_store_files(cluster.get_data_directory("ledger-0")))
+        wait_until(lambda: set(read_store_files(data_directory)) >= expected_paths)
+        statuses = json.loads(run_ledger_command(cluster, "ledger-0", "status", "--json").stdout)
+        assert statuses["ledger-1"]["model_version"] > PRELOADED_STEP_COUNT
+        wait_for_steps(cluster, 3)
+
+
+def test_training_continues_from_a_restored_backup(tmp_path):
+    with run_preloaded_cluster(tmp_path / "cluster") as cluster:
+        call_metadata(cluster, lambda metadata: metadata.append_change(MemberAdmitted("before-backup")))
+        assert "Backed up" in run_ledger_command(cluster, "ledger-0", "backup", tmp_path / "backup").stdout
+        call_metadata(cluster, lambda metadata: metadata.append_change(MemberAdmitted("after-backup")))
+        cluster.stop()
+        status = run_ledger_command(cluster, "ledger-0", "status")
+        assert (status.returncode, status.stdout.count("unreachable")) == (1, 3)
+        assert "not empty" in run_ledger_command(cluster, "ledger-0", "restore", tmp_path / "backup").stderr
+        for name in cluster.list_names("ledger"):
+            assert run_ledger_command(cluster, name, "replace").returncode == 0
+            result = run_ledger_command(cluster, name, "restore", tmp_path / "backup")
+            assert (result.returncode, result.stderr) == (0, "")
+        cluster.start()
+        wait_for_steps(cluster, 3)
+        members = call_metadata(cluster, lambda metadata: metadata.read_view()).control.members
+        assert "before-backup" in members
+        assert "after-backup" not in members
