@@ -6,12 +6,13 @@ import pytest
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.models.factory import build_model
 from tests.support.centralized import CentralizedModel, compute_relative_error
-from tests.support.models import create_padded_batch, create_small_spec
+from tests.support.models import create_padded_batch, create_small_spec, create_variant_spec
 from tests.support.traversal import run_visit
 
 
-def test_chunked_evaluation_after_training_matches_the_reference_without_dropout():
-    model = build_model(create_small_spec(dropout=0.5))
+@pytest.mark.parametrize("spec", [create_small_spec(dropout=0.5), create_variant_spec("recurrent")])
+def test_chunked_evaluation_after_training_matches_the_reference_without_dropout(spec):
+    model = build_model(spec)
     batch, weights = create_padded_batch(model.spec, 0, 300), model.initial_weights
     evaluator, reference = LossEvaluator(model, batch), CentralizedModel(model)
     expected_loss = reference.compute_loss(weights, batch)

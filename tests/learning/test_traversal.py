@@ -19,6 +19,7 @@ VARIANTS = [
     "frozen_encoder",
     "frozen_trunk",
     "in_place_trunk",
+    "recurrent",
     "trainable_embedding",
 ]
 SPECS = {

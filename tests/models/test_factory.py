@@ -43,6 +43,7 @@ def test_stored_weights_have_the_names_of_the_module_and_each_tied_parameter_onc
             r"\(CallCounter\) modifies tensor='encoder.layers.1.call_count'",
         ),
         (create_variant_spec("wrong_logit_count"), r"shape=\(12,\) per sample; expected \(5,\)"),
+        (create_variant_spec("checkpointing"), r"\(Linear\) runs again during the backward pass"),
         (create_variant_spec("float64"), "tensor='trunk.0.bias' has dtype=torch.float64"),
         (create_small_spec(depth=2), "unknown field `depth`"),
         (create_small_spec(head_count=3), "width=16 is not a multiple of head_count=3"),

@@ -4,6 +4,7 @@ import numpy as np
 import torch
 from msgspec.structs import replace
 from torch import nn
+from torch.utils.checkpoint import checkpoint
 
 from guildhall.accounting.manifest import ModelSpec, Task
 from guildhall.data.batch import Batch
@@ -75,7 +76,26 @@ class CallCounter(nn.Module):
         return states
 
 
+class CheckpointedLinear(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.linear = nn.Linear(WIDTH, WIDTH)
+
+    def forward(self, states):
+        return checkpoint(self.linear, states, use_reentrant=False)
+
+
+class RecurrentEncoder(PoolingEncoder):
+    def __init__(self, vocabulary_size):
+        super().__init__(vocabulary_size)
+        self.recurrence = nn.LSTM(WIDTH, WIDTH, batch_first=True)
+
+    def forward(self, tokens, mask):
+        return self.layers(pool_tokens(self.recurrence(self.embedding(tokens))[0], mask))
+
+
 EXTRA_LAYERS = {
+    "checkpointing": CheckpointedLinear,
     "dropout": nn.Dropout,
     "batch_norm": lambda: nn.BatchNorm1d(WIDTH),
     "batch_centering": BatchCentering,
@@ -110,6 +130,8 @@ def create_variant(spec):
         case "concatenated_tokens":
             encoder = ConcatenatingEncoder(spec.vocabulary_size)
             trunk[0] = nn.Linear(WIDTH * spec.sequence_length, WIDTH)
+        case "recurrent":
+            encoder = RecurrentEncoder(spec.vocabulary_size)
         case "wrong_logit_count":
             del trunk[2]
         case "float64":

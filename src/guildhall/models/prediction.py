@@ -1,11 +1,12 @@
 """Classification of text with an exported model version."""
 
+from collections import Counter
 from pathlib import Path
 
 import msgspec
 import torch
 
-from guildhall.data.examples import Example, NameIndex, encode_examples
+from guildhall.data.examples import Example, NameIndex, encode_examples, stream_examples
 from guildhall.errors import IntegrityError, InvalidInputError
 from guildhall.models.export import read_model_export
 from guildhall.models.factory import build_model
@@ -14,6 +15,11 @@ from guildhall.models.factory import build_model
 class Prediction(msgspec.Struct, frozen=True):
     label: str
     probabilities: dict[str, float]
+
+
+class TaskAccuracy(msgspec.Struct, frozen=True):
+    example_count: int
+    accuracy: float
 
 
 class Predictor:
@@ -42,3 +48,12 @@ class Predictor:
         probabilities = model.select_task_logits(logits, task_index)[0].softmax(0)
         label = task.labels[int(probabilities.argmax())]
         return Prediction(label, dict(zip(task.labels, probabilities.tolist(), strict=True)))
+
+    def measure_accuracy(self, data_file: Path) -> dict[str, TaskAccuracy]:
+        """Return the fraction of correct predictions for each task that occurs in data_file."""
+        totals: Counter[str] = Counter()
+        correct: Counter[str] = Counter()
+        for example in stream_examples(data_file, self._model.spec):
+            totals[example.task] += 1
+            correct[example.task] += self.classify_text(example.text, example.task).label == example.label
+        return {task: TaskAccuracy(total, correct[task] / total) for task, total in totals.items()}

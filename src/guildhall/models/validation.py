@@ -1,9 +1,13 @@
 """Checks that a module's gradient is a sum over samples and that its parameters are its only state."""
 
+import contextlib
+from collections.abc import Iterator
+
 import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _BatchNorm
+from torch.utils.checkpoint import set_checkpoint_early_stop
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.data.batch import Batch, count_labels
@@ -22,9 +26,10 @@ def validate_module(module: SplitModel, spec: ModelSpec) -> None:
     hashes = {name: hash_tensor(tensor) for name, tensor in list_tensors(module).items()}
     for is_training in True, False:
         module.train(is_training)
-        first_outputs, second_outputs = (_record_outputs(module, batch) for batch in batches)
+        first_outputs, second_outputs = (_run_trial(module, batch) for batch in batches)
         _check_interface(first_outputs, spec)
         _check_sample_independence(module, first_outputs, second_outputs)
+    _check_backward_pass(module, batches[0])
     for name, tensor in list_tensors(module).items():
         if hash_tensor(tensor) != hashes.get(name):
             raise InvalidInputError(
@@ -71,22 +76,42 @@ def _check_sample_independence(
         raise _create_mixing_error(module, changed_names[0])
 
 
-def _record_outputs(module: SplitModel, batch: Batch) -> dict[str, Tensor]:
-    """Run module and return each layer's output for the first sample, in order of completion."""
+def _check_backward_pass(module: SplitModel, batch: Batch) -> None:
+    """FlatModel substitutes a step's weights only during the forward pass, so no layer may run after it."""
+    # An early stop would end a recomputation before its last layer reports an output.
+    with set_checkpoint_early_stop(False):
+        logits = module.train()(*create_inputs(batch))
+    with _record_outputs(module, len(batch)) as recomputed_outputs:
+        logits.sum().backward()
+    module.zero_grad()
+    if recomputed_outputs:
+        raise InvalidInputError(
+            f"{_describe_layer(module, next(iter(recomputed_outputs)))} runs again during the backward pass; "
+            "disable activation checkpointing"
+        )
+
+
+def _run_trial(module: SplitModel, batch: Batch) -> dict[str, Tensor]:
+    torch.default_generator.manual_seed(0)
+    with torch.no_grad(), _record_outputs(module, len(batch)) as outputs:
+        module(*create_inputs(batch))
+    return outputs
+
+
+@contextlib.contextmanager
+def _record_outputs(module: SplitModel, sample_count: int) -> Iterator[dict[str, Tensor]]:
+    """Collect each layer's output for the first sample, in order of completion."""
     names = {layer: name for name, layer in module.named_modules()}
     outputs = {}
 
     def record_output(layer: nn.Module, _inputs: object, output: object) -> None:
-        if isinstance(output, Tensor) and output.shape[:1] == (len(batch),):
-            outputs[names[layer]] = output[0].clone()
+        if isinstance(output, Tensor) and output.shape[:1] == (sample_count,):
+            outputs[names[layer]] = output[0].detach().clone()
 
-    hooks = [layer.register_forward_hook(record_output) for layer in names]
-    torch.default_generator.manual_seed(0)
-    with torch.no_grad():
-        module(*create_inputs(batch))
-    for hook in hooks:
-        hook.remove()
-    return outputs
+    with contextlib.ExitStack() as hooks:
+        for layer in names:
+            hooks.enter_context(layer.register_forward_hook(record_output))
+        yield outputs
 
 
 def _create_mixing_error(module: SplitModel, name: str) -> InvalidInputError:

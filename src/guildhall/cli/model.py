@@ -1,0 +1,61 @@
+"""guildhall model"""
+
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from guildhall.cli.connection import pass_client
+from guildhall.client import Client
+from guildhall.models.export import ExportMetadata, write_model_export
+
+app = typer.Typer(help="Export a committed model and use it.", add_completion=False, no_args_is_help=True)
+ExportArgument = Annotated[Path, typer.Argument(help="A directory written by `guildhall model export`.")]
+
+
+@app.command("export")
+@pass_client
+def export_model(
+    client: Client,
+    output_directory: Annotated[Path, typer.Argument(help="Receives model.toml and weights.safetensors.")],
+    version: Annotated[int | None, typer.Option(min=0, help="Model version.", show_default="latest")] = None,
+) -> None:
+    """Download a committed model version and verify its SHA-256."""
+    manifest = client.get_cooperative().manifest
+    model = client.get_latest_model() if version is None else client.get_model(version)
+    metadata = ExportMetadata(
+        model_version=model.version,
+        weights_sha256=model.sha256,
+        model_digest=manifest.model_digest,
+        model=manifest.model,
+    )
+    write_model_export(output_directory, metadata, client.download_weights(model.version))
+    typer.echo(f"Exported version {model.version} (validation loss {model.validation_loss:.4f}).")
+
+
+@app.command("predict")
+def predict_labels(
+    directory: ExportArgument,
+    texts: Annotated[list[str] | None, typer.Argument(show_default="the lines of standard input")] = None,
+    task: Annotated[str, typer.Option(help="Required unless the model has one task.")] = "",
+) -> None:
+    """Print one line of JSON per text: the most probable label and all probabilities."""
+    # Imported here, so that other commands do not load PyTorch.
+    from guildhall.models.prediction import Predictor
+
+    predictor = Predictor(directory)
+    for text in texts or filter(str.strip, sys.stdin):
+        typer.echo(msgspec.json.encode(predictor.classify_text(text.removeprefix("\ufeff"), task)))
+
+
+@app.command("evaluate")
+def evaluate_model(
+    directory: ExportArgument,
+    data_file: Annotated[Path, typer.Argument(help="Labelled examples: JSON Lines, CSV or Parquet.")],
+) -> None:
+    """Print the accuracy on each task of a data file, as JSON."""
+    from guildhall.models.prediction import Predictor
+
+    typer.echo(msgspec.json.encode(Predictor(directory).measure_accuracy(data_file)))

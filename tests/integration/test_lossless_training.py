@@ -1,0 +1,39 @@
+"""Without vetoes and clipping, training over sockets is centralized training on the virtual batches."""
+
+import pytest
+
+from guildhall.accounting.manifest import TrainingPolicy
+from tests.support.centralized import compute_relative_error
+from tests.support.cluster import run_cluster, wait_for_steps
+from tests.support.models import create_small_spec
+from tests.support.replay import STEP_TOLERANCE, RecordedRun, list_applied_entries
+from tests.support.training import create_training_spec, wait_for_members
+
+
+@pytest.mark.parametrize("cut", ["pooled", "token"])
+def test_each_of_fifty_steps_follows_an_independent_centralized_run(tmp_path, cut):
+    policy = TrainingPolicy(target_batch_size=64, clip_factor=1e12, learning_rate=0.0005)
+    spec = create_training_spec(4, nodes_per_member=2, model=create_small_spec(cut=cut), policy=policy)
+    spec.overrides["agent"] = {"allow_token_activations": cut == "token"}
+    with run_cluster(tmp_path, spec) as cluster:
+        wait_for_members(cluster)
+        wait_for_steps(cluster, 60)
+        run = RecordedRun(cluster, spec)
+
+    # The reference starts from version 0 and never sees another committed model.
+    weights, optimizer, full_step_count = run.weights[0], run.create_optimizer(), 0
+    for step in filter(list_applied_entries, run.steps):
+        batch = run.read_samples(list_applied_entries(step))
+        gradient = run.reference.sum_gradients(weights, batch)
+        update = optimizer.compute_update(gradient, len(batch), policy.target_batch_size)
+        optimizer.record_step(update, len(batch) / policy.target_batch_size)
+        weights = weights + update
+        change = run.weights[step.step + 1] - run.weights[step.step]
+        assert compute_relative_error(change, update) < STEP_TOLERANCE, f"step={step.step}"
+        full_step_count += len(batch) == policy.target_batch_size
+
+    assert full_step_count >= 50
+    assert compute_relative_error(run.weights[-1] - run.weights[0], weights - run.weights[0]) < 1e-4
+    expected_loss = run.reference.compute_loss(weights, run.validation_set)
+    assert run.steps[-1].validation_loss == pytest.approx(expected_loss, abs=1e-6)
+    assert len({visit.node_id for entry in run.list_entries() for visit in entry.path}) == 8

@@ -1,0 +1,109 @@
+"""A cluster's committed history, read through its API and checked against tests.support.centralized."""
+
+import numpy as np
+import pytest
+
+from guildhall.accounting.weights import decode_weights
+from guildhall.data.batch import Batch, decode_batch
+from guildhall.data.sources import open_dataset
+from guildhall.learning.planner import get_sample_indexes
+from guildhall.models.factory import build_model
+from tests.support.centralized import (
+    CentralizedModel,
+    CentralizedOptimizer,
+    compute_relative_error,
+    find_rejecting_rule,
+)
+
+# Rounding weights near 1 to float32 alone gives a relative error of up to 1e-4 in a step of 1e-3.
+STEP_TOLERANCE = 1e-3
+SCORE_TOLERANCE = 2e-7
+
+
+class RecordedRun:
+    """steps[t] turned weights[t] into weights[t + 1]. The cluster may stop after construction."""
+
+    def __init__(self, cluster, spec):
+        self.spec = spec
+        self.reference = CentralizedModel(build_model(spec.model))
+        with cluster.create_client("auditor") as client:
+            version = client.get_status().model_version
+            self.steps = [client.get_step(step) for step in range(version)]
+            self.weights = [
+                np.float64(decode_weights(client.download_weights(v))) for v in range(version + 1)
+            ]
+            self.validation_set = decode_batch(client.download_validation_set())
+            self._probes = {
+                skill.name: decode_batch(client.download_probe(skill.name)) for skill in spec.skills
+            }
+            profile_keys = {(entry.member_id, entry.profile_version) for entry in self.list_entries()}
+            self._rules = {key: client.get_profile(*key).rules for key in profile_keys}
+        self._datasets = {
+            node_id: open_dataset(source, spec.model, cluster.directory / "replay-cache")
+            for member in spec.members
+            for node_id, source in member.get_node_sources().items()
+        }
+
+    def list_entries(self, member_id=None):
+        return [
+            entry for step in self.steps for entry in step.entries if member_id in (None, entry.member_id)
+        ]
+
+    def read_samples(self, entries):
+        """Return the samples on the recorded paths of entries as one batch."""
+        batches = []
+        for visit in (visit for entry in entries for visit in entry.path):
+            dataset = self._datasets[visit.node_id]
+            indexes = get_sample_indexes(
+                self.spec.seed, visit.node_index, dataset.sample_count, visit.sample_start, visit.sample_count
+            )
+            batches.append(vars(dataset.read_batch(indexes)).values())
+        return Batch(*map(np.concatenate, zip(*batches, strict=True)))
+
+    def create_optimizer(self):
+        gradient = self.reference.sum_gradients(self.weights[0], self.validation_set)
+        return CentralizedOptimizer(self.spec.policy, gradient / len(self.validation_set))
+
+    def verify_steps(self):
+        """Recompute every update serially, and assert every path, verdict, score and model version."""
+        self._verify_paths()
+        optimizer = self.create_optimizer()
+        for step in self.steps:
+            updates = [self._verify_entry(step, entry, optimizer) for entry in step.entries]
+            change, expected_change = self.weights[step.step + 1] - self.weights[step.step], sum(updates)
+            applied_entries = list_applied_entries(step)
+            if not applied_entries:
+                assert not change.any()
+                continue
+            assert compute_relative_error(change, expected_change) < STEP_TOLERANCE, f"step={step.step}"
+            optimizer.record_step(change, len(self.read_samples(applied_entries)) / step.batch_size)
+
+    def _verify_paths(self):
+        """Each node's recorded sample ranges must be consecutive, so that none is used twice or omitted."""
+        cursors = {}
+        for visit in (visit for entry in self.list_entries() for visit in entry.path):
+            assert visit.sample_start == cursors.get(visit.node_id, 0), visit
+            cursors[visit.node_id] = visit.sample_start + visit.sample_count
+
+    def _verify_entry(self, step, entry, optimizer):
+        """Return the entry's contribution to the next model version."""
+        if not entry.path or entry.status == "skipped":
+            assert entry.status != "applied" and entry.score == 0, entry
+            return 0
+        reference, weights, batch = self.reference, self.weights[step.step], self.read_samples([entry])
+        update = optimizer.compute_update(
+            reference.sum_gradients(weights, batch), len(batch), step.batch_size
+        )
+        rules = self._rules[entry.member_id, entry.profile_version]
+        rule_index = find_rejecting_rule(reference, weights, update, rules, self._probes)
+        if rule_index is not None:
+            assert (entry.status, entry.rule_index, entry.score) == ("vetoed", rule_index, 0), entry
+            return 0
+        before, after = (reference.compute_loss(w, self.validation_set) for w in (weights, weights + update))
+        assert entry.status == "applied", entry
+        assert entry.score * 1e-9 == pytest.approx(before - after, abs=SCORE_TOLERANCE), entry
+        return update
+
+
+def list_applied_entries(step):
+    return [entry for entry in step.entries if entry.status == "applied"]
