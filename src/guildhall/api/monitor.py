@@ -21,8 +21,7 @@ class ReplicaMonitor:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     def list_pause_reasons(self) -> list[str]:
-        return [
-            f"{name}: {status.pause_reason}"
-            for name, status in self.statuses.items()
-            if status is not None and status.pause_reason is not None
-        ]
+        reasons = {
+            name: status.pause_reason if status else "unreachable" for name, status in self.statuses.items()
+        }
+        return [f"{name}: {reason}" for name, reason in reasons.items() if reason is not None]

@@ -7,6 +7,7 @@ import uvicorn
 from fastapi import FastAPI
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
+from guildhall.api.responses import encode_problem
 from guildhall.config import TlsConfig
 
 # Longer than common clients keep an idle connection, so that the client closes it first.
@@ -26,6 +27,13 @@ class _BoundedHttpProtocol(HttpToolsProtocol):
         super().data_received(data)
         if self._header_byte_count > MAX_HEADER_BYTES and not self.transport.is_closing():
             self.send_400_response(f"the request headers exceed max_header_bytes={MAX_HEADER_BYTES}")
+
+    def send_400_response(self, msg: str) -> None:
+        """Report a malformed request with a problem body, like every other error."""
+        response = encode_problem(400, msg, {"Connection": "close"})
+        headers = b"".join(b"%s: %s\r\n" % header for header in response.raw_headers)
+        self.transport.write(b"HTTP/1.1 400 Bad Request\r\n%s\r\n%s" % (headers, response.body))
+        self.transport.close()
 
     def on_body(self, body: bytes) -> None:
         self._header_byte_count = 0

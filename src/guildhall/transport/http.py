@@ -65,6 +65,7 @@ class FailoverSession:
         parameters = {name: value for name, value in query.items() if value is not None}
         timeout = httpx.Timeout(timeout_seconds, connect=CONNECT_TIMEOUT_SECONDS)
         attempt_count = 0
+        reported_error: GuildhallError | None = None
         while True:
             server_index = (first_index + attempt_count) % server_count
             attempt_count += 1
@@ -74,12 +75,15 @@ class FailoverSession:
             )
             try:
                 return self._send_once(request, read_response)
-            except (UnavailableError, RateLimitError):
+            except (UnavailableError, RateLimitError) as error:
+                # RateLimitError means "no effect", which is untrue after an attempt with an unknown outcome.
+                if reported_error is None or isinstance(error, UnavailableError):
+                    reported_error = error
                 self._server_index = (server_index + 1) % server_count
                 if attempt_count < server_count:
                     continue
                 if time.monotonic() >= deadline:
-                    raise
+                    raise reported_error from None
                 time.sleep(min(0.05 * attempt_count, MAX_BACKOFF_SECONDS))
 
     def _send_once(self, request: httpx.Request, read_response: Callable[[httpx.Response], T]) -> T:

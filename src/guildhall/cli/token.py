@@ -1,0 +1,104 @@
+"""guildhall token: issue, renew, revoke and list API tokens."""
+
+import contextlib
+import os
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Annotated, TextIO
+
+import rich
+import typer
+from rich.table import Column, Table
+
+from guildhall.accounting.events import TokenRole
+from guildhall.cli.connection import MemberOption, TokenFile, pass_client, resolve_member_id
+from guildhall.cli.options import JsonOption, print_json
+from guildhall.client import Client
+from guildhall.durable_files import write_file_atomically
+from guildhall.errors import InvalidInputError, NotFoundError
+
+# A token's identifier is this many leading characters of its SHA-256.
+TOKEN_ID_LENGTH = 16
+SECRET_FILE_MODE = 0o600
+
+app = typer.Typer(add_completion=False, no_args_is_help=True, help="Issue, renew and revoke API tokens.")
+
+
+@contextlib.contextmanager
+def create_token_file(path: Path) -> Iterator[TextIO]:
+    """Yield a new file that only its owner can read, and remove it if the block raises."""
+    with open(path, "x", opener=lambda name, flags: os.open(name, flags, SECRET_FILE_MODE)) as file:
+        try:
+            yield file
+        except BaseException:
+            path.unlink()
+            raise
+
+
+@app.command("list")
+@pass_client
+def list_tokens(client: Client, as_json: JsonOption = False) -> None:
+    """List the tokens that this token may revoke."""
+    tokens = client.list_tokens()
+    if as_json:
+        print_json(tokens)
+        return
+    identity = client.get_identity()
+    table = Table(Column("Token ID", no_wrap=True), "Role", Column("Member", overflow="fold"), "")
+    for token in tokens:
+        note = "this token" if token == identity else ""
+        table.add_row(token.token_sha256[:TOKEN_ID_LENGTH], token.role, token.member_id, note)
+    rich.print(table)
+
+
+@app.command("issue")
+@pass_client
+def issue_token(
+    client: Client,
+    role: Annotated[TokenRole, typer.Argument(help="An enrollment token enrolls one node, once.")],
+    member_id: MemberOption = None,
+    output: Annotated[Path | None, typer.Option(help="A new file, instead of standard output.")] = None,
+) -> None:
+    """Issue a token. It is shown only once."""
+    if role in ("member", "enrollment"):
+        member_id = resolve_member_id(client, member_id)
+    if output is None:
+        print(client.issue_token(role, member_id).token)
+        return
+    with create_token_file(output) as file:
+        issued = client.issue_token(role, member_id)
+        print(issued.token, file=file)
+    print(f"Wrote the {role} token {issued.token_sha256[:TOKEN_ID_LENGTH]} to {output}.")
+
+
+@app.command("renew")
+@pass_client
+def renew_token(client: Client, token_file: TokenFile) -> None:
+    """Replace the token in the token file with a new one, then revoke the old one."""
+    old = client.get_identity()
+    new = client.issue_token(old.role, old.member_id)
+    try:
+        write_file_atomically(token_file.expanduser().resolve(), f"{new.token}\n".encode(), SECRET_FILE_MODE)
+    except PermissionError:
+        client.revoke_token(new.token_sha256)
+        raise
+    print(f"Wrote the token {new.token_sha256[:TOKEN_ID_LENGTH]} to {token_file}.")
+    with Client(client.api_urls, new.token, client.ca_file) as new_client:
+        new_client.revoke_token(old.token_sha256)
+    print(f"Revoked the token {old.token_sha256[:TOKEN_ID_LENGTH]}.")
+
+
+@app.command("revoke")
+@pass_client
+def revoke_token(
+    client: Client, token_id: Annotated[str, typer.Argument(help="From `guildhall token list`.")]
+) -> None:
+    """Revoke a token. Every server refuses it from then on."""
+    if len(token_id) < TOKEN_ID_LENGTH:
+        raise InvalidInputError(f"token_id={token_id!r} must have at least {TOKEN_ID_LENGTH} characters")
+    matches = [token for token in client.list_tokens() if token.token_sha256.startswith(token_id.lower())]
+    if not matches:
+        # The value is not repeated, because it may be a secret that was passed by mistake.
+        raise NotFoundError("token_id is not among the tokens that `guildhall token list` shows")
+    client.revoke_token(matches[0].token_sha256)
+    print(f"Revoked the {matches[0].role} token {token_id}.")

@@ -1,0 +1,81 @@
+"""guildhall training: pause and resume training, and change its policies."""
+
+from typing import Annotated, TypeVar
+
+import msgspec
+import typer
+
+from guildhall.cli.connection import pass_client
+from guildhall.cli.options import YesOption
+from guildhall.client import Client
+from guildhall.errors import InvalidInputError
+
+Policy = TypeVar("Policy", bound=msgspec.Struct)
+
+app = typer.Typer(add_completion=False, no_args_is_help=True, help="Pause, resume and configure training.")
+
+AssignmentsArgument = Annotated[
+    list[str] | None,
+    typer.Argument(metavar="[FIELD=VALUE]...", help="Fields to change; the others are kept."),
+]
+
+
+@app.command("pause")
+@pass_client
+def pause_training(client: Client) -> None:
+    """Begin no more steps. Reads, profile edits and settlement continue."""
+    client.set_paused(True)
+    print("Training is paused. Steps that are in flight still commit.")
+
+
+@app.command("resume")
+@pass_client
+def resume_training(client: Client) -> None:
+    """Resume paused training."""
+    client.set_paused(False)
+    print("Training is resumed.")
+
+
+@app.command("policy")
+@pass_client
+def configure_policy(client: Client, assignments: AssignmentsArgument = None) -> None:
+    """Show or change the training policy, for example: learning_rate=0.001."""
+    policy = client.get_cooperative().policy
+    if assignments:
+        policy = client.set_policy(apply_assignments(policy, assignments))
+    _print_fields(policy)
+
+
+@app.command("retention")
+@pass_client
+def configure_retention(
+    client: Client, assignments: AssignmentsArgument = None, is_confirmed: YesOption = False
+) -> None:
+    """Show or change which model versions are kept, for example: keep_latest=1000. null keeps all."""
+    retention = client.get_cooperative().retention
+    if assignments:
+        retention = apply_assignments(retention, assignments)
+        if retention.keep_latest is not None and not is_confirmed:
+            typer.confirm("Permanently delete the model versions that this policy does not keep?", abort=True)
+        client.set_retention(retention)
+    _print_fields(retention)
+
+
+def apply_assignments(policy: Policy, assignments: list[str]) -> Policy:
+    fields = msgspec.structs.asdict(policy)
+    for assignment in assignments:
+        name, separator, value = assignment.partition("=")
+        if not separator or name not in fields:
+            raise InvalidInputError(
+                f"{assignment!r} is not FIELD=VALUE with a field from: {', '.join(fields)}"
+            )
+        fields[name] = value
+    try:
+        return msgspec.convert(fields, type(policy), strict=False)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(f"{' '.join(assignments)} is invalid: {error}") from error
+
+
+def _print_fields(policy: msgspec.Struct) -> None:
+    for name, value in msgspec.structs.asdict(policy).items():
+        print(f"{name}={value if isinstance(value, str) else msgspec.json.encode(value).decode()}")
