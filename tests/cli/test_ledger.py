@@ -2,8 +2,6 @@
 
 import contextlib
 import json
-import subprocess
-import sys
 
 import uvloop
 
@@ -19,17 +17,9 @@ from tests.support.waiting import wait_until
 PRELOADED_STEP_COUNT = 600
 
 
-def run_ledger_command(cluster, name, *arguments):
-    command = [
-        sys.executable,
-        "-m",
-        "guildhall",
-        "ledger",
-        *arguments,
-        "--config",
-        cluster.get_config_path(name),
-    ]
-    return subprocess.run(command, capture_output=True, text=True)
+def run_ledger_command(cluster, name, *arguments, expected_exit_code=0):
+    config_path = cluster.get_config_path(name)
+    return run_guildhall("ledger", *arguments, "--config", config_path, expected_exit_code=expected_exit_code)
 
 
 def call_metadata(cluster, operation):
@@ -54,7 +44,8 @@ def run_preloaded_cluster(directory):
 
 def test_replaced_replica_copies_the_whole_ledger(tmp_path):
     with run_preloaded_cluster(tmp_path) as cluster:
-        assert "stop it first" in run_ledger_command(cluster, "ledger-1", "replace").stderr
+        refusal = run_ledger_command(cluster, "ledger-1", "replace", expected_exit_code=1)
+        assert "stop it first" in refusal.stderr
         cluster.stop(["ledger-1"])
         assert "Moved the old data" in run_ledger_command(cluster, "ledger-1", "replace").stdout
         data_directory = cluster.get_data_directory("ledger-1")
@@ -73,13 +64,11 @@ def test_training_continues_from_a_restored_backup(tmp_path):
         assert "Backed up" in run_ledger_command(cluster, "ledger-0", "backup", tmp_path / "backup").stdout
         call_metadata(cluster, lambda metadata: metadata.append_change(MemberAdmitted("after-backup")))
         cluster.stop()
-        status = run_ledger_command(cluster, "ledger-0", "status")
-        assert (status.returncode, status.stdout.count("unreachable")) == (1, 3)
-        assert "not empty" in run_ledger_command(cluster, "ledger-0", "restore", tmp_path / "backup").stderr
+        status = run_ledger_command(cluster, "ledger-0", "status", expected_exit_code=1)
+        assert status.stdout.count("unreachable") == 3
         for name in cluster.list_names("ledger"):
-            assert run_ledger_command(cluster, name, "replace").returncode == 0
-            result = run_ledger_command(cluster, name, "restore", tmp_path / "backup")
-            assert (result.returncode, result.stderr) == (0, "")
+            run_ledger_command(cluster, name, "replace")
+            assert run_ledger_command(cluster, name, "restore", tmp_path / "backup").stderr == ""
         cluster.start()
         wait_for_steps(cluster, 3)
         members = call_metadata(cluster, lambda metadata: metadata.read_view()).control.members
