@@ -85,7 +85,7 @@ class MemoryLedger:
         log = _create_genesis_events(time_zone, currency)
         self.control = apply_events(None, log)
         self.head = self._store_step(0, log, create_entries(0), self._create_vector(0.1))
-        self._connect(FaultyStore(keys.create_initial_keys(self.head, FIRST_MONTH), seed))
+        self.connect_store(FaultyStore(keys.create_initial_keys(self.head, FIRST_MONTH), seed))
 
     def create_metadata(self, store=None):
         return MetadataStore(store or self.store, self.replicas.get_control_state)
@@ -94,7 +94,7 @@ class MemoryLedger:
         return Treasury(store or self.store, self.create_metadata(store), self.replicas, quorum_size=2)
 
     async def restore_from_dump(self):
-        self._connect(FaultyStore(keys.create_restored_keys(await self.metadata.dump_keys())))
+        self.connect_store(FaultyStore(keys.create_restored_keys(await self.metadata.dump_keys())))
         await self.start_epoch()
 
     async def start_epoch(self):
@@ -120,7 +120,7 @@ class MemoryLedger:
         self.head = head
         return self.replicas.records[-1]
 
-    def _connect(self, store):
+    def connect_store(self, store):
         self.store = store
         self.metadata = self.create_metadata()
         self.treasury = self.create_treasury()

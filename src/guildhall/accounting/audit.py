@@ -1,5 +1,6 @@
 """Offline verification of an export in one pass. Memory use does not grow with the number of steps."""
 
+import math
 from collections import Counter, deque
 from collections.abc import Iterable
 from itertools import pairwise
@@ -104,7 +105,7 @@ class _Chain:
         self.restored_steps: list[int] = []
         self._weights: Vector | None = None
         manifest = self.control.manifest
-        parameter_count = sum(int(np.prod(shape)) for shape in manifest.parameter_shapes.values())
+        parameter_count = sum(map(math.prod, manifest.parameter_shapes.values()))
         self._fingerprinter = Fingerprinter(manifest.seed, parameter_count)
         self._apply_step(genesis, record)
 
