@@ -164,8 +164,11 @@ def _replace_node(state: ControlState, member: Member, node: Node) -> ControlSta
 
 def _remove_token(state: ControlState, token_sha256: str) -> ControlState:
     tokens = dict(state.tokens)
-    if tokens.pop(token_sha256, None) is None:
+    removed = tokens.pop(token_sha256, None)
+    if removed is None:
         raise NotFoundError(f"token_sha256={token_sha256} does not exist or is revoked")
+    if removed.role == "operator" and all(token.role != "operator" for token in tokens.values()):
+        raise ConflictError(f"token_sha256={token_sha256} is the last operator token; issue another first")
     return replace(state, tokens=tokens)
 
 
@@ -177,6 +180,9 @@ def _enroll_node(state: ControlState, change: events.NodeEnrolled) -> ControlSta
             raise PermissionDeniedError(f"no unused enrollment token matches member_id={member.member_id!r}")
         state = _remove_token(state, token.token_sha256)
     if node := member.nodes.get(change.node_id):
+        # A renewal lists the current serial before the new one, and must not undo a concurrent revocation.
+        if not set(change.certificate_serials[:-1]) <= set(node.certificate_serials):
+            raise ConflictError(f"the certificate of node_id={node.node_id!r} was revoked or replaced")
         return _replace_node(state, member, replace(node, certificate_serials=change.certificate_serials))
     if len(member.nodes) >= MAX_NODES_PER_MEMBER:
         raise InvalidInputError(f"member_id={member.member_id!r} has {MAX_NODES_PER_MEMBER} nodes, the limit")

@@ -37,7 +37,7 @@ class Connector:
         async with asyncio.TaskGroup() as group:
             while True:
                 self._has_changed.clear()
-                for endpoint in self._choose_workers() - self._tasks.keys():
+                for endpoint in sorted(self._choose_workers() - self._tasks.keys(), key=str):
                     self._tasks[endpoint] = task = group.create_task(self._run_connection(endpoint))
                     task.add_done_callback(functools.partial(self._remove_task, endpoint))
                 await self._has_changed.wait()

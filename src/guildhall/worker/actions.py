@@ -52,6 +52,13 @@ class Reject:
     reason: str
 
 
+@dataclass(frozen=True)
+class Close:
+    """Close the connection of an orchestrator that the worker does not obey."""
+
+    link: Link
+
+
 @dataclass(frozen=True, eq=False)
 class TrunkJob:
     """Validate reply and run the trunk on it. The result goes to WorkerCore.handle_trunk_result."""
@@ -100,4 +107,4 @@ class CancelJobs:
     """The results of all earlier jobs would be discarded."""
 
 
-Action = Send | Reject | TrunkJob | FilterJob | LossJob | CancelJobs
+Action = Send | Reject | Close | TrunkJob | FilterJob | LossJob | CancelJobs

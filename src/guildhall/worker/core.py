@@ -16,6 +16,7 @@ from guildhall.transport.tls import PeerIdentity
 from guildhall.worker.actions import (
     Action,
     CancelJobs,
+    Close,
     FilterJob,
     FilterResult,
     Link,
@@ -152,15 +153,16 @@ class WorkerCore:
     def _start_epoch(self, link: Link, message: step_messages.StartEpoch) -> list[Action]:
         # Without a leader any epoch is accepted: etcd fences commits, and a restored ledger reuses epochs.
         if self._leader_link is not None and message.epoch < self._epoch:
-            return []
+            return [Close(link)]
         if message.control.manifest.model_digest != self._model_digest:
             raise IntegrityError(
                 f"the worker has model_digest={self._model_digest}; "
                 f"the ledger requires {message.control.manifest.model_digest}"
             )
+        closures = [] if self._leader_link in (None, link) else [Close(self._leader_link)]
         self._leader_link, self._epoch, self._control = link, message.epoch, message.control
         self._sent_status = None
-        return [*self._discard_steps(), *self._reject_unauthorized_agents(), *self._send_status()]
+        return [*closures, *self._discard_steps(), *self._reject_unauthorized_agents(), *self._send_status()]
 
     def _discard_steps(self) -> list[Action]:
         self.steps.clear()

@@ -22,6 +22,7 @@ from guildhall.transport.tls import create_tls_context
 from guildhall.worker.actions import (
     Action,
     CancelJobs,
+    Close,
     FilterJob,
     FilterResult,
     LossJob,
@@ -145,6 +146,8 @@ class WorkerServer:
                     logger.warning("rejected node_id=%s: %s", connection.peer.name, reason)
                     connection.send_message(Rejection(reason))
                     asyncio.get_running_loop().call_later(REJECTION_LINGER_SECONDS, connection.close)
+                case Close(Connection() as connection):
+                    connection.close("superseded by another StartEpoch")
                 case CancelJobs():
                     for task in self._job_tasks:
                         task.cancel()
