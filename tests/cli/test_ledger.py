@@ -11,6 +11,7 @@ from guildhall.errors import UnavailableError
 from guildhall.ledger.client import LedgerClient
 from guildhall.testing.preload import preload_history
 from tests.support.cluster import create_test_spec, wait_for_steps
+from tests.support.commands import run_guildhall
 from tests.support.replica_set import read_store_files
 from tests.support.waiting import wait_until
 

@@ -18,7 +18,8 @@ from guildhall.transport.rpc import RpcClient
 from guildhall.transport.tls import PeerIdentity
 
 FRAGMENT_BYTES = 4 << 20
-# The total size of the incomplete transfers of one server. Further transfers raise UnavailableError.
+# The total size of the incomplete transfers of one server. Beyond it, the least recently used are dropped:
+# usually responses to hedged reads that another replica answered first.
 MAX_BUFFERED_BYTES = 4 << 30
 TRANSFER_IDLE_TIMEOUT_SECONDS = 30.0
 
@@ -63,7 +64,7 @@ class TransferServer:
     def __init__(self, handle_request: Callable[[ReplicaRequest], Awaitable[object]]) -> None:
         self._handle_request = handle_request
         self._decoder: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(ReplicaRequest)
-        # The time of last use and the partial request or whole response, by transfer_id.
+        # The time of last use and the partial request or whole response, by transfer_id, in order of use.
         self._transfers: dict[str, tuple[float, bytearray]] = {}
 
     async def handle_message(self, message: Fragment | FetchFragment, _: PeerIdentity) -> Fragment:
@@ -95,9 +96,11 @@ class TransferServer:
         return self._transfers.pop(message.transfer_id)[1]
 
     def _keep_buffer(self, transfer_id: str, buffer: bytearray) -> None:
-        if len(buffer) + sum(len(other) for _, other in self._transfers.values()) > MAX_BUFFERED_BYTES:
-            raise UnavailableError(f"incomplete transfers exceed max_buffered_bytes={MAX_BUFFERED_BYTES}")
+        if len(buffer) > MAX_BUFFERED_BYTES:
+            raise InvalidInputError(f"the message exceeds max_buffered_bytes={MAX_BUFFERED_BYTES}")
         self._transfers[transfer_id] = (time.monotonic(), buffer)
+        while sum(len(other) for _, other in self._transfers.values()) > MAX_BUFFERED_BYTES:
+            del self._transfers[next(iter(self._transfers))]
 
     def _expire_transfers(self) -> None:
         oldest_time = time.monotonic() - TRANSFER_IDLE_TIMEOUT_SECONDS
