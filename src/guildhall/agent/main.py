@@ -8,7 +8,9 @@ from guildhall.agent.service import AgentService, ReplyInterceptor
 from guildhall.agent.visits import VisitRunner
 from guildhall.config import AgentConfig
 from guildhall.data.sources import Dataset, DatasetChangedError, open_dataset
+from guildhall.data.synthetic import create_validation_set
 from guildhall.errors import GuildhallError
+from guildhall.learning.traversal import EncoderPass
 from guildhall.models.disclosure import check_disclosure
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
@@ -19,16 +21,18 @@ REOPEN_INTERVAL_SECONDS = 5.0
 logger = logging.getLogger(__name__)
 
 
-def preload_agent(config: AgentConfig) -> FlatModel:
-    """Build and check the model. Agents forked after this call share its memory."""
+def preload_agent(config: AgentConfig) -> None:
+    """Build the model and trigger PyTorch's lazy imports, so that agents forked later share that memory."""
     model = build_model(config.model)
-    check_disclosure(model, config.allow_token_activations, config.allow_embedding_gradients)
-    return model
+    encoder_weights = model.initial_weights[: model.encoder_parameter_count]
+    forward_pass = EncoderPass(model, encoder_weights, create_validation_set(config.model, 0, 2), seed=0)
+    forward_pass.run_backward(forward_pass.activations)
 
 
 def run_agent(config: AgentConfig, intercept_reply: ReplyInterceptor | None = None) -> None:
     configure_process(config.name)
-    model = preload_agent(config)
+    model = build_model(config.model)
+    check_disclosure(model, config.allow_token_activations, config.allow_embedding_gradients)
     dataset = open_dataset(config.data, config.model, config.data_directory)
     run_until_signal(_serve_agent(config, model, dataset, intercept_reply))
 
