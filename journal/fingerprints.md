@@ -38,5 +38,8 @@ Synthetic updates of about the size of a clipped two-sample visit, partly correl
 | 400 | 9.5e-7 | 4.2e-5 | 6.0e-4 | 6.2e-3, 7.8e-4 |
 | 2,000 | 4.6e-6 | 3.4e-4 | 1.5e-2 | 5.9e-3, 6.6e-4 |
 
+Over 217 steps of a real cluster with 8 members, the largest residual was 8% of the tolerance and the smallest update
+1,164 times the tolerance.
+
 An update below the tolerance is not detected: at 400 members, one with less than about 1% of the typical norm. A step without
 applied entries has no rounding, so its weights are compared exactly.

@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from guildhall.accounting.audit import AuditReport, audit_export
-from guildhall.cli.host import JsonOption, print_json
+from guildhall.cli.options import JsonOption, print_json
 
 app = typer.Typer(add_completion=False)
 

@@ -11,6 +11,7 @@ from guildhall.accounting.money import format_amount, parse_amount
 from guildhall.accounting.settlement import Settlement
 from guildhall.cli.audit import ExportArgument
 from guildhall.cli.connection import pass_client
+from guildhall.cli.options import YesOption
 from guildhall.client import Client
 from guildhall.errors import ConflictError, NotFoundError
 
@@ -18,7 +19,6 @@ app = typer.Typer(add_completion=False, no_args_is_help=True, help="Preview, set
 
 MonthArgument = Annotated[str, typer.Argument(help="YYYY-MM.")]
 RevenueOption = Annotated[str, typer.Option(help="In the cooperative's currency, such as 12500.00.")]
-YesOption = Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")]
 
 
 @app.command("list")
