@@ -89,7 +89,7 @@ def test_labels_that_differ_only_in_case_require_the_exact_spelling():
 
 
 def test_text_is_normalized_padded_and_truncated():
-    texts = ["Café au lait!", "CAFE\u0301  au\nlait !", "word " * 20, "很好吃"]
+    texts = ["Café's open", "CAFE\u0301\u2019s\u00a0open\n", "word " * 20, "很好吃"]
     batch = encode_examples(TEXT_SPEC, [Example(text, "stars", "3") for text in texts])
     assert batch.lengths.tolist() == (batch.tokens > 0).sum(1).tolist() == [4, 4, 8, 3]
     assert batch.tokens[0].tolist() == batch.tokens[1].tolist()

@@ -4,20 +4,25 @@ import numpy as np
 import pytest
 
 from guildhall.learning.evaluation import LossEvaluator
+from guildhall.learning.traversal import run_trunk
 from guildhall.models.factory import build_model
 from tests.support.centralized import CentralizedModel, compute_relative_error
 from tests.support.models import create_padded_batch, create_small_spec, create_variant_spec
-from tests.support.traversal import run_visit
 
 
-@pytest.mark.parametrize("spec", [create_small_spec(dropout=0.5), create_variant_spec("recurrent")])
+@pytest.mark.parametrize(
+    "spec",
+    [create_small_spec(dropout=0.5), create_variant_spec("recurrent"), create_variant_spec("shared_layer")],
+)
 def test_chunked_evaluation_after_training_matches_the_reference_without_dropout(spec):
     model = build_model(spec)
     batch, weights = create_padded_batch(model.spec, 0, 300), model.initial_weights
     evaluator, reference = LossEvaluator(model, batch), CentralizedModel(model)
     expected_loss = reference.compute_loss(weights, batch)
     expected_gradient = reference.sum_gradients(weights, batch) / len(batch)
-    run_visit(model, weights, batch[:2])
+    run_trunk(
+        model, weights, np.ones((len(batch), *model.cut_shape), np.float32), batch.tasks, batch.labels, 0
+    )
 
     for compute_loss, compute_gradient, tolerance in [
         (evaluator.compute_loss_float64, evaluator.compute_gradient_float64, 1e-12),

@@ -7,8 +7,12 @@ from torch import nn
 from torch.utils.checkpoint import checkpoint
 
 from guildhall.accounting.manifest import ModelSpec, Task
+from guildhall.accounting.records import compute_sha256
+from guildhall.accounting.weights import encode_weights
 from guildhall.data.batch import Batch
 from guildhall.data.synthetic import SYNTHETIC_TASKS, create_validation_set
+from guildhall.models.export import ExportMetadata
+from guildhall.models.factory import build_model
 from guildhall.models.split import SplitModel, pool_tokens
 
 WIDTH = 12
@@ -35,6 +39,16 @@ def create_padded_batch(spec, seed, sample_count):
     lengths = np.random.default_rng(seed).integers(1, spec.sequence_length + 1, sample_count, np.int32)
     tokens = batch.tokens * (np.arange(spec.sequence_length) < lengths[:, None])
     return Batch(tokens, lengths, batch.tasks, batch.labels)
+
+
+def create_initial_export(spec):
+    """Return the metadata and encoded weights of model version 0."""
+    model = build_model(spec)
+    weights = encode_weights(model.initial_weights, model.parameter_shapes)
+    metadata = ExportMetadata(
+        model_version=0, weights_sha256=compute_sha256(weights), model_digest=model.digest, model=spec
+    )
+    return metadata, weights
 
 
 class PoolingEncoder(nn.Module):
@@ -113,7 +127,7 @@ def create_variant(spec):
         case "tied_across_cut":
             trunk[0].weight = encoder.layers[0].weight
         case "shared_layer":
-            trunk[0] = encoder.layers[2] = encoder.layers[0]
+            trunk[0] = encoder.layers[2] = nn.Sequential(encoder.layers[0], nn.Dropout())
         case "frozen_layers":
             encoder.layers[2].requires_grad_(False)
             trunk[0].requires_grad_(False)

@@ -25,6 +25,8 @@ class HashingTokenizer:
     digest = "hashing-1"
     # Chinese and Japanese have no spaces between words, so each of their characters is one token.
     _WORD_PATTERN = re.compile(r"[^\W\u3040-\u30ff\u3400-\u9fff]+|\S")
+    # Word processors substitute these for ASCII quotes, and NFKC leaves them unchanged.
+    _QUOTES = {"\u2018": "'", "\u2019": "'", "\u201c": '"', "\u201d": '"'}
 
     def __init__(self, vocabulary_size: int, sequence_length: int) -> None:
         self._vocabulary_size = vocabulary_size
@@ -33,7 +35,9 @@ class HashingTokenizer:
     def encode_text(self, text: str) -> list[int]:
         words = self._WORD_PATTERN.finditer(unicodedata.normalize("NFKC", text).casefold())
         return [
-            1 + zlib.crc32(word[0].encode(errors="replace")) % (self._vocabulary_size - 1)
+            1
+            + zlib.crc32(self._QUOTES.get(word[0], word[0]).encode(errors="replace"))
+            % (self._vocabulary_size - 1)
             for word in itertools.islice(words, self._sequence_length)
         ]
 

@@ -81,8 +81,10 @@ class FlatModel:
 class _Part:
     """The encoder or the trunk, with the index in the flat layout of each parameter that it uses."""
 
-    def __init__(self, module: nn.Module, layout: list[nn.Parameter]) -> None:
+    def __init__(self, root: SplitModel, module: nn.Module) -> None:
+        layout = list(list_trainable_parameters(root).values())
         layout_indexes = {id(parameter): index for index, parameter in enumerate(layout)}
+        self._root = root
         self._module = module
         # One name per attribute: a tied parameter appears once for each module that holds it.
         self._indexes = {
@@ -101,8 +103,9 @@ class _Part:
         slices = torch.split(weights[: self.prefix_length], self._sizes)
         parameters = {name: slices[index].view(self._shapes[index]) for name, index in self._indexes.items()}
         with _FORWARD_LOCK:
-            if self._module.training != (dropout_seed is not None):
-                self._module.train(dropout_seed is not None)
+            # The two parts may share a layer, so they always have the same mode.
+            if self._root.training != (dropout_seed is not None):
+                self._root.train(dropout_seed is not None)
             if dropout_seed is not None:
                 torch.default_generator.manual_seed(dropout_seed)
             output: Tensor = torch.func.functional_call(self._module, parameters, inputs, tie_weights=False)
@@ -132,8 +135,7 @@ def hash_tensor(tensor: Tensor) -> str:
 
 
 def _create_parts(module: SplitModel) -> tuple[_Part, _Part]:
-    layout = list(list_trainable_parameters(module).values())
-    return _Part(module.encoder, layout), _Part(module.trunk, layout)
+    return _Part(module, module.encoder), _Part(module, module.trunk)
 
 
 def _compute_digest(module: SplitModel, spec: ModelSpec) -> str:
