@@ -1,0 +1,97 @@
+"""An exported ledger as tables indexed by step and member. Loading validates nothing; the checks do."""
+
+import hashlib
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from typing import TypeVar
+
+import numpy as np
+
+from guildhall.accounting import events
+from guildhall.accounting.entries import ENTRY_DTYPE, Status, decode_entries
+from guildhall.accounting.export_format import AssetFrame, Frame, HeaderFrame, SettlementFrame, StepFrame
+from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.months import Month
+from guildhall.accounting.profiles import Profile
+from guildhall.accounting.records import StepRecord, decode_record
+
+ChangeType = TypeVar("ChangeType", bound=events.BaseChange)
+
+
+@dataclass(frozen=True)
+class PinnedEvent:
+    # The first step that pinned the event; -1 for the genesis.
+    step: int
+    event: events.Event
+
+
+class ExportedLedger:
+    def __init__(self, frames: Iterable[Frame]) -> None:
+        # Both by model version, so index 0 is the genesis.
+        self.records: list[StepRecord] = []
+        self.hashes: list[str] = []
+        self.months: tuple[Month, ...] = ()
+        self.settlements: list[SettlementFrame] = []
+        self.assets: dict[str, bytes] = {}
+        for frame in frames:
+            self._add_frame(frame)
+        self.steps = self.records[1:]
+        self.step_count = len(self.steps)
+        self.events = [PinnedEvent(record.step, event) for record in self.records for event in record.events]
+        self.creation = next(change for _, change in self.select_changes(events.CooperativeCreated))
+        admissions = self.select_changes(events.MemberAdmitted)
+        self.member_ids = list(dict.fromkeys(change.member_id for _, change in admissions))
+        self.member_indexes = {member_id: index for index, member_id in enumerate(self.member_ids)}
+        enrollments = self.select_changes(events.NodeEnrolled)
+        # (member_id, node_id) by node index.
+        self.nodes = list(dict.fromkeys((change.member_id, change.node_id) for _, change in enrollments))
+        # By member_id and version.
+        self.profiles: defaultdict[str, dict[int, Profile]] = defaultdict(lambda: {0: Profile()})
+        for pinned, edit in self.select_changes(events.ProfileEdited):
+            profile = Profile(edit.version, edit.rules, pinned.event.effective_step)
+            self.profiles[edit.member_id][edit.version] = profile
+        self._create_tables()
+
+    def select_changes(self, change_type: type[ChangeType]) -> Iterator[tuple[PinnedEvent, ChangeType]]:
+        for pinned in self.events:
+            if isinstance(pinned.event.change, change_type):
+                yield pinned, pinned.event.change
+
+    def get_policy(self, step: int) -> TrainingPolicy:
+        changes = self.select_changes(events.PolicyChanged)
+        return [self.creation.policy, *(change.policy for pinned, change in changes if pinned.step <= step)][
+            -1
+        ]
+
+    def get_month(self, step: int) -> str:
+        return [month.month for month in self.months if month.start_step <= step][-1]
+
+    def describe_entry(self, step: int, member_index: int) -> str:
+        return f"the entry of member_id={self.member_ids[member_index]} in step={step}"
+
+    def _add_frame(self, frame: Frame) -> None:
+        match frame:
+            case HeaderFrame():
+                self.months = frame.months
+            case StepFrame():
+                self.records.append(decode_record(frame.record))
+                self.hashes.append(hashlib.sha256(frame.record).hexdigest())
+            case AssetFrame():
+                self.assets[frame.sha256] = frame.data
+            case SettlementFrame():
+                self.settlements.append(frame)
+
+    def _create_tables(self) -> None:
+        """Columns are members. Rows are model versions in credit and penalty, and steps elsewhere."""
+        shape = self.step_count, len(self.member_ids)
+        self.entries = np.zeros(shape, ENTRY_DTYPE)
+        self.entry_counts = np.zeros(shape, np.int64)
+        for step, record in enumerate(self.steps):
+            rows = decode_entries(record.entries)
+            self.entries[step, rows["member_index"]] = rows
+            np.add.at(self.entry_counts[step], rows["member_index"], 1)
+        self.is_applied = self.entries["status"] == Status.APPLIED
+        scores = np.pad(self.entries["score"], ((1, 0), (0, 0)))
+        self.credit = np.maximum(scores, 0).cumsum(axis=0)
+        self.penalty = np.maximum(-scores, 0).cumsum(axis=0)

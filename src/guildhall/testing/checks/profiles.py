@@ -1,0 +1,140 @@
+"""Checks that profile edits are durable and ordered, and that steps honor them."""
+
+import bisect
+from collections import defaultdict
+from collections.abc import Iterator
+
+import numpy as np
+
+from guildhall.accounting import events
+from guildhall.accounting.entries import Reason, Status
+from guildhall.accounting.profiles import DenyAll, Profile
+from guildhall.schemas import ProfileEdit, ProfileReceipt
+from guildhall.testing.checks.evidence import Check, Evidence, Observation, find_regressions
+from guildhall.testing.checks.ledger import ExportedLedger
+
+MAX_STEPS_IN_FLIGHT = 50
+
+
+def find_last_step_below_version(ledger: ExportedLedger, member_id: str, version: int) -> int:
+    """Return the last step that used a profile of member_id older than version, or -1."""
+    index = ledger.member_indexes[member_id]
+    is_older = (ledger.entries["profile_version"][:, index] < version) & (ledger.entry_counts[:, index] > 0)
+    return int(np.flatnonzero(is_older).max(initial=-1))
+
+
+def check_acknowledged_edits_are_retained(evidence: Evidence) -> Iterator[str]:
+    """Every receipt, also of a delayed retry, must describe the one stored version."""
+    for operation, receipt in evidence.select_responses(ProfileReceipt, "edit"):
+        edit = operation.decode_body(ProfileEdit)
+        stored = evidence.ledger.profiles[operation.request.member_id].get(receipt.version)
+        if stored != Profile(edit.base_version + 1, edit.rules, receipt.effective_step):
+            yield f"{operation} received {receipt}; the final ledger has {stored}"
+
+
+def check_versions_come_from_accepted_edits(evidence: Evidence) -> Iterator[str]:
+    """Each version must follow the previous one, and come from an unrefused edit by its member."""
+    accepted = {
+        (operation.request.member_id, operation.decode_body(ProfileEdit))
+        for operation in evidence.select_operations("edit")
+        if not operation.is_refusal and operation.request.client == operation.request.member_id
+    }
+    initial_versions: dict[str, int] = {}
+    for operation, profile in evidence.select_responses(Profile, "profile"):
+        initial_versions.setdefault(operation.request.member_id, profile.version)
+    versions: defaultdict[str, int] = defaultdict(int)
+    for _, edit in evidence.ledger.select_changes(events.ProfileEdited):
+        versions[edit.member_id] += 1
+        if edit.version != versions[edit.member_id]:
+            yield f"{edit} does not follow version={versions[edit.member_id] - 1}"
+        is_from_this_run = edit.version > initial_versions.get(edit.member_id, edit.version)
+        if is_from_this_run and (edit.member_id, ProfileEdit(edit.version - 1, edit.rules)) not in accepted:
+            yield f"{edit} is in the ledger, but was refused or never requested by its member"
+
+
+def check_profile_reads_are_current(evidence: Evidence) -> Iterator[str]:
+    observations = defaultdict(list)
+    for operation, receipt in evidence.select_responses(ProfileReceipt, "edit"):
+        observations[operation.request.member_id].append(Observation(operation, receipt.version, np.inf))
+    for operation, profile in evidence.select_responses(Profile, "profile"):
+        observations[operation.request.member_id].append(
+            Observation(operation, profile.version, profile.version)
+        )
+    for member_observations in observations.values():
+        yield from find_regressions(member_observations, "profile_version")
+
+
+def check_profile_versions_are_immutable(evidence: Evidence) -> Iterator[str]:
+    for operation, profile in evidence.select_responses(Profile, "profile", "earlier_profile"):
+        version = profile.version if operation.request.kind == "profile" else operation.request.number
+        if profile != (stored := evidence.ledger.profiles[operation.request.member_id].get(version)):
+            yield f"{operation} received {profile}; the final ledger has {stored}"
+
+
+def check_steps_use_acknowledged_profiles(evidence: Evidence) -> Iterator[str]:
+    """Uses the begin events that status reads expose, so a backdated begin_revision cannot satisfy it."""
+    for operation, receipt in evidence.select_responses(ProfileReceipt, "edit"):
+        step = find_last_step_below_version(evidence.ledger, operation.request.member_id, receipt.version)
+        if step >= receipt.effective_step:
+            yield f"{step=} uses an older profile although {operation} received {receipt}"
+        elif step >= 0 and evidence.earliest_begin_times[step] > operation.response_time:
+            yield f"{step=} uses an older profile although it began after {operation} received {receipt}"
+
+
+def check_old_profiles_end_within_the_in_flight_limit(evidence: Evidence) -> Iterator[str]:
+    """Relies on neither effective_step nor steps_in_flight."""
+    invocation_times = [operation.invocation_time for operation, _ in evidence.statuses]
+    for operation, receipt in evidence.select_responses(ProfileReceipt, "edit"):
+        index = bisect.bisect(invocation_times, operation.response_time)
+        if index < len(invocation_times):
+            last_step = find_last_step_below_version(
+                evidence.ledger, operation.request.member_id, receipt.version
+            )
+            if (
+                step_count := last_step + 1 - evidence.statuses[index][1].model_version
+            ) > MAX_STEPS_IN_FLIGHT:
+                yield f"{step_count} steps used an older profile after {operation} received {receipt}"
+
+
+def check_entries_record_the_pinned_profiles(evidence: Evidence) -> Iterator[str]:
+    """An entry's version must be the last one that etcd ordered before the step's begin transaction."""
+    ledger = evidence.ledger
+    begin_revisions = np.array([record.begin_revision for record in ledger.steps])
+    expected = np.zeros_like(ledger.entry_counts)
+    for pinned, edit in ledger.select_changes(events.ProfileEdited):
+        expected[begin_revisions >= pinned.event.revision, ledger.member_indexes[edit.member_id]] = (
+            edit.version
+        )
+    actual = ledger.entries["profile_version"]
+    for step, index in np.argwhere((actual != expected) & (ledger.entry_counts > 0)):
+        yield (
+            f"{ledger.describe_entry(step, index)} has profile_version={actual[step, index]}; "
+            f"expected {expected[step, index]}"
+        )
+
+
+def check_statuses_agree_with_the_rules(evidence: Evidence) -> Iterator[str]:
+    """deny_all must prevent application, and a veto must name a rule of the recorded profile."""
+    ledger = evidence.ledger
+    columns = ledger.entries[["profile_version", "status", "reason", "rule_index"]]
+    for index, member_id in enumerate(ledger.member_ids):
+        steps_by_row = {row: step for step, row in enumerate(columns[:, index].tolist())}
+        for (version, status, reason, rule_index), step in steps_by_row.items():
+            rules = ledger.profiles[member_id].get(version, Profile()).rules
+            if status == Status.APPLIED and DenyAll() in rules:
+                yield f"{ledger.describe_entry(step, index)} is applied under deny_all"
+            rule_types = [rule.__struct_config__.tag for rule in rules[rule_index : rule_index + 1]]
+            if status == Status.VETOED and rule_types != [Reason(reason).name.lower()]:
+                yield f"{ledger.describe_entry(step, index)} is vetoed by a rule that its profile lacks"
+
+
+CHECKS: tuple[Check, ...] = (
+    check_acknowledged_edits_are_retained,
+    check_versions_come_from_accepted_edits,
+    check_profile_reads_are_current,
+    check_profile_versions_are_immutable,
+    check_steps_use_acknowledged_profiles,
+    check_old_profiles_end_within_the_in_flight_limit,
+    check_entries_record_the_pinned_profiles,
+    check_statuses_agree_with_the_rules,
+)

@@ -1,0 +1,193 @@
+"""Replays the optimizer over the whole export, and the recorded paths of chosen steps, in float64."""
+
+import functools
+import math
+import multiprocessing
+import os
+import signal
+from collections.abc import Collection, Iterable, Sequence
+from concurrent.futures import Executor, ProcessPoolExecutor
+
+import numpy as np
+from msgspec import Struct
+
+from guildhall.accounting import events
+from guildhall.accounting.entries import Status
+from guildhall.accounting.export_format import Frame, StepFrame
+from guildhall.accounting.profiles import Profile
+from guildhall.accounting.weights import decode_checkpoint, decode_weights
+from guildhall.config import SyntheticSource
+from guildhall.data.batch import decode_batch
+from guildhall.errors import InvalidInputError
+from guildhall.testing.checks.evidence import Evidence
+from guildhall.testing.checks.reference_entries import (
+    ChunkResult,
+    RecordedEntry,
+    StepInputs,
+    recompute_entries,
+)
+from guildhall.testing.checks.reference_model import Vector64, get_reference_model
+from guildhall.testing.cooperative import create_members
+
+ENTRIES_PER_CHUNK = 6
+FLOAT32_UNIT_ROUNDOFF = 2.0**-24
+UPDATE_RELATIVE_TOLERANCE = 1e-4
+SECOND_MOMENT_RELATIVE_TOLERANCE = 1e-4
+LOSS_TOLERANCE = 1e-5
+
+
+class RecomputationResult(Struct):
+    steps: list[int] = []
+    verdict_count: int = 0
+    score_count: int = 0
+    max_score_error: float = 0.0
+    # The distance between the replayed and the committed model, relative to the median applied update.
+    max_relative_model_error: float = 0.0
+    violations: list[str] = []
+
+
+def choose_steps(evidence: Evidence, candidates: Sequence[int]) -> set[int]:
+    """Choose recomputed_step_count steps with applied updates, and as many that follow a failover."""
+    ledger, count = evidence.ledger, evidence.workload.recomputed_step_count
+    # The head hash is unknown while the steps run, so the system cannot predict the choice.
+    generator = evidence.workload.create_generator("recomputation", ledger.hashes[-1])
+    steps = [step for step in candidates if ledger.is_applied[step].any()]
+    failovers = [step for step in steps if ledger.records[step].epoch != ledger.steps[step].epoch]
+    return {step for group in (steps, failovers) for step in generator.sample(group, min(count, len(group)))}
+
+
+def recompute_steps(
+    evidence: Evidence, frames: Iterable[Frame], steps: Collection[int]
+) -> RecomputationResult:
+    chunk_count = math.ceil(len(evidence.ledger.member_ids) / ENTRIES_PER_CHUNK)
+    context = multiprocessing.get_context("forkserver")
+    context.set_forkserver_preload([recompute_entries.__module__])
+    with ProcessPoolExecutor(
+        min(chunk_count, len(os.sched_getaffinity(0))),
+        context,
+        signal.signal,
+        (signal.SIGINT, signal.SIG_IGN),
+    ) as executor:
+        recomputation = Recomputation(evidence, executor)
+        recomputation.replay_frames(frames, steps)
+    return recomputation.result
+
+
+class Recomputation:
+    def __init__(self, evidence: Evidence, executor: Executor) -> None:
+        self.result = RecomputationResult()
+        self._ledger = evidence.ledger
+        self._executor = executor
+        self._model = get_reference_model(self._ledger.creation.manifest.model)
+        self._sources = {
+            node_id: source
+            for member in create_members(evidence.workload)
+            for node_id, source in member.get_node_sources().items()
+            if isinstance(source, SyntheticSource)
+        }
+
+    def replay_frames(self, frames: Iterable[Frame], steps: Collection[int]) -> None:
+        """Derive each stored optimizer state from the previous one and the models, and recompute steps."""
+        step_frames = (frame for frame in frames if isinstance(frame, StepFrame))
+        genesis = next(step_frames)
+        weights = _load_weights(genesis)
+        second_moment = self._compare_checkpoint(genesis, 0, self._create_second_moment(weights))
+        for step, frame in enumerate(step_frames):
+            next_weights = _load_weights(frame)
+            if step in steps:
+                self._recompute_step(self._create_inputs(step, weights, second_moment), next_weights)
+            second_moment = self._advance_second_moment(step, second_moment, next_weights - weights)
+            second_moment, weights = self._compare_checkpoint(frame, step + 1, second_moment), next_weights
+
+    def _create_inputs(self, step: int, weights: Vector64, second_moment: Vector64) -> StepInputs:
+        ledger = self._ledger
+        validation_set = decode_batch(ledger.assets[ledger.steps[step].validation_set])
+        skills = (skill for _, skill in ledger.select_changes(events.SkillRegistered))
+        return StepInputs(
+            manifest=ledger.creation.manifest,
+            policy=ledger.get_policy(step),
+            record=ledger.steps[step],
+            weights=weights,
+            second_moment=second_moment,
+            validation_set=validation_set,
+            validation_loss=self._model.compute_mean_loss(weights, validation_set),
+            probes={skill.name: decode_batch(ledger.assets[skill.probe]) for skill in skills},
+        )
+
+    def _create_second_moment(self, weights: Vector64) -> Vector64:
+        batch = decode_batch(self._ledger.assets[self._ledger.creation.validation_set])
+        squares = (self._model.compute_summed_gradient(weights, batch, None) / len(batch)) ** 2
+        return np.asarray(squares + squares.mean())
+
+    def _advance_second_moment(self, step: int, second_moment: Vector64, change: Vector64) -> Vector64:
+        ledger, record, policy = self._ledger, self._ledger.steps[step], self._ledger.get_policy(step)
+        sample_count = ledger.entries["sample_count"][step, ledger.is_applied[step]].sum()
+        decay = 1 - policy.second_moment_rate * sample_count / max(1, record.batch_size)
+        gradient = change * (np.sqrt(second_moment) + policy.epsilon) / record.learning_rate
+        return np.asarray(decay * second_moment + policy.second_moment_rate * gradient**2)
+
+    def _compare_checkpoint(self, frame: StepFrame, version: int, expected: Vector64) -> Vector64:
+        """Return the stored second moment if there is one, so that rounding errors do not accumulate."""
+        if frame.checkpoint is None:
+            return expected
+        stored = decode_checkpoint(frame.checkpoint).second_moment.astype(np.float64)
+        if not np.allclose(stored, expected, rtol=SECOND_MOMENT_RELATIVE_TOLERANCE, atol=1e-30):
+            self.result.violations.append(
+                f"the optimizer state of {version=} does not follow from the history"
+            )
+        return stored
+
+    def _recompute_step(self, inputs: StepInputs, next_weights: Vector64) -> None:
+        step, result = inputs.record.step, self.result
+        entries = self._list_entries(step)
+        chunks = (
+            entries[start : start + ENTRIES_PER_CHUNK] for start in range(0, len(entries), ENTRIES_PER_CHUNK)
+        )
+        chunk_results = list(self._executor.map(functools.partial(recompute_entries, inputs), chunks))
+        result.steps.append(step)
+        result.verdict_count += len(entries)
+        for chunk in chunk_results:
+            result.violations += chunk.violations
+            result.score_count += len(chunk.score_errors)
+            result.max_score_error = max([result.max_score_error, *chunk.score_errors])
+        self._compare_model(inputs, chunk_results, next_weights)
+        if (
+            not abs((recorded_loss := self._ledger.records[step].validation_loss) - inputs.validation_loss)
+            <= LOSS_TOLERANCE
+        ):
+            result.violations.append(
+                f"version={step} has validation_loss={recorded_loss}; float64 gives {inputs.validation_loss}"
+            )
+
+    def _compare_model(
+        self, inputs: StepInputs, chunks: Sequence[ChunkResult], next_weights: Vector64
+    ) -> None:
+        """The tolerance covers rounding each stored weight once, and float32 errors in the updates."""
+        norms = [norm for chunk in chunks for norm in chunk.applied_norms]
+        error = np.linalg.norm(inputs.weights + sum(chunk.applied_sum for chunk in chunks) - next_weights)
+        tolerance = FLOAT32_UNIT_ROUNDOFF * np.linalg.norm(next_weights)
+        tolerance += UPDATE_RELATIVE_TOLERANCE * np.linalg.norm(norms)
+        relative_error = float(error / np.median(norms))
+        self.result.max_relative_model_error = max(self.result.max_relative_model_error, relative_error)
+        if not error <= tolerance:
+            self.result.violations.append(
+                f"the replay of step={inputs.record.step} is at distance={error:.3g} from the committed model; "
+                f"tolerance={tolerance:.3g}"
+            )
+
+    def _list_entries(self, step: int) -> list[RecordedEntry]:
+        """Return the entries whose visit completed and whose update was applied or vetoed."""
+        ledger, rows = self._ledger, self._ledger.entries[step]
+        entries = []
+        for row in rows[(rows["sample_count"] > 0) & (rows["status"] != Status.SKIPPED)]:
+            member_id, node_id = ledger.nodes[row["node_index"]]
+            rules = ledger.profiles[member_id].get(row["profile_version"], Profile()).rules
+            description = ledger.describe_entry(step, row["member_index"])
+            entries.append(RecordedEntry(description, row, rules, self._sources[node_id]))
+        return entries
+
+
+def _load_weights(frame: StepFrame) -> Vector64:
+    if frame.weights is None:
+        raise InvalidInputError("the export lacks a model version; benchmarks need all versions retained")
+    return decode_weights(frame.weights).astype(np.float64)

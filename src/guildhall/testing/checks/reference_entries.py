@@ -1,0 +1,124 @@
+"""Recomputes a member's update, verdict and score in float64, from its data and the parent model."""
+
+import math
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS, Status
+from guildhall.accounting.manifest import Manifest, TrainingPolicy
+from guildhall.accounting.profiles import MaxSkillGain, MaxSkillLoss, MaxUpdateNorm, Rule
+from guildhall.accounting.records import StepRecord
+from guildhall.config import SyntheticSource
+from guildhall.data.batch import Batch
+from guildhall.data.synthetic import SyntheticDataset
+from guildhall.learning.planner import derive_visit_seed, get_sample_indexes
+from guildhall.testing.checks.reference_model import Vector64, get_reference_model
+
+SCORE_TOLERANCE = 2e-7
+# The float32 update that the system evaluated differs from the float64 one. Either verdict is accepted if
+# an error of this relative size in the update can reach the limit.
+VERDICT_RELATIVE_TOLERANCE = 1e-5
+# Covers the rounding of float64 loss differences for updates near zero.
+VERDICT_ABSOLUTE_TOLERANCE = 1e-12
+
+
+@dataclass(frozen=True)
+class StepInputs:
+    manifest: Manifest
+    policy: TrainingPolicy
+    record: StepRecord
+    weights: Vector64
+    second_moment: Vector64
+    validation_set: Batch
+    validation_loss: float
+    probes: dict[str, Batch]
+
+
+@dataclass(frozen=True)
+class RecordedEntry:
+    description: str
+    row: np.void
+    rules: Sequence[Rule]
+    source: SyntheticSource
+
+
+@dataclass
+class ChunkResult:
+    applied_sum: Vector64
+    applied_norms: list[float] = field(default_factory=list)
+    score_errors: list[float] = field(default_factory=list)
+    violations: list[str] = field(default_factory=list)
+
+
+def recompute_entries(inputs: StepInputs, entries: Sequence[RecordedEntry]) -> ChunkResult:
+    result = ChunkResult(np.zeros_like(inputs.weights))
+    model = get_reference_model(inputs.manifest.model)
+    for entry in entries:
+        update = compute_update(inputs, entry)
+        result.violations += _check_verdict(inputs, entry, update)
+        if entry.row["status"] != Status.APPLIED:
+            continue
+        result.applied_sum += update
+        result.applied_norms.append(float(np.linalg.norm(update)))
+        expected = inputs.validation_loss - model.compute_mean_loss(
+            inputs.weights + update, inputs.validation_set
+        )
+        actual = int(entry.row["score"]) / SCORE_UNITS_PER_LOSS
+        result.score_errors.append(abs(actual - expected))
+        if not abs(actual - expected) <= SCORE_TOLERANCE:
+            result.violations.append(
+                f"{entry.description} has score={actual:.9f}; float64 gives {expected:.9f}"
+            )
+    return result
+
+
+def compute_update(inputs: StepInputs, entry: RecordedEntry) -> Vector64:
+    manifest, record, row = inputs.manifest, inputs.record, entry.row
+    indexes = get_sample_indexes(
+        manifest.seed,
+        int(row["node_index"]),
+        entry.source.sample_count,
+        row["sample_start"],
+        row["sample_count"],
+    )
+    batch = SyntheticDataset(entry.source, manifest.model).read_batch(indexes)
+    dropout_seed = derive_visit_seed(manifest.seed, record.step, int(row["member_index"]))
+    gradient = get_reference_model(manifest.model).compute_summed_gradient(
+        inputs.weights, batch, dropout_seed
+    )
+    scale = 1 / (np.sqrt(inputs.second_moment) + inputs.policy.epsilon)
+    update: Vector64 = -record.learning_rate * scale * gradient / record.batch_size
+    sample_share = len(batch) / record.batch_size
+    max_norm = inputs.policy.clip_factor * record.learning_rate * math.sqrt(len(update) * sample_share)
+    return update * (max_norm / max(max_norm, float(np.linalg.norm(update))))
+
+
+def _check_verdict(inputs: StepInputs, entry: RecordedEntry, update: Vector64) -> Iterator[str]:
+    is_applied = entry.row["status"] == Status.APPLIED
+    for rule_index, rule in enumerate(entry.rules):
+        if is_applied or rule_index == entry.row["rule_index"]:
+            excess, magnitude = _measure_excess(inputs, rule, update)
+            tolerance = VERDICT_RELATIVE_TOLERANCE * magnitude + VERDICT_ABSOLUTE_TOLERANCE
+            if is_applied and not excess <= tolerance:
+                yield f"{entry.description} is applied, but exceeds {rule} by {excess:.3g} in float64"
+            if not is_applied and not excess > -tolerance:
+                yield f"{entry.description} is vetoed, but passes {rule} by {-excess:.3g} in float64"
+
+
+def _measure_excess(inputs: StepInputs, rule: Rule, update: Vector64) -> tuple[float, float]:
+    """Return the rule's measurement minus its limit, and the total magnitude of the measurement's terms."""
+    if isinstance(rule, MaxUpdateNorm):
+        norm = float(np.linalg.norm(update))
+        return norm - rule.limit, norm
+    if not isinstance(rule, MaxSkillGain | MaxSkillLoss):
+        return math.inf, 0.0
+    model, probe = get_reference_model(inputs.manifest.model), inputs.probes[rule.skill]
+    terms = -model.compute_summed_gradient(inputs.weights, probe, None) / len(probe) * update
+    losses = [
+        model.compute_mean_loss(weights, probe) for weights in (inputs.weights, inputs.weights + update)
+    ]
+    gains = np.array([terms.sum(), losses[0] - losses[1]])
+    measurement = gains.max() if isinstance(rule, MaxSkillGain) else -gains.min()
+    return float(measurement - rule.limit), float(np.abs(terms).sum())

@@ -1,0 +1,78 @@
+"""Plain float64 forward and backward passes through the whole model in one process."""
+
+import copy
+import functools
+
+import msgspec
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch.nn import functional
+
+from guildhall.accounting.manifest import ModelSpec
+from guildhall.data.batch import Batch
+from guildhall.models.factory import build_model
+
+Vector64 = NDArray[np.float64]
+
+# Keeps activations within the processor's cache.
+EVALUATION_CHUNK_SIZE = 32
+
+
+class ReferenceModel:
+    """Vectors concatenate the trainable parameters in name order."""
+
+    def __init__(self, spec: ModelSpec) -> None:
+        self._module = copy.deepcopy(build_model(spec).module).double()
+        named_parameters = dict(self._module.named_parameters())
+        self._parameters = [
+            named_parameters[name]
+            for name in sorted(named_parameters)
+            if named_parameters[name].requires_grad
+        ]
+        self._label_counts = [len(task.labels) for task in spec.tasks]
+
+    def compute_mean_loss(self, weights: Vector64, batch: Batch) -> float:
+        self._load_weights(weights)
+        with torch.no_grad():
+            starts = range(0, len(batch), EVALUATION_CHUNK_SIZE)
+            losses = (
+                self._sum_losses(batch[start : start + EVALUATION_CHUNK_SIZE], None) for start in starts
+            )
+            return sum(map(float, losses)) / len(batch)
+
+    def compute_summed_gradient(self, weights: Vector64, batch: Batch, dropout_seed: int | None) -> Vector64:
+        """dropout_seed seeds the encoder and, plus 1, the trunk. None selects evaluation mode."""
+        self._load_weights(weights)
+        loss = self._sum_losses(batch, dropout_seed)
+        gradients = torch.autograd.grad(loss, self._parameters, materialize_grads=True)
+        return torch.cat([gradient.flatten() for gradient in gradients]).numpy()
+
+    def _load_weights(self, weights: Vector64) -> None:
+        torch.nn.utils.vector_to_parameters(torch.tensor(weights), self._parameters)
+
+    def _sum_losses(self, batch: Batch, dropout_seed: int | None) -> torch.Tensor:
+        tokens, lengths, tasks, labels = (
+            torch.tensor(column, dtype=torch.int64)
+            for column in (batch.tokens, batch.lengths, batch.tasks, batch.labels)
+        )
+        mask = torch.arange(tokens.shape[1]) < lengths[:, None]
+        self._module.train(dropout_seed is not None)
+        torch.default_generator.manual_seed(dropout_seed or 0)
+        activations = self._module.encoder(tokens, None if mask.all() else mask)
+        torch.default_generator.manual_seed((dropout_seed or 0) + 1)
+        task_logits = self._module.trunk(activations).split(self._label_counts, dim=1)
+        losses = [
+            functional.cross_entropy(logits[tasks == task], labels[tasks == task], reduction="sum")
+            for task, logits in enumerate(task_logits)
+        ]
+        return torch.stack(losses).sum()
+
+
+def get_reference_model(spec: ModelSpec) -> ReferenceModel:
+    return _create_cached_model(msgspec.json.encode(spec))
+
+
+@functools.lru_cache(maxsize=1)
+def _create_cached_model(encoded_spec: bytes) -> ReferenceModel:
+    return ReferenceModel(msgspec.json.decode(encoded_spec, type=ModelSpec))

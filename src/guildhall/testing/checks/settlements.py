@@ -1,0 +1,137 @@
+"""Checks of months, settlements and payouts, with amounts recomputed in rational arithmetic."""
+
+import math
+from collections import Counter
+from collections.abc import Iterator
+from datetime import UTC, datetime
+from fractions import Fraction
+from itertools import pairwise
+
+from guildhall.accounting.settlement import Settlement
+from guildhall.schemas import PayoutReceipt, SettlementRequest
+from guildhall.testing.checks.evidence import Check, Evidence, Observation, find_regressions
+from guildhall.testing.checks.ledger import ExportedLedger
+
+
+def check_months_partition_the_steps(evidence: Evidence) -> Iterator[str]:
+    months = evidence.ledger.months
+    if months[0].start_step != 0 or months[-1].end_step is not None:
+        yield f"months={months} do not cover every step"
+    for month, successor in pairwise(months):
+        if not month.start_step <= successor.start_step == month.end_step:
+            yield f"{successor} does not start where {month} ends"
+    ranges = {(month.month, month.start_step, month.end_step) for month in months}
+    for frame in evidence.ledger.settlements:
+        if (frame.settlement.month, frame.settlement.start_step, frame.settlement.end_step) not in ranges:
+            yield f"the settlement of month={frame.settlement.month} covers other steps than its month"
+
+
+def check_each_month_has_one_settlement(evidence: Evidence) -> Iterator[str]:
+    """Every settlement in a response must be the one in the final ledger, with the revenue requested."""
+    stored = [frame.settlement for frame in evidence.ledger.settlements]
+    for month, count in Counter(settlement.month for settlement in stored).items():
+        if count > 1:
+            yield f"{month=} has {count} settlements"
+    for operation, settlement in evidence.select_responses(Settlement, "settle", "settlement"):
+        if settlement not in stored or settlement.month != operation.request.month:
+            yield f"{operation} received a settlement of month={settlement.month} that the final ledger lacks"
+    for operation, settlement in evidence.select_responses(Settlement, "settle"):
+        if operation.decode_body(SettlementRequest).revenue_cents != settlement.revenue_cents:
+            yield f"{operation} succeeded with another revenue than revenue_cents={settlement.revenue_cents}"
+
+
+def check_amounts_follow_from_the_entries(evidence: Evidence) -> Iterator[str]:
+    for settlement in (frame.settlement for frame in evidence.ledger.settlements):
+        expected = _allocate_revenue(evidence.ledger, settlement)
+        for member_id in expected.keys() | settlement.amounts.keys():
+            if (cents := settlement.amounts.get(member_id, 0)) != expected[member_id]:
+                yield f"month={settlement.month} pays {member_id=} {cents=}; expected {expected[member_id]}"
+        if sum(settlement.amounts.values()) + settlement.unallocated_cents != settlement.revenue_cents:
+            yield f"month={settlement.month} does not sum to revenue_cents={settlement.revenue_cents}"
+
+
+def check_months_end_only_when_due(evidence: Evidence) -> Iterator[str]:
+    """Neither a retried close nor a minority of skewed clocks may end a month."""
+    skewed_counts = (len(fault.targets) for fault in evidence.faults if "clock" in fault.kind)
+    if not evidence.statuses or max(skewed_counts, default=0) > evidence.workload.service.replica_count // 2:
+        return
+    requested = {operation.request.month for operation in evidence.select_operations("settle")}
+    calendar_month = f"{datetime.fromtimestamp(evidence.operations[-1].response_time, UTC):%Y-%m}"
+    for month in evidence.ledger.months[:-1]:
+        if (
+            month.month >= max(calendar_month, evidence.statuses[0][1].open_month)
+            and month.month not in requested
+        ):
+            yield f"month={month.month} ended before its calendar end without a request"
+
+
+def check_closes_take_effect_in_real_time(evidence: Evidence) -> Iterator[str]:
+    """A closed month is never reported as open, and includes every step reported while it was open."""
+    months = {month.month: (index, month) for index, month in enumerate(evidence.ledger.months)}
+    observations = []
+    for operation, status in evidence.statuses:
+        index, month = months.get(status.open_month, (len(months), None))
+        observations.append(Observation(operation, index, index))
+        if month is None or (month.end_step is not None and month.end_step < status.model_version):
+            yield f"{operation} received {status}; the final ledger has {month}"
+    for operation, settlement in evidence.select_responses(Settlement, "settle", "settlement"):
+        if settlement.month in months:
+            observations.append(Observation(operation, months[settlement.month][0] + 1, math.inf))
+    yield from find_regressions(observations, "open_month_index")
+
+
+def check_payouts_are_unique_and_exact(evidence: Evidence) -> Iterator[str]:
+    stored = {}
+    for frame in evidence.ledger.settlements:
+        for payout in frame.payouts:
+            key = frame.settlement.month, payout.member_id
+            if key in stored or payout.amount_cents != frame.settlement.amounts.get(payout.member_id, 0):
+                yield f"{payout} is a duplicate or differs from the settlement"
+            stored[key] = payout.payout_id, payout.amount_cents
+    for operation, receipt in evidence.select_responses(PayoutReceipt, "payout"):
+        key = operation.request.month, operation.request.member_id
+        if stored.get(key) != (receipt.payout_id, receipt.amount_cents):
+            yield f"{operation} received {receipt}; the final ledger has {stored.get(key)}"
+
+
+def check_open_months_refuse_payouts(evidence: Evidence) -> Iterator[str]:
+    closes = evidence.select_operations("settle")
+    for operation, _ in evidence.select_responses(PayoutReceipt, "payout"):
+        times = (close.invocation_time for close in closes if close.request.month == operation.request.month)
+        if operation.response_time < min(times, default=math.inf):
+            yield f"{operation} succeeded before any close of month={operation.request.month} was invoked"
+
+
+def check_members_act_only_for_themselves(evidence: Evidence) -> Iterator[str]:
+    for operation in evidence.select_operations("edit", "payout"):
+        if operation.is_success and operation.request.client != operation.request.member_id:
+            yield f"{operation} succeeded for member_id={operation.request.member_id}"
+
+
+def _allocate_revenue(ledger: ExportedLedger, settlement: Settlement) -> Counter[str]:
+    """Apply the largest remainder method to the month's net scores. Ties favor the lower member_id."""
+    totals = ledger.entries["score"][settlement.start_step : settlement.end_step].sum(axis=0).tolist()
+    weights = {
+        member_id: total for member_id, total in zip(ledger.member_ids, totals, strict=True) if total > 0
+    }
+    total_weight = sum(weights.values())
+    shares = {
+        member_id: Fraction(weight, total_weight) * settlement.revenue_cents
+        for member_id, weight in weights.items()
+    }
+    amounts = Counter({member_id: math.floor(share) for member_id, share in shares.items()})
+    ranking = sorted(shares, key=lambda member_id: (amounts[member_id] - shares[member_id], member_id))
+    amounts.update(ranking[: settlement.revenue_cents - amounts.total()])
+    return amounts
+
+
+CHECKS: tuple[Check, ...] = (
+    check_months_partition_the_steps,
+    check_each_month_has_one_settlement,
+    check_amounts_follow_from_the_entries,
+    check_months_end_only_when_due,
+    check_closes_take_effect_in_real_time,
+    check_payouts_are_unique_and_exact,
+    check_open_months_refuse_payouts,
+    check_members_act_only_for_themselves,
+)

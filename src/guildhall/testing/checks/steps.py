@@ -1,0 +1,94 @@
+"""Checks of the committed steps themselves."""
+
+from collections.abc import Iterator
+from itertools import pairwise
+
+import numpy as np
+
+from guildhall.accounting import events
+from guildhall.accounting.entries import Reason, Status
+from guildhall.testing.checks.evidence import Check, Evidence
+
+SKIP_REASONS = (Reason.ABSENT, Reason.LATE, Reason.INVALID, Reason.NO_DATA, Reason.RULE_ERROR)
+
+
+def check_steps_form_one_chain(evidence: Evidence) -> Iterator[str]:
+    ledger = evidence.ledger
+    for step, (parent, record) in enumerate(pairwise(ledger.records)):
+        if (record.step, record.parent_hash) != (step, ledger.hashes[step]):
+            yield f"the record with step={record.step} does not continue step={parent.step}"
+        if record.epoch < parent.epoch or record.begin_revision < parent.begin_revision:
+            yield f"step={record.step} has a lower epoch or begin_revision than its parent"
+
+
+def check_each_enrolled_member_has_one_entry(evidence: Evidence) -> Iterator[str]:
+    ledger = evidence.ledger
+    expected_counts = np.zeros_like(ledger.entry_counts)
+    for pinned in ledger.events:
+        if isinstance(change := pinned.event.change, events.MemberAdmitted | events.MemberRemoved):
+            member_index = ledger.member_indexes[change.member_id]
+            expected_counts[max(0, pinned.step) :, member_index] = isinstance(change, events.MemberAdmitted)
+    for step, index in np.argwhere(ledger.entry_counts != expected_counts):
+        yield f"{ledger.describe_entry(step, index)} occurs {ledger.entry_counts[step, index]} times"
+
+
+def check_only_applied_entries_have_credit(evidence: Evidence) -> Iterator[str]:
+    ledger = evidence.ledger
+    for step, index in np.argwhere((ledger.entries["score"] != 0) & ~ledger.is_applied):
+        yield f"{ledger.describe_entry(step, index)} has a score but is not applied"
+    for step, index in np.argwhere((ledger.entries["sample_count"] == 0) & ledger.is_applied):
+        yield f"{ledger.describe_entry(step, index)} is applied but has no path"
+
+
+def check_skipped_entries_have_reasons(evidence: Evidence) -> Iterator[str]:
+    ledger = evidence.ledger
+    is_skipped = (ledger.entries["status"] == Status.SKIPPED) & (ledger.entry_counts > 0)
+    for step, index in np.argwhere(is_skipped != np.isin(ledger.entries["reason"], SKIP_REASONS)):
+        yield f"{ledger.describe_entry(step, index)} has a reason that contradicts its status"
+
+
+def check_samples_are_used_once(evidence: Evidence) -> Iterator[str]:
+    """A node's paths must be consecutive: an overlap repeats an update, and a gap keeps an aborted cursor."""
+    ledger = evidence.ledger
+    cursors = [0] * len(ledger.nodes)
+    for step, entries in enumerate(ledger.entries):
+        paths = entries[entries["sample_count"] > 0][
+            ["member_index", "node_index", "sample_start", "sample_count"]
+        ]
+        for member_index, node_index, start, count in paths.tolist():
+            if ledger.nodes[node_index][0] != ledger.member_ids[member_index]:
+                yield f"{ledger.describe_entry(step, member_index)} uses another member's {node_index=}"
+            if start != cursors[node_index]:
+                yield (
+                    f"{ledger.describe_entry(step, member_index)} has sample_start={start}; "
+                    f"the node's previous path ended at {cursors[node_index]}"
+                )
+            cursors[node_index] = start + count
+
+
+def check_empty_steps_keep_the_weights(evidence: Evidence) -> Iterator[str]:
+    ledger = evidence.ledger
+    for step in np.flatnonzero(~ledger.is_applied.any(axis=1)):
+        if ledger.records[step].weights_sha256 != ledger.records[step + 1].weights_sha256:
+            yield f"step={step} applies no update but changes the weights"
+
+
+def check_steps_use_the_pinned_validation_set(evidence: Evidence) -> Iterator[str]:
+    expected = evidence.ledger.creation.validation_set
+    for record in evidence.ledger.steps:
+        for event in record.events:
+            if isinstance(event.change, events.ValidationSetReplaced):
+                expected = event.change.validation_set
+        if record.validation_set != expected:
+            yield f"step={record.step} has validation_set={record.validation_set}; expected {expected}"
+
+
+CHECKS: tuple[Check, ...] = (
+    check_steps_form_one_chain,
+    check_each_enrolled_member_has_one_entry,
+    check_only_applied_entries_have_credit,
+    check_skipped_entries_have_reasons,
+    check_samples_are_used_once,
+    check_empty_steps_keep_the_weights,
+    check_steps_use_the_pinned_validation_set,
+)

@@ -1,0 +1,61 @@
+"""Signals and resource limits for a cluster's processes and their children."""
+
+import asyncio
+import contextlib
+import resource
+import signal
+from collections.abc import AsyncIterator, Iterable, Sequence
+
+import psutil
+
+from guildhall.cluster.host import Host
+
+POLL_INTERVAL_SECONDS = 0.01
+
+
+def list_process_trees(host: Host, names: Iterable[str]) -> list[psutil.Process]:
+    """Return the running processes called names, followed by their children."""
+    pids = {pid for name in names if (pid := host.get_pid(name))}
+    processes = list(psutil.process_iter(["ppid"]))
+    parents = [process for process in processes if process.pid in pids]
+    return parents + [process for process in processes if process.info["ppid"] in pids]
+
+
+def send_signal(processes: Iterable[psutil.Process], signal_number: signal.Signals) -> int:
+    """Return the number of processes that received the signal."""
+    process_count = 0
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(signal_number)
+            process_count += 1
+    return process_count
+
+
+def is_stopped(process: psutil.Process) -> bool:
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.status() == psutil.STATUS_STOPPED
+    return False
+
+
+@contextlib.asynccontextmanager
+async def pause_processes(processes: Sequence[psutil.Process]) -> AsyncIterator[None]:
+    send_signal(processes, signal.SIGSTOP)
+    try:
+        while not is_stopped(processes[0]):
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        yield
+    finally:
+        send_signal(processes, signal.SIGCONT)
+
+
+def set_file_size_limit(host: Host, names: Sequence[str], is_full: bool) -> int:
+    """Make every write to a file fail, or succeed again. Returns the number of processes affected."""
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_FSIZE)
+    limited: set[psutil.Process] = set()
+    # A child that starts meanwhile may have inherited the previous limit.
+    while processes := set(list_process_trees(host, names)) - limited:
+        for process in processes:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.rlimit(resource.RLIMIT_FSIZE, (0 if is_full else soft_limit, hard_limit))
+        limited |= processes
+    return len(limited)

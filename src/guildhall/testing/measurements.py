@@ -1,0 +1,119 @@
+"""Throughput and latency of a run, on the clock of its clients."""
+
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from guildhall.schemas import ProfileReceipt
+from guildhall.testing.checks.evidence import Evidence, Times
+from guildhall.testing.checks.profiles import find_last_step_below_version
+from guildhall.testing.checks.progress import HEALTHY_AFTER_SECONDS
+from guildhall.testing.history import FaultRecord, Operation
+
+
+class FaultImpact(Struct, frozen=True, kw_only=True):
+    """Covers the time from the start of fault until HEALTHY_AFTER_SECONDS after its end."""
+
+    fault: FaultRecord
+    commit_gap_seconds: float
+    read_p99_ms: float
+    edit_p99_ms: float
+
+
+class Measurements(Struct, frozen=True, kw_only=True):
+    duration_seconds: float
+    counted_step_count: int
+    steps_per_second: float
+    applied_per_step: float
+    commit_gap_p99_seconds: float
+    commit_gap_max_seconds: float
+    read_count: int
+    edit_count: int
+    unanswered_count: int
+    read_p99_ms: float
+    edit_p99_ms: float
+    # From an edit's acknowledgement to the last commit under an older profile.
+    edit_effect_p99_seconds: float
+    max_steps_in_flight: int
+    initial_loss: float
+    final_loss: float
+    fault_impacts: list[FaultImpact]
+
+
+def measure_run(evidence: Evidence, counted_steps: NDArray[np.intp]) -> Measurements:
+    ledger, start_time, end_time = evidence.ledger, evidence.interval.start_time, evidence.interval.end_time
+    gaps = _list_commit_gaps(evidence, start_time, end_time)
+    reads, edits = _list_last_attempts(evidence)
+    return Measurements(
+        duration_seconds=end_time - start_time,
+        counted_step_count=len(counted_steps),
+        steps_per_second=len(counted_steps) / (end_time - start_time),
+        applied_per_step=int(ledger.is_applied[counted_steps].sum()) / max(1, len(counted_steps)),
+        commit_gap_p99_seconds=_compute_p99(gaps),
+        commit_gap_max_seconds=float(gaps.max()),
+        read_count=len(reads),
+        edit_count=len(edits),
+        unanswered_count=sum(not operation.is_final for operation in reads + edits),
+        read_p99_ms=_compute_latency_p99_ms(reads, start_time, end_time),
+        edit_p99_ms=_compute_latency_p99_ms(edits, start_time, end_time),
+        edit_effect_p99_seconds=_compute_p99(
+            [_measure_edit_effect(evidence, edit) for edit in edits if edit.is_success]
+        ),
+        max_steps_in_flight=max(status.steps_in_flight for _, status in evidence.statuses),
+        initial_loss=ledger.records[0].validation_loss,
+        final_loss=ledger.records[-1].validation_loss,
+        fault_impacts=[_measure_fault(evidence, fault, reads, edits) for fault in evidence.faults],
+    )
+
+
+def _measure_fault(
+    evidence: Evidence, fault: FaultRecord, reads: Sequence[Operation], edits: Sequence[Operation]
+) -> FaultImpact:
+    window = fault.start_time, fault.end_time + HEALTHY_AFTER_SECONDS
+    return FaultImpact(
+        fault=fault,
+        commit_gap_seconds=float(_list_commit_gaps(evidence, *window).max(initial=0.0)),
+        read_p99_ms=_compute_latency_p99_ms(reads, *window),
+        edit_p99_ms=_compute_latency_p99_ms(edits, *window),
+    )
+
+
+def _list_commit_gaps(evidence: Evidence, start_time: float, end_time: float) -> Times:
+    """Return the whole length of each gap between commits with applied updates that overlaps the window."""
+    commit_times = evidence.commit_times[evidence.ledger.is_applied.any(axis=1)]
+    times = np.unique([*commit_times[np.isfinite(commit_times)], evidence.operations[0].invocation_time])
+    if times[-1] < evidence.interval.end_time:
+        times = np.append(times, evidence.interval.end_time)
+    return np.asarray(np.diff(times)[(times[1:] > start_time) & (times[:-1] < end_time)])
+
+
+def _list_last_attempts(evidence: Evidence) -> tuple[list[Operation], list[Operation]]:
+    """Return the last attempt of each open-loop read, and of each open-loop edit."""
+    attempts = {
+        operation.request_id: operation for operation in evidence.operations if operation.scheduled_time
+    }
+    reads = [operation for operation in attempts.values() if operation.request.kind != "edit"]
+    return reads, [operation for operation in attempts.values() if operation.request.kind == "edit"]
+
+
+def _compute_latency_p99_ms(attempts: Sequence[Operation], start_time: float, end_time: float) -> float:
+    """A request without an answer counts with the time until its client stopped retrying."""
+    return 1000 * _compute_p99(
+        [
+            attempt.response_time - attempt.scheduled_time
+            for attempt in attempts
+            if attempt.scheduled_time and start_time <= attempt.scheduled_time <= end_time
+        ]
+    )
+
+
+def _measure_edit_effect(evidence: Evidence, edit: Operation) -> float:
+    version = edit.decode_response(ProfileReceipt).version
+    step = find_last_step_below_version(evidence.ledger, edit.request.member_id, version)
+    return max(0.0, float(evidence.commit_times[step]) - edit.response_time) if step >= 0 else 0.0
+
+
+def _compute_p99(values: Sequence[float] | Times) -> float:
+    return float(np.quantile(values, 0.99, method="inverted_cdf")) if len(values) else 0.0

@@ -1,0 +1,30 @@
+"""The files that a run records, which are all that its verification reads."""
+
+from pathlib import Path
+from typing import Literal
+
+from msgspec import Struct
+
+from guildhall.testing.resources import ResourceUsage
+from guildhall.testing.workload import WORKLOAD_FILE
+
+
+class TimedInterval(Struct, frozen=True, kw_only=True):
+    """format_version covers every file of the run directory. Times are on the clock of the history."""
+
+    format_version: Literal[1] = 1
+    start_time: float
+    end_time: float
+    usage: ResourceUsage
+
+
+class RunDirectory:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.workload_file = directory / WORKLOAD_FILE
+        self.interval_file = directory / "interval.toml"
+        self.history_file = directory / "history.jsonl"
+        self.faults_file = directory / "faults.jsonl"
+        self.export_file = directory / "ledger.export"
+        self.report_file = directory / "report.json"
+        self.log_directory = directory / "logs"

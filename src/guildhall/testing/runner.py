@@ -1,0 +1,106 @@
+"""Records one run of a workload, on a new local cluster or on a running deployment."""
+
+import asyncio
+import contextlib
+import logging
+import shutil
+import tempfile
+from collections.abc import Coroutine
+from pathlib import Path
+
+import uvloop
+
+from guildhall.cluster.admin import AdminDirectory
+from guildhall.cluster.local import LocalCluster
+from guildhall.config import write_config
+from guildhall.schemas import BalanceTable
+from guildhall.testing.cooperative import create_cluster_spec
+from guildhall.testing.driver import Driver, Scenario, run_schedule
+from guildhall.testing.faults.injector import FaultInjector
+from guildhall.testing.faults.network import ProxyNetwork, move_listeners
+from guildhall.testing.history import Request, write_json_lines
+from guildhall.testing.launch import start_workload_processes
+from guildhall.testing.run_directory import RunDirectory
+from guildhall.testing.session import RecordingSession
+from guildhall.testing.workload import WORKLOAD_FILE, Workload
+
+logger = logging.getLogger(__name__)
+
+
+def record_local_run(workload: Workload, output: RunDirectory, scenario: Scenario = run_schedule) -> None:
+    """Run scenario on a temporary cluster. No process or cluster data remains, whatever the outcome."""
+    spec = create_cluster_spec(workload)
+    has_partitions = any(fault.kind.startswith("partition") for fault in workload.faults)
+
+    async def run_cluster(cluster: LocalCluster) -> None:
+        network = ProxyNetwork(cluster)
+        async with (
+            network.serve_proxies() if has_partitions else contextlib.nullcontext(),
+            RecordingSession(cluster.admin, output.history_file) as session,
+        ):
+            injector = FaultInjector(cluster, network, session, workload.create_generator("faults"))
+            await _drive_local_cluster(Driver(workload, session, injector), injector, output, scenario)
+
+    with (
+        tempfile.TemporaryDirectory(prefix="guildhall-bench-") as directory,
+        LocalCluster.create(Path(directory), move_listeners(spec) if has_partitions else spec) as cluster,
+    ):
+        write_config(cluster.directory / WORKLOAD_FILE, workload)
+        try:
+            _run_coroutine(run_cluster(cluster))
+        finally:
+            if cluster.log_directory.exists():
+                shutil.copytree(cluster.log_directory, output.log_directory)
+
+
+def record_deployment_run(workload: Workload, admin: AdminDirectory, output: RunDirectory) -> None:
+    """Run the workload's traffic against a running deployment. Whoever injects faults writes faults_file."""
+
+    async def drive_deployment() -> None:
+        async with RecordingSession(admin, output.history_file) as session:
+            await _record_scenario(Driver(workload, session, None), output, run_schedule)
+
+    output.faults_file.touch()
+    _run_coroutine(drive_deployment())
+    _download_export(admin, output)
+
+
+async def _drive_local_cluster(
+    driver: Driver, injector: FaultInjector, output: RunDirectory, scenario: Scenario
+) -> None:
+    cluster = injector.cluster
+    await asyncio.to_thread(start_workload_processes, cluster)
+    async with asyncio.TaskGroup() as tasks:
+        monitor = tasks.create_task(injector.detect_unexpected_exits())
+        await _record_scenario(driver, output, scenario)
+        monitor.cancel()
+    cluster.check_running(cluster.list_names())
+    write_json_lines(output.faults_file, injector.records)
+
+    logger.info("Killing the cluster and restarting its replicas")
+    await injector.kill_processes(cluster.list_names())
+    await injector.start_processes(cluster.list_names("ledger") + cluster.list_names("api"))
+    await driver.session.fetch_response(Request("balances", "auditor"), BalanceTable)
+    await asyncio.to_thread(_download_export, cluster.admin, output)
+
+
+async def _record_scenario(driver: Driver, output: RunDirectory, scenario: Scenario) -> None:
+    write_config(output.workload_file, driver.workload)
+    write_config(output.interval_file, await driver.run_scenario(scenario))
+
+
+def _download_export(admin: AdminDirectory, output: RunDirectory) -> None:
+    logger.info("Exporting the ledger")
+    with admin.create_client("auditor") as client:
+        client.download_export(output.export_file, weights_from=0, include_assets=True)
+
+
+def _run_coroutine(coroutine: Coroutine[None, None, None]) -> None:
+    """Run coroutine, and raise the first error of its task groups by itself."""
+    try:
+        uvloop.run(coroutine)
+    except ExceptionGroup as group:
+        error: Exception = group
+        while isinstance(error, ExceptionGroup):
+            error = error.exceptions[0]
+        raise error from None

@@ -1,0 +1,58 @@
+"""Verifies and measures a recorded run, offline."""
+
+import logging
+from collections.abc import Iterable
+
+import msgspec
+
+from guildhall.accounting.audit import audit_export
+from guildhall.accounting.export_format import read_export
+from guildhall.errors import GuildhallError
+from guildhall.testing.checks import profiles, reads, settlements, steps
+from guildhall.testing.checks.evidence import Evidence
+from guildhall.testing.checks.progress import Participation, find_learning_shortfalls
+from guildhall.testing.checks.recomputation import choose_steps, recompute_steps
+from guildhall.testing.measurements import measure_run
+from guildhall.testing.report import Findings, Report
+from guildhall.testing.run_directory import RunDirectory
+
+HISTORY_CHECKS = (*steps.CHECKS, *reads.CHECKS, *profiles.CHECKS, *settlements.CHECKS)
+
+logger = logging.getLogger(__name__)
+
+
+def verify_run(run: RunDirectory) -> Report:
+    """Run the history checker, the audit and the recomputation. Writes the report to run.report_file."""
+    logger.info("Verifying the history and the ledger")
+    evidence = Evidence.load(run)
+    participation = Participation(evidence)
+    chosen_steps = choose_steps(evidence, participation.steps.tolist())
+    recomputation = recompute_steps(evidence, read_export(run.export_file), chosen_steps)
+    violations: dict[str, Iterable[str]] = {check.__name__: check(evidence) for check in HISTORY_CHECKS}
+    violations |= {"audit": _run_audit(run), "recomputation": recomputation.violations}
+    report = Report(
+        workload=evidence.workload,
+        operation_count=len(evidence.operations),
+        violations=_collect_findings(violations),
+        shortfalls=_collect_findings(
+            {"participation": participation.find_shortfalls(), "learning": find_learning_shortfalls(evidence)}
+        ),
+        recomputation=recomputation,
+        measurements=measure_run(evidence, participation.counted_steps),
+        usage=evidence.interval.usage,
+        commit_times=evidence.commit_times.tolist(),
+    )
+    run.report_file.write_bytes(msgspec.json.encode(report))
+    return report
+
+
+def _run_audit(run: RunDirectory) -> list[str]:
+    try:
+        audit_export(run.export_file)
+    except GuildhallError as error:
+        return [str(error)]
+    return []
+
+
+def _collect_findings(results: dict[str, Iterable[str]]) -> Findings:
+    return {name: messages for name, result in results.items() if (messages := list(result))}

@@ -1,0 +1,198 @@
+"""The workload file format. Every default is the reference workload's value."""
+
+import random
+import secrets
+from typing import Annotated, Literal
+
+from msgspec import Meta, field
+
+from guildhall.accounting.manifest import Identifier, TrainingPolicy
+from guildhall.config import PositiveInt, Seconds, Settings
+
+WORKLOAD_FILE = "workload.toml"
+
+Count = Annotated[int, Meta(ge=0)]
+Fraction = Annotated[float, Meta(ge=0, le=1)]
+Rate = Annotated[float, Meta(ge=0, le=100_000)]
+PositiveFloat = Annotated[float, Meta(gt=0, le=1e9)]
+RuleType = Literal["max_skill_gain", "max_update_norm", "deny_all"]
+ReadKind = Literal["status", "model", "balance", "balances", "profile", "entries", "step", "weights"]
+FaultRole = Literal["agent", "worker", "scorer", "orchestrator", "ledger", "api"]
+FaultKind = Literal[
+    "kill",
+    "pause",
+    "partition",
+    "partition_inbound",
+    "partition_outbound",
+    "power_loss",
+    "full_disk",
+    "clock_skew",
+    "empty_disk",
+    "old_disk",
+    "corrupt_disk",
+]
+DEFAULT_READ_WEIGHTS: dict[ReadKind, float] = {
+    "balance": 45.0,
+    "model": 25.0,
+    "status": 10.0,
+    "profile": 10.0,
+    "entries": 8.0,
+    "step": 1.0,
+    "balances": 0.5,
+    "weights": 0.5,
+}
+
+
+class Cohort(Settings, frozen=True, kw_only=True):
+    """Members with the same distribution of data and the same behavior."""
+
+    name: Identifier = "member"
+    member_count: PositiveInt
+    nodes_per_member: Annotated[int, Meta(ge=1, le=64)] = 5
+    # Each node's size is log-uniform between these bounds.
+    min_node_gigabytes: PositiveFloat = 20.0
+    max_node_gigabytes: PositiveFloat = 200.0
+    # Empty draws each member's task mix from a symmetric Dirichlet distribution with task_concentration.
+    task_weights: tuple[Rate, ...] = ()
+    task_concentration: Annotated[float, Meta(ge=0.05, le=1e6)] = 0.5
+    label_noise: Fraction = 0.0
+    distinct_sample_count: PositiveInt | None = None
+    invalid_reply_fraction: Fraction = 0.0
+    latency_seconds: Seconds = 0.0
+    # Offsets from the start of the timed interval.
+    join_seconds: Seconds | None = None
+    leave_seconds: Seconds | None = None
+
+    def __post_init__(self) -> None:
+        if self.min_node_gigabytes > self.max_node_gigabytes:
+            raise ValueError(
+                f"min_node_gigabytes={self.min_node_gigabytes} exceeds "
+                f"max_node_gigabytes={self.max_node_gigabytes}"
+            )
+        if self.leave_seconds is not None and self.leave_seconds <= (self.join_seconds or 0):
+            raise ValueError(
+                f"leave_seconds={self.leave_seconds} must follow join_seconds={self.join_seconds}"
+            )
+
+
+class Service(Settings, frozen=True, kw_only=True):
+    replica_count: Literal[3, 5] = 3
+    orchestrator_count: PositiveInt = 2
+    api_count: PositiveInt = 2
+    # None selects the product's default for this machine.
+    worker_count: PositiveInt | None = None
+    # Configuration keys by role, for example {"orchestrator": {"min_steps_in_flight": 50}}.
+    overrides: dict[
+        Literal["worker", "orchestrator", "ledger", "api"], dict[str, bool | int | float | str]
+    ] = {}
+
+
+class RuleMix(Settings, frozen=True, kw_only=True):
+    skill_count: PositiveInt = 8
+    probe_sample_count: PositiveInt = 64
+    # 60% of 400 members hold 1.5 rules each: 240 members and 360 rules.
+    member_fraction: Fraction = 0.6
+    rules_per_member: Annotated[float, Meta(ge=1, le=32)] = 1.5
+    type_weights: Annotated[dict[RuleType, PositiveFloat], Meta(min_length=1)] = field(
+        default_factory=lambda: {"max_skill_gain": 1.0}
+    )
+    skill_gain_limit: Rate = 0.0
+    update_norm_limit: Rate = 0.02
+
+    def __post_init__(self) -> None:
+        if self.rules_per_member > self.skill_count:
+            raise ValueError(
+                f"rules_per_member={self.rules_per_member} exceeds skill_count={self.skill_count}"
+            )
+
+
+class Traffic(Settings, frozen=True, kw_only=True):
+    reads_per_second: Rate = 200.0
+    edits_per_second: Rate = 2.0
+    zipf_exponent: Annotated[float, Meta(ge=0, le=10)] = 1.1
+    read_weights: Annotated[dict[ReadKind, PositiveFloat], Meta(min_length=1)] = field(
+        default_factory=DEFAULT_READ_WEIGHTS.copy
+    )
+
+
+class Stragglers(Settings, frozen=True, kw_only=True):
+    absent_fraction: Fraction = 0.03
+    delayed_fraction: Fraction = 0.03
+    min_delay_seconds: Seconds = 1.0
+    max_delay_seconds: Seconds = 5.0
+    episode_seconds: Annotated[float, Meta(ge=0.1, le=86400)] = 20.0
+
+    def __post_init__(self) -> None:
+        if self.absent_fraction + self.delayed_fraction > 1:
+            raise ValueError(
+                f"absent_fraction={self.absent_fraction} and delayed_fraction={self.delayed_fraction} "
+                "sum to more than 1"
+            )
+
+
+class MonthClose(Settings, frozen=True, kw_only=True):
+    at_seconds: Seconds
+    revenue_cents: Count = 100_000_003
+
+
+class Fault(Settings, frozen=True, kw_only=True):
+    at_seconds: Seconds = 0.0
+    duration_seconds: Seconds = 5.0
+    kind: FaultKind
+    role: FaultRole
+    # The number of processes affected. The leader is always among the orchestrators chosen.
+    count: PositiveInt | Literal["all"] = 1
+    clock_offset_seconds: Annotated[float, Meta(ge=-1e9, le=1e9)] = 45 * 86400.0
+
+    def __post_init__(self) -> None:
+        if self.role == "scorer" and self.kind not in ("kill", "pause"):
+            raise ValueError(f"role='scorer' supports kind='kill' and kind='pause', not kind={self.kind!r}")
+        if self.role != "ledger" and self.kind in ("empty_disk", "old_disk", "corrupt_disk"):
+            raise ValueError(f"kind={self.kind!r} requires role='ledger'; role={self.role!r} stores no data")
+
+
+class Workload(Settings, frozen=True, kw_only=True):
+    seed: Annotated[int, Meta(ge=0, lt=1 << 62)] = field(default_factory=lambda: secrets.randbits(32))
+    duration_seconds: Annotated[float, Meta(gt=0, le=86400)] = 60.0
+    # Steps committed before the timed interval starts. A large value preloads history.
+    warmup_step_count: PositiveInt = 5
+    recomputed_step_count: PositiveInt = 3
+    # The validation loss must be below this at model version 120, if the run reaches it.
+    max_loss_at_step_120: PositiveFloat = 0.3
+    requires_learning: bool = True
+    bytes_per_sample: PositiveInt = 1000
+    validation_sample_count: PositiveInt = 1024
+    model_factory: str = "standin"
+    model_options: dict[str, bool | int | float | str] = {}
+    policy: TrainingPolicy = TrainingPolicy()
+    cohorts: Annotated[tuple[Cohort, ...], Meta(min_length=1)] = (
+        Cohort(name="clean", member_count=350),
+        Cohort(name="noisy", member_count=40, label_noise=0.4),
+        Cohort(name="random", member_count=10, label_noise=1.0),
+    )
+    service: Service = Service()
+    rules: RuleMix = RuleMix()
+    traffic: Traffic = Traffic()
+    stragglers: Stragglers = Stragglers()
+    month_closes: tuple[MonthClose, ...] = ()
+    faults: tuple[Fault, ...] = ()
+
+    def __post_init__(self) -> None:
+        names = [cohort.name for cohort in self.cohorts]
+        if len(set(names)) < len(names):
+            raise ValueError(f"cohort names must be distinct; received {names}")
+
+    def get_member_cohorts(self) -> dict[str, Cohort]:
+        """Return each member's cohort by member_id, in admission order."""
+        return {
+            f"{cohort.name}-{index:03d}": cohort
+            for cohort in self.cohorts
+            for index in range(cohort.member_count)
+        }
+
+    def count_agents(self) -> int:
+        return sum(cohort.member_count * cohort.nodes_per_member for cohort in self.cohorts)
+
+    def create_generator(self, *labels: object) -> random.Random:
+        """Return the random generator that seed and labels determine."""
+        return random.Random(repr((self.seed, *labels)))

@@ -1,0 +1,57 @@
+"""The production agent, with the workload's absences, delays and invalid replies applied to what it sends."""
+
+import asyncio
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from guildhall.agent.main import run_agent
+from guildhall.config import AgentConfig, load_config
+from guildhall.testing.faults.hooks import Breakpoint, HookState, install_clock_hook, register_process
+from guildhall.testing.history import read_clock
+from guildhall.testing.launch import get_host_directory
+from guildhall.testing.stragglers import ABSENT, StragglerSchedule
+from guildhall.testing.workload import WORKLOAD_FILE, Workload
+from guildhall.transport.agent_messages import BackwardReply
+from guildhall.transport.step_messages import Message
+
+
+class ReplyFaults:
+    def __init__(self, workload: Workload, node_id: str, state: HookState) -> None:
+        self._state = state
+        self._workload = workload
+        self._node_id = node_id
+        self._cohort = workload.get_member_cohorts()[node_id.rpartition("-node-")[0]]
+        self._schedule = StragglerSchedule(workload, node_id)
+
+    async def intercept_reply(self, reply: Message) -> Sequence[Message]:
+        delay_seconds = self._schedule.get_delay(read_clock()) + self._cohort.latency_seconds
+        if delay_seconds == ABSENT:
+            return []
+        if delay_seconds:
+            await asyncio.sleep(delay_seconds)
+        if isinstance(reply, BackwardReply):
+            self._state.stop_if_armed(Breakpoint.BEFORE_BACKWARD_REPLY)
+            if self._cohort.invalid_reply_fraction:
+                return [self._corrupt_reply(reply)]
+        return [reply]
+
+    def _corrupt_reply(self, reply: BackwardReply) -> BackwardReply:
+        """With probability invalid_reply_fraction, make the gradient non-finite or one element short."""
+        generator = self._workload.create_generator("invalid", self._node_id, reply.visit.step_key.step)
+        if generator.random() >= self._cohort.invalid_reply_fraction:
+            return reply
+        first_elements = np.array(generator.choice([[np.nan], [np.inf], []]), np.float32)
+        gradient = np.concatenate([first_elements, np.frombuffer(reply.encoder_gradient, np.float32)[1:]])
+        return replace(reply, encoder_gradient=gradient.data)
+
+
+def run_workload_agent(config: AgentConfig) -> None:
+    host_directory = get_host_directory()
+    workload = load_config(host_directory / WORKLOAD_FILE, Workload)
+    state = HookState()
+    if workload.faults:
+        state = register_process(host_directory, config.name)
+        install_clock_hook(state)
+    run_agent(config, ReplyFaults(workload, config.name, state).intercept_reply)
