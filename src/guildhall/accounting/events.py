@@ -4,15 +4,16 @@ A change is acknowledged when etcd commits its event. The next step to begin emb
 so the hash chain contains the whole log and etcd keeps only the tail.
 """
 
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from guildhall.accounting.manifest import Identifier, Manifest, RetentionPolicy, Sha256, TrainingPolicy
 from guildhall.accounting.profiles import Rules
 
 # An enrollment token authorizes one NodeEnrolled change for its member.
 TokenRole = Literal["member", "treasurer", "operator", "auditor", "enrollment"]
+SampleCount = Annotated[int, Meta(ge=0, le=1 << 40)]
 
 
 class BaseChange(Struct, frozen=True, tag=True):
@@ -45,7 +46,7 @@ class NodeEnrolled(BaseChange, frozen=True):
 class NodeDataChanged(BaseChange, frozen=True):
     member_id: Identifier
     node_id: Identifier
-    sample_count: int
+    sample_count: SampleCount
     dataset_digest: str
 
 

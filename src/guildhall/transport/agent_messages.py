@@ -7,6 +7,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from guildhall.accounting.events import SampleCount
 from guildhall.config import Endpoint
 from guildhall.transport.step_messages import Message, StepKey
 
@@ -24,8 +25,10 @@ class Hello(Message, frozen=True):
     """The agent's first message. Answered by Route or Rejection."""
 
     model_digest: Digest
-    sample_count: Annotated[int, Meta(ge=0, le=1 << 40)]
+    sample_count: SampleCount
     dataset_digest: Digest
+    # Asks only for the answer: the worker opens no session, so a running agent keeps its own.
+    is_preflight: bool = False
 
 
 class ForwardReply(Message, frozen=True):

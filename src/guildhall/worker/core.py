@@ -80,7 +80,8 @@ class WorkerCore:
         session = AgentSession(link, peer, hello)
         if reason := self._find_rejection_reason(session):
             return [Reject(link, reason)]
-        return [*self.sessions.add_session(session), self._send_route(session)]
+        rejections = () if hello.is_preflight else self.sessions.add_session(session)
+        return [*rejections, self._send_route(session)]
 
     def handle_agent_message(
         self, link: Link, message: agent_messages.MessageFromAgent, now: float
