@@ -6,7 +6,8 @@ from typing import Annotated
 import typer
 
 from guildhall.accounting.control import MAX_NODES_PER_MEMBER
-from guildhall.cli.host import JsonOption, NamesOption, print_json, print_processes, stop_processes
+from guildhall.cli.host import NamesOption, print_processes, stop_processes
+from guildhall.cli.options import JsonOption, print_json
 from guildhall.cluster.local import LocalCluster
 from guildhall.cluster.spec import ClusterSpec, create_synthetic_spec
 from guildhall.config import load_config

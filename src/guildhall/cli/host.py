@@ -1,20 +1,18 @@
 """guildhall host"""
 
-import os
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated
 
-import msgspec
 import typer
 
+from guildhall.cli.options import JsonOption, print_json
 from guildhall.cluster.host import Host, ProcessStatus
 from guildhall.cluster.seeding import seed_replicas
 
 app = typer.Typer(help="Run one host's part of a deployment.", add_completion=False, no_args_is_help=True)
 DirectoryArgument = Annotated[Path, typer.Argument(help="The generated directory.")]
 NamesOption = Annotated[list[str] | None, typer.Option("--name", help="Only this process; may be repeated.")]
-JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 
 
 @app.command("init")
@@ -45,10 +43,6 @@ def show_status(directory: DirectoryArgument, as_json: JsonOption = False) -> No
         print_json({"processes": processes})
     else:
         print_processes(processes)
-
-
-def print_json(value: object) -> None:
-    typer.echo(msgspec.json.encode(value, enc_hook=os.fspath).decode())
 
 
 def print_processes(processes: Sequence[ProcessStatus]) -> None:

@@ -166,7 +166,7 @@ class Demo:
             Column("Member", footer="Total"),
             Column("Applied", justify="right"),
             Column("Vetoed", justify="right"),
-            Column(currency, footer=format_amount(total_cents, currency), justify="right"),
+            Column("Amount", footer=format_amount(total_cents, currency), justify="right"),
             show_footer=True,
         )
         for member_id, cents in settlement.amounts.items():
