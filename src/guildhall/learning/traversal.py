@@ -27,7 +27,9 @@ class EncoderPass:
         _check_shape("cut_gradient", cut_gradient.shape, self.activations.shape)
         if not self._output.requires_grad:
             return np.zeros(len(self._weights), np.float32)
-        return torch.autograd.grad(self._output, self._weights, torch.tensor(cut_gradient))[0].numpy()
+        # Passing cut_gradient as grad_outputs gives the same bits, but makes PyTorch import SymPy.
+        product = (self._output * torch.tensor(cut_gradient)).sum()
+        return torch.autograd.grad(product, self._weights)[0].numpy()
 
 
 def run_trunk(
