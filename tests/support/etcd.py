@@ -1,6 +1,7 @@
 """Real etcd clusters whose supervisors are separate processes. As a script, runs one supervisor."""
 
 import contextlib
+import resource
 import shutil
 import signal
 import subprocess
@@ -8,17 +9,21 @@ import sys
 from pathlib import Path
 
 import psutil
+import uvloop
 
 from guildhall.cluster.ports import allocate_ports
 from guildhall.config import LedgerConfig, ReplicaEndpoint, Topology, load_config, write_config
 from guildhall.errors import UnavailableError
 from guildhall.ledger.etcd.bootstrap import write_bootstrap
 from guildhall.ledger.etcd.client import EtcdClient
+from guildhall.ledger.etcd.gateway import Gateway, create_session, get_client_url
+from guildhall.ledger.etcd.generations import split_cluster_id
 from guildhall.ledger.etcd.supervisor import EtcdSupervisor
 from guildhall.ledger.transactions import Get, Put, ValueCondition
 from guildhall.runtime import configure_process, exit_with_parent, run_until_signal
+from guildhall.transport.tls import create_tls_context
 from tests.support.certificates import CertificateFactory
-from tests.support.waiting import wait_until_async
+from tests.support.waiting import wait_until, wait_until_async
 
 COUNTER_KEY = "counter"
 REPOSITORY_ROOT = Path(__file__).parents[2]
@@ -55,11 +60,13 @@ class EtcdCluster:
             write_bootstrap(self.get_data_directory(index), {"first": b"", COUNTER_KEY: b"0"})
 
     async def __aenter__(self):
+        self._session = create_session(create_tls_context(self.tls, is_server=False))
         return self
 
     async def __aexit__(self, *_):
         self.kill_replicas(*self.processes)
         await self.client.close()
+        await self._session.close()
 
     def get_data_directory(self, index):
         return self.directory / f"ledger-{index}"
@@ -93,8 +100,8 @@ class EtcdCluster:
         return processes
 
     def kill_replicas(self, *indexes):
-        for index in indexes:
-            self.signal_replica(index, signal.SIGKILL)
+        killed = [process for index in indexes for process in self.signal_replica(index, signal.SIGKILL)]
+        wait_until(lambda: all(map(has_exited, killed)))
         for index in indexes:
             self.processes.pop(index).wait()
 
@@ -110,29 +117,67 @@ class EtcdCluster:
     def erase_disk(self, index):
         shutil.rmtree(self.get_data_directory(index))
 
-    def read_log(self, index):
+    @contextlib.contextmanager
+    def pause_replicas(self, *indexes):
+        for index in indexes:
+            self.signal_replica(index, signal.SIGSTOP)
+        yield
+        for index in indexes:
+            self.signal_replica(index, signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def fill_disks(self, *indexes):
+        """Make every file write of these running replicas fail."""
+        self._limit_file_size(indexes, 0)
+        yield
+        self._limit_file_size(indexes, resource.RLIM_INFINITY)
+
+    def _limit_file_size(self, indexes, max_bytes):
+        for index in indexes:
+            self.processes[index].rlimit(resource.RLIMIT_FSIZE, (max_bytes, resource.RLIM_INFINITY))
+            for child in self.processes[index].children():
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    child.rlimit(resource.RLIMIT_FSIZE, (max_bytes, resource.RLIM_INFINITY))
+
+    def read_output(self, index):
         """Return what the supervisor has logged since its latest start."""
         return (self.directory / f"ledger-{index}.log").read_text()[self._log_offsets[index] :]
 
-    async def wait_for_log(self, index, text, count=1):
-        await wait_until_async(lambda: self.read_log(index).count(text) >= count)
+    async def wait_for_output(self, index, text):
+        await wait_until_async(lambda: text in self.read_output(index))
+
+    def create_gateway(self, index, timeout_seconds=5):
+        return Gateway(self._session, get_client_url(self.topology.replicas[index]), timeout_seconds)
 
     async def wait_until_serving(self, *indexes):
-        for index in indexes:
-            await self.wait_for_log(index, "is serving")
+        """Wait until each replica's member commits a transaction."""
+
+        async def probe_members():
+            return [await self.create_gateway(index).run_transaction([], []) for index in indexes]
+
+        await retry_until_available(probe_members)
+
+    async def post_request(self, index, path, body=None):
+        gateway = self.create_gateway(index, timeout_seconds=30)
+        return await retry_until_available(lambda: gateway.post_request(path, body or {}, dict))
+
+    async def get_generation(self, index):
+        status = await self.post_request(index, "maintenance/status")
+        return split_cluster_id(int(status["header"]["cluster_id"]))[1]
+
+    async def find_leader(self):
+        while True:
+            for index in self.processes:
+                status = await self.post_request(index, "maintenance/status")
+                if status.get("leader") == status["header"]["member_id"]:
+                    return index
 
     async def start_and_wait(self, *indexes):
         self.start_replicas(*indexes)
         await self.wait_until_serving(*indexes)
 
     async def run_transaction(self, *transaction):
-        """Retry until the cluster answers."""
-
-        async def attempt_transaction():
-            with contextlib.suppress(UnavailableError):
-                return await self.client.run_transaction(*transaction)
-
-        return await wait_until_async(attempt_transaction)
+        return await retry_until_available(lambda: self.client.run_transaction(*transaction))
 
     async def increment_counter(self):
         """Commit one write, and check that the counter includes every write acknowledged so far."""
@@ -145,6 +190,38 @@ class EtcdCluster:
 
     async def read_counter(self):
         return int((await self.run_transaction([], [Get(COUNTER_KEY)])).values[COUNTER_KEY].value)
+
+
+def with_etcd_cluster(replica_count=3, started_indexes=None):
+    """Turn a coroutine function of an EtcdCluster into a test. By default, every replica is serving."""
+
+    def decorate_test(test):
+        async def run_scenario(directory):
+            async with EtcdCluster(directory, replica_count) as cluster:
+                if started_indexes is None:
+                    await cluster.start_and_wait(*cluster.indexes)
+                else:
+                    cluster.start_replicas(*started_indexes)
+                await test(cluster)
+
+        return lambda tmp_path: uvloop.run(run_scenario(tmp_path))
+
+    return decorate_test
+
+
+async def retry_until_available(send_request):
+    async def attempt_request():
+        with contextlib.suppress(UnavailableError):
+            return await send_request()
+
+    return await wait_until_async(attempt_request)
+
+
+def has_exited(process):
+    try:
+        return process.status() == psutil.STATUS_ZOMBIE and process.num_threads() == 1
+    except psutil.NoSuchProcess:
+        return True
 
 
 def copy_directory(source, destination):

@@ -25,6 +25,7 @@ T = TypeVar("T")
 
 MAX_CONNECTIONS_PER_MEMBER = 64
 SCAN_PAGE_KEY_COUNT = 1000
+FIRST_KEY = b"\0"
 GRPC_INVALID_ARGUMENT = 3
 # etcd answers a transaction without writes outside the Raft log, and that answer can be stale after a
 # process pause. Deleting a key that never exists forces it through the log without changing the revision.
@@ -120,16 +121,16 @@ class Gateway:
             response.succeeded, response.header.revision, {value.key: value for value in values}
         )
 
-    async def verify_checksums(self) -> None:
-        """Read the member's own copy of every value. Raises IntegrityError if one is corrupt."""
-        body = {"key": b"\0", "range_end": b"\0", "limit": SCAN_PAGE_KEY_COUNT, "serializable": True}
-        while True:
-            page = await self.post_request("kv/range", body, _RangeResponse)
-            for stored in page.kvs:
-                _decode_value(stored)
-            if not page.more:
-                return
-            body["key"] = page.kvs[-1].key + b"\0"
+    async def verify_page(self, start_key: bytes) -> bytes:
+        """Read a page of the member's own values. Raises IntegrityError if one is corrupt.
+
+        Returns the start_key of the next page, which is FIRST_KEY after the last page.
+        """
+        body = {"key": start_key, "range_end": b"\0", "limit": SCAN_PAGE_KEY_COUNT, "serializable": True}
+        page = await self.post_request("kv/range", body, _RangeResponse)
+        for stored in page.kvs:
+            _decode_value(stored)
+        return page.kvs[-1].key + b"\0" if page.more else FIRST_KEY
 
 
 def _decode_value(stored: _StoredValue) -> KeyValue:

@@ -12,7 +12,7 @@ starts a new generation from the longest log.
 """
 
 import itertools
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from guildhall.config import ReplicaEndpoint, Topology
 from guildhall.errors import InvalidInputError
@@ -32,6 +32,7 @@ from guildhall.ledger.etcd.recovery import (
     RecoveryRound,
     check_participants,
     choose_seed,
+    get_required_report_count,
 )
 
 # Durations in units of Topology.failure_timeout_seconds. They affect liveness only.
@@ -80,7 +81,7 @@ class RunMember:
     cluster_id: int
     member_id: int
     # For the seed, which starts from this replica's log, the generation's replicas. Others start empty.
-    seeded_replicas: tuple[ReplicaEndpoint, ...] = ()
+    seeded_replicas: tuple[ReplicaEndpoint, ...] = field(default=(), repr=False)
 
 
 Task = Wait | Inspect | Register | RunMember
@@ -212,8 +213,10 @@ class Guard:
 
     def _check_member(self, task: RunMember, serving_cluster_ids: set[int], duration: float) -> None:
         is_lagging = self.phase is Phase.RUNNING and (bool(serving_cluster_ids) or not self._has_served)
-        self._lag_duration = self._lag_duration + duration if is_lagging else 0.0
         is_obsolete = is_lagging and bool(serving_cluster_ids) and task.cluster_id not in serving_cluster_ids
+        # A lagging member may still be voting, so it is stopped only while a recovery would be possible.
+        is_replaceable = is_lagging and self._has_enough_participants()
+        self._lag_duration = self._lag_duration + duration if is_replaceable else 0.0
         if is_obsolete or self._lag_duration > MEMBER_TIMEOUT * self._backoff_factor:
             self.handle_task_failure()
 
@@ -231,12 +234,12 @@ class Guard:
         )
         self._begin_task(task, Phase.REGISTERING)
 
+    def _has_enough_participants(self) -> bool:
+        return len(self._statuses) >= get_required_report_count(self._topology)
+
     def _can_coordinate(self) -> bool:
-        try:
-            check_participants(self._topology, self._statuses)
-        except RecoveryBlockedError:
-            return False
-        return not (self._round or any(status.is_coordinating for status in self._statuses.values()))
+        has_coordinator = self._round or any(status.is_coordinating for status in self._statuses.values())
+        return self._has_enough_participants() and not has_coordinator
 
     def _get_round_delay(self) -> float:
         delay = ROUND_DELAY if self._is_quorum_lost() else STALL_TIMEOUT * self._backoff_factor

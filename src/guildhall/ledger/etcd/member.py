@@ -9,7 +9,7 @@ from typing import TypeVar, TypeVarTuple
 
 from guildhall.config import LedgerConfig, ReplicaEndpoint
 from guildhall.errors import IntegrityError, UnavailableError
-from guildhall.ledger.etcd.gateway import Gateway, create_session, format_address, get_client_url
+from guildhall.ledger.etcd.gateway import FIRST_KEY, Gateway, create_session, format_address, get_client_url
 from guildhall.ledger.etcd.generations import split_cluster_id
 from guildhall.ledger.etcd.guard import MAX_BACKOFF_FACTOR, Inspect, Register, RunMember
 from guildhall.ledger.etcd.membership import MemberReplacement
@@ -51,12 +51,10 @@ class MemberRunner:
         try:
             await self._run_on_disk(self._storage.prepare_generation, task.round_id.generation)
             # Without a snapshot, a seed rebuilds the database from the checksummed log alone.
-            if log and log.snapshot_files:
-                directory = await self._run_on_disk(self._storage.create_scratch_directory, isolate_log(log))
-                await verify_database(self._binary, directory)
-        except IntegrityError as error:
-            logger.error("the etcd database is corrupt: %s", error)
-            return Report(None)
+            if log and log.snapshot_files and not await self._is_database_intact(log):
+                # This raises if the check failed because the disk filled up meanwhile.
+                await self._run_on_disk(self._storage.prepare_generation, task.round_id.generation)
+                return Report(None)
         except (OSError, UnavailableError) as error:
             return Report(position, storage_error=str(error))
         return Report(position)
@@ -93,6 +91,15 @@ class MemberRunner:
                     has_committed.set()
                 await process.monitor_exit(PROBE_INTERVAL_SECONDS if is_committed else PROBE_RETRY_SECONDS)
 
+    async def _is_database_intact(self, log: RaftLog) -> bool:
+        directory = await self._run_on_disk(self._storage.create_scratch_directory, isolate_log(log))
+        try:
+            await verify_database(self._binary, directory)
+        except IntegrityError as error:
+            logger.error("the etcd database is corrupt: %s", error)
+            return False
+        return True
+
     def _create_directory(self, task: RunMember) -> Path:
         self._storage.prepare_generation(split_cluster_id(task.cluster_id)[1])
         if not task.seeded_replicas:
@@ -122,9 +129,10 @@ class MemberRunner:
         await has_committed.wait()
         logger.info("the etcd member in %s is serving", directory)
         await self._run_on_disk(self._storage.confirm_member, directory)
+        start_key = FIRST_KEY
         while True:
             try:
-                await gateway.verify_checksums()
+                start_key = await gateway.verify_page(start_key)
                 is_writable = await resolve_space_alarm(gateway, QUOTA_BYTES)
                 self.pause_reason = (
                     None if is_writable else f"the keys in etcd exceed quota_bytes={QUOTA_BYTES}"

@@ -87,13 +87,13 @@ class EtcdProcess(asyncio.Protocol):
 
 @contextlib.asynccontextmanager
 async def run_etcd(
-    binary: Path, member_directory: Path, options: Mapping[str, object]
+    binary: Path, member_directory: Path, options: Mapping[str, object], working_directory: str | None = None
 ) -> AsyncIterator[EtcdProcess]:
-    """Run etcd in member_directory. SIGKILL ends it, since it acknowledges only synchronized entries."""
-    all_options = {"data-dir": ".", "logger": "zap", "log-level": "error", **options}
+    """Run etcd on member_directory. SIGKILL ends it, since it acknowledges only synchronized entries."""
+    all_options = {"data-dir": member_directory.absolute(), "logger": "zap", "log-level": "error", **options}
     child = subprocess.Popen(
-        [binary, *(f"--{name}={value}" for name, value in all_options.items())],
-        cwd=member_directory,
+        [binary.absolute(), *(f"--{name}={value}" for name, value in all_options.items())],
+        cwd=working_directory,
         # Inherited ETCD_* variables would change options, and proxy variables would redirect peers.
         env={"GOMAXPROCS": str(MAX_THREAD_COUNT), "ETCD_UNSUPPORTED_ARCH": "arm64"},
         stdin=subprocess.DEVNULL,

@@ -3,6 +3,7 @@
 Integer keys and arguments are field numbers of the etcd message that the adjacent comment names.
 """
 
+import itertools
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
@@ -24,7 +25,7 @@ from guildhall.ledger.etcd.generations import (
     split_cluster_id,
 )
 from guildhall.ledger.etcd.protobuf import Fields, encode_fields
-from guildhall.ledger.etcd.wal import RecordType, read_records, write_records
+from guildhall.ledger.etcd.wal import RecordType, WalReader, write_records
 
 WAL_PATH = Path("member/wal")
 SNAPSHOT_PATH = Path("member/snap")
@@ -132,15 +133,14 @@ def _encode_records(log: RaftLog) -> Iterable[tuple[RecordType, bytes]]:
 
 def read_log(member_directory: Path) -> RaftLog:
     """Read the data directory of a stopped member. Raises IntegrityError if it is corrupt or incomplete."""
-    log = RaftLog()
-    for record_type, data in read_records(member_directory / WAL_PATH):
+    wal = WalReader(member_directory / WAL_PATH)
+    metadata = wal.read_message(RecordType.METADATA)
+    log = RaftLog(cluster_id=metadata.get_integer(2), member_id=metadata.get_integer(1))
+    for record_type, data in wal.read_records(_find_first_needed_record(wal)):
         if record_type == RecordType.ENTRY:
             _append_entry(log, Fields(data))
         elif record_type == RecordType.SNAPSHOT:
             _install_snapshot(log, Fields(data))
-        elif record_type == RecordType.METADATA:
-            metadata = Fields(data)
-            log.member_id, log.cluster_id = metadata.get_integer(1), metadata.get_integer(2)
     expected_indexes = range(log.snapshot_index + 1, log.snapshot_index + 1 + len(log.entries))
     if not log.member_id or list(log.entries) != list(expected_indexes):
         raise IntegrityError(
@@ -149,6 +149,16 @@ def read_log(member_directory: Path) -> RaftLog:
     if log.snapshot_index:
         _load_snapshot(log, member_directory / SNAPSHOT_PATH)
     return log
+
+
+def _find_first_needed_record(wal: WalReader) -> int:
+    """Skip the entries that the second-to-last snapshot covers. The last snapshot record may be torn."""
+    for snapshot_number in itertools.islice(wal.find_records(RecordType.SNAPSHOT), 1, 2):
+        snapshot_index = wal.read_message(RecordType.SNAPSHOT, snapshot_number).get_integer(1)
+        for number in wal.find_records(RecordType.ENTRY, end_number=snapshot_number):
+            if wal.read_message(RecordType.ENTRY, number).get_integer(3) == snapshot_index > 0:
+                return number
+    return 0
 
 
 def _append_entry(log: RaftLog, entry: Fields) -> None:

@@ -27,9 +27,13 @@ class RecoveryBlockedError(UnavailableError):
     """The available replicas do not prove a recovery safe. The message names the replicas needed."""
 
 
+def get_required_report_count(topology: Topology) -> int:
+    """A majority plus one shares two replicas with every majority, and so at least one intact disk."""
+    return min(topology.quorum_size + 1, len(topology.replicas))
+
+
 def check_participants(topology: Topology, names: Collection[str]) -> None:
-    """Require a majority plus one: it shares two replicas with every majority, and so one intact disk."""
-    required_count = min(topology.quorum_size + 1, len(topology.replicas))
+    required_count = get_required_report_count(topology)
     if (deficit := required_count - len(names)) > 0:
         absent_names = _get_other_names(topology, names)
         quantifier = "" if deficit == len(absent_names) else f"{deficit} of "

@@ -3,6 +3,7 @@
 import errno
 import logging
 import shutil
+from collections.abc import Iterable
 from pathlib import Path
 
 from guildhall.durable_files import create_directory, sync_directory, write_file_atomically
@@ -50,11 +51,11 @@ class MemberStorage:
         """Durably promise generation and delete superseded data. Raises OSError if no new member fits."""
         create_directory(self._directory, 0o700)
         self.remove_scratch_directory()
-        if len(self._list_sources()) > 1:
+        if len(sources := self._list_sources()) > 1:
             source, log = self._find_log()
-            # Data older than an unreadable directory is kept until a new member is confirmed.
-            if log or not source:
-                self._remove_sources_except(source)
+            # Data older than an unreadable source is kept until a new member is confirmed.
+            candidates = sources[: sources.index(source)] if source and not log else sources
+            self._remove_sources(path for path in candidates if path != source)
         promise = str(max(generation, self.read_promise())).encode()
         write_file_atomically(
             self._directory / PROMISE_FILE_NAME, append_checksum(PROMISE_FILE_NAME, promise)
@@ -82,7 +83,9 @@ class MemberStorage:
 
     def confirm_member(self, member_directory: Path) -> None:
         """Delete the older data. Call this once the member in member_directory has applied a new entry."""
-        self._remove_sources_except(member_directory)
+        # etcd does not synchronize this directory after it stores a snapshot.
+        sync_directory(member_directory / SNAPSHOT_PATH)
+        self._remove_sources(path for path in self._list_sources() if path != member_directory)
 
     def _list_member_directories(self) -> list[Path]:
         return sorted(self._directory.glob(MEMBER_PREFIX + "[0-9]" * 8), reverse=True)
@@ -104,11 +107,8 @@ class MemberStorage:
                 return source, log
         return None, None
 
-    def _remove_sources_except(self, retained: Path | None) -> None:
-        if retained and (retained / SNAPSHOT_PATH).is_dir():
-            # etcd does not synchronize this directory after it stores a snapshot.
-            sync_directory(retained / SNAPSHOT_PATH)
-        for source in set(self._list_sources()) - {retained}:
+    def _remove_sources(self, sources: Iterable[Path]) -> None:
+        for source in sources:
             if source.is_dir():
                 source.rename(self._scratch_directory)
                 sync_directory(self._directory)

@@ -1,13 +1,13 @@
 """Checks a stopped member's database before its log may seed a generation."""
 
 import asyncio
-import os
+import tempfile
 from pathlib import Path
 
 import aiohttp
 
 from guildhall.errors import IntegrityError, UnavailableError
-from guildhall.ledger.etcd.gateway import Gateway
+from guildhall.ledger.etcd.gateway import FIRST_KEY, Gateway
 from guildhall.ledger.etcd.generations import create_cluster_id, derive_member_id
 from guildhall.ledger.etcd.process import EtcdExitedError, EtcdProcess, run_etcd
 from guildhall.ledger.etcd.raft_log import RaftLog, replace_members
@@ -40,29 +40,29 @@ async def verify_database(binary: Path, scratch_directory: Path) -> None:
     Raises IntegrityError if etcd cannot load the copy or a checksum differs, and UnavailableError if the
     check ends without a result.
     """
-    # A socket path is limited to 107 bytes, so it is addressed through a descriptor of its directory.
-    descriptor = os.open(scratch_directory, os.O_PATH)
-    connector = aiohttp.UnixConnector(f"/proc/self/fd/{descriptor}/{CLIENT_SOCKET_NAME}")
     try:
-        async with (
-            aiohttp.ClientSession(connector=connector) as session,
-            run_etcd(binary, scratch_directory, ISOLATED_OPTIONS) as process,
-            asyncio.timeout(TIMEOUT_SECONDS),
-        ):
-            await _verify_when_ready(Gateway(session, "http://localhost", TIMEOUT_SECONDS), process)
+        # The sockets are outside scratch_directory, whose path may be too long for a socket address.
+        with tempfile.TemporaryDirectory(prefix="guildhall-") as socket_directory:
+            connector = aiohttp.UnixConnector(f"{socket_directory}/{CLIENT_SOCKET_NAME}")
+            async with (
+                aiohttp.ClientSession(connector=connector) as session,
+                run_etcd(binary, scratch_directory, ISOLATED_OPTIONS, socket_directory) as process,
+                asyncio.timeout(TIMEOUT_SECONDS),
+            ):
+                await _verify_when_ready(Gateway(session, "http://localhost", TIMEOUT_SECONDS), process)
     except EtcdExitedError as error:
         if error.exit_status < 0:
             raise
         raise IntegrityError(f"the database cannot be loaded: {error}") from error
     except TimeoutError:
         raise UnavailableError(f"the database check exceeded timeout_seconds={TIMEOUT_SECONDS}") from None
-    finally:
-        os.close(descriptor)
 
 
 async def _verify_when_ready(gateway: Gateway, process: EtcdProcess) -> None:
+    start_key = FIRST_KEY
     while True:
         try:
-            return await gateway.verify_checksums()
+            if (start_key := await gateway.verify_page(start_key)) == FIRST_KEY:
+                return
         except UnavailableError:
             await process.monitor_exit(POLL_INTERVAL_SECONDS)

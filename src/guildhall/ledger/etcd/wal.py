@@ -28,20 +28,39 @@ class RecordType(IntEnum):
     SNAPSHOT = 5
 
 
-def read_records(wal_directory: Path) -> Iterator[tuple[int, bytes]]:
-    """Yield each record's type and data, up to a torn final write. Raises IntegrityError on corruption."""
-    paths = sorted(wal_directory.glob("*.wal"))
-    checksum: int | None = None
-    for path in paths:
-        segment = path.read_bytes()
-        for start, end in _split_frames(segment):
+class WalReader:
+    """The records of all segments in wal_directory. Only the requested ones are decoded and verified."""
+
+    def __init__(self, wal_directory: Path) -> None:
+        self._directory = wal_directory
+        self._segments = [path.read_bytes() for path in sorted(wal_directory.glob("*.wal"))]
+        self._frames = [frame for segment in self._segments for frame in _split_frames(segment)]
+
+    def find_records(self, record_type: RecordType, end_number: int | None = None) -> Iterator[int]:
+        """Yield the numbers of the records of record_type before end_number, in descending order."""
+        prefix = encode_fields({_TYPE: record_type})
+        for number in reversed(range(len(self._frames))[:end_number]):
+            segment, start, _ = self._frames[number]
+            if segment.startswith(prefix, start):
+                yield number
+
+    def read_records(self, start_number: int = 0) -> Iterator[tuple[int, bytes]]:
+        """Yield each record's type and data, up to a torn final write. Raises IntegrityError."""
+        checksum: int | None = None
+        for number in range(start_number, len(self._frames)):
+            segment, start, end = self._frames[number]
             try:
                 record_type, data, checksum = _decode_record(segment[start:end], checksum)
             except IntegrityError as error:
-                if path == paths[-1] and _is_torn(segment, start, end):
+                if segment is self._segments[-1] and _is_torn(segment, start, end):
                     return
-                raise IntegrityError(f"{path} is corrupt at offset={start}: {error}") from error
+                raise IntegrityError(f"{self._directory} is corrupt at offset={start}: {error}") from error
             yield record_type, data
+
+    def read_message(self, record_type: RecordType, start_number: int = 0) -> Fields:
+        """Decode the first record of record_type from start_number on. It is empty if there is none."""
+        records = self.read_records(start_number)
+        return Fields(next((data for found_type, data in records if found_type == record_type), b""))
 
 
 def write_records(wal_directory: Path, records: Iterable[tuple[RecordType, bytes]]) -> None:
@@ -61,14 +80,15 @@ def write_records(wal_directory: Path, records: Iterable[tuple[RecordType, bytes
     sync_directory(wal_directory)
 
 
-def _split_frames(segment: bytes) -> Iterator[tuple[int, int]]:
-    """Yield the start and end offset of each record."""
+def _split_frames(segment: bytes) -> Iterator[tuple[bytes, int, int]]:
+    """Yield segment with the start and end offset of each record."""
     start = FRAME_HEADER.size
-    while start <= len(segment) and (
-        header := FRAME_HEADER.unpack_from(segment, start - FRAME_HEADER.size)[0]
-    ):
+    while start <= len(segment):
+        (header,) = FRAME_HEADER.unpack_from(segment, start - FRAME_HEADER.size)
+        if header == 0:
+            return
         end = start + (header & (1 << 56) - 1)
-        yield start, end
+        yield segment, start, end
         start = end + (header >> 56 & 7) + FRAME_HEADER.size
 
 

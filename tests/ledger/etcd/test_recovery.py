@@ -1,0 +1,113 @@
+import pytest
+
+from guildhall.ledger.etcd.generations import LogPosition, get_first_term
+from guildhall.ledger.etcd.guard import Guard, Inspect, RunMember, Wait
+from guildhall.ledger.etcd.messages import GetStatus, JoinRound, Report, RoundId, StartGeneration
+from guildhall.ledger.etcd.recovery import RecoveryBlockedError, RecoveryRound, choose_seed
+from tests.support.etcd_simulation import create_topology
+
+TOPOLOGY = create_topology(3)
+ROUND_ID = RoundId(2, "round")
+
+
+def create_report(index, generation=1, ledger_id=7, storage_error=None):
+    return Report(LogPosition(get_first_term(generation), index, ledger_id), storage_error)
+
+
+SHORT, LONG, LOST = create_report(5), create_report(9), Report(None)
+LONG_BUT_FULL = create_report(9, storage_error="disk full")
+BOOTSTRAP = create_report(1, generation=0)
+FOREIGN = create_report(99, ledger_id=8)
+
+
+@pytest.mark.parametrize(
+    ("replica_count", "reports", "expected_name"),
+    [
+        (3, [SHORT, SHORT, LONG], "c"),
+        (3, [LOST, LONG, SHORT], "b"),
+        (3, [LONG, LONG, create_report(6, generation=2)], "c"),
+        (3, [LONG_BUT_FULL, SHORT, LONG], "c"),
+        (3, [FOREIGN, LONG, SHORT], "b"),
+        (3, [BOOTSTRAP, BOOTSTRAP, SHORT], "c"),
+        (3, [BOOTSTRAP] * 3, "a"),
+        (5, [LOST, SHORT, SHORT, LONG], "d"),
+        (5, [LOST, LOST, SHORT, SHORT, LONG], "e"),
+    ],
+)
+def test_seed_has_the_latest_usable_log(replica_count, reports, expected_name):
+    seed_name, _ = choose_seed(create_topology(replica_count), dict(zip("abcde", reports, strict=False)))
+    assert seed_name == expected_name
+
+
+@pytest.mark.parametrize(
+    ("replica_count", "reports", "expected_message"),
+    [
+        (3, [LONG, LONG], "start or reconnect c$"),
+        (5, [LONG] * 3, "start or reconnect 1 of d, e$"),
+        (3, [LOST, LONG, LOST], "absent or corrupt on a, c"),
+        (5, [LOST, LOST, LONG, LONG], "absent or corrupt on a, b, e"),
+        (3, [SHORT, LONG_BUT_FULL, SHORT], r"working storage on b \(disk full\)"),
+        (3, [LONG, LONG_BUT_FULL, LONG_BUT_FULL], "working storage on b .*, c"),
+        (3, [BOOTSTRAP, BOOTSTRAP, LOST], "initialize and start c$"),
+        (3, [FOREIGN, BOOTSTRAP, BOOTSTRAP], "initialize and start a$"),
+        (5, [BOOTSTRAP] * 4, "initialize and start e$"),
+    ],
+)
+def test_unsafe_recovery_names_the_needed_replicas(replica_count, reports, expected_message):
+    with pytest.raises(RecoveryBlockedError, match=expected_message):
+        choose_seed(create_topology(replica_count), dict(zip("abcde", reports, strict=False)))
+
+
+def exchange_messages(recovery_round, guards):
+    for name, guard in guards.items():
+        request = recovery_round.get_request(name)
+        recovery_round.handle_response(name, request, guard.handle_request(request))
+
+
+def collect_reports(reports):
+    guards = {name: Guard(TOPOLOGY, name, "first", promised_generation=1) for name in "abc"}
+    nonces = {name: guard.handle_request(GetStatus()).nonce for name, guard in guards.items()}
+    recovery_round = RecoveryRound(TOPOLOGY, ROUND_ID, nonces)
+    exchange_messages(recovery_round, guards)
+    for guard, report in zip(guards.values(), reports, strict=True):
+        assert guard.task == Inspect(ROUND_ID)
+        guard.handle_report(report)
+    exchange_messages(recovery_round, guards)
+    return recovery_round, guards
+
+
+def test_round_starts_each_member_once_and_only_the_seed_with_a_log():
+    recovery_round, guards = collect_reports([SHORT, LONG, SHORT])
+    exchange_messages(recovery_round, guards)
+    start_request = recovery_round.get_request("a")
+    assert isinstance(start_request, StartGeneration)
+    exchange_messages(recovery_round, guards)
+    assert recovery_round.is_finished
+    assert [bool(guard.task.seeded_replicas) for guard in guards.values()] == [False, True, False]
+
+    guards["a"].handle_task_failure()
+    guards["a"].handle_request(start_request)
+    assert guards["a"].task == Wait()
+
+
+def test_round_aborts_if_a_reporter_restarts_before_the_confirmation():
+    recovery_round, guards = collect_reports([LONG, SHORT, SHORT])
+    guards["c"] = Guard(TOPOLOGY, "c", "second", promised_generation=0)
+    for _ in range(2):
+        exchange_messages(recovery_round, guards)
+    assert recovery_round.is_finished
+    assert not any(isinstance(guard.task, RunMember) for guard in guards.values())
+
+
+def test_round_aborts_if_a_log_has_reached_its_generation():
+    recovery_round, guards = collect_reports([create_report(9, generation=6), SHORT, SHORT])
+    assert recovery_round.is_finished
+    assert guards["a"].handle_request(GetStatus()).promised_generation == 6
+
+
+def test_delayed_join_request_does_not_stop_a_later_member():
+    guard = Guard(TOPOLOGY, "a", "first", promised_generation=1)
+    delayed_request = JoinRound(ROUND_ID, guard.handle_request(GetStatus()).nonce)
+    guard.handle_registration(cluster_id=1, member_id=5)
+    guard.handle_request(delayed_request)
+    assert guard.task == RunMember(1, 5)

@@ -1,0 +1,245 @@
+"""Supervisors in separate processes, with real etcd members."""
+
+import asyncio
+import os
+import re
+import signal
+
+import pytest
+from msgspec.structs import replace
+
+from guildhall.errors import UnavailableError
+from guildhall.ledger.etcd.raft_log import SNAPSHOT_PATH, WAL_PATH, read_log
+from guildhall.ledger.transactions import Get, Put
+from tests.support.etcd import (
+    COUNTER_KEY,
+    create_replica_endpoint,
+    has_exited,
+    retry_until_available,
+    with_etcd_cluster,
+)
+from tests.support.waiting import wait_until_async
+
+MARKER = b"a value that occurs nowhere else"
+
+
+async def create_snapshots(cluster):
+    """Commit until every member has a snapshot, so that its database is no longer derivable from its log."""
+    directories = [cluster.list_member_directories(index)[-1] / SNAPSHOT_PATH for index in cluster.indexes]
+    while not all(any(directory.glob("*.snap")) for directory in directories):
+        await asyncio.gather(*(cluster.run_transaction([], []) for _ in range(50)))
+
+
+async def list_members(cluster, index):
+    return (await cluster.post_request(index, "cluster/member/list"))["members"]
+
+
+@with_etcd_cluster(started_indexes=[0, 1])
+async def test_new_cluster_waits_for_every_replica_and_writes_keys_in_order(cluster):
+    await cluster.wait_for_output(0, "start or reconnect ledger-2")
+    cluster.start_replicas(2)
+    result = await cluster.run_transaction([], [Get("a", "z")])
+    assert {key: value.mod_revision for key, value in result.values.items()} == {"first": 2, COUNTER_KEY: 3}
+
+
+@with_etcd_cluster()
+async def test_replica_with_empty_disk_rejoins_the_running_generation(cluster):
+    generation = await cluster.get_generation(1)
+    cluster.kill_replicas(0)
+    cluster.erase_disk(0)
+    await cluster.increment_counter()
+    await cluster.start_and_wait(0)
+    cluster.kill_replicas(1)
+    await cluster.increment_counter()
+    assert await cluster.get_generation(0) == generation
+    assert len(await list_members(cluster, 0)) == 3
+
+
+@with_etcd_cluster()
+async def test_rolled_back_replica_and_lagging_replica_wait_for_the_third(cluster):
+    await cluster.increment_counter()
+    with cluster.pause_replicas(1):
+        cluster.save_disk(1)
+    cluster.kill_replicas(2)
+    await cluster.increment_counter()
+    cluster.kill_replicas(0, 1)
+    cluster.restore_disk(1)
+    positions = [read_log(cluster.list_member_directories(index)[-1]).position for index in cluster.indexes]
+    assert positions[0] > max(positions[1:])
+
+    cluster.start_replicas(1, 2)
+    await cluster.wait_for_output(1, "start or reconnect ledger-0")
+    with pytest.raises(UnavailableError):
+        await cluster.client.run_transaction([], [Get(COUNTER_KEY)])
+    cluster.start_replicas(0)
+    assert await cluster.read_counter() == 2
+
+
+@with_etcd_cluster(started_indexes=[])
+async def test_disks_from_before_the_first_start_do_not_create_a_second_cluster(cluster):
+    cluster.save_disk(0)
+    cluster.save_disk(1)
+    cluster.start_replicas(0, 1, 2)
+    await cluster.increment_counter()
+    await cluster.wait_until_serving(2)
+    cluster.kill_replicas(0, 1, 2)
+    cluster.restore_disk(0)
+    cluster.restore_disk(1)
+    cluster.start_replicas(0, 1, 2)
+    assert await cluster.read_counter() == 1
+
+
+@with_etcd_cluster()
+async def test_graceful_restart_preserves_revisions_and_deletes_old_directories(cluster):
+    await cluster.increment_counter()
+    expected = await cluster.run_transaction([], [Get(COUNTER_KEY)])
+    old_directories = cluster.list_member_directories(0)
+    children = [child for process in cluster.processes.values() for child in process.children()]
+    for process in cluster.processes.values():
+        process.terminate()
+    assert [process.wait() for process in cluster.processes.values()] == [0, 0, 0]
+    assert len(children) == 3 and all(map(has_exited, children))
+    cluster.start_replicas(0, 1, 2)
+    assert (await cluster.run_transaction([], [Get(COUNTER_KEY)])).values == expected.values
+    await wait_until_async(lambda: not any(directory.exists() for directory in old_directories))
+
+
+@with_etcd_cluster()
+async def test_etcd_is_replaced_after_a_crash_and_dies_with_its_supervisor(cluster):
+    (crashed_child,) = cluster.processes[0].children()
+    crashed_child.send_signal(signal.SIGKILL)
+    await cluster.wait_for_output(0, "exit_status=-9")
+    await cluster.wait_until_serving(0)
+    (child,) = cluster.processes[0].children()
+    assert child.pid != crashed_child.pid
+    supervisor = cluster.processes.pop(0)
+    supervisor.kill()
+    supervisor.wait()
+    await wait_until_async(lambda: has_exited(child))
+
+
+@with_etcd_cluster()
+async def test_restart_of_all_during_a_replacement_survives_an_empty_disk(cluster):
+    member_id = (await cluster.post_request(2, "maintenance/status"))["header"]["member_id"]
+    cluster.kill_replicas(2)
+    await cluster.increment_counter()
+    await cluster.post_request(0, "cluster/member/remove", {"ID": member_id})
+    await cluster.increment_counter()
+    assert len(await list_members(cluster, 0)) == 2
+    cluster.kill_replicas(0, 1)
+    cluster.erase_disk(0)
+    cluster.start_replicas(0, 1, 2)
+    assert await cluster.read_counter() == 2
+
+
+@with_etcd_cluster()
+async def test_corrupt_log_and_empty_disk_together_pause_and_name_both(cluster):
+    await cluster.run_transaction([], [Put("marker", MARKER)])
+    await cluster.wait_until_serving(0)
+    cluster.kill_replicas(0, 1, 2)
+    (segment,) = (cluster.list_member_directories(0)[-1] / WAL_PATH).glob("*.wal")
+    segment.write_bytes(segment.read_bytes().replace(MARKER, MARKER.upper()))
+    cluster.save_disk(1)
+    cluster.erase_disk(1)
+    cluster.start_replicas(0, 1, 2)
+    await cluster.wait_for_output(2, "absent or corrupt on ledger-0, ledger-1")
+    cluster.kill_replicas(1)
+    cluster.restore_disk(1)
+    cluster.start_replicas(1)
+    assert (await cluster.run_transaction([], [Get("marker")])).values["marker"].value == MARKER
+
+
+@with_etcd_cluster()
+async def test_corrupt_database_is_never_the_seed(cluster):
+    await cluster.run_transaction([], [Put("marker", MARKER)])
+    await create_snapshots(cluster)
+    for corrupt in (lambda data: data.replace(MARKER, MARKER.upper()), lambda data: data[::-1]):
+        # Replica 0 stops last, so that no log is longer than its own.
+        cluster.kill_replicas(2, 1, 0)
+        database = cluster.list_member_directories(0)[-1] / SNAPSHOT_PATH / "db"
+        database.write_bytes(corrupt(database.read_bytes()))
+        await cluster.start_and_wait(0, 1, 2)
+        assert "the etcd database is corrupt" in cluster.read_output(0)
+        assert (await cluster.run_transaction([], [Get("marker")])).values["marker"].value == MARKER
+
+
+@with_etcd_cluster()
+async def test_running_member_with_a_corrupt_value_is_replaced(cluster):
+    await cluster.run_transaction([], [Put("marker", MARKER)])
+    database = cluster.list_member_directories(0)[-1] / SNAPSHOT_PATH / "db"
+
+    def corrupt_until_detected():
+        if "checksum mismatch" in cluster.read_output(0):
+            return True
+        with database.open("r+b", buffering=0) as file:
+            for match in re.finditer(MARKER, file.read()):
+                os.pwrite(file.fileno(), b"A", match.start())
+        return False
+
+    await wait_until_async(corrupt_until_detected)
+    result = await retry_until_available(
+        lambda: cluster.create_gateway(0).run_transaction([], [Get("marker")])
+    )
+    assert result.values["marker"].value == MARKER
+
+
+@with_etcd_cluster()
+async def test_recovery_proceeds_beside_a_full_disk_and_its_replica_rejoins_later(cluster):
+    await cluster.increment_counter()
+    (child,) = cluster.processes[0].children()
+    with cluster.fill_disks(0):
+        await cluster.increment_counter()
+        await wait_until_async(lambda: has_exited(child))
+        cluster.kill_replicas(1, 2)
+        cluster.start_replicas(1, 2)
+        assert await cluster.read_counter() == 2
+    await cluster.wait_until_serving(0)
+
+
+@with_etcd_cluster(replica_count=5)
+async def test_five_replicas_replace_two_members_and_recover_from_four_reports(cluster):
+    cluster.kill_replicas(0, 1)
+    await cluster.increment_counter()
+    await cluster.start_and_wait(0, 1)
+    assert len(await list_members(cluster, 0)) == 5
+    cluster.kill_replicas(0, 1, 2, 3, 4)
+    cluster.erase_disk(0)
+    cluster.start_replicas(0, 1, 2)
+    await cluster.wait_for_output(0, "start or reconnect 1 of ledger-3, ledger-4")
+    cluster.start_replicas(3)
+    assert await cluster.read_counter() == 1
+
+
+@with_etcd_cluster(replica_count=5)
+async def test_member_that_was_paused_during_a_recovery_joins_the_new_generation(cluster):
+    old_generation = await cluster.get_generation(4)
+    with cluster.pause_replicas(4):
+        cluster.kill_replicas(0, 1, 2)
+        cluster.start_replicas(0, 1, 2)
+        await cluster.increment_counter()
+    await cluster.wait_until_serving(4)
+    assert await cluster.get_generation(4) > old_generation
+    assert await cluster.read_counter() == 1
+
+
+@with_etcd_cluster()
+async def test_replacement_at_a_new_address_is_not_evicted_by_the_old_machine(cluster):
+    old_topology = cluster.topology
+    cluster.kill_replicas(2)
+    cluster.save_disk(2)
+    cluster.erase_disk(2)
+    new_replica = create_replica_endpoint("ledger-2")
+    cluster.topology = replace(old_topology, replicas=(*old_topology.replicas[:2], new_replica))
+    await cluster.start_and_wait(2)
+    for index in (0, 1):
+        cluster.kill_replicas(index)
+        await cluster.increment_counter()
+        await cluster.start_and_wait(index)
+
+    cluster.kill_replicas(2)
+    cluster.restore_disk(2)
+    cluster.topology = old_topology
+    cluster.start_replicas(2)
+    await cluster.wait_for_output(2, "stop this process if it was replaced")
+    peer_urls = [member["peerURLs"][0] for member in await list_members(cluster, 0)]
+    assert any(url.endswith(f":{new_replica.etcd_peer_port}") for url in peer_urls)

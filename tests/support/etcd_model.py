@@ -1,0 +1,65 @@
+"""A model of one etcd generation for the guard simulation. Every proposal includes its own election."""
+
+from dataclasses import dataclass, field
+
+from guildhall.ledger.etcd.generations import LogPosition, get_first_term, split_cluster_id
+from guildhall.ledger.etcd.membership import AddMember, ClaimRemoval, Membership, RemoveMember
+
+LEDGER_ID = 7
+# A log is the tuple of its entries' terms. No term has two entries.
+BOOTSTRAP_LOG = (get_first_term(0),)
+
+
+def get_position(log):
+    return LogPosition(log[-1], len(log), LEDGER_ID) if log else None
+
+
+def _is_delivered(node, generator):
+    return generator.random() < (0.1 if node.is_lagging else 0.85)
+
+
+@dataclass
+class ModelCluster:
+    cluster_id: int
+    member_ids: dict[str, int]
+    claimed_member_id: int = 0
+    claim_revision: int = 0
+    election_count: int = 0
+    started_member_ids: set[int] = field(default_factory=set)
+
+    def get_membership(self):
+        return Membership(self.claimed_member_id, self.claim_revision, dict(self.member_ids))
+
+    def propose_entry(self, leader, connected_nodes, generator):
+        """Replicate one entry to a random subset. Return that subset if it is a quorum."""
+        members = [node for node in connected_nodes if self._is_member(node)]
+        quorum_size = len(self.member_ids) // 2 + 1
+        vote_count = sum(node.member_log[-1:] <= leader.member_log[-1:] for node in members)
+        if leader not in members or not leader.member_log or vote_count < quorum_size:
+            return []
+        self.election_count += 1
+        log = (*leader.member_log, get_first_term(split_cluster_id(self.cluster_id)[1]) + self.election_count)
+        receivers = [node for node in members if node is leader or _is_delivered(node, generator)]
+        for node in receivers:
+            node.store_log(log)
+        return receivers if len(receivers) >= quorum_size else []
+
+    def apply_step(self, step):
+        """Apply a committed replacement step. Return the ID of an added member."""
+        match step:
+            case ClaimRemoval(member_id, revision) if revision == self.claim_revision:
+                self.claimed_member_id, self.claim_revision = member_id, revision + 1
+            case RemoveMember(member_id):
+                self.member_ids = {
+                    name: other for name, other in self.member_ids.items() if other != member_id
+                }
+            case AddMember(name) if name not in self.member_ids:
+                self.member_ids[name] = self.election_count
+                return self.election_count
+        return None
+
+    def _is_member(self, node):
+        member = node.member
+        return (
+            member and member.cluster_id == self.cluster_id and member.member_id in self.member_ids.values()
+        )

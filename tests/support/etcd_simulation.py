@@ -1,0 +1,278 @@
+"""Drives the production guard and replacement planner through seeded faults, on a model of etcd.
+
+A node's activities are generators that advance one step per tick while the node is not paused.
+"""
+
+import random
+from collections import Counter, defaultdict
+from dataclasses import dataclass, replace
+
+from guildhall.config import ReplicaEndpoint, Topology
+from guildhall.ledger.etcd.generations import derive_member_id, get_first_term, split_cluster_id
+from guildhall.ledger.etcd.guard import Guard, Inspect, Register, RunMember
+from guildhall.ledger.etcd.membership import MAX_STEP_COUNT, AddMember, plan_replacement_step
+from guildhall.ledger.etcd.messages import Phase, Report
+from tests.support.etcd_model import BOOTSTRAP_LOG, ModelCluster, get_position
+
+TICK_SECONDS = 0.1
+REQUEST_TIMEOUT_TICKS = 10
+RECOVERY_TIMEOUT_TICKS = 3000
+FAULTS = (
+    "kill",
+    "power_loss",
+    "pause",
+    "lag",
+    "partition",
+    "etcd_crash",
+    "full_disk",
+    "empty_disk",
+    "old_disk",
+)
+
+
+def create_topology(replica_count):
+    ports = {"port": 1, "guard_port": 2, "etcd_client_port": 3, "etcd_peer_port": 4}
+    replicas = (ReplicaEndpoint(name=name, host="localhost", **ports) for name in "abcde"[:replica_count])
+    return Topology(replicas=tuple(replicas), workers=())
+
+
+@dataclass(frozen=True)
+class Disk:
+    log: tuple[int, ...] = ()
+    promised_generation: int = 0
+
+
+class Node:
+    def __init__(self, simulation, name):
+        self.simulation = simulation
+        self.name = name
+        self.disk = Disk(BOOTSTRAP_LOG)
+        self.old_disks = [self.disk]
+        self.is_paused = self.is_lagging = self.is_disk_full = False
+        self.guard = self.task = self.member = None
+        self.member_log = ()
+
+    def start_process(self):
+        incarnation = f"{self.name}{self.simulation.tick}"
+        self.guard = Guard(self.simulation.topology, self.name, incarnation, self.disk.promised_generation)
+        self.pollers = [self._poll_peer(peer) for peer in self.simulation.nodes.values()]
+
+    def kill_process(self):
+        self.guard = self.member = None
+
+    def store_log(self, log):
+        self.member_log = log
+        self.old_disks.append(self.disk)
+        self.disk = replace(self.disk, log=log)
+
+    def run_tick(self):
+        for poller in self.pollers:
+            next(poller)
+        self.guard.advance_time(TICK_SECONDS)
+        if self.task is not self.guard.task:
+            self.task, self.member = self.guard.task, None
+            self.execution = self._execute_task(self.task)
+        next(self.execution, None)
+
+    def _poll_peer(self, peer):
+        while True:
+            request = self.guard.get_request(peer.name)
+            status = yield from self._call_peer(peer, Node._answer_poll, request)
+            self.guard.handle_response(peer.name, request, status)
+
+    def _answer_poll(self, request):
+        return self.guard.handle_request(request)
+
+    def _call_peer(self, peer, handler, *arguments):
+        """Return the handler's result, or None on a timeout. The request may still arrive afterward."""
+        responses = []
+
+        def handle_request():
+            response = handler(peer, *arguments)
+            self.simulation.send_message(peer, self, lambda: responses.append(response))
+
+        self.simulation.send_message(self, peer, handle_request)
+        for _ in range(REQUEST_TIMEOUT_TICKS):
+            yield
+            if responses:
+                return responses[0]
+        return None
+
+    def _execute_task(self, task):
+        yield from range(self.simulation.generator.randrange(3))
+        if isinstance(task, Inspect):
+            error = None if self._promise_generation(task.round_id.generation) else "disk full"
+            self.guard.handle_report(Report(get_position(self.disk.log), error))
+        elif isinstance(task, Register | RunMember):
+            if self._promise_generation(split_cluster_id(task.cluster_id)[1]):
+                yield from (
+                    self._register_member(task) if isinstance(task, Register) else self._run_member(task)
+                )
+            if self.guard.task is task:
+                self.guard.handle_task_failure()
+
+    def _promise_generation(self, generation):
+        if not self.is_disk_full:
+            self.disk = replace(self.disk, promised_generation=max(generation, self.disk.promised_generation))
+        return not self.is_disk_full
+
+    def _register_member(self, task):
+        peer = self.simulation.nodes[task.peer.name]
+        for _ in range(MAX_STEP_COUNT):
+            membership = yield from self._call_peer(peer, Node._read_membership)
+            if membership is None:
+                return
+            step = plan_replacement_step(self.name, self.simulation.nodes, membership)
+            result = yield from self._call_peer(peer, Node._commit_step, step)
+            if step == AddMember(self.name) and result and result[0] == task.cluster_id and result[1]:
+                self.simulation.event_counts["registration"] += 1
+                self.guard.handle_registration(*result)
+                return
+
+    def _read_membership(self):
+        cluster = self.simulation.commit_entry(self)
+        return cluster and cluster.get_membership()
+
+    def _commit_step(self, step):
+        cluster = self.simulation.commit_entry(self)
+        return cluster and (cluster.cluster_id, cluster.apply_step(step))
+
+    def _run_member(self, task):
+        started_member_ids = self.simulation.get_cluster(task.cluster_id).started_member_ids
+        assert task.member_id not in started_member_ids, "a member was started twice"
+        started_member_ids.add(task.member_id)
+        self.member, self.member_log = task, ()
+        if task.seeded_replicas:
+            self.simulation.event_counts["generation"] += 1
+            self.store_log((*self.disk.log, get_first_term(split_cluster_id(task.cluster_id)[1])))
+        ticks_since_commit = REQUEST_TIMEOUT_TICKS
+        while self.member:
+            ticks_since_commit = 0 if self.simulation.commit_entry(self) else ticks_since_commit + 1
+            self.guard.handle_probe(ticks_since_commit < REQUEST_TIMEOUT_TICKS)
+            yield
+
+
+class GuardSimulation:
+    """At most one disk is damaged at a time. It counts as damaged until its replica is serving again."""
+
+    def __init__(self, seed, replica_count):
+        self.generator = random.Random(seed)
+        self.topology = create_topology(replica_count)
+        self.nodes = {replica.name: Node(self, replica.name) for replica in self.topology.replicas}
+        self.tick = 0
+        self.event_counts = Counter()
+        self._clusters = {}
+        self._committed_log = BOOTSTRAP_LOG
+        self._scheduled_actions = defaultdict(list)
+        self._blocked_links = set()
+        self._damaged_node = None
+        self._fault_rate = self.generator.choice((0.005, 0.01, 0.02, 0.05))
+
+    def run_faults(self, tick_count):
+        for _ in range(tick_count):
+            if self.generator.random() < self._fault_rate:
+                self._inject_fault(
+                    self.generator.choice(FAULTS), self.generator.choice([*self.nodes.values()])
+                )
+            self._run_tick()
+
+    def run_until_recovered(self):
+        """Return whether all replicas are serving once the faults have ended."""
+        self._fault_rate = 0
+        for _ in range(RECOVERY_TIMEOUT_TICKS):
+            self._run_tick()
+            if all(node.member and node.guard.phase is Phase.SERVING for node in self.nodes.values()):
+                return True
+        return False
+
+    def get_cluster(self, cluster_id):
+        if cluster_id not in self._clusters:
+            member_ids = {name: derive_member_id(cluster_id, name) for name in self.nodes}
+            self._clusters[cluster_id] = ModelCluster(cluster_id, member_ids)
+        return self._clusters[cluster_id]
+
+    def commit_entry(self, leader):
+        """Propose an entry and check the safety invariants. Return the cluster if it committed."""
+        if leader.member is None:
+            return None
+        cluster = self.get_cluster(leader.member.cluster_id)
+        peers = [node for node in self.nodes.values() if self._is_connected(leader, node)]
+        if not (receivers := cluster.propose_entry(leader, peers, self.generator)):
+            return None
+        assert len(receivers) >= self.topology.quorum_size, "a minority of the replicas committed an entry"
+        assert leader.member_log[: len(self._committed_log)] == self._committed_log, "an entry was lost"
+        self._committed_log = leader.member_log
+        if leader is self._damaged_node:
+            self._damaged_node = None
+        return cluster
+
+    def send_message(self, sender, recipient, handle_message):
+        def deliver_message():
+            if recipient.is_paused:
+                self._schedule_action(1, deliver_message)
+            elif recipient.guard and (sender.name, recipient.name) not in self._blocked_links:
+                handle_message()
+
+        is_delayed = sender is not recipient and self.generator.random() < self._fault_rate / 5
+        self._schedule_action(100 if is_delayed else 2, deliver_message)
+
+    def _is_connected(self, leader, node):
+        links = {(leader.name, node.name), (node.name, leader.name)}
+        return not node.is_paused and links.isdisjoint(self._blocked_links)
+
+    def _schedule_action(self, max_delay_ticks, action):
+        self._scheduled_actions[self.tick + self.generator.randint(1, max_delay_ticks)].append(action)
+
+    def _run_tick(self):
+        self.tick += 1
+        for action in self._scheduled_actions.pop(self.tick, ()):
+            action()
+        for node in self.nodes.values():
+            if node.guard is None and self.generator.random() < 0.1:
+                node.start_process()
+            elif node.guard and not node.is_paused:
+                node.run_tick()
+
+    def _inject_fault(self, fault, node):
+        self.event_counts[fault] += 1
+        match fault:
+            case "kill" | "power_loss":
+                victim_count = self.generator.randint(1, 2) if fault == "kill" else len(self.nodes)
+                for victim in self.generator.sample([*self.nodes.values()], victim_count):
+                    victim.kill_process()
+            case "pause":
+                self._set_temporarily(node, "is_paused")
+            case "lag":
+                self._set_temporarily(node, "is_lagging")
+            case "partition":
+                self._partition_network()
+            case "etcd_crash":
+                node.member = None
+            case "full_disk":
+                node.member = None
+                self._set_temporarily(node, "is_disk_full")
+            case "empty_disk":
+                self._damage_disk(node, Disk())
+            case "old_disk":
+                self._damage_disk(
+                    node, self.generator.choice(node.old_disks[: self.generator.choice((1, None))])
+                )
+
+    def _set_temporarily(self, node, attribute):
+        setattr(node, attribute, True)
+        self._schedule_action(100, lambda: setattr(node, attribute, False))
+
+    def _partition_network(self):
+        side = self.generator.sample([*self.nodes], self.generator.randint(1, len(self.nodes) - 1))
+        links = {(sender, recipient) for sender in side for recipient in self.nodes if recipient not in side}
+        if self.generator.random() < 0.5:
+            links |= {(recipient, sender) for sender, recipient in links}
+        self._blocked_links = links
+        self._schedule_action(150, links.clear)
+
+    def _damage_disk(self, node, disk):
+        # Before the first commit, a lost bootstrap blocks the ledger's creation by design.
+        if self._damaged_node is None and self._committed_log != BOOTSTRAP_LOG:
+            self._damaged_node, node.disk = node, disk
+            node.kill_process()
+            self._inject_fault(self.generator.choice(("kill", "power_loss", "partition")), node)

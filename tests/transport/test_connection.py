@@ -1,0 +1,148 @@
+import asyncio
+import contextlib
+from dataclasses import replace
+
+import msgspec
+import pytest
+import uvloop
+
+from guildhall.transport.connection import (
+    FRAME_HEADER,
+    MAX_QUEUED_MESSAGES,
+    PROTOCOL_VERSION,
+    Channel,
+    ConnectionClosedError,
+    ProtocolError,
+    encode_frame,
+    open_connection,
+    serve_connections,
+)
+from guildhall.transport.tls import create_tls_context
+
+TIMEOUT_SECONDS = 60
+
+
+class Message(msgspec.Struct):
+    data: memoryview
+
+
+CHANNEL = Channel(msgspec.msgpack.Decoder(Message), TIMEOUT_SECONDS, max_frame_bytes=4 << 20)
+
+
+@contextlib.asynccontextmanager
+async def accept_connections(link, channel=CHANNEL):
+    """Yield a queue of the server's ends of connections."""
+    connections = asyncio.Queue()
+
+    async def handle_connection(connection):
+        connections.put_nowait(connection)
+        await asyncio.Future()
+
+    async with link.run_server(serve_connections, {"api": channel}, handle_connection):
+        yield connections
+
+
+@contextlib.asynccontextmanager
+async def connect_stream(link, channel=CHANNEL):
+    """Yield the client's end as a plain stream, and the server's end."""
+    async with accept_connections(link, channel) as connections:
+        _, writer = await asyncio.open_connection(
+            link.endpoint.host, link.endpoint.port, ssl=link.client_context
+        )
+        try:
+            yield writer, await connections.get()
+        finally:
+            writer.transport.abort()
+
+
+def test_messages_arrive_in_order_across_fragments_and_a_full_queue(link):
+    payloads = [bytes([index % 256]) * (index * 37) for index in range(5 * MAX_QUEUED_MESSAGES)] + [
+        bytes(3 << 20)
+    ]
+    stream = b"".join(encode_frame(Message(memoryview(payload))) for payload in payloads)
+
+    async def run_scenario():
+        async with connect_stream(link) as (writer, connection):
+            for offset in range(40):
+                writer.write(stream[offset : offset + 1])
+                await asyncio.sleep(0)
+            writer.write(stream[40:])
+            return [await connection.receive_message() for _ in payloads]
+
+    assert [bytes(message.data) for message in uvloop.run(run_scenario())] == payloads
+
+
+@pytest.mark.parametrize(
+    ("frame", "expected_message"),
+    [
+        (FRAME_HEADER.pack(PROTOCOL_VERSION + 1, 0), "protocol_version="),
+        (FRAME_HEADER.pack(PROTOCOL_VERSION, 5 << 20), "exceeds max_frame_bytes="),
+        (FRAME_HEADER.pack(PROTOCOL_VERSION, 1) + b"\x01", "malformed message"),
+    ],
+)
+def test_invalid_frame_closes_the_connection_after_earlier_messages(link, frame, expected_message):
+    async def run_scenario():
+        async with connect_stream(link) as (writer, connection):
+            writer.write(encode_frame(Message(memoryview(b"valid"))) + frame)
+            assert (await connection.receive_message()).data == b"valid"
+            with pytest.raises(ProtocolError, match=expected_message):
+                await connection.receive_message()
+
+    uvloop.run(run_scenario())
+
+
+def test_peer_without_heartbeats_times_out(link):
+    async def run_scenario():
+        async with connect_stream(link, replace(CHANNEL, idle_timeout_seconds=0.1)) as (_, connection):
+            with pytest.raises(ConnectionClosedError, match="no data within idle_timeout_seconds"):
+                await connection.receive_message()
+
+    uvloop.run(run_scenario())
+
+
+def test_heartbeats_keep_an_idle_connection_open(link):
+    channel = replace(CHANNEL, idle_timeout_seconds=0.2)
+
+    async def run_scenario():
+        async with accept_connections(link, channel) as connections:
+            client = await open_connection(
+                link.endpoint, link.client_context, "ledger", channel, TIMEOUT_SECONDS
+            )
+            server = await connections.get()
+            await asyncio.sleep(4 * channel.idle_timeout_seconds)
+            assert (client.is_closed, server.is_closed, server.peer.name) == (False, False, "client")
+
+    uvloop.run(run_scenario())
+
+
+def test_unsent_output_is_bounded(link):
+    async def run_scenario():
+        async with connect_stream(link, replace(CHANNEL, max_buffered_bytes=1 << 20)) as (_, connection):
+            for _ in range(64):
+                connection.send_message(Message(memoryview(bytes(1 << 20))))
+                await asyncio.sleep(0)
+            assert connection.is_closed
+            with pytest.raises(ConnectionClosedError, match="exceeds max_buffered_bytes"):
+                await connection.receive_message()
+
+    uvloop.run(run_scenario())
+
+
+def test_unexpected_roles_and_authorities_are_refused(link):
+    agent_tls, _ = link.certificates.create_agent_tls("member", "node")
+    contexts = [link.create_client_context("other", "worker"), create_tls_context(agent_tls, is_server=False)]
+
+    async def receive_first_message(context, peer_role):
+        connection = await open_connection(link.endpoint, context, peer_role, CHANNEL, TIMEOUT_SECONDS)
+        await connection.receive_message()
+
+    async def run_scenario():
+        async with accept_connections(link) as connections:
+            for context in contexts:
+                with pytest.raises(ConnectionClosedError):
+                    await receive_first_message(context, "ledger")
+            assert connections.empty()
+            with pytest.raises(ProtocolError, match="role='ledger' is not one of"):
+                await receive_first_message(link.client_context, "worker")
+
+    uvloop.run(run_scenario())
