@@ -120,7 +120,8 @@ class Connection(asyncio.Protocol):
             self.close(f"role={self.peer.role!r} is not one of {sorted(self._channels)}", ProtocolError)
             return
         self._channel = self._channels[self.peer.role]
-        self._schedule_tick()
+        # The first heartbeat lets a peer with another protocol version name the mismatch.
+        self._send_heartbeat()
         if self._on_open:
             self._on_open(self)
 
@@ -155,9 +156,10 @@ class Connection(asyncio.Protocol):
         if len(self._messages) == MAX_QUEUED_MESSAGES:
             self._transport.pause_reading()
 
-    def _schedule_tick(self) -> None:
+    def _send_heartbeat(self) -> None:
         interval_seconds = self._channel.idle_timeout_seconds / HEARTBEATS_PER_TIMEOUT
         self._timer = asyncio.get_running_loop().call_later(interval_seconds, self._handle_tick)
+        self.send_frame(FRAME_HEADER.pack(PROTOCOL_VERSION, 0))
 
     def _handle_tick(self) -> None:
         # Counting ticks instead of elapsed time keeps a pause of this process from expiring its peers.
@@ -165,8 +167,7 @@ class Connection(asyncio.Protocol):
         if self._idle_tick_count > HEARTBEATS_PER_TIMEOUT:
             self.close(f"no data within idle_timeout_seconds={self._channel.idle_timeout_seconds}")
         else:
-            self._schedule_tick()
-            self.send_frame(FRAME_HEADER.pack(PROTOCOL_VERSION, 0))
+            self._send_heartbeat()
 
 
 async def open_connection(
