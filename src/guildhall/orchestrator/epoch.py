@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable
+import time
 from dataclasses import dataclass
 
 from guildhall.accounting.control import ControlState
@@ -37,7 +37,6 @@ class Components:
     connections: WorkerConnections
     router: Router
     pacer: Pacer
-    get_unix_time: Callable[[], float]
 
 
 class EpochRunner:
@@ -125,9 +124,7 @@ class EpochRunner:
         except UnavailableError:
             await asyncio.sleep(RETRY_DELAY_SECONDS)
             return
-        sends = self._pipeline.start_step(
-            revision, events, self._get_time(), self._components.get_unix_time()
-        )
+        sends = self._pipeline.start_step(revision, events, self._get_time(), time.time())
         self._connections.send_messages(sends)
         self._wake_tasks()
 

@@ -1,7 +1,5 @@
 """Entry point of the orchestrator role."""
 
-import time
-
 from guildhall.config import OrchestratorConfig
 from guildhall.ledger.client import LedgerClient
 from guildhall.metrics import start_metrics_server
@@ -18,4 +16,4 @@ def run_orchestrator(config: OrchestratorConfig) -> None:
 
 async def _serve_orchestrator(config: OrchestratorConfig) -> None:
     async with LedgerClient(config.topology, config.tls) as ledger:
-        await Orchestrator(config, ledger.store, ledger.metadata, ledger.replicas, time.time).run()
+        await Orchestrator(config, ledger.store, ledger.metadata, ledger.replicas).run()

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable
 
 from guildhall.accounting.records import Head
 from guildhall.config import OrchestratorConfig
@@ -33,7 +32,6 @@ class Orchestrator:
         store: TransactionStore,
         metadata: MetadataStore,
         replicas: ReplicaClient,
-        get_unix_time: Callable[[], float],
     ) -> None:
         self._topology = config.topology
         self._timeout_seconds = config.topology.failure_timeout_seconds
@@ -46,7 +44,6 @@ class Orchestrator:
             connections=WorkerConnections(config),
             router=Router(config.topology.workers),
             pacer=Pacer(config),
-            get_unix_time=get_unix_time,
         )
         self._pool = self._components.connections.pool
         self._runner: EpochRunner | None = None

@@ -1,0 +1,58 @@
+"""guildhall simulate"""
+
+import json
+import logging
+import os
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from typing import Annotated
+
+import typer
+
+from guildhall.runtime import exit_with_parent
+from guildhall.testing.simulator.faults import PAIRS, Coverage
+from guildhall.testing.simulator.loop import add_process_name
+from guildhall.testing.simulator.run import run_seed
+
+app = typer.Typer(add_completion=False)
+
+
+@app.command()
+def simulate(
+    seeds: Annotated[int, typer.Option(min=1, max=1_000_000, help="The number of seeds to run.")] = 100,
+    first_seed: Annotated[int, typer.Option(min=0, help="The first of the consecutive seeds.")] = 0,
+    processes: Annotated[int | None, typer.Option(min=1, help="Default: one per core.")] = None,
+    verbose: Annotated[bool, typer.Option("--verbose", help="Log faults and the roles' messages.")] = False,
+) -> None:
+    """Run seeded fault simulations of a cluster. Prints a JSON summary; exits with 1 after a violation."""
+    coverage: Coverage = Counter()
+    failed_seeds, step_count = [], 0
+    process_count = min(seeds, processes or len(os.sched_getaffinity(0)))
+    with ProcessPoolExecutor(process_count, initializer=_configure_process, initargs=(verbose,)) as executor:
+        for result in executor.map(run_seed, range(first_seed, first_seed + seeds)):
+            coverage += result.coverage
+            step_count += result.step_count
+            if result.violation:
+                failed_seeds.append(result.seed)
+                typer.echo(
+                    f"seed={result.seed} at {result.virtual_seconds:.3f} s: {result.violation}", err=True
+                )
+    summary = {
+        "seed_count": seeds,
+        "failed_seeds": failed_seeds,
+        "committed_step_count": step_count,
+        "fault_count": coverage.total(),
+        "pair_count": len(PAIRS),
+        "covered_pair_count": len(coverage),
+        "min_faults_per_pair": min(coverage[pair] for pair in PAIRS),
+    }
+    typer.echo(json.dumps(summary))
+    raise typer.Exit(1 if failed_seeds else 0)
+
+
+def _configure_process(verbose: bool) -> None:
+    exit_with_parent()
+    handler = logging.StreamHandler()
+    handler.addFilter(add_process_name)
+    level = logging.INFO if verbose else logging.CRITICAL
+    logging.basicConfig(level=level, format="%(created)8.3f %(processName)s: %(message)s", handlers=[handler])

@@ -1,0 +1,59 @@
+"""An agent for the simulated model. It follows routes with the production Connector."""
+
+import ssl
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+
+from guildhall.agent.connector import Connector
+from guildhall.config import Endpoint
+from guildhall.errors import PermissionDeniedError
+from guildhall.testing.simulator import model
+from guildhall.transport import agent_messages as messages
+from guildhall.transport.connection import Channel, Connection, open_connection
+
+CONNECT_TIMEOUT_SECONDS = 5.0
+_CHANNEL = Channel(msgspec.msgpack.Decoder(messages.MessageToAgent), messages.AGENT_IDLE_TIMEOUT_SECONDS)
+
+
+class SimulatedAgent:
+    def __init__(self, workers: Sequence[Endpoint], context: ssl.SSLContext) -> None:
+        self.connector = Connector(workers, self._serve_worker)
+        self._context = context
+
+    async def _serve_worker(self, endpoint: Endpoint) -> None:
+        connection = await open_connection(
+            endpoint, self._context, "worker", _CHANNEL, CONNECT_TIMEOUT_SECONDS
+        )
+        try:
+            connection.send_message(
+                messages.Hello(model.MODEL_DIGEST, model.SAMPLES_PER_NODE, model.DATASET_DIGEST)
+            )
+            await self._answer_requests(endpoint, connection)
+        finally:
+            connection.close()
+
+    async def _answer_requests(self, endpoint: Endpoint, connection: Connection) -> None:
+        features = np.zeros(0)
+        while True:
+            match request := await connection.receive_message():
+                case messages.Route(workers):
+                    self.connector.set_route(endpoint, workers)
+                case messages.Rejection(reason):
+                    raise PermissionDeniedError(reason)
+                case messages.Ping(send_time):
+                    connection.send_message(messages.Pong(send_time))
+                case messages.ForwardRequest(visit):
+                    features, labels = model.get_samples(
+                        request.node_index, request.sample_start, request.sample_count
+                    )
+                    activations = features * np.frombuffer(request.encoder_weights, np.float32)
+                    connection.send_message(
+                        messages.ForwardReply(visit, activations.data, memoryview(b""), labels.data)
+                    )
+                case messages.BackwardRequest(visit, cut_gradient):
+                    gradient = (
+                        np.frombuffer(cut_gradient, np.float32).reshape(features.shape) * features
+                    ).sum(0)
+                    connection.send_message(messages.BackwardReply(visit, gradient.data))

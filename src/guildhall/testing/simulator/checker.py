@@ -1,0 +1,150 @@
+"""Checks safety at the instant of each etcd write and each client response."""
+
+from collections.abc import Mapping
+from fractions import Fraction
+
+from guildhall.accounting.balances import Balances
+from guildhall.accounting.entries import Status, decode_entries
+from guildhall.accounting.events import Event
+from guildhall.accounting.records import Head, StepPayload, StepRecord, compute_sha256, decode_record
+from guildhall.accounting.settlement import Settlement
+from guildhall.ledger import keys
+from guildhall.testing.memory_store import MemoryStore
+from guildhall.testing.simulator.disks import Disk
+from guildhall.testing.simulator.loop import ViolationError
+from guildhall.testing.simulator.reference import ReferenceModel, check_equal
+
+
+class SafetyChecker:
+    """Every method raises ViolationError when a guarantee is broken."""
+
+    def __init__(self, genesis: StepPayload, store: MemoryStore, disks: Mapping[str, Disk]) -> None:
+        # The committed steps, and their hashes by model version.
+        self.records: list[StepRecord] = []
+        self.hashes = [compute_sha256(genesis.record)]
+        # When the last committed step that skipped no member began.
+        self.last_complete_begin_time = 0.0
+        self._reference = ReferenceModel(genesis)
+        self._store = store
+        self._disks = disks
+        # Acknowledged events that no committed step embeds yet.
+        self._pending_events: list[Event] = []
+        self._acknowledged_sequence = 0
+        # By epoch and step, the last sequence that had been acknowledged when that attempt began.
+        self._begin_sequences: dict[tuple[int, int], int] = {}
+        # By replica, the etcd revision at which its disk was last damaged.
+        self._damage_revisions: dict[str, int] = {}
+        self._settlements: dict[str, Settlement] = {}
+
+    @property
+    def model_version(self) -> int:
+        return len(self.records)
+
+    def record_damage(self, name: str) -> None:
+        self._damage_revisions[name] = self._store.revision
+
+    def record_acknowledgement(self, event: Event) -> None:
+        self._acknowledged_sequence = max(self._acknowledged_sequence, event.sequence)
+        self._pending_events.append(event)
+        self._check_pending_events()
+
+    def check_write(self) -> None:
+        values = self._store.values
+        last_begun = int(values[keys.EPOCH].value), int(values[keys.NEXT_STEP].value) - 1
+        self._begin_sequences.setdefault(last_begun, self._acknowledged_sequence)
+        head = keys.decode_head(values[keys.HEAD].value)
+        if head.hash != self.hashes[-1]:
+            self._check_commit(head)
+
+    def check_balances(self, min_version: int, head: Head, balances: Balances) -> None:
+        """min_version was committed when the read began."""
+        if head.model_version < min_version:
+            raise ViolationError(f"a read returned {head} after model_version={min_version} was committed")
+        check_equal("the hash that a read returned", head.hash, self.hashes[head.model_version])
+        for member_id, member in self._reference.members.items():
+            scores = self._list_scores(member_id, 0, head.model_version)
+            expected = sum(max(0, score) for score in scores), sum(max(0, -score) for score in scores)
+            check_equal(f"the balance of {member_id} at {head}", balances.get_totals(member.index), expected)
+
+    def check_settlement(self, settlement: Settlement, min_end_step: int) -> None:
+        """The month was open, and so had to include, the steps below min_end_step."""
+        month, revenue_cents = settlement.month, settlement.revenue_cents
+        check_equal(f"the settlement of {month}", settlement, self._settlements.setdefault(month, settlement))
+        if not min_end_step <= settlement.end_step <= self.model_version:
+            raise ViolationError(
+                f"{settlement} must end between steps {min_end_step} and {self.model_version}"
+            )
+        earlier_ends = [other.end_step for other in self._settlements.values() if other.month < month]
+        check_equal(f"the first step of {month}", settlement.start_step, max(earlier_ends, default=0))
+        weights = {
+            member_id: max(0, sum(self._list_scores(member_id, settlement.start_step, settlement.end_step)))
+            for member_id in self._reference.members
+        }
+        total_weight = sum(weights.values())
+        paid = sum(settlement.amounts.values()), settlement.unallocated_cents
+        check_equal(
+            f"the allocation of {month}", paid, (revenue_cents, 0) if total_weight else (0, revenue_cents)
+        )
+        for member_id, weight in weights.items():
+            share = Fraction(revenue_cents * weight, total_weight or 1)
+            if abs(settlement.amounts.get(member_id, 0) - share) >= 1:
+                raise ViolationError(f"{settlement} is not within a cent of share={share} for {member_id}")
+
+    def is_fully_replicated(self, model_version: int) -> bool:
+        """Return whether every replica holds every payload up to model_version."""
+        versions = reversed(range(model_version + 1))
+        return all(
+            disk.read_payload(version, self.hashes[version])
+            for version in versions
+            for disk in self._disks.values()
+        )
+
+    def _list_scores(self, member_id: str, start_step: int, end_step: int) -> list[int]:
+        return [scores.get(member_id, 0) for scores in self._reference.scores[start_step:end_step]]
+
+    def _check_commit(self, head: Head) -> None:
+        steps, record_hash = [], head.hash
+        for version in range(head.model_version, self.model_version, -1):
+            payload = self._read_from_majority(version, record_hash)
+            steps.append((record_hash, record := decode_record(payload.record), payload))
+            record_hash = record.parent_hash
+        check_equal(f"the committed ancestor of {head}", record_hash, self.hashes[-1])
+        for record_hash, record, payload in reversed(steps):
+            required_sequence = self._begin_sequences.get((record.epoch, record.step))
+            if required_sequence is None or record.control_sequence < required_sequence:
+                raise ViolationError(
+                    f"step={record.step} of epoch={record.epoch} pins sequence={record.control_sequence}; "
+                    f"its begin transaction requires {required_sequence}"
+                )
+            self._reference.apply_step(record, payload)
+            self.records.append(record)
+            self.hashes.append(record_hash)
+            if Status.SKIPPED not in decode_entries(record.entries)["status"].tolist():
+                self.last_complete_begin_time = record.timestamp
+        self._check_pending_events()
+
+    def _read_from_majority(self, version: int, record_hash: str) -> StepPayload:
+        payloads = {name: disk.read_payload(version, record_hash) for name, disk in self._disks.items()}
+        holders = [name for name, payload in payloads.items() if payload or self._has_unreported_damage(name)]
+        payload = next(filter(None, payloads.values()), None)
+        if payload is None or 2 * len(holders) <= len(self._disks):
+            raise ViolationError(f"model_version={version} was committed while only {holders} had stored it")
+        return payload
+
+    def _has_unreported_damage(self, name: str) -> bool:
+        """Until the replica registers again, no protocol can tell that its acknowledgements are void."""
+        incarnation = self._store.values.get(keys.INCARNATIONS + name)
+        return incarnation is not None and incarnation.mod_revision <= self._damage_revisions.get(name, 0)
+
+    def _check_pending_events(self) -> None:
+        changes = self._reference.changes
+        for event in self._pending_events:
+            if any(
+                record.control_sequence < event.sequence for record in self.records[event.effective_step :]
+            ):
+                raise ViolationError(f"a step from effective_step on does not pin the acknowledged {event}")
+            if event.sequence <= len(changes):
+                check_equal(
+                    f"the change at sequence={event.sequence}", changes[event.sequence - 1], event.change
+                )
+        self._pending_events = [event for event in self._pending_events if event.sequence > len(changes)]

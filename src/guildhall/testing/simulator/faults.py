@@ -1,0 +1,149 @@
+"""Injects a chosen fault at the next packet of a chosen protocol phase."""
+
+import enum
+import itertools
+import logging
+from collections import Counter
+from collections.abc import Callable
+
+from guildhall.ledger import keys
+from guildhall.testing.simulator.cluster import SimulatedCluster
+from guildhall.testing.simulator.etcd import ETCD_HOST
+from guildhall.testing.simulator.network import Packet, Partition
+
+# Fault durations span the failure timeout, so some faults cause a failover and others end just before one.
+MAX_FAULT_SECONDS = 3.0
+
+logger = logging.getLogger(__name__)
+
+
+class Phase(enum.Enum):
+    """Each value is the message tag, or the first written etcd key, by which a packet is recognized."""
+
+    ELECTION = keys.EPOCH
+    RECOVERY = "GetSnapshot"
+    START_EPOCH = "StartEpoch"
+    BEGIN = keys.NEXT_STEP
+    START_STEP = "StartStep"
+    FORWARD = "ForwardReply"
+    BACKWARD = "BackwardReply"
+    REDUCE = "ShardUpdate"
+    SCORE = "ShardScores"
+    STORE = "StorePayloads"
+    COMMIT = keys.HEAD
+    EDIT = keys.EVENTS
+    MONTH_CLOSE = keys.CALENDAR
+
+    def matches_packet(self, packet: Packet) -> bool:
+        marker: bytes = self.value.encode()
+        return packet.data.startswith(marker) if packet.destination == ETCD_HOST else marker in packet.data
+
+
+class Fault(enum.Enum):
+    CRASH = enum.auto()
+    PAUSE = enum.auto()
+    PARTITION = enum.auto()
+    ONE_WAY_PARTITION = enum.auto()
+    POWER_LOSS = enum.auto()
+    EMPTY_DISK = enum.auto()
+    OLD_DISK = enum.auto()
+    CORRUPT_DISK = enum.auto()
+    DUPLICATE = enum.auto()
+    REORDER = enum.auto()
+    UNKNOWN_OUTCOME = enum.auto()
+
+
+# The orchestrator never repeats a message to a worker, and TLS prevents the network from doing so.
+_IMPOSSIBLE_PAIRS = {(Phase.START_EPOCH, Fault.DUPLICATE), (Phase.START_STEP, Fault.DUPLICATE)}
+PAIRS = [pair for pair in itertools.product(Phase, Fault) if pair not in _IMPOSSIBLE_PAIRS]
+Coverage = Counter[tuple[Phase, Fault]]
+
+
+class FaultInjector:
+    """Every fault heals by itself within MAX_FAULT_SECONDS."""
+
+    def __init__(self, cluster: SimulatedCluster) -> None:
+        self.coverage: Coverage = Counter()
+        # Each pair is injected, and removed, at the next packet of its phase.
+        self.armed_pairs: list[tuple[Phase, Fault]] = []
+        self.heal_time = 0.0
+        self._cluster = cluster
+        self._scheduler = cluster.scheduler
+        self._random = cluster.scheduler.random
+        # Damage to a majority of the disks can lose committed steps, so only one replica's is damaged.
+        self._damaged_replica = self._random.choice(list(cluster.disks))
+        self._disk = cluster.disks[self._damaged_replica]
+        self._disk.save_backup()
+        self._scheduler.schedule_call(self._random.uniform(1, 4), self._disk.save_backup)
+        cluster.network.on_packet = self._inspect_packet
+
+    def _inspect_packet(self, packet: Packet) -> None:
+        for phase, fault in [pair for pair in self.armed_pairs if pair[0].matches_packet(packet)]:
+            self.armed_pairs.remove((phase, fault))
+            self.coverage[phase, fault] += 1
+            seconds = self._random.uniform(0, MAX_FAULT_SECONDS)
+            self.heal_time = max(self.heal_time, self._scheduler.now + seconds + 2 * packet.delay_seconds)
+            logger.info(
+                "%s at %s from %s to %s, for %.3f s",
+                fault.name,
+                phase.name,
+                packet.source,
+                packet.destination,
+                seconds,
+            )
+            match fault:
+                case Fault.DUPLICATE:
+                    packet.is_duplicated = True
+                case Fault.REORDER:
+                    packet.delay_seconds += seconds
+                case Fault.UNKNOWN_OUTCOME:
+                    packet.is_reply_lost = True
+                case _:
+                    # The host fails before or after the packet arrives, with equal probability.
+                    delay_seconds = self._random.uniform(0, 2 * packet.delay_seconds)
+                    self._scheduler.schedule_call(delay_seconds, self._fail_host, fault, packet, seconds)
+
+    def _fail_host(self, fault: Fault, packet: Packet, seconds: float) -> None:
+        host = self._random.choice((packet.source, packet.destination))
+        process = self._cluster.processes[packet.source if host == ETCD_HOST else host]
+        match fault:
+            case Fault.CRASH:
+                self._crash_process(process.name, seconds)
+            case Fault.PAUSE:
+                logger.info("pausing %s", process.name)
+                process.pause_process()
+                self._scheduler.schedule_call(seconds, process.resume_process)
+            case Fault.PARTITION | Fault.ONE_WAY_PARTITION:
+                self._partition_host(host, seconds, direction_count=2 if fault is Fault.PARTITION else 1)
+            case Fault.POWER_LOSS:
+                for name in self._random.choice(
+                    ([process.name], list(self._cluster.disks), list(self._cluster.processes))
+                ):
+                    self._cluster.network.unpowered_hosts.add(name)
+                    self._crash_process(name, self._random.uniform(0, seconds))
+            case Fault.EMPTY_DISK:
+                self._damage_disk(self._disk.erase_files, seconds)
+            case Fault.OLD_DISK:
+                self._damage_disk(self._disk.restore_backup, seconds)
+            case Fault.CORRUPT_DISK:
+                self._damage_disk(lambda: self._disk.corrupt_files(self._random), seconds)
+
+    def _crash_process(self, name: str, seconds: float) -> None:
+        logger.info("killing %s", name)
+        self._cluster.processes[name].kill_process()
+        self._scheduler.schedule_call(seconds, self._cluster.start_process, name)
+
+    def _damage_disk(self, damage: Callable[[], None], seconds: float) -> None:
+        # An immediate restart lets the replica return while its last acknowledgement is still in use.
+        self._crash_process(self._damaged_replica, self._random.choice((0.0, seconds)))
+        damage()
+        self._cluster.checker.record_damage(self._damaged_replica)
+
+    def _partition_host(self, host: str, seconds: float, direction_count: int) -> None:
+        """Separate host from all other hosts, or from a random half of them."""
+        names = [*self._cluster.processes, ETCD_HOST]
+        others = frozenset(self._random.sample(names, len(names) // self._random.choice((1, 2))))
+        logger.info("separating %s from %s", host, sorted(others))
+        directions = [Partition(frozenset([host]), others), Partition(others, frozenset([host]))]
+        for partition in self._random.sample(directions, direction_count):
+            self._cluster.network.add_partition(partition, seconds)

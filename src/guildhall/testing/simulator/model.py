@@ -1,0 +1,65 @@
+"""The simulated cooperative: a four-parameter regression model, its data and its genesis record.
+
+The encoder multiplies two features by its two weights. The trunk predicts the dot product of the result with
+its own two weights. The loss is half the squared error.
+"""
+
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from guildhall.accounting import events
+from guildhall.accounting.genesis import create_genesis_payload
+from guildhall.accounting.manifest import Manifest, ModelSpec, Task, TrainingPolicy
+from guildhall.accounting.records import StepPayload, compute_sha256
+
+Floats = NDArray[np.float64]
+
+FEATURE_COUNT = 2
+PARAMETER_COUNT = 2 * FEATURE_COUNT
+SEED = 1
+FIRST_MONTH = "2027-01"
+MODEL_DIGEST = "simulated"
+DATASET_DIGEST = "simulated"
+CERTIFICATE_SERIAL = "1"
+SAMPLES_PER_NODE = 1000
+VALIDATION_ASSET = b"validation set"
+VALIDATION_NODE_INDEX = 1000
+
+
+def get_samples(node_index: int, start: int, count: int) -> tuple[Floats, Floats]:
+    """Return the features and labels at positions [start, start + count) of a node's sample sequence."""
+    features = np.sin(np.outer(np.arange(start, start + count) + 0.37 * node_index, (1.7, 2.9)))
+    return features, features @ (3.0, -2.0)
+
+
+_VALIDATION_FEATURES, _VALIDATION_LABELS = get_samples(VALIDATION_NODE_INDEX, 0, 8)
+
+
+def compute_validation_loss(weights: Floats) -> float:
+    errors = _VALIDATION_FEATURES @ (weights[:FEATURE_COUNT] * weights[FEATURE_COUNT:]) - _VALIDATION_LABELS
+    return float(errors @ errors) / (2 * len(errors))
+
+
+def create_genesis(node_ids_by_member: Mapping[str, Sequence[str]]) -> StepPayload:
+    """Only each member's first node has data in the record, so the orchestrator must append the others'."""
+    manifest = Manifest(
+        name="simulated",
+        model=ModelSpec(tasks=(Task("regression", ("low", "high")),)),
+        model_digest=MODEL_DIGEST,
+        parameter_shapes={"encoder": (FEATURE_COUNT,), "trunk": (FEATURE_COUNT,)},
+        seed=SEED,
+        first_month=FIRST_MONTH,
+    )
+    policy = TrainingPolicy(target_batch_size=12, learning_rate=0.02)
+    changes: list[events.Change] = [
+        events.CooperativeCreated(manifest, policy, compute_sha256(VALIDATION_ASSET))
+    ]
+    for member_id, node_ids in node_ids_by_member.items():
+        changes.append(events.MemberAdmitted(member_id))
+        changes += [events.NodeEnrolled(member_id, node_id, (CERTIFICATE_SERIAL,)) for node_id in node_ids]
+        changes.append(events.NodeDataChanged(member_id, node_ids[0], SAMPLES_PER_NODE, DATASET_DIGEST))
+    weights = np.array([0.5, -0.4, 0.3, 0.6], np.float32)
+    loss = compute_validation_loss(weights.astype(np.float64))
+    return create_genesis_payload(changes, weights, np.ones_like(weights), loss, timestamp=0.0)

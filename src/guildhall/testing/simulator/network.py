@@ -1,0 +1,185 @@
+"""In-memory TLS streams. As with TCP, a stream keeps its order and a partition delays it until the heal."""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+from guildhall.testing.simulator.loop import Scheduler, VirtualLoop
+from guildhall.transport.tls import PeerIdentity
+
+RETRANSMISSION_SECONDS = 0.2
+HANDSHAKE_TRIP_COUNT = 4
+
+
+@dataclass
+class Packet:
+    """A frame or an etcd transaction on its way between two hosts. Fault injection changes the fields."""
+
+    source: str
+    destination: str
+    # The frame, or the keys that the transaction writes. Empty for the end of a stream.
+    data: bytes
+    delay_seconds: float
+    is_duplicated: bool = False
+    # The destination receives the packet, but the source receives an error instead of the reply.
+    is_reply_lost: bool = False
+
+
+@dataclass(frozen=True)
+class Partition:
+    """Blocks one direction: from each of sources to each of destinations."""
+
+    sources: frozenset[str]
+    destinations: frozenset[str]
+
+
+class Network:
+    """Each host runs one process at a time, and has that process's name."""
+
+    def __init__(self, scheduler: Scheduler, max_latency_seconds: float) -> None:
+        self.scheduler = scheduler
+        self._partitions: list[Partition] = []
+        self.listeners: dict[str, Listener] = {}
+        # Hosts that send no reset for their lost connections.
+        self.unpowered_hosts: set[str] = set()
+        self.on_packet: Callable[[Packet], None] | None = None
+        self._max_latency_seconds = max_latency_seconds
+
+    def draw_latency(self) -> float:
+        return self._max_latency_seconds * self.scheduler.random.random()
+
+    def create_packet(self, source: str, destination: str, data: bytes) -> Packet:
+        packet = Packet(source, destination, data, self.draw_latency())
+        if self.on_packet:
+            self.on_packet(packet)
+        return packet
+
+    def add_partition(self, partition: Partition, duration_seconds: float) -> None:
+        self._partitions.append(partition)
+        self.scheduler.schedule_call(duration_seconds, self._partitions.remove, partition)
+
+    def is_blocked(self, source: str, destination: str) -> bool:
+        return source in self.unpowered_hosts or any(
+            source in partition.sources and destination in partition.destinations
+            for partition in self._partitions
+        )
+
+
+class Process(VirtualLoop):
+    """identity is the subject of the process's certificate."""
+
+    def __init__(self, identity: PeerIdentity, network: Network) -> None:
+        super().__init__(identity.name, network.scheduler)
+        self.identity = identity
+        self.network = network
+
+    async def create_server(self, protocol_factory: Any, *_: Any, **__: Any) -> Any:
+        listener = self.network.listeners[self.name] = Listener(self, protocol_factory)
+        return listener
+
+    async def create_connection(self, protocol_factory: Any, host: Any = None, *_: Any, **__: Any) -> Any:
+        network = self.network
+        await asyncio.sleep(HANDSHAKE_TRIP_COUNT * network.draw_latency())
+        while network.is_blocked(self.name, host) or network.is_blocked(host, self.name):
+            await asyncio.sleep(RETRANSMISSION_SECONDS)
+        if (listener := network.listeners.get(host)) is None:
+            raise ConnectionRefusedError(f"host={host} refused the connection")
+        local, remote = (
+            Stream(self, protocol_factory()),
+            Stream(listener.process, listener.protocol_factory()),
+        )
+        local.peer, remote.peer = remote, local
+        self.scheduler.schedule_call(
+            0, listener.process.deliver_call, remote.protocol.connection_made, remote
+        )
+        local.protocol.connection_made(local)
+        return local, local.protocol
+
+
+@dataclass(frozen=True)
+class Listener:
+    process: Process
+    protocol_factory: Callable[[], asyncio.Protocol]
+
+    def close(self) -> None:
+        del self.process.network.listeners[self.process.name]
+
+
+class Stream(asyncio.Transport):
+    """One end of a connection. It is also the TLS session that get_extra_info returns."""
+
+    peer: "Stream"
+
+    def __init__(self, process: Process, protocol: asyncio.Protocol) -> None:
+        super().__init__({"ssl_object": self})
+        self.process = process
+        self.protocol = protocol
+        self._network = process.network
+        self._is_closed = False
+        self._is_reading = True
+        # Packets with the earliest time of their delivery.
+        self._outgoing: deque[tuple[float, Packet]] = deque()
+
+    def getpeercert(self) -> dict[str, object]:
+        peer = self.peer.process.identity
+        subject = {
+            "commonName": peer.name,
+            "organizationalUnitName": peer.role,
+            "organizationName": peer.member_id,
+        }
+        return {"subject": [subject.items()], "serialNumber": peer.serial}
+
+    def is_closing(self) -> bool:
+        return self._is_closed or not self.process.is_alive
+
+    def is_reading(self) -> bool:
+        return self._is_reading or self.is_closing()
+
+    def pause_reading(self) -> None:
+        self._is_reading = False
+
+    def resume_reading(self) -> None:
+        self._is_reading = True
+
+    def get_write_buffer_size(self) -> int:
+        return 0
+
+    def write(self, data: bytes | bytearray | memoryview) -> None:
+        if not self.is_closing():
+            self._send_packet(bytes(data))
+
+    def abort(self) -> None:
+        if not self._is_closed and self.process.name not in self._network.unpowered_hosts:
+            self._send_packet(b"")
+        self._is_closed = True
+
+    def receive_data(self, data: bytes) -> None:
+        if self.is_closing():
+            return
+        if data:
+            self.protocol.data_received(data)
+        else:
+            self.protocol.connection_lost(None)
+
+    def _send_packet(self, data: bytes) -> None:
+        packet = self._network.create_packet(self.process.name, self.peer.process.name, data)
+        self._outgoing.append((self._network.scheduler.now + packet.delay_seconds, packet))
+        if len(self._outgoing) == 1:
+            self._network.scheduler.schedule_call(packet.delay_seconds, self._deliver_packet)
+
+    def _deliver_packet(self) -> None:
+        scheduler, peer, (_, packet) = self._network.scheduler, self.peer, self._outgoing[0]
+        if self._network.is_blocked(packet.source, packet.destination) or not peer.is_reading():
+            scheduler.schedule_call(RETRANSMISSION_SECONDS, self._deliver_packet)
+            return
+        self._outgoing.popleft()
+        if self._outgoing:
+            scheduler.schedule_call(max(0.0, self._outgoing[0][0] - scheduler.now), self._deliver_packet)
+        if peer.is_closing() and packet.data:
+            peer._send_packet(b"")
+        for _ in range(1 + packet.is_duplicated):
+            peer.process.deliver_call(peer.receive_data, packet.data)
+        if packet.is_reply_lost:
+            self.process.deliver_call(self.receive_data, b"")

@@ -1,0 +1,147 @@
+"""An independent model of training. It shares no update, planning or control logic with the cluster."""
+
+import math
+from collections import Counter
+from dataclasses import dataclass
+
+import numpy as np
+
+from guildhall.accounting import events
+from guildhall.accounting.entries import Status, decode_entries
+from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.profiles import DenyAll, MaxUpdateNorm, Rules
+from guildhall.accounting.records import StepPayload, StepRecord, decode_record
+from guildhall.accounting.weights import decode_checkpoint, decode_weights
+from guildhall.testing.simulator import model
+from guildhall.testing.simulator.loop import ViolationError
+from guildhall.testing.simulator.model import Floats
+
+# The cluster computes in float32 and the reference in float64. One member's update is about 1e-3.
+WEIGHT_TOLERANCE = 5e-7
+RELATIVE_TOLERANCE = 1e-4
+SCORE_TOLERANCE = 1000
+
+
+def check_equal(description: str, actual: object, expected: object) -> None:
+    if actual != expected:
+        raise ViolationError(f"{description} is {actual!r}; expected {expected!r}")
+
+
+def _check_close(
+    description: str, actual: object, expected: Floats | float, tolerance: Floats | float
+) -> None:
+    if not (np.abs(np.asarray(actual) - expected) <= tolerance).all():
+        raise ViolationError(f"{description} is {actual}; expected {expected} within {tolerance}")
+
+
+@dataclass
+class _Member:
+    index: int
+    is_enrolled: bool = True
+    profile_version: int = 0
+    rules: Rules = ()
+
+
+class ReferenceModel:
+    """Recomputes each committed step from its recorded paths. Raises ViolationError at any difference."""
+
+    def __init__(self, genesis: StepPayload) -> None:
+        self.changes: list[events.Change] = []
+        # For each committed step, the scores by member_id.
+        self.scores: list[dict[str, int]] = []
+        self.members: dict[str, _Member] = {}
+        self._policy = TrainingPolicy()
+        self._weights = decode_weights(genesis.weights).astype(np.float64)
+        self._second_moment = decode_checkpoint(genesis.checkpoint or b"").second_moment.astype(np.float64)
+        self._cursors: Counter[int] = Counter()
+        self._apply_events(decode_record(genesis.record))
+
+    def apply_step(self, record: StepRecord, payload: StepPayload) -> None:
+        self._apply_events(record)
+        entries = decode_entries(record.entries)
+        enrolled = {member_id: member for member_id, member in self.members.items() if member.is_enrolled}
+        indexes = [member.index for member in enrolled.values()]
+        check_equal(f"the member list of step={record.step}", entries["member_index"].tolist(), indexes)
+        expected_weights = self._weights.copy()
+        for member, entry in zip(enrolled.values(), entries, strict=True):
+            expected_weights += self._check_entry(record, member, entry)
+        weights = decode_weights(payload.weights).astype(np.float64)
+        _check_close(f"the model after step={record.step}", weights, expected_weights, WEIGHT_TOLERANCE)
+        loss = model.compute_validation_loss(weights)
+        _check_close(f"the validation loss of step={record.step}", record.validation_loss, loss, 1e-9)
+        applied_sample_count = int(entries["sample_count"][entries["status"] == Status.APPLIED].sum())
+        self._advance_optimizer(weights, applied_sample_count / record.batch_size)
+        self.scores.append(dict(zip(enrolled, entries["score"].tolist(), strict=True)))
+        if payload.checkpoint:
+            self._check_checkpoint(record.step, payload.checkpoint)
+
+    def _apply_events(self, record: StepRecord) -> None:
+        for event in record.events:
+            self.changes.append(event.change)
+            check_equal(f"an event sequence in step={record.step}", event.sequence, len(self.changes))
+            match event.change:
+                case events.CooperativeCreated(policy=policy) | events.PolicyChanged(policy):
+                    self._policy = policy
+                case events.MemberAdmitted(member_id):
+                    self.members.setdefault(member_id, _Member(len(self.members))).is_enrolled = True
+                case events.MemberRemoved(member_id):
+                    self.members[member_id].is_enrolled = False
+                case events.ProfileEdited(member_id, version, rules):
+                    self.members[member_id].profile_version, self.members[member_id].rules = version, rules
+
+    def _check_entry(self, record: StepRecord, member: _Member, entry: np.void) -> Floats:
+        """Return the update that entry contributes to the model."""
+        subject = f"of member_index={member.index} in step={record.step}"
+        check_equal(f"the profile version {subject}", entry["profile_version"], member.profile_version)
+        node_index, sample_count = int(entry["node_index"]), int(entry["sample_count"])
+        update = np.zeros(model.PARAMETER_COUNT)
+        if sample_count:
+            check_equal(f"the sample cursor {subject}", entry["sample_start"], self._cursors[node_index])
+            update = self._compute_update(node_index, sample_count, record.batch_size)
+            self._cursors[node_index] += sample_count
+        status, norm = Status(entry["status"]), math.hypot(*update)
+        verdicts = {
+            _evaluate_rules(member.rules, norm + margin) for margin in (-WEIGHT_TOLERANCE, WEIGHT_TOLERANCE)
+        }
+        if status != Status.SKIPPED and status not in verdicts:
+            raise ViolationError(
+                f"the status {subject} is {status.name} at norm={norm}, rules={member.rules}"
+            )
+        if status != Status.APPLIED:
+            check_equal(f"the score {subject}", entry["score"], 0)
+            return np.zeros_like(update)
+        gain = model.compute_validation_loss(self._weights) - model.compute_validation_loss(
+            self._weights + update
+        )
+        _check_close(f"the score {subject}", entry["score"], gain * 1e9, SCORE_TOLERANCE)
+        return update
+
+    def _compute_update(self, node_index: int, sample_count: int, batch_size: int) -> Floats:
+        features, labels = model.get_samples(node_index, self._cursors[node_index], sample_count)
+        encoder, trunk = self._weights.reshape(2, -1)
+        product_gradient = (features @ (encoder * trunk) - labels) @ features
+        gradient = np.concatenate([product_gradient * trunk, product_gradient * encoder])
+        update: Floats = -self._get_step_sizes() * gradient / batch_size
+        max_norm = self._policy.clip_factor * self._policy.learning_rate
+        max_norm *= math.sqrt(model.PARAMETER_COUNT * sample_count / batch_size)
+        return update * max_norm / max(max_norm, math.hypot(*update))
+
+    def _get_step_sizes(self) -> Floats:
+        return self._policy.learning_rate / (np.sqrt(self._second_moment) + self._policy.epsilon)
+
+    def _advance_optimizer(self, weights: Floats, participation: float) -> None:
+        gradient, rate = (weights - self._weights) / self._get_step_sizes(), self._policy.second_moment_rate
+        self._second_moment = (1 - rate * participation) * self._second_moment + rate * gradient**2
+        self._weights = weights
+
+    def _check_checkpoint(self, step: int, encoded_checkpoint: bytes) -> None:
+        checkpoint, expected = decode_checkpoint(encoded_checkpoint), self._second_moment
+        description = f"the optimizer state after step={step}"
+        _check_close(description, checkpoint.second_moment, expected, RELATIVE_TOLERANCE * expected)
+        cursors = Counter(dict(enumerate(checkpoint.cursors.tolist())))
+        check_equal(f"the sample cursor list after step={step}", cursors, self._cursors)
+
+
+def _evaluate_rules(rules: Rules, norm: float) -> Status:
+    limits = [rule.limit for rule in rules if isinstance(rule, MaxUpdateNorm)]
+    return Status.VETOED if DenyAll() in rules or norm > min(limits, default=math.inf) else Status.APPLIED

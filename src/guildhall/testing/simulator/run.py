@@ -1,0 +1,94 @@
+"""One seed: draw a cluster, inject faults while checking safety, heal, and check liveness."""
+
+import logging
+import random
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from guildhall.testing.simulator.cluster import ClusterShape, SimulatedCluster, simulate_cluster
+from guildhall.testing.simulator.faults import PAIRS, Coverage, FaultInjector, Phase
+from guildhall.testing.simulator.loop import Scheduler, ViolationError
+
+ROUND_COUNT = 6
+MAX_ROUND_SECONDS = 3.0
+# Below the orchestrator's stall timeout, so that a lost message is reported instead of being masked.
+RECOVERY_TIMEOUT_SECONDS = 45.0
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True, kw_only=True)
+class SeedResult:
+    """Equal for every run of the same seed on the same code."""
+
+    seed: int
+    violation: str | None
+    coverage: Coverage
+    step_count: int
+    head_hash: str
+    virtual_seconds: float
+
+
+def run_seed(seed: int) -> SeedResult:
+    scheduler, violation = Scheduler(seed), None
+    shape = _draw_shape(scheduler.random)
+    with simulate_cluster(scheduler, shape) as cluster:
+        logger.info("seed=%d runs %s", seed, shape)
+        injector = FaultInjector(cluster)
+        try:
+            _inject_faults(scheduler, injector)
+            _check_liveness(cluster)
+        except ViolationError as error:
+            logger.exception("seed=%d failed", seed)
+            violation = str(error)
+    return SeedResult(
+        seed=seed,
+        violation=violation,
+        coverage=injector.coverage,
+        step_count=cluster.checker.model_version,
+        head_hash=cluster.checker.hashes[-1],
+        virtual_seconds=scheduler.now,
+    )
+
+
+def _draw_shape(generator: random.Random) -> ClusterShape:
+    return ClusterShape(
+        replica_count=generator.choice((3, 3, 3, 5)),
+        orchestrator_count=generator.choice((1, 2, 2, 3)),
+        worker_count=generator.randint(1, 4),
+        member_count=generator.randint(2, 4),
+        nodes_per_member=generator.randint(1, 2),
+        min_steps_in_flight=generator.choice((1, 50)),
+        max_latency_seconds=generator.choice((0.001, 0.01, 0.04)),
+        max_scoring_seconds=generator.choice((0.05, 0.4, 1.2)),
+        scorer_failure_probability=generator.choice((0.0, 0.005)),
+    )
+
+
+def _inject_faults(scheduler: Scheduler, injector: FaultInjector) -> None:
+    """Return once all faults have healed. Rounds overlap, and half of them put two faults on one packet."""
+    generator = scheduler.random
+    for _ in range(ROUND_COUNT):
+        phase = generator.choice(list(Phase))
+        injector.armed_pairs += generator.sample(
+            [pair for pair in PAIRS if pair[0] is phase], generator.randint(1, 2)
+        )
+        scheduler.advance_time(generator.uniform(0, MAX_ROUND_SECONDS))
+    injector.armed_pairs.clear()
+    scheduler.advance_time(max(0.0, injector.heal_time - scheduler.now))
+
+
+def _check_liveness(cluster: SimulatedCluster) -> None:
+    checker, healed_version = cluster.checker, cluster.checker.model_version
+    cluster.may_disrupt = False
+    logger.info("all faults have healed at model_version=%d", healed_version)
+    heal_time = cluster.scheduler.now
+    conditions: dict[str, Callable[[], bool]] = {
+        "a new step that skips no member commits": lambda: checker.last_complete_begin_time > heal_time,
+        "every replica holds every step": lambda: checker.is_fully_replicated(healed_version),
+    }
+    for description, condition in conditions.items():
+        if not cluster.scheduler.run_until(condition, RECOVERY_TIMEOUT_SECONDS, interval_seconds=0.25):
+            raise ViolationError(
+                f"expected that {description} within {RECOVERY_TIMEOUT_SECONDS} s of the heal"
+            )

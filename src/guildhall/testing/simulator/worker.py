@@ -1,0 +1,123 @@
+"""Drives the production WorkerCore, and computes its jobs for the simulated model in a random order."""
+
+import ssl
+from collections.abc import Iterable
+
+import msgspec
+import numpy as np
+
+from guildhall.accounting.entries import Reason, Status
+from guildhall.accounting.fingerprints import Fingerprinter
+from guildhall.accounting.profiles import MaxUpdateNorm
+from guildhall.config import Topology
+from guildhall.learning.update import build_update
+from guildhall.learning.verdict import PASSED, Verdict
+from guildhall.testing.simulator import model
+from guildhall.testing.simulator.network import Process
+from guildhall.transport.agent_messages import AGENT_IDLE_TIMEOUT_SECONDS, Hello, MessageFromAgent, Rejection
+from guildhall.transport.connection import Channel, Connection, serve_connections
+from guildhall.transport.step_messages import OrchestratorMessage
+from guildhall.worker import actions
+from guildhall.worker.core import WorkerCore
+from guildhall.worker.latency import LatencyTracker
+
+TICK_SECONDS = 0.05
+MAX_TRAVERSAL_JOB_SECONDS = 0.05
+
+Job = actions.TrunkJob | actions.FilterJob | actions.LossJob
+
+
+class SimulatedWorker:
+    """A loss job takes up to max_scoring_seconds, and fails with failure_probability."""
+
+    def __init__(
+        self, process: Process, topology: Topology, max_scoring_seconds: float, failure_probability: float
+    ) -> None:
+        self._process = process
+        self._random = process.scheduler.random
+        self._topology = topology
+        self._max_scoring_seconds = max_scoring_seconds
+        self._failure_probability = failure_probability
+        self._core = WorkerCore(
+            topology.workers, model.MODEL_DIGEST, model.FEATURE_COUNT, LatencyTracker(1.0, 3.0)
+        )
+        self._fingerprinter = Fingerprinter(model.SEED, model.PARAMETER_COUNT)
+
+    async def run(self, context: ssl.SSLContext) -> None:
+        timeout_seconds = self._topology.failure_timeout_seconds
+        channels = {
+            "agent": Channel(msgspec.msgpack.Decoder(MessageFromAgent), AGENT_IDLE_TIMEOUT_SECONDS),
+            "orchestrator": Channel(msgspec.msgpack.Decoder(OrchestratorMessage), timeout_seconds),
+        }
+        self._handle_tick()
+        await serve_connections(self._process.name, 0, context, channels, self._handle_connection)
+
+    def _handle_tick(self) -> None:
+        self._perform_actions(self._core.handle_tick(self._process.time()))
+        self._process.call_later(TICK_SECONDS, self._handle_tick)
+
+    async def _handle_connection(self, connection: Connection) -> None:
+        core = self._core
+        try:
+            while True:
+                message, now = await connection.receive_message(), self._process.time()
+                if connection.peer.role == "orchestrator":
+                    self._perform_actions(core.handle_orchestrator_message(connection, message, now))
+                elif isinstance(message, Hello):
+                    self._perform_actions(core.handle_agent_hello(connection, connection.peer, message))
+                else:
+                    self._perform_actions(core.handle_agent_message(connection, message, now))
+        finally:
+            self._perform_actions(core.handle_disconnect(connection))
+
+    def _perform_actions(self, requested: Iterable[actions.Action]) -> None:
+        """CancelJobs is ignored: the core must tolerate the results of jobs that were already running."""
+        for action in requested:
+            match action:
+                case actions.Send(Connection() as connection, message):
+                    connection.send_message(message)
+                case actions.Reject(Connection() as connection, reason):
+                    connection.send_message(Rejection(reason))
+                    connection.close()
+                case actions.LossJob():
+                    self._schedule_job(action, self._max_scoring_seconds)
+                case actions.TrunkJob() | actions.FilterJob():
+                    self._schedule_job(action, MAX_TRAVERSAL_JOB_SECONDS)
+
+    def _schedule_job(self, job: Job, max_seconds: float) -> None:
+        delay_seconds = self._random.uniform(0, max_seconds)
+        self._process.call_later(delay_seconds, lambda: self._perform_actions(self._run_job(job)))
+
+    def _run_job(self, job: Job) -> list[actions.Action]:
+        match job:
+            case actions.TrunkJob():
+                return self._core.handle_trunk_result(job, _run_trunk(job), self._process.time())
+            case actions.FilterJob():
+                return self._core.handle_filter_result(job, self._filter_update(job))
+            case actions.LossJob() if self._random.random() < self._failure_probability:
+                return self._core.handle_job_failure(job.key, "simulated scorer failure")
+            case actions.LossJob():
+                weights = job.weights.astype(np.float64) + (0 if job.update is None else job.update)
+                return self._core.handle_loss(job, model.compute_validation_loss(weights))
+
+    def _filter_update(self, job: actions.FilterJob) -> actions.FilterResult:
+        visit, step, gradient = job.visit, job.visit.step, job.trunk_gradient.copy()
+        gradient[: model.FEATURE_COUNT] = np.frombuffer(job.encoder_gradient)
+        policy = step.control.policy
+        update = build_update(
+            gradient, step.scale, policy, step.learning_rate, visit.sample_count, step.batch_size
+        )
+        norm = float(np.linalg.norm(update))
+        for index, rule in enumerate(visit.member.profile.rules):
+            if isinstance(rule, MaxUpdateNorm) and norm > rule.limit:
+                return actions.FilterResult(Verdict(Status.VETOED, Reason.MAX_UPDATE_NORM, index, norm))
+        return actions.FilterResult(PASSED, update, self._fingerprinter.compute_fingerprint(update))
+
+
+def _run_trunk(job: actions.TrunkJob) -> actions.TrunkResult:
+    trunk_weights = job.visit.step.weights[model.FEATURE_COUNT :]
+    activations = np.frombuffer(job.reply.activations).reshape(-1, model.FEATURE_COUNT)
+    errors = activations @ trunk_weights - np.frombuffer(job.reply.labels)
+    gradient = np.zeros(model.PARAMETER_COUNT, np.float32)
+    gradient[model.FEATURE_COUNT :] = errors @ activations
+    return actions.TrunkResult(np.outer(errors, trunk_weights).astype(np.float32), gradient)

@@ -1,0 +1,59 @@
+import pytest
+
+from guildhall.ledger.leadership import Leader
+from guildhall.orchestrator.election import Election, IsolatedError, OutageTimer
+
+OTHER_LEADER = Leader(4, "other", heartbeat_revision=10)
+OWN_LEADER = Leader(4, "self", heartbeat_revision=10)
+
+
+def find_takeover_time(election, leader, has_workers=True):
+    return next(
+        now for now in range(100) if election.observe_leader(leader, now, now, has_workers=has_workers)
+    )
+
+
+@pytest.mark.parametrize(
+    ("leader", "has_workers", "expected_time"),
+    [
+        (Leader(0), False, 0),
+        (OWN_LEADER, True, 0),
+        (OTHER_LEADER, True, 10),
+        (OTHER_LEADER, False, 30),
+        (OWN_LEADER, False, 30),
+    ],
+)
+def test_takeover_time_without_heartbeats(leader, has_workers, expected_time):
+    assert find_takeover_time(Election("self", 10), leader, has_workers) == expected_time
+
+
+def test_orchestrator_that_yielded_waits_longer_than_a_standby():
+    election = Election("self", 10)
+    election.record_yield(OWN_LEADER.epoch)
+
+    assert find_takeover_time(election, OWN_LEADER) == 30
+
+
+def test_heartbeats_prevent_a_takeover():
+    election = Election("self", 1)
+
+    assert not any(
+        election.observe_leader(Leader(4, "other", now), now, now, has_workers=True)
+        for now in range(0, 50, 5)
+    )
+
+
+def test_slow_reads_do_not_count_as_missing_heartbeats():
+    election = Election("self", 1)
+
+    assert not election.observe_leader(OTHER_LEADER, 0.0, 5.0, has_workers=True)
+    assert not election.observe_leader(OTHER_LEADER, 5.5, 20.0, has_workers=True)
+
+
+def test_outage_is_measured_from_the_last_contact():
+    timer = OutageTimer("any worker", 2, now=0)
+    timer.observe_reachability(True, 5)
+    timer.observe_reachability(False, 6)
+
+    with pytest.raises(IsolatedError, match="any worker"):
+        timer.observe_reachability(False, 7)

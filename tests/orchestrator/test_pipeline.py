@@ -1,0 +1,214 @@
+import itertools
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from guildhall.accounting.control import apply_events
+from guildhall.accounting.entries import Status, create_entries, decode_entries
+from guildhall.accounting.events import Event, MemberRemoved, PauseChanged, ProfileEdited
+from guildhall.accounting.records import Head, compute_sha256, decode_record
+from guildhall.accounting.weights import decode_checkpoint, decode_weights
+from guildhall.config import Endpoint, OrchestratorConfig
+from guildhall.orchestrator import pipeline as pipeline_module
+from guildhall.orchestrator.membership import Membership
+from guildhall.orchestrator.pacing import Pacer
+from guildhall.orchestrator.pipeline import Pipeline, Snapshot
+from guildhall.orchestrator.routes import Router
+from guildhall.orchestrator.step import TrainingState
+from guildhall.orchestrator.workers import WorkerPool
+from guildhall.testing.simulator.model import PARAMETER_COUNT, create_genesis
+from guildhall.transport import step_messages as messages
+
+EPOCH = 3
+# Worker i serves member i. The float32 sum of the updates depends on their order.
+UPDATES = {"worker-0": 1e8, "worker-1": -1e8, "worker-2": 1.0}
+WORKER_NAMES = list(UPDATES)
+
+
+class Driver:
+    """Answers a Pipeline in place of its workers."""
+
+    def __init__(self, **settings):
+        genesis = create_genesis({f"member-{index}": ["node"] for index in range(3)})
+        control = apply_events(None, decode_record(genesis.record).events)
+        state = TrainingState(decode_weights(genesis.weights), decode_checkpoint(genesis.checkpoint), control)
+        snapshot = Snapshot(Head(0, compute_sha256(genesis.record), control.sequence), state)
+        pool, router = WorkerPool(1), Router(Endpoint(name=name, host=name, port=1) for name in WORKER_NAMES)
+        pacer = Pacer(OrchestratorConfig(name="leader", tls=None, topology=None, **settings))
+        self.pipeline = Pipeline(snapshot, Membership(EPOCH, control, pool, router), pacer, lambda *_: None)
+        self.now = 10.0
+        for index, name in enumerate(WORKER_NAMES):
+            pool.add_connection(name, 0)
+            self.send_message(name, messages.WorkerStatus(EPOCH, 1, frozenset([f"member-{index}"]), ()))
+
+    def send_message(self, name, message):
+        return self.pipeline.handle_message(name, message, self.now)
+
+    def create_events(self, change):
+        return (Event(self.pipeline.membership.control.sequence + 1, change),)
+
+    def start_step(self, events=()):
+        sends = self.pipeline.start_step(1, events, self.now, 0.0)
+        return next(
+            (send.message.key for send in sends if isinstance(send.message, messages.StartStep)), None
+        )
+
+    def send_updates(self, key, names=WORKER_NAMES, status=Status.APPLIED):
+        for name in names:
+            for send in self.send_message(name, create_update(key, name, status)):
+                self.send_message(*send.worker_names, messages.ModelLoss(key, 0.5))
+        return key
+
+    def send_scores(self, key, names=WORKER_NAMES):
+        for name in names:
+            index = WORKER_NAMES.index(name)
+            self.send_message(name, messages.ShardScores(key, {index: 100 + index}))
+
+    def fill_pipeline(self):
+        keys = []
+        while self.pipeline.can_begin_step(self.now):
+            keys.append(self.send_updates(self.start_step()))
+        return keys
+
+    def get_records(self):
+        return [decode_record(step.payload.record) for step in self.pipeline.get_commit_group()]
+
+
+def create_update(key, name, status=Status.APPLIED):
+    entries = create_entries(1)
+    entries["member_index"] = entries["node_index"] = WORKER_NAMES.index(name)
+    entries["status"], entries["sample_count"] = status, 4
+    return messages.ShardUpdate(
+        key, entries.tobytes(), np.full(PARAMETER_COUNT, UPDATES[name], np.float32).data
+    )
+
+
+def test_payload_is_independent_of_arrival_order_and_duplicates():
+    payloads = set()
+    for names in itertools.permutations(WORKER_NAMES):
+        driver = Driver()
+        driver.send_scores(driver.send_updates(driver.start_step(), (names[0], *names, *names)), 2 * names)
+        payloads.add(driver.pipeline.get_commit_group()[0].payload)
+
+    (payload,) = payloads
+    entries = decode_entries(decode_record(payload.record).entries)
+    assert (entries["score"].tolist(), entries["worker_index"].tolist()) == ([100, 101, 102], [0, 1, 2])
+
+
+def test_steps_commit_in_order_and_in_groups_of_bounded_size(monkeypatch):
+    driver = Driver()
+    first, second = driver.fill_pipeline()
+    driver.send_scores(second)
+    assert driver.get_records() == []
+
+    driver.send_scores(first)
+    assert [record.step for record in driver.get_records()] == [0, 1]
+    monkeypatch.setattr(pipeline_module, "MAX_GROUP_BYTES", 1)
+    assert [record.step for record in driver.get_records()] == [0]
+
+
+@pytest.mark.parametrize(
+    ("settings", "step_seconds", "expected_depth"),
+    [
+        ({}, 5, 2),
+        ({}, 0.25, 6),
+        ({}, 0.001, 50),
+        ({"min_steps_in_flight": 50}, 5, 50),
+        ({"max_steps_in_flight": 1}, 0.25, 1),
+    ],
+)
+def test_depth_follows_the_step_time_within_the_configured_bounds(settings, step_seconds, expected_depth):
+    driver = Driver(**settings)
+    for _ in range(20):
+        driver.now += step_seconds
+        driver.send_scores(driver.send_updates(driver.start_step()))
+        driver.pipeline.record_commit(driver.pipeline.get_commit_group())
+
+    assert len(driver.fill_pipeline()) == expected_depth
+
+
+def test_step_without_an_applied_update_delays_the_next_one():
+    driver = Driver()
+    driver.send_updates(driver.start_step(), status=Status.VETOED)
+
+    assert not driver.pipeline.can_begin_step(driver.now + 0.19)
+    assert driver.pipeline.can_begin_step(driver.now + 0.21)
+
+
+def test_lost_worker_aborts_only_from_the_first_step_that_needs_it():
+    driver = Driver(min_steps_in_flight=3)
+    keys = driver.fill_pipeline()
+    driver.send_scores(keys[0], ["worker-0"])
+
+    driver.pipeline.fail_worker("worker-0", "disconnected", driver.now)
+    for key in keys:
+        driver.send_scores(key)
+
+    assert [record.step for record in driver.get_records()] == [0]
+    assert not driver.pipeline.is_finished
+    driver.pipeline.record_commit(driver.pipeline.get_commit_group())
+    assert driver.pipeline.is_finished
+    assert not driver.pipeline.can_begin_step(driver.now + 10)
+
+
+def test_lost_worker_that_owes_no_result_aborts_nothing():
+    driver = Driver()
+    driver.send_scores(driver.send_updates(driver.start_step()), ["worker-0"])
+
+    driver.pipeline.fail_worker("worker-0", "disconnected", driver.now)
+
+    assert driver.pipeline.abort_reason is None
+
+
+@pytest.mark.parametrize("change", [{"epoch": EPOCH - 1}, {"step": 1}, {"parent_sha256": "other"}])
+def test_results_of_another_attempt_are_discarded(change):
+    driver = Driver()
+
+    driver.send_scores(driver.send_updates(replace(driver.start_step(), **change)))
+
+    assert (driver.get_records(), driver.pipeline.abort_reason) == ([], None)
+
+
+@pytest.mark.parametrize(
+    ("name", "create_message", "expected_reason"),
+    [
+        ("worker-0", lambda key: messages.ShardFailed(key, "out of memory"), "out of memory"),
+        ("worker-0", lambda key: messages.ShardScores(key, {1: 5}), "scores cover the members [1]"),
+        ("worker-1", lambda key: messages.ShardScores(key, {1: 5}), "before ShardUpdate"),
+        ("worker-1", lambda key: replace(create_update(key, "worker-1"), entries=b""), "bytes; expected"),
+    ],
+)
+def test_failed_or_inconsistent_result_aborts_the_step(name, create_message, expected_reason):
+    driver = Driver()
+
+    driver.send_message(name, create_message(driver.send_updates(driver.start_step(), ["worker-0"])))
+
+    assert driver.pipeline.is_finished
+    assert expected_reason in driver.pipeline.abort_reason
+
+
+def test_step_embeds_and_obeys_events_that_were_read_before_it_began():
+    driver = Driver()
+    driver.pipeline.add_events(earlier := driver.create_events(MemberRemoved("member-2")))
+    pinned, names = driver.create_events(ProfileEdited("member-0", 1, ())), WORKER_NAMES[:2]
+
+    driver.send_scores(driver.send_updates(driver.start_step(pinned), names), names)
+
+    (record,) = driver.get_records()
+    assert (record.events, record.workers) == (earlier + pinned, tuple(names))
+
+
+def test_step_that_pins_a_pause_is_not_started():
+    driver = Driver()
+
+    assert driver.start_step(driver.create_events(PauseChanged(True))) is None
+    assert driver.pipeline.is_finished
+
+
+def test_worker_stalls_only_when_its_result_is_overdue():
+    driver = Driver()
+    driver.send_scores(driver.send_updates(driver.start_step()), WORKER_NAMES[1:])
+
+    assert driver.pipeline.find_stalled_workers(driver.now + 59) == []
+    assert driver.pipeline.find_stalled_workers(driver.now + 61) == ["worker-0"]

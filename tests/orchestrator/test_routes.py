@@ -1,0 +1,59 @@
+from collections import Counter
+
+from guildhall.config import Endpoint
+from guildhall.orchestrator.routes import Router, assign_members
+
+WORKERS = [Endpoint(name=f"worker-{index}", host=f"host-{index // 2}", port=1) for index in range(8)]
+HOSTS = {worker.name: worker.host for worker in WORKERS}
+MEMBER_IDS = [f"member-{index:03d}" for index in range(400)]
+ALL_READY = dict.fromkeys(HOSTS, frozenset(MEMBER_IDS))
+
+
+def compute_routes(readiness):
+    return Router(WORKERS).compute_routes(MEMBER_IDS, readiness)
+
+
+def test_routes_span_two_hosts_and_use_all_workers():
+    routes = compute_routes(ALL_READY)
+
+    assert all(HOSTS[first] != HOSTS[second] for first, second in routes.values())
+    counts = Counter(name for route in routes.values() for name in route)
+    assert all(70 <= counts[name] <= 130 for name in HOSTS)
+
+
+def test_routes_do_not_depend_on_the_order_of_workers():
+    readiness = dict(reversed(ALL_READY.items()))
+
+    assert Router(reversed(WORKERS)).compute_routes(MEMBER_IDS, readiness) == compute_routes(ALL_READY)
+
+
+def test_losing_a_worker_changes_only_its_routes_and_retains_their_other_worker():
+    before = compute_routes(ALL_READY)
+    readiness = {name: {member_id for member_id in MEMBER_IDS if name in before[member_id]} for name in HOSTS}
+    del readiness["worker-3"]
+
+    for member_id, route in compute_routes(readiness).items():
+        assert len(set(route)) == 2
+        assert set(before[member_id]) - set(route) == {"worker-3"} & set(before[member_id])
+
+
+def test_route_retains_the_only_worker_at_which_the_member_is_ready():
+    readiness = dict.fromkeys(HOSTS, frozenset()) | {"worker-5": frozenset(MEMBER_IDS)}
+
+    routes = compute_routes(readiness)
+
+    assert all("worker-5" in route for route in routes.values())
+    assert assign_members(routes, readiness) == {"worker-5": MEMBER_IDS}
+
+
+def test_assignment_is_balanced_and_in_member_order():
+    shards = assign_members(compute_routes(ALL_READY), ALL_READY)
+
+    assert sorted(member_id for shard in shards.values() for member_id in shard) == MEMBER_IDS
+    assert all(shard == sorted(shard) and 48 <= len(shard) <= 52 for shard in shards.values())
+
+
+def test_members_that_are_ready_nowhere_are_assigned():
+    readiness = {"worker-0": frozenset()}
+
+    assert assign_members(compute_routes(readiness), readiness) == {"worker-0": MEMBER_IDS}

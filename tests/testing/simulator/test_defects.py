@@ -1,0 +1,124 @@
+"""Each test breaks one mechanism of the production code and expects the simulator to report the damage."""
+
+import re
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from guildhall.accounting.weights import Checkpoint
+from guildhall.ledger import keys
+from guildhall.ledger.leadership import Leadership
+from guildhall.ledger.replica import payloads
+from guildhall.orchestrator import storage
+from guildhall.orchestrator.pipeline import Pipeline
+from guildhall.orchestrator.step import PendingStep
+from guildhall.testing.simulator.run import run_seed
+
+MAX_SEED_COUNT = 600
+
+
+def remove_commit_fence(monkeypatch):
+    commit_steps = Leadership.commit_steps
+
+    async def commit_in_any_epoch(self, epoch, *arguments):
+        unfenced = Leadership(UnfencedStore(self._store), self._name)
+        await commit_steps(unfenced, epoch, *arguments)
+
+    monkeypatch.setattr(Leadership, "commit_steps", commit_in_any_epoch)
+
+
+class UnfencedStore:
+    def __init__(self, store):
+        self._store = store
+
+    async def run_transaction(self, conditions, *branches):
+        return await self._store.run_transaction(
+            [each for each in conditions if each.key != keys.EPOCH], *branches
+        )
+
+
+def remove_incarnation_fence(monkeypatch):
+    commit_steps = Leadership.commit_steps
+    monkeypatch.setattr(Leadership, "commit_steps", lambda *arguments: commit_steps(*arguments[:-1], {}))
+
+
+def pin_stale_profiles(monkeypatch):
+    start_step = Pipeline.start_step
+    monkeypatch.setattr(
+        Pipeline, "start_step", lambda self, revision, _, *times: start_step(self, revision, (), *times)
+    )
+    # The replicas would refuse these steps.
+    monkeypatch.setattr(payloads, "verify_successor", lambda *_: None)
+
+
+def change_recovered_checkpoint(monkeypatch, change_checkpoint):
+    load_training_state = storage.load_training_state
+
+    async def load_changed_state(*arguments):
+        weights, checkpoint = await load_training_state(*arguments)
+        return weights, change_checkpoint(checkpoint)
+
+    monkeypatch.setattr(storage, "load_training_state", load_changed_state)
+
+
+def reset_optimizer_on_failover(monkeypatch):
+    change_recovered_checkpoint(
+        monkeypatch, lambda old: Checkpoint(np.ones_like(old.second_moment), old.cursors)
+    )
+
+
+def reset_cursors_on_failover(monkeypatch):
+    change_recovered_checkpoint(
+        monkeypatch, lambda old: Checkpoint(old.second_moment, np.zeros_like(old.cursors))
+    )
+
+
+def apply_updates_twice(monkeypatch):
+    record_update = PendingStep.record_update
+
+    def record_doubled_update(self, name, message):
+        record_update(
+            self, name, replace(message, update_sum=(2 * np.frombuffer(message.update_sum, np.float32)).data)
+        )
+
+    monkeypatch.setattr(PendingStep, "record_update", record_doubled_update)
+    # The replicas would refuse these steps.
+    monkeypatch.setattr(payloads, "verify_fingerprints", lambda *_: None)
+
+
+def swap_scores(monkeypatch):
+    record_scores = PendingStep.record_scores
+
+    def record_swapped_scores(self, name, message):
+        scores = dict(zip(message.scores, reversed(message.scores.values()), strict=True))
+        record_scores(self, name, replace(message, scores=scores))
+
+    monkeypatch.setattr(PendingStep, "record_scores", record_swapped_scores)
+
+
+def ignore_lost_workers(monkeypatch):
+    monkeypatch.setattr(Pipeline, "fail_worker", lambda *_: None)
+
+
+DEFECTS = [
+    (remove_commit_fence, "was committed while only|skips no member"),
+    (remove_incarnation_fence, "was committed while only"),
+    (pin_stale_profiles, "its begin transaction requires|does not pin the acknowledged"),
+    (reset_optimizer_on_failover, "the (score|status|model|optimizer state) "),
+    (reset_cursors_on_failover, "the sample cursor"),
+    (apply_updates_twice, "the model after"),
+    (swap_scores, "the score of"),
+    (ignore_lost_workers, "skips no member"),
+]
+
+
+@pytest.mark.parametrize(
+    ("introduce_defect", "expected_pattern"), DEFECTS, ids=[each.__name__ for each, _ in DEFECTS]
+)
+def test_defect_is_detected(monkeypatch, introduce_defect, expected_pattern):
+    introduce_defect(monkeypatch)
+
+    violations = filter(None, (run_seed(seed).violation for seed in range(MAX_SEED_COUNT)))
+
+    assert re.search(expected_pattern, next(violations, "no violation"))
