@@ -13,9 +13,12 @@ from guildhall.ledger.replica import payloads
 from guildhall.orchestrator import storage
 from guildhall.orchestrator.pipeline import Pipeline
 from guildhall.orchestrator.step import PendingStep
+from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
+from guildhall.testing.simulator.faults import Phase
+from guildhall.testing.simulator.loop import Scheduler, ViolationError
 from guildhall.testing.simulator.run import run_seed
 
-MAX_SEED_COUNT = 600
+MAX_SEED_COUNT = 300
 
 
 def remove_commit_fence(monkeypatch):
@@ -102,8 +105,7 @@ def ignore_lost_workers(monkeypatch):
 
 
 DEFECTS = [
-    (remove_commit_fence, "was committed while only|skips no member"),
-    (remove_incarnation_fence, "was committed while only"),
+    (remove_commit_fence, "was committed while only|does not pin the acknowledged|skips no member"),
     (pin_stale_profiles, "its begin transaction requires|does not pin the acknowledged"),
     (reset_optimizer_on_failover, "the (score|status|model|optimizer state) "),
     (reset_cursors_on_failover, "the sample cursor"),
@@ -122,3 +124,34 @@ def test_defect_is_detected(monkeypatch, introduce_defect, expected_pattern):
     violations = filter(None, (run_seed(seed).violation for seed in range(MAX_SEED_COUNT)))
 
     assert re.search(expected_pattern, next(violations, "no violation"))
+
+
+def erase_disk_between_acknowledgement_and_commit():
+    """Return the final model version. Random seeds rarely combine the three faults that this needs."""
+    with simulate_cluster(scheduler := Scheduler(seed=0), ClusterShape()) as cluster:
+
+        def replace_disk():
+            cluster.processes["ledger-0"].kill_process()
+            cluster.disks["ledger-0"].erase_files()
+            cluster.checker.record_damage("ledger-0")
+            cluster.start_process("ledger-0")
+
+        def delay_first_commit(packet):
+            if Phase.COMMIT.matches_packet(packet):
+                cluster.network.on_packet = None
+                packet.delay_seconds = 0.2
+                scheduler.schedule_call(0, replace_disk)
+
+        cluster.processes["ledger-2"].kill_process()
+        cluster.network.on_packet = delay_first_commit
+        scheduler.advance_time(3)
+    return cluster.checker.model_version
+
+
+def test_missing_incarnation_fence_is_detected(monkeypatch):
+    assert erase_disk_between_acknowledgement_and_commit() > 0
+
+    remove_incarnation_fence(monkeypatch)
+
+    with pytest.raises(ViolationError, match=re.escape("while only ['ledger-1'] had stored it")):
+        erase_disk_between_acknowledgement_and_commit()

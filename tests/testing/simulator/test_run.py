@@ -8,8 +8,9 @@ import pytest
 
 from guildhall.testing.simulator.faults import PAIRS, Fault, Phase
 from guildhall.testing.simulator.run import run_seed
+from tests.support.commands import run_guildhall
 
-SEEDS_PER_TEST = 25
+SEEDS_PER_TEST = 50
 
 
 @pytest.mark.parametrize("first_seed", range(0, 100, SEEDS_PER_TEST))
@@ -32,19 +33,7 @@ def test_results_are_equal_in_another_interpreter():
 
 
 def test_command_prints_a_summary_and_a_log():
-    command = [
-        sys.executable,
-        "-m",
-        "guildhall",
-        "simulate",
-        "--seeds",
-        "2",
-        "--first-seed",
-        "7",
-        "--verbose",
-    ]
-
-    output = subprocess.run(command, capture_output=True, text=True, check=True)
+    output = run_guildhall("simulate", "--seeds", 2, "--first-seed", 7, "--verbose")
 
     summary = json.loads(output.stdout)
     assert (summary["seed_count"], summary["failed_seeds"], summary["pair_count"]) == (2, [], len(PAIRS))

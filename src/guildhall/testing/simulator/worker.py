@@ -79,6 +79,8 @@ class SimulatedWorker:
                 case actions.Reject(Connection() as connection, reason):
                     connection.send_message(Rejection(reason))
                     connection.close()
+                case actions.Close(Connection() as connection):
+                    connection.close()
                 case actions.LossJob():
                     self._schedule_job(action, self._max_scoring_seconds)
                 case actions.TrunkJob() | actions.FilterJob():
