@@ -1,5 +1,6 @@
 """Value profiles: immutable, versioned lists of declarative rules."""
 
+from collections.abc import Iterable
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -38,3 +39,7 @@ class Profile(Struct, frozen=True):
     version: int = 0
     rules: Rules = ()
     effective_step: int = 0
+
+
+def get_skill_names(rules: Iterable[Rule]) -> set[str]:
+    return {rule.skill for rule in rules if isinstance(rule, MaxSkillGain | MaxSkillLoss)}

@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable, Iterable
 from async_lru import alru_cache
 
 from guildhall.accounting.control import ControlState
-from guildhall.accounting.profiles import MaxSkillGain, MaxSkillLoss, Rule
+from guildhall.accounting.profiles import Rule, get_skill_names
 
 MAX_CACHED_ASSETS = 1024
 
@@ -20,5 +20,4 @@ class AssetCache:
 
     async def load_probes(self, control: ControlState, rules: Iterable[Rule]) -> dict[str, bytes]:
         """Return the encoded probe of each skill that rules name."""
-        names = {rule.skill for rule in rules if isinstance(rule, MaxSkillGain | MaxSkillLoss)}
-        return {name: await self.load_asset(control.skills[name].probe) for name in names}
+        return {name: await self.load_asset(control.skills[name].probe) for name in get_skill_names(rules)}
