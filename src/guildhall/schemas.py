@@ -95,7 +95,10 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
 
 
 class Cooperative(Struct, frozen=True, kw_only=True):
+    """One unit of the manifest's currency is 10 ** currency_decimal_count cents."""
+
     manifest: Manifest
+    currency_decimal_count: int
     policy: TrainingPolicy
     retention: RetentionPolicy
     validation_set: str

@@ -5,6 +5,7 @@ import inspect
 from fastapi import FastAPI, Response
 
 from guildhall.api.context import Services
+from guildhall.api.dashboard import add_dashboard
 from guildhall.api.dispatch import create_endpoint, encode_unavailability, start_deadline
 from guildhall.api.openapi import HEALTH_PATH, create_openapi_document
 from guildhall.api.responses import add_error_handlers, encode_result
@@ -36,6 +37,7 @@ def create_app(services: Services) -> FastAPI:
                 tags=[group.tag],
             )
     _add_public_routes(app, services)
+    add_dashboard(app)
     return app
 
 

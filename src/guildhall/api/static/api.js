@@ -1,0 +1,31 @@
+// Authenticated reads of the HTTP API.
+
+const TOKEN_KEY = "guildhall-token";
+const REQUEST_TIMEOUT_MS = 10000;
+
+export class ApiError extends Error {
+  constructor(status, detail) {
+    super(detail);
+    this.status = status;
+  }
+}
+
+export const getToken = () => sessionStorage.getItem(TOKEN_KEY);
+export const storeToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
+export const removeToken = () => sessionStorage.removeItem(TOKEN_KEY);
+
+export async function fetchJson(path) {
+  const response = await fetch(`/v1${path}`, {
+    headers: { Authorization: `Bearer ${getToken()}` },
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  });
+  const body = JSON.parse(await response.text(), reviveInteger);
+  if (!response.ok) throw new ApiError(response.status, body.detail);
+  return body;
+}
+
+// Cents and totals can exceed 2^53, where a Number loses digits.
+function reviveInteger(_key, value, context) {
+  const isRounded = Number.isInteger(value) && !Number.isSafeInteger(value);
+  return isRounded && /^-?\d+$/.test(context.source) ? BigInt(context.source) : value;
+}

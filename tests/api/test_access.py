@@ -1,0 +1,163 @@
+"""Every endpoint with every role, no token, an unknown token and a revoked token."""
+
+import itertools
+
+import msgspec
+import pytest
+
+from guildhall.transport.certificates import create_key_and_request
+from tests.support.api import assert_problem, create_client, create_examples, send_request
+
+# The {member_id} of each path is that of "member" and "enrollment".
+CALLERS = {"operator", "treasurer", "auditor", "member", "other_member", "enrollment", "other_enrollment"}
+STAFF = {"operator", "treasurer", "auditor"}
+MEMBERS = {"member", "other_member"}
+READERS = STAFF | MEMBERS
+INSPECTORS = {"operator", "auditor"}
+
+ALLOWED_CALLERS = {
+    "GET /v1/status": READERS,
+    "GET /v1/health": READERS,
+    "GET /v1/cooperative": CALLERS,
+    "PUT /v1/training/pause": {"operator"},
+    "PUT /v1/training/policy": {"operator"},
+    "PUT /v1/training/retention": {"operator"},
+    "GET /v1/models/latest": READERS,
+    "GET /v1/models/{version}": READERS,
+    "GET /v1/models/{version}/weights": READERS,
+    "GET /v1/models/{version}/optimizer-state": READERS,
+    "GET /v1/history": READERS,
+    "GET /v1/export": STAFF,
+    "GET /v1/steps/{step}": READERS,
+    "GET /v1/balances": STAFF,
+    "GET /v1/members/{member_id}/balance": STAFF | {"member"},
+    "GET /v1/members/{member_id}/entries": STAFF | {"member"},
+    "GET /v1/members/{member_id}/profile": INSPECTORS | {"member"},
+    "PUT /v1/members/{member_id}/profile": {"member"},
+    "GET /v1/members/{member_id}/steps/{step}/inputs": INSPECTORS | {"member"},
+    "GET /v1/skills": INSPECTORS | MEMBERS,
+    "PUT /v1/skills/{name}": MEMBERS | {"operator"},
+    "GET /v1/skills/{name}/probe": INSPECTORS | MEMBERS,
+    "GET /v1/validation-set": INSPECTORS,
+    "PUT /v1/validation-set": {"operator"},
+    "GET /v1/members": STAFF,
+    "GET /v1/members/{member_id}": STAFF | {"member"},
+    "PUT /v1/members/{member_id}": {"operator"},
+    "DELETE /v1/members/{member_id}": {"operator", "member"},
+    "POST /v1/members/{member_id}/nodes/{node_id}/enrollment": {"enrollment"},
+    "POST /v1/members/{member_id}/nodes/{node_id}/certificates": {"member"},
+    "DELETE /v1/members/{member_id}/nodes/{node_id}/certificates": {"operator", "member"},
+    "GET /v1/identity": CALLERS,
+    "GET /v1/tokens": READERS,
+    "POST /v1/tokens": {"operator", "member"},
+    "DELETE /v1/tokens/{token_sha256}": {"operator", "member"},
+    "GET /v1/months": READERS,
+    "POST /v1/months/{month}/end": {"treasurer"},
+    "GET /v1/months/{month}/settlement/preview": STAFF,
+    "POST /v1/months/{month}/settlement": {"treasurer"},
+    "GET /v1/months/{month}/settlement": READERS,
+    "GET /v1/months/{month}/payouts": READERS,
+    "POST /v1/months/{month}/payouts/{member_id}": {"member"},
+    "PUT /v1/months/{month}/payouts/{member_id}/payment": {"treasurer"},
+}
+MEMBER_ID, OTHER_MEMBER_ID, NODE_ID = "member-000", "member-001", "spare-node"
+
+
+class Scenario:
+    """Sends a valid request to any endpoint, so that only the caller decides the outcome."""
+
+    def __init__(self, cluster, clients, http):
+        self._cluster, self._operator, self._http = cluster, clients["operator"], http
+        self._csr_pem = create_key_and_request()[1]
+        self._skill_numbers = itertools.count()
+        self._month = self._operator.get_status().open_month
+        clients["treasurer"].settle_month(self._month, 100, end_early=True)
+        revoked = self._operator.issue_token("operator")
+        self._operator.revoke_token(revoked.token_sha256)
+        self.tokens = {role: cluster.admin.read_token(role) for role in STAFF} | {
+            "member": cluster.admin.read_token(MEMBER_ID),
+            "other_member": cluster.admin.read_token(OTHER_MEMBER_ID),
+            "other_enrollment": self._operator.issue_token("enrollment", OTHER_MEMBER_ID).token,
+            "missing": None,
+            "unknown": "guildhall_unknown",
+            "revoked": revoked.token,
+        }
+        self.restore_state()
+
+    def restore_state(self):
+        """Recreate what a successful write can remove: the membership, the node and an enrollment token."""
+        self._operator.admit_member(MEMBER_ID)
+        with create_client(
+            self._cluster, self._operator.issue_token("enrollment", MEMBER_ID).token
+        ) as client:
+            self._serial = client.enroll_node(MEMBER_ID, NODE_ID, self._csr_pem).serial
+        self._enrollment = self._operator.issue_token("enrollment", MEMBER_ID)
+        self.tokens["enrollment"] = self._enrollment.token
+
+    def call_endpoint(self, endpoint, caller):
+        method, template = endpoint.split()
+        path = template.format(
+            version=1,
+            step=1,
+            member_id=MEMBER_ID,
+            node_id=NODE_ID,
+            month=self._month,
+            token_sha256=self._enrollment.token_sha256,
+            name="insurance-risk" if method == "GET" else f"skill-{next(self._skill_numbers)}",
+        )
+        body = self._create_body(template.rpartition("/")[2]) if method in ("PUT", "POST") else None
+        return send_request(
+            self._http, method, path, self.tokens[caller], json=body, params={"revenue_cents": 1}
+        )
+
+    def _create_body(self, last_segment):
+        bodies = {
+            "pause": {"is_paused": False},
+            "profile": {"base_version": 0, "rules": []},
+            "{name}": {"examples": create_examples("probe", 4), "allow_small_probe": True},
+            "validation-set": {"examples": create_examples("validation", 8)},
+            "enrollment": {"csr_pem": self._csr_pem},
+            "certificates": {"csr_pem": self._csr_pem, "current_serial": self._serial},
+            "tokens": {"role": "member", "member_id": MEMBER_ID},
+            "settlement": {"revenue_cents": 100},
+            "payment": {"payment_reference": "transfer-1"},
+        }
+        return msgspec.to_builtins(bodies.get(last_segment, {}))
+
+
+@pytest.fixture(scope="module")
+def scenario(cluster, clients, http):
+    return Scenario(cluster, clients, http)
+
+
+def test_table_lists_every_endpoint(http):
+    paths = http.get("/openapi.json").json()["paths"]
+    endpoints = {f"{method.upper()} {path}" for path, methods in paths.items() for method in methods}
+    assert endpoints == {*ALLOWED_CALLERS, "GET /healthz"}
+
+
+@pytest.mark.parametrize("endpoint", ALLOWED_CALLERS)
+def test_endpoint_admits_exactly_the_listed_callers(scenario, endpoint):
+    for caller in ("missing", "unknown", "revoked"):
+        response = scenario.call_endpoint(endpoint, caller)
+        assert_problem(response, 401)
+        assert response.headers["www-authenticate"] == "Bearer"
+    for caller in sorted(CALLERS - ALLOWED_CALLERS[endpoint]):
+        assert_problem(scenario.call_endpoint(endpoint, caller), 403)
+    for caller in sorted(ALLOWED_CALLERS[endpoint]):
+        response = scenario.call_endpoint(endpoint, caller)
+        assert response.is_success, (caller, response.text)
+        if not endpoint.startswith("GET"):
+            scenario.restore_state()
+
+
+@pytest.mark.parametrize("caller", ["treasurer", "auditor", "member"])
+@pytest.mark.parametrize("role", sorted(STAFF))
+def test_only_the_operator_issues_tokens_of_other_roles(scenario, http, caller, role):
+    response = send_request(http, "POST", "/v1/tokens", scenario.tokens[caller], json={"role": role})
+    assert response.status_code == (200 if role == caller else 403)
+
+
+def test_treasurer_cannot_export_the_validation_set(scenario, http):
+    response = send_request(http, "GET", "/v1/export?include_assets=true", scenario.tokens["treasurer"])
+    assert_problem(response, 403, "role=treasurer")

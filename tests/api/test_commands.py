@@ -1,0 +1,125 @@
+"""The commands and examples of docs/administration.md and docs/api.md, on a running cluster."""
+
+import json
+import re
+
+import pytest
+
+from guildhall.api.app import OPERATIONS
+from guildhall.cli.main import main
+from guildhall.client import Client
+from guildhall.tokens import hash_token
+from tests.support.api import create_examples
+from tests.support.docs import REPOSITORY_DIRECTORY, DocumentRunner, extract_code_blocks
+
+
+@pytest.fixture
+def replacements(cluster):
+    urls = {f"https://api-{index}.example.org:8443": url for index, url in enumerate(cluster.admin.api_urls)}
+    return urls | {"cooperative/admin": str(cluster.admin.directory)}
+
+
+@pytest.fixture
+def run_command(cluster, monkeypatch, capsys):
+    """Runs a command as the operator in this process, asserts its exit code and returns its output."""
+    monkeypatch.setenv("GUILDHALL_API_URL", ", ".join(cluster.admin.api_urls))
+    monkeypatch.setenv("GUILDHALL_CA_FILE", str(cluster.admin.ca_file))
+    monkeypatch.setenv("GUILDHALL_TOKEN_FILE", str(cluster.admin.token_files["operator"]))
+
+    def run_main(*arguments, expected_exit_code=0):
+        with pytest.raises(SystemExit) as exit_info:
+            main(list(map(str, arguments)))
+        output = "".join(capsys.readouterr())
+        assert exit_info.value.code == expected_exit_code, output
+        return output
+
+    return run_main
+
+
+def test_operator_follows_the_administration_page(clients, replacements, tmp_path):
+    rows = [f"{example.text},{example.task},{example.label}" for example in create_examples("held-out", 40)]
+    (tmp_path / "validation.csv").write_text("\r\n".join(["Text,Task,Label", *rows]), "utf-8-sig")
+    runner, operator = DocumentRunner("docs/administration.md", tmp_path, replacements), clients["operator"]
+    runner.run_section("Connect")
+    output = runner.run_section("Inspect the cluster")
+    assert all(text in output for text in ("Leader: orchestrator-0", "Totals at", "member-000-node-0"))
+    assert re.search("northern-clinic.*departed", runner.run_section("Admit and remove members"))
+    assert (tmp_path / "northern-clinic.token").stat().st_mode & 0o777 == 0o600
+
+    runner.run_section("Manage tokens")
+    auditor_hashes = [token.token_sha256 for token in operator.list_tokens() if token.role == "auditor"]
+    assert auditor_hashes[1:] == [hash_token((tmp_path / "auditor.token").read_text().strip())]
+    assert "paused by the operator" in runner.run_section("Pause and resume training")
+    assert not operator.get_status().is_paused
+
+    runner.run_section("Change the policies")
+    cooperative = operator.get_cooperative()
+    assert (cooperative.policy.learning_rate, cooperative.retention.keep_every) == (0.002, 100)
+    assert "Wrote 40 samples" in runner.run_section("Replace the validation set")
+    assert runner.remaining_headings == []
+
+
+def test_member_follows_the_api_page(replacements, tmp_path):
+    runner = DocumentRunner("docs/api.md", tmp_path, replacements, {"no_proxy": "*"})
+    assert '"version":1,"effective_step"' in runner.run_section("HTTP")
+    [code] = extract_code_blocks("docs/api.md", "python")["Python"]
+    for example, value in replacements.items():
+        code = code.replace(example, value)
+    result = runner.run_script("python -", f"{code}\nimport sys\nsys.exit('torch' in sys.modules)")
+    assert result.returncode == 0, result.stderr
+    assert "ProfileReceipt(version=2" in result.stdout
+
+
+def test_api_page_lists_every_endpoint_with_its_roles_and_client_method():
+    page = (REPOSITORY_DIRECTORY / "docs/api.md").read_text()
+    rows = re.findall(r"^\| `(\w+) (\S+)` \| (\w+) \| `(\w+)`", page, re.MULTILINE)
+    assert {(method, f"/v1{path}"): set(roles.lower()) for method, path, roles, _ in rows} == {
+        (operation.method, operation.path): {role[0] for role in operation.roles} for operation in OPERATIONS
+    }
+    assert all(hasattr(Client, method_name) for *_, method_name in rows)
+
+
+def test_token_is_revoked_by_its_identifier(run_command, tmp_path):
+    token, token_file = (
+        run_command("token", "issue", "member", "--member", "member-001").strip(),
+        tmp_path / "token",
+    )
+    token_file.write_text(f"{token}\r\n", "utf-8-sig")
+    balances = json.loads(run_command("balance", "--json", "--token-file", token_file))["balances"]
+    assert list(balances) == ["member-001"]
+    run_command("token", "revoke", hash_token(token)[:16])
+    assert "revoked" in run_command("balance", "--token-file", token_file, expected_exit_code=1)
+
+
+def test_existing_token_file_is_not_overwritten(clients, run_command, tmp_path):
+    token_file, tokens = tmp_path / "token", clients["operator"].list_tokens()
+    token_file.write_text("earlier token")
+    assert "exists" in run_command(
+        "token", "issue", "treasurer", "--output", token_file, expected_exit_code=1
+    )
+    assert (token_file.read_text(), clients["operator"].list_tokens()) == ("earlier token", tokens)
+
+
+def test_null_restores_unlimited_retention(run_command):
+    run_command("training", "retention", "keep_latest=5000", "keep_month_ends=false", "--yes")
+    output = run_command("training", "retention", "keep_latest=null")
+    assert {"keep_latest=null", "keep_month_ends=false"} <= set(output.split())
+
+
+@pytest.mark.parametrize(
+    ("command", "expected_message"),
+    [
+        ("training policy rate=1", "learning_rate"),
+        ("training policy learning_rate=nan", "learning_rate=nan is invalid"),
+        ("training policy min_quota=9 max_quota=3", "min_quota=9 exceeds max_quota=3"),
+        ("member admit Northern", "lower-case"),
+        ("member show", "pass --member"),
+        ("member remove absent --yes", "member_id='absent' does not exist"),
+        ("step show 999999999", "not committed"),
+        ("token revoke a", "at least 16 characters"),
+        ("status --token-file absent.token", "token_file=absent.token"),
+        ("validation replace absent.csv", "absent.csv"),
+    ],
+)
+def test_invalid_command_names_the_cause(run_command, command, expected_message):
+    assert expected_message in run_command(*command.split(), expected_exit_code=1)

@@ -1,0 +1,129 @@
+"""Failover and retries of the client, against loopback servers with scripted responses."""
+
+import contextlib
+import json
+import ssl
+import threading
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+import pytest
+
+from guildhall.client import Client
+from guildhall.errors import ConflictError, InvalidInputError, UnavailableError
+from guildhall.schemas import ProfileReceipt
+from tests.support.certificates import CertificateFactory
+
+RECEIPT = {"version": 1, "effective_step": 7}
+
+
+class ScriptedHandler(BaseHTTPRequestHandler):
+    """Answers with the server's next outcome: a status code, or "truncated". The last one repeats."""
+
+    def do_PUT(self):
+        bodies, outcomes = self.server.request_bodies, self.server.outcomes
+        outcome = outcomes[min(len(bodies), len(outcomes) - 1)]
+        bodies.append(self.rfile.read(int(self.headers.get("Content-Length", 0))))
+        status = 200 if outcome == "truncated" else outcome
+        problem = {"title": "Error", "status": status, "detail": f"scripted {status}"}
+        data = json.dumps(RECEIPT if status == 200 else problem).encode()
+        self.send_response(status)
+        self.send_header("Content-Length", str(len(data)))
+        self.end_headers()
+        self.wfile.write(data[:5] if outcome == "truncated" else data)
+
+    def do_GET(self):
+        self.do_PUT()
+
+
+@pytest.fixture
+def certificates(tmp_path):
+    return CertificateFactory(tmp_path / "certificates")
+
+
+@pytest.fixture
+def start_server(certificates):
+    tls, context = certificates.create_service_tls("api-0", "api"), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tls.certificate_file, tls.key_file)
+
+    def start_scripted_server(*outcomes):
+        server = stack.enter_context(HTTPServer(("127.0.0.1", 0), ScriptedHandler))
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        server.outcomes, server.request_bodies = outcomes, []
+        server.url = f"https://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        stack.callback(server.shutdown)
+        return server
+
+    with contextlib.ExitStack() as stack:
+        yield start_scripted_server
+
+
+def create_client(certificates, servers, retry_seconds=60):
+    return Client(
+        [server.url for server in servers], "token", certificates.ca_file, retry_seconds=retry_seconds
+    )
+
+
+@pytest.mark.parametrize("failure", [429, 503, "truncated"])
+def test_request_moves_to_the_next_server_and_stays_there(certificates, start_server, failure):
+    failing, healthy = start_server(failure), start_server(200)
+    with create_client(certificates, [failing, healthy], retry_seconds=0) as client:
+        receipts = [client.edit_profile("member-000", 0, []) for _ in range(2)]
+    assert receipts == [ProfileReceipt(**RECEIPT)] * 2
+    assert healthy.request_bodies == failing.request_bodies * 2
+
+
+def test_refusal_is_not_retried(certificates, start_server):
+    server = start_server(503, 409, 200)
+    with create_client(certificates, [server]) as client, pytest.raises(ConflictError, match="scripted 409"):
+        client.edit_profile("member-000", 0, [])
+    assert len(server.request_bodies) == 2
+
+
+def test_unknown_outcome_is_reported_even_after_a_rate_limit(certificates, start_server):
+    servers = [start_server(503), start_server(429)]
+    with create_client(certificates, servers, retry_seconds=0) as client, pytest.raises(UnavailableError):
+        client.edit_profile("member-000", 0, [])
+
+
+def test_interrupted_export_keeps_the_existing_file(certificates, start_server, tmp_path):
+    server, path = start_server("truncated", "truncated", 200), tmp_path / "ledger.export"
+    path.write_text("earlier export")
+    with create_client(certificates, [server], retry_seconds=0) as client, pytest.raises(UnavailableError):
+        client.download_export(path)
+    assert path.read_text() == "earlier export"
+    assert list(tmp_path.glob("*.partial")) == []
+    with create_client(certificates, [server]) as client:
+        client.download_export(path)
+    assert json.loads(path.read_text()) == RECEIPT
+
+
+def test_token_is_not_sent_to_a_server_of_another_authority(start_server, tmp_path):
+    server = start_server(200)
+    client = create_client(CertificateFactory(tmp_path / "other"), [server], retry_seconds=0)
+    with client, pytest.raises(UnavailableError, match="CERTIFICATE_VERIFY_FAILED"):
+        client.get_status()
+    assert server.request_bodies == []
+
+
+def test_identifier_cannot_change_the_url(certificates, start_server):
+    with (
+        create_client(certificates, [start_server(200)]) as client,
+        pytest.raises(InvalidInputError, match="member_id="),
+    ):
+        client.remove_member("member-000/nodes/node-0/certificates")
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_message"),
+    [
+        ({"api_urls": []}, "api_urls is empty"),
+        ({"api_urls": "http://127.0.0.1"}, "https://HOST:PORT"),
+        ({"token": "two\nlines"}, "token must be"),
+        ({"ca_file": "absent.crt"}, "ca_file=absent"),
+    ],
+)
+def test_invalid_setting_is_named(certificates, arguments, expected_message):
+    defaults = {"api_urls": "https://127.0.0.1", "token": "token", "ca_file": certificates.ca_file}
+    with pytest.raises(InvalidInputError, match=expected_message):
+        Client(**defaults | arguments)
