@@ -185,10 +185,13 @@ class Client:
     def remove_member(self, member_id: str) -> schemas.MemberInfo:
         return self._call("DELETE", _get_member_path(member_id), schemas.MemberInfo)
 
-    def enroll_node(self, member_id: str, node_id: str, csr_pem: str) -> schemas.NodeCertificate:
+    def enroll_node(
+        self, member_id: str, node_id: str, csr_pem: str, replace_existing: bool = False
+    ) -> schemas.NodeCertificate:
         """Consume this client's enrollment token. If the response is lost, enroll again with a new token."""
         path = f"{_get_node_path(member_id, node_id)}/enrollment"
-        return self._call("POST", path, schemas.NodeCertificate, schemas.EnrollmentRequest(csr_pem))
+        body = schemas.EnrollmentRequest(csr_pem, replace_existing)
+        return self._call("POST", path, schemas.NodeCertificate, body, BULK_TIMEOUT_SECONDS)
 
     def renew_certificate(
         self, member_id: str, node_id: str, csr_pem: str, current_serial: str

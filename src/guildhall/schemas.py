@@ -59,7 +59,10 @@ class TokenRequest(RequestBody, frozen=True):
 
 
 class EnrollmentRequest(RequestBody, frozen=True):
+    """replace_existing allows a node_id that is in use, whose certificates then become invalid."""
+
     csr_pem: CertificateRequestPem
+    replace_existing: bool = False
 
 
 class RenewalRequest(RequestBody, frozen=True):
@@ -125,6 +128,7 @@ class WorkerHealth(Struct, frozen=True):
 
 class ClusterHealth(Struct, frozen=True, kw_only=True):
     status: ClusterStatus
+    is_leader_alive: bool
     replicas: list[ReplicaHealth]
     workers: list[WorkerHealth]
     connected_agent_count: int

@@ -90,7 +90,7 @@ class Scenario:
         with create_client(
             self._cluster, self._operator.issue_token("enrollment", MEMBER_ID).token
         ) as client:
-            self._serial = client.enroll_node(MEMBER_ID, NODE_ID, self._csr_pem).serial
+            self._serial = client.enroll_node(MEMBER_ID, NODE_ID, self._csr_pem, replace_existing=True).serial
         self._enrollment = self._operator.issue_token("enrollment", MEMBER_ID)
         self.tokens["enrollment"] = self._enrollment.token
 
@@ -116,7 +116,7 @@ class Scenario:
             "profile": {"base_version": 0, "rules": []},
             "{name}": {"examples": create_examples("probe", 4), "allow_small_probe": True},
             "validation-set": {"examples": create_examples("validation", 8)},
-            "enrollment": {"csr_pem": self._csr_pem},
+            "enrollment": {"csr_pem": self._csr_pem, "replace_existing": True},
             "certificates": {"csr_pem": self._csr_pem, "current_serial": self._serial},
             "tokens": {"role": "member", "member_id": MEMBER_ID},
             "settlement": {"revenue_cents": 100},

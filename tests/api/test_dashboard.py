@@ -140,3 +140,12 @@ def test_outage_is_shown_until_the_cluster_recovers(cluster, page):
     expect(page.get_by_role("alert")).to_contain_text("ledger-1: unreachable")
     cluster.start(["ledger-0", "ledger-1"])
     expect(page.get_by_role("alert")).to_be_hidden()
+
+
+def test_failed_leader_without_a_standby_is_shown(cluster, page):
+    submit_token(page, cluster.admin.read_token("operator"))
+    expect(page.locator("#training-state")).to_have_text("Training")
+    cluster.kill_process("orchestrator-0")
+    expect(page.locator("#training-state")).to_have_text("No leader")
+    cluster.start(["orchestrator-0"])
+    expect(page.locator("#training-state")).to_have_text("Training")

@@ -115,6 +115,8 @@ def test_certificate_lifecycle(cluster, clients):
     with create_client(cluster, member.issue_token("enrollment", "member-000").token) as node:
         with pytest.raises(InvalidInputError, match="csr_pem"):
             node.enroll_node("member-000", "extra", "not a request")
+        with pytest.raises(ConflictError, match="replace_existing"):
+            node.enroll_node("member-000", "member-000-node-0", csr_pem)
         first = node.enroll_node("member-000", "extra", csr_pem).serial
         with pytest.raises(AuthenticationError):
             node.enroll_node("member-000", "another", csr_pem)

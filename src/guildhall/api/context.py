@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from guildhall.accounting.events import Change, Event, TokenIssued
-from guildhall.api.monitor import ReplicaMonitor
+from guildhall.api.monitor import ClusterMonitor
 from guildhall.api.rate_limits import RateLimiter
 from guildhall.api.reader import LedgerReader
 from guildhall.config import Topology
@@ -20,7 +20,7 @@ class Services:
         self.topology = topology
         self.agent_authority = agent_authority
         self.reader = LedgerReader(ledger.replicas)
-        self.monitor = ReplicaMonitor(ledger.replicas)
+        self.monitor = ClusterMonitor(ledger, topology)
         self.rate_limiter = RateLimiter()
 
 

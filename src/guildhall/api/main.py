@@ -23,5 +23,6 @@ async def serve_api(config: ApiConfig) -> None:
     agent_authority = Authority.load(config.agent_ca_file, config.agent_ca_key_file)
     async with LedgerClient(config.topology, config.tls) as ledger, asyncio.TaskGroup() as tasks:
         services = Services(ledger, config.topology, agent_authority)
-        tasks.create_task(services.monitor.poll_statuses())
+        tasks.create_task(services.monitor.poll_replicas())
+        tasks.create_task(services.monitor.poll_leader(config.name))
         await serve_https(create_app(services), config.listen_host, config.port, config.tls)

@@ -1,27 +1,46 @@
-"""Recent statuses of the ledger replicas, available even while etcd does not answer."""
+"""Background observation of the replicas and the leader. It informs people and decides nothing."""
 
 import asyncio
+import contextlib
+import time
 
-from guildhall.ledger.replica_client import ReplicaClient
+from guildhall.config import Topology
+from guildhall.errors import UnavailableError
+from guildhall.ledger.client import LedgerClient
+from guildhall.ledger.leadership import Leadership
 from guildhall.ledger.replica_messages import ReplicaStatus
 
 POLL_INTERVAL_SECONDS = 0.5
+# The time without a heartbeat, in units of Topology.failure_timeout_seconds, in which a standby takes over.
+LEADER_TIMEOUT_FACTOR = 3
 
 
-class ReplicaMonitor:
-    def __init__(self, replicas: ReplicaClient) -> None:
-        self._replicas = replicas
+class ClusterMonitor:
+    def __init__(self, ledger: LedgerClient, topology: Topology) -> None:
+        self._ledger = ledger
+        self._leader_timeout_seconds = LEADER_TIMEOUT_FACTOR * topology.failure_timeout_seconds
         # None for a replica that did not answer the last poll.
-        self.statuses: dict[str, ReplicaStatus | None] = {}
+        self.replica_statuses: dict[str, ReplicaStatus | None] = {}
+        self.is_heartbeat_overdue = False
 
-    async def poll_statuses(self) -> None:
-        """Run until cancelled."""
+    async def poll_replicas(self) -> None:
+        """Run until cancelled. Independent of etcd, so that it can explain an outage."""
         while True:
-            self.statuses = await self._replicas.get_statuses()
+            self.replica_statuses = await self._ledger.replicas.get_statuses()
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def poll_leader(self, process_name: str) -> None:
+        """Run until cancelled. The ledger keeps naming a failed leader until a standby replaces it."""
+        leadership = Leadership(self._ledger.store, process_name)
+        last_leader, change_time = None, time.monotonic()
+        while True:
+            with contextlib.suppress(UnavailableError):
+                if (leader := await leadership.read_leader()) != last_leader:
+                    last_leader, change_time = leader, time.monotonic()
+                self.is_heartbeat_overdue = time.monotonic() - change_time > self._leader_timeout_seconds
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     def list_pause_reasons(self) -> list[str]:
-        reasons = {
-            name: status.pause_reason if status else "unreachable" for name, status in self.statuses.items()
-        }
+        statuses = self.replica_statuses.items()
+        reasons = {name: status.pause_reason if status else "unreachable" for name, status in statuses}
         return [f"{name}: {reason}" for name, reason in reasons.items() if reason is not None]

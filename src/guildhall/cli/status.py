@@ -9,7 +9,7 @@ from rich.text import Text
 from guildhall.cli.connection import pass_client
 from guildhall.cli.options import JsonOption, print_json
 from guildhall.client import Client
-from guildhall.schemas import ClusterStatus, ReplicaHealth
+from guildhall.schemas import ClusterHealth, ReplicaHealth
 
 app = typer.Typer(add_completion=False)
 
@@ -24,7 +24,7 @@ def show_status(client: Client, as_json: JsonOption = False) -> None:
         return
     status, history = health.status, client.get_history(point_count=2)
     latest = history.points[-1]
-    print(f"Training: {_describe_training(status)}")
+    print(f"Training: {_describe_training(health)}")
     print(f"Model version: {latest.version}, validation loss {latest.validation_loss:.4f}")
     if history.steps_per_second is not None:
         print(f"Rate of the latest steps: {history.steps_per_second:.2f} per second")
@@ -39,7 +39,10 @@ def show_status(client: Client, as_json: JsonOption = False) -> None:
     rich.print(table)
 
 
-def _describe_training(status: ClusterStatus) -> str:
+def _describe_training(health: ClusterHealth) -> str:
+    status = health.status
+    if not health.is_leader_alive:
+        return "stopped: no orchestrator is sending heartbeats"
     if status.is_paused:
         return "paused by the operator"
     if status.pause_reason is not None:

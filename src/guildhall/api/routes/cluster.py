@@ -33,8 +33,9 @@ async def get_health(context: RequestContext) -> schemas.ClusterHealth:
     services, leader_status = context.services, context.view.leader_status
     return schemas.ClusterHealth(
         status=await get_status(context),
+        is_leader_alive=context.view.leader is not None and not services.monitor.is_heartbeat_overdue,
         replicas=[
-            _describe_replica(replica.name, services.monitor.statuses.get(replica.name))
+            _describe_replica(replica.name, services.monitor.replica_statuses.get(replica.name))
             for replica in services.topology.replicas
         ],
         workers=[

@@ -53,12 +53,20 @@ async def get_step_inputs(context: RequestContext, member_id: str, step: PathNum
     )
 
 
-@group.add_operation("POST", "/v1/members/{member_id}/nodes/{node_id}/enrollment", ("enrollment",))
+# The long deadline lets the append resolve an unknown outcome, because the client cannot repeat the request.
+@group.add_operation(
+    "POST", "/v1/members/{member_id}/nodes/{node_id}/enrollment", ("enrollment",), is_bulk=True
+)
 async def enroll_node(
     context: RequestContext, member_id: str, node_id: str, body: schemas.EnrollmentRequest
 ) -> schemas.NodeCertificate:
-    """Sign a node's public key and consume the enrollment token. Its earlier certificates become invalid."""
+    """Sign a node's public key and consume the enrollment token. A refusal leaves the token unused."""
     schemas.validate_identifier("node_id", node_id)
+    existing = context.view.control.get_member(member_id).nodes.get(node_id)
+    if existing is not None and existing.certificate_serials and not body.replace_existing:
+        raise ConflictError(
+            f"node_id={node_id!r} is already enrolled; choose another node_id, or set replace_existing"
+        )
     certificate = _sign_request(context, member_id, node_id, body.csr_pem)
     await context.append_change(
         NodeEnrolled(member_id, node_id, (certificate.serial,), context.caller.token_sha256)

@@ -28,7 +28,7 @@ export function setOptions(id, options) {
   const select = getElement(id);
   const selectedValue = select.value;
   setContent(id, options.map(([value, label]) => createElement("option", { value }, label)));
-  if (options.some(([value]) => value === selectedValue)) select.value = selectedValue;
+  select.selectedIndex = Math.max(0, options.findIndex(([value]) => value === selectedValue));
   return select.value;
 }
 

@@ -9,7 +9,7 @@ export async function loadOverview({ cooperative, health }) {
   const history = await fetchJson("/history");
   return {
     "cooperative-name": cooperative.manifest.name,
-    "training-state": createTrainingBadge(health.status),
+    "training-state": createTrainingBadge(health),
     metrics: createMetrics(cooperative, health, history),
     training: createTrainingPanel(history.points),
     health: createHealthPanel(health),
@@ -18,15 +18,15 @@ export async function loadOverview({ cooperative, health }) {
 
 const isPaused = (status) => status.is_paused || status.pause_reason !== null;
 
-function createTrainingBadge(status) {
-  if (status.leader === null) return createBadge("error", "No leader");
-  return isPaused(status) ? createBadge("warning", "Paused") : createBadge("success", "Training");
+function createTrainingBadge(health) {
+  if (!health.is_leader_alive) return createBadge("error", "No leader");
+  return isPaused(health.status) ? createBadge("warning", "Paused") : createBadge("success", "Training");
 }
 
 function createMetrics(cooperative, health, history) {
   const { status } = health;
   const [initialLoss, latestLoss] = [0, -1].map((index) => history.points.at(index).validation_loss);
-  const stepRate = isPaused(status) ? 0 : history.steps_per_second;
+  const stepRate = isPaused(status) || !health.is_leader_alive ? 0 : history.steps_per_second;
   const agentCounts = [health.connected_agent_count, health.enrolled_node_count].map(formatInteger);
   return [
     createMetric("Model version", formatInteger(status.model_version), `${status.steps_in_flight} in flight`),
@@ -44,10 +44,10 @@ function createTrainingPanel(points) {
   return [createTrainingChart(points), legend];
 }
 
-function createHealthPanel({ status, replicas, workers }) {
+function createHealthPanel({ status, replicas, workers, is_leader_alive: isLeaderAlive }) {
   const leaders = status.leader === null ? [] : [status.leader];
   const table = createTable({ Process: "", State: "", Detail: "detail" }, [
-    ...leaders.map((name) => [name, createBadge("success", "leader"), `epoch ${status.epoch}`]),
+    ...leaders.map((name) => [name, createReachabilityBadge(isLeaderAlive), `leader, epoch ${status.epoch}`]),
     ...replicas.map((replica) => [replica.name, ...describeReplica(replica)]),
     ...workers.map((worker) => [worker.name, createReachabilityBadge(worker.is_connected), ""]),
   ]);
