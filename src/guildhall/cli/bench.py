@@ -85,8 +85,10 @@ def initialize_deployment(
     from guildhall.cluster.generation import generate_deployment
 
     workload = _load_workload(workload_file, scoring, seed)
-    if workload.faults:
-        raise InvalidInputError(f"{workload_file} has faults, which only a run without --cluster can inject")
+    if workload.faults or workload.preloaded_step_count:
+        raise InvalidInputError(
+            f"{workload_file}: faults and preloaded_step_count need a run without --cluster"
+        )
     spec, host_directories = create_cluster_spec(workload), {}
     if inventory:
         host_directories = generate_deployment(directory, spec, load_config(inventory, Inventory))

@@ -19,7 +19,7 @@ from guildhall.testing.driver import Driver, Scenario, run_schedule
 from guildhall.testing.faults.injector import FaultInjector
 from guildhall.testing.faults.network import ProxyNetwork, move_listeners
 from guildhall.testing.history import Request, write_json_lines
-from guildhall.testing.launch import start_workload_processes
+from guildhall.testing.preload import preload_history
 from guildhall.testing.run_directory import RunDirectory
 from guildhall.testing.session import RecordingSession
 from guildhall.testing.workload import WORKLOAD_FILE, Workload
@@ -46,6 +46,9 @@ def record_local_run(workload: Workload, output: RunDirectory, scenario: Scenari
         LocalCluster.create(Path(directory), move_listeners(spec) if has_partitions else spec) as cluster,
     ):
         write_config(cluster.directory / WORKLOAD_FILE, workload)
+        if workload.preloaded_step_count:
+            directories = [cluster.get_data_directory(name) for name in cluster.list_names("ledger")]
+            preload_history(directories, workload.preloaded_step_count, workload.seed)
         try:
             _run_coroutine(run_cluster(cluster))
         finally:
@@ -69,7 +72,8 @@ async def _drive_local_cluster(
     driver: Driver, injector: FaultInjector, output: RunDirectory, scenario: Scenario
 ) -> None:
     cluster = injector.cluster
-    await asyncio.to_thread(start_workload_processes, cluster)
+    logger.info("Starting %d processes", len(cluster.list_names()))
+    await injector.start_processes(cluster.list_names())
     async with asyncio.TaskGroup() as tasks:
         monitor = tasks.create_task(injector.detect_unexpected_exits())
         await _record_scenario(driver, output, scenario)

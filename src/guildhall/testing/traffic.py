@@ -38,7 +38,7 @@ class TrafficGenerator:
         self._edit_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._first_edits: dict[str, Request] = {}
         self._edit_counter = itertools.count()
-        self._model_version = 0
+        self._model_version = workload.preloaded_step_count
 
     async def load_profiles(self) -> None:
         for member_id in self._ranked_ids:
@@ -103,7 +103,7 @@ class TrafficGenerator:
                 steps = max(0, version - 1), version, self._generator.randint(0, version)
                 return Request(kind, "auditor", number=self._generator.choice(steps))
             case "weights":
-                versions = version, self._generator.randint(0, version)
+                versions = version, self._generator.randint(self._workload.preloaded_step_count, version)
                 return Request(kind, member_id, number=self._generator.choice(versions))
             case "entries":
                 return Request(kind, member_id, member_id, number=max(0, version - ENTRY_PAGE_SIZE // 2))

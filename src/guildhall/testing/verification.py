@@ -5,13 +5,13 @@ from collections.abc import Iterable
 
 import msgspec
 
-from guildhall.accounting.audit import audit_export
-from guildhall.accounting.export_format import read_export
+from guildhall.accounting.audit import audit_frames
+from guildhall.accounting.export_format import Frame, read_export
 from guildhall.errors import GuildhallError
 from guildhall.testing.checks import profiles, reads, settlements, steps
 from guildhall.testing.checks.evidence import Evidence
 from guildhall.testing.checks.progress import Participation, find_learning_shortfalls
-from guildhall.testing.checks.recomputation import choose_steps, recompute_steps
+from guildhall.testing.checks.recomputation import RecomputationResult, choose_steps, recompute_steps
 from guildhall.testing.measurements import measure_run
 from guildhall.testing.report import Findings, Report
 from guildhall.testing.run_directory import RunDirectory
@@ -28,12 +28,10 @@ def verify_run(run: RunDirectory) -> Report:
     participation = Participation(evidence)
     chosen_steps = choose_steps(evidence, participation.steps.tolist())
     recomputation = recompute_steps(evidence, read_export(run.export_file), chosen_steps)
-    violations: dict[str, Iterable[str]] = {check.__name__: check(evidence) for check in HISTORY_CHECKS}
-    violations |= {"audit": _run_audit(run), "recomputation": recomputation.violations}
     report = Report(
         workload=evidence.workload,
         operation_count=len(evidence.operations),
-        violations=_collect_findings(violations),
+        violations=find_violations(evidence, read_export(run.export_file), recomputation),
         shortfalls=_collect_findings(
             {"participation": participation.find_shortfalls(), "learning": find_learning_shortfalls(evidence)}
         ),
@@ -46,12 +44,15 @@ def verify_run(run: RunDirectory) -> Report:
     return report
 
 
-def _run_audit(run: RunDirectory) -> list[str]:
+def find_violations(
+    evidence: Evidence, frames: Iterable[Frame], recomputation: RecomputationResult
+) -> Findings:
+    results: dict[str, Iterable[str]] = {check.__name__: check(evidence) for check in HISTORY_CHECKS}
     try:
-        audit_export(run.export_file)
+        audit_frames(frames)
     except GuildhallError as error:
-        return [str(error)]
-    return []
+        results["audit"] = [str(error)]
+    return _collect_findings(results | {"recomputation": recomputation.violations})
 
 
 def _collect_findings(results: dict[str, Iterable[str]]) -> Findings:

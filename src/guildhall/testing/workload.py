@@ -154,7 +154,9 @@ class Fault(Settings, frozen=True, kw_only=True):
 class Workload(Settings, frozen=True, kw_only=True):
     seed: Annotated[int, Meta(ge=0, lt=1 << 62)] = field(default_factory=lambda: secrets.randbits(32))
     duration_seconds: Annotated[float, Meta(gt=0, le=86400)] = 60.0
-    # Steps committed before the timed interval starts. A large value preloads history.
+    # Synthetic steps written to the replicas before they start. They leave the model unchanged.
+    preloaded_step_count: Count = 0
+    # Real steps between the connection of all agents and the timed interval.
     warmup_step_count: PositiveInt = 5
     recomputed_step_count: PositiveInt = 3
     # The validation loss must be below this at model version 120, if the run reaches it.

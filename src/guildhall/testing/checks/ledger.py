@@ -10,6 +10,7 @@ import numpy as np
 
 from guildhall.accounting import events
 from guildhall.accounting.entries import ENTRY_DTYPE, Status, decode_entries
+from guildhall.accounting.epochs import get_generation
 from guildhall.accounting.export_format import AssetFrame, Frame, HeaderFrame, SettlementFrame, StepFrame
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.months import Month
@@ -24,6 +25,11 @@ class PinnedEvent:
     # The first step that pinned the event; -1 for the genesis.
     step: int
     event: events.Event
+
+
+def get_revision_order(record: StepRecord, revision: int) -> int:
+    """Return a number that orders revisions across restores, each of which resets etcd's revision."""
+    return get_generation(record.epoch) << 48 | revision
 
 
 class ExportedLedger:

@@ -11,7 +11,7 @@ from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.profiles import DenyAll, Profile
 from guildhall.schemas import ProfileEdit, ProfileReceipt
 from guildhall.testing.checks.evidence import Check, Evidence, Observation, find_regressions
-from guildhall.testing.checks.ledger import ExportedLedger
+from guildhall.testing.checks.ledger import ExportedLedger, get_revision_order
 
 MAX_STEPS_IN_FLIGHT = 50
 
@@ -99,12 +99,11 @@ def check_old_profiles_end_within_the_in_flight_limit(evidence: Evidence) -> Ite
 def check_entries_record_the_pinned_profiles(evidence: Evidence) -> Iterator[str]:
     """An entry's version must be the last one that etcd ordered before the step's begin transaction."""
     ledger = evidence.ledger
-    begin_revisions = np.array([record.begin_revision for record in ledger.steps])
+    begin_orders = np.array([get_revision_order(record, record.begin_revision) for record in ledger.steps])
     expected = np.zeros_like(ledger.entry_counts)
     for pinned, edit in ledger.select_changes(events.ProfileEdited):
-        expected[begin_revisions >= pinned.event.revision, ledger.member_indexes[edit.member_id]] = (
-            edit.version
-        )
+        edit_order = get_revision_order(ledger.records[pinned.step + 1], pinned.event.revision)
+        expected[begin_orders >= edit_order, ledger.member_indexes[edit.member_id]] = edit.version
     actual = ledger.entries["profile_version"]
     for step, index in np.argwhere((actual != expected) & (ledger.entry_counts > 0)):
         yield (

@@ -7,6 +7,8 @@ import os
 import signal
 from collections.abc import Collection, Iterable, Sequence
 from concurrent.futures import Executor, ProcessPoolExecutor
+from itertools import islice
+from typing import cast
 
 import numpy as np
 from msgspec import Struct
@@ -15,11 +17,13 @@ from guildhall.accounting import events
 from guildhall.accounting.entries import Status
 from guildhall.accounting.export_format import Frame, StepFrame
 from guildhall.accounting.profiles import Profile
+from guildhall.accounting.records import CHECKPOINT_INTERVAL
 from guildhall.accounting.weights import decode_checkpoint, decode_weights
 from guildhall.config import SyntheticSource
 from guildhall.data.batch import decode_batch
 from guildhall.errors import InvalidInputError
 from guildhall.testing.checks.evidence import Evidence
+from guildhall.testing.checks.ledger import ExportedLedger
 from guildhall.testing.checks.reference_entries import (
     ChunkResult,
     RecordedEntry,
@@ -79,40 +83,29 @@ class Recomputation:
         self._ledger = evidence.ledger
         self._executor = executor
         self._model = get_reference_model(self._ledger.creation.manifest.model)
-        self._sources = {
-            node_id: source
-            for member in create_members(evidence.workload)
-            for node_id, source in member.get_node_sources().items()
-            if isinstance(source, SyntheticSource)
-        }
+        self._evidence = evidence
 
     def replay_frames(self, frames: Iterable[Frame], steps: Collection[int]) -> None:
         """Derive each stored optimizer state from the previous one and the models, and recompute steps."""
-        step_frames = (frame for frame in frames if isinstance(frame, StepFrame))
-        genesis = next(step_frames)
-        weights = _load_weights(genesis)
-        second_moment = self._compare_checkpoint(genesis, 0, self._create_second_moment(weights))
-        for step, frame in enumerate(step_frames):
+        # Preloaded history stores its models only from its last checkpoint on.
+        preloaded_count = self._evidence.workload.preloaded_step_count
+        first_version = preloaded_count - preloaded_count % CHECKPOINT_INTERVAL
+        step_frames = islice((frame for frame in frames if isinstance(frame, StepFrame)), first_version, None)
+        weights, second_moment = self._load_first_state(next(step_frames), first_version)
+        for step, frame in enumerate(step_frames, first_version):
             next_weights = _load_weights(frame)
             if step in steps:
-                self._recompute_step(self._create_inputs(step, weights, second_moment), next_weights)
+                self._recompute_step(
+                    create_step_inputs(self._ledger, step, weights, second_moment), next_weights
+                )
             second_moment = self._advance_second_moment(step, second_moment, next_weights - weights)
             second_moment, weights = self._compare_checkpoint(frame, step + 1, second_moment), next_weights
 
-    def _create_inputs(self, step: int, weights: Vector64, second_moment: Vector64) -> StepInputs:
-        ledger = self._ledger
-        validation_set = decode_batch(ledger.assets[ledger.steps[step].validation_set])
-        skills = (skill for _, skill in ledger.select_changes(events.SkillRegistered))
-        return StepInputs(
-            manifest=ledger.creation.manifest,
-            policy=ledger.get_policy(step),
-            record=ledger.steps[step],
-            weights=weights,
-            second_moment=second_moment,
-            validation_set=validation_set,
-            validation_loss=self._model.compute_mean_loss(weights, validation_set),
-            probes={skill.name: decode_batch(ledger.assets[skill.probe]) for skill in skills},
-        )
+    def _load_first_state(self, frame: StepFrame, version: int) -> tuple[Vector64, Vector64]:
+        weights = _load_weights(frame)
+        if version and frame.checkpoint:
+            return weights, decode_checkpoint(frame.checkpoint).second_moment.astype(np.float64)
+        return weights, self._compare_checkpoint(frame, version, self._create_second_moment(weights))
 
     def _create_second_moment(self, weights: Vector64) -> Vector64:
         batch = decode_batch(self._ledger.assets[self._ledger.creation.validation_set])
@@ -139,7 +132,7 @@ class Recomputation:
 
     def _recompute_step(self, inputs: StepInputs, next_weights: Vector64) -> None:
         step, result = inputs.record.step, self.result
-        entries = self._list_entries(step)
+        entries = list_recorded_entries(self._evidence, step)
         chunks = (
             entries[start : start + ENTRIES_PER_CHUNK] for start in range(0, len(entries), ENTRIES_PER_CHUNK)
         )
@@ -171,23 +164,43 @@ class Recomputation:
         self.result.max_relative_model_error = max(self.result.max_relative_model_error, relative_error)
         if not error <= tolerance:
             self.result.violations.append(
-                f"the replay of step={inputs.record.step} is at distance={error:.3g} from the committed model; "
+                f"the replay of step={inputs.record.step} is at distance={error:.3g} from its model; "
                 f"tolerance={tolerance:.3g}"
             )
 
-    def _list_entries(self, step: int) -> list[RecordedEntry]:
-        """Return the entries whose visit completed and whose update was applied or vetoed."""
-        ledger, rows = self._ledger, self._ledger.entries[step]
-        entries = []
-        for row in rows[(rows["sample_count"] > 0) & (rows["status"] != Status.SKIPPED)]:
-            member_id, node_id = ledger.nodes[row["node_index"]]
-            rules = ledger.profiles[member_id].get(row["profile_version"], Profile()).rules
-            description = ledger.describe_entry(step, row["member_index"])
-            entries.append(RecordedEntry(description, row, rules, self._sources[node_id]))
-        return entries
+
+def create_step_inputs(
+    ledger: ExportedLedger, step: int, weights: Vector64, second_moment: Vector64
+) -> StepInputs:
+    manifest = ledger.creation.manifest
+    validation_set = decode_batch(ledger.assets[ledger.steps[step].validation_set])
+    skills = (skill for _, skill in ledger.select_changes(events.SkillRegistered))
+    return StepInputs(
+        manifest=manifest,
+        policy=ledger.get_policy(step),
+        record=ledger.steps[step],
+        weights=weights,
+        second_moment=second_moment,
+        validation_set=validation_set,
+        validation_loss=get_reference_model(manifest.model).compute_mean_loss(weights, validation_set),
+        probes={skill.name: decode_batch(ledger.assets[skill.probe]) for skill in skills},
+    )
+
+
+def list_recorded_entries(evidence: Evidence, step: int) -> list[RecordedEntry]:
+    """Return the entries whose visit completed and whose update was applied or vetoed."""
+    ledger, rows = evidence.ledger, evidence.ledger.entries[step]
+    members = {member.member_id: member for member in create_members(evidence.workload)}
+    entries = []
+    for row in rows[(rows["sample_count"] > 0) & (rows["status"] != Status.SKIPPED)]:
+        member_id, node_id = ledger.nodes[row["node_index"]]
+        rules = ledger.profiles[member_id].get(row["profile_version"], Profile()).rules
+        source = cast(SyntheticSource, members[member_id].get_node_sources()[node_id])
+        entries.append(RecordedEntry(ledger.describe_entry(step, row["member_index"]), row, rules, source))
+    return entries
 
 
 def _load_weights(frame: StepFrame) -> Vector64:
     if frame.weights is None:
-        raise InvalidInputError("the export lacks a model version; benchmarks need all versions retained")
+        raise InvalidInputError("the export lacks a model version; a benchmark must retain all versions")
     return decode_weights(frame.weights).astype(np.float64)

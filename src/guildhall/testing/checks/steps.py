@@ -8,6 +8,7 @@ import numpy as np
 from guildhall.accounting import events
 from guildhall.accounting.entries import Reason, Status
 from guildhall.testing.checks.evidence import Check, Evidence
+from guildhall.testing.checks.ledger import get_revision_order
 
 SKIP_REASONS = (Reason.ABSENT, Reason.LATE, Reason.INVALID, Reason.NO_DATA, Reason.RULE_ERROR)
 
@@ -17,7 +18,8 @@ def check_steps_form_one_chain(evidence: Evidence) -> Iterator[str]:
     for step, (parent, record) in enumerate(pairwise(ledger.records)):
         if (record.step, record.parent_hash) != (step, ledger.hashes[step]):
             yield f"the record with step={record.step} does not continue step={parent.step}"
-        if record.epoch < parent.epoch or record.begin_revision < parent.begin_revision:
+        parent_order, order = (get_revision_order(each, each.begin_revision) for each in (parent, record))
+        if record.epoch < parent.epoch or order < parent_order:
             yield f"step={record.step} has a lower epoch or begin_revision than its parent"
 
 

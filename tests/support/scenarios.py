@@ -1,0 +1,107 @@
+"""Fault scenarios on small real clusters, under training, profile edits, reads and month closes."""
+
+import asyncio
+
+from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.schemas import Step
+from guildhall.testing.driver import poll_until
+from guildhall.testing.history import Request
+from guildhall.testing.report import print_report
+from guildhall.testing.run_directory import RunDirectory
+from guildhall.testing.runner import record_local_run
+from guildhall.testing.verification import verify_run
+from guildhall.testing.workload import Cohort, RuleMix, Service, Traffic, Workload
+
+# Above 2**53, so that floating-point arithmetic anywhere in a settlement gives a wrong sum.
+REVENUE_CENTS = 2**53 + 12_345
+# Twice the time after which a silent process counts as failed.
+MIN_FAULT_SECONDS = 2.0
+SERVICE_ROLES = ("api", "worker", "orchestrator", "ledger")
+ROLES = ("agent", *SERVICE_ROLES)
+
+
+def create_test_workload(*faults, replica_count=3, **fields):
+    defaults = {
+        "seed": 1,
+        "warmup_step_count": 2,
+        "validation_sample_count": 64,
+        "policy": TrainingPolicy(target_batch_size=48),
+        "cohorts": (Cohort(member_count=6, nodes_per_member=2),),
+        "service": Service(
+            replica_count=replica_count,
+            overrides={"orchestrator": {"min_step_interval_seconds": 0.1, "min_steps_in_flight": 4}},
+        ),
+        "rules": RuleMix(
+            member_fraction=0.5,
+            probe_sample_count=16,
+            type_weights={"max_skill_gain": 4, "max_update_norm": 1, "deny_all": 1},
+            update_norm_limit=0.2,
+        ),
+        "traffic": Traffic(
+            reads_per_second=30,
+            edits_per_second=3,
+            read_weights=dict.fromkeys(Traffic().read_weights, 1.0),
+        ),
+    }
+    return Workload(faults=faults, **(defaults | fields))
+
+
+async def wait_for_recovery(driver):
+    """Wait until every process is healthy and a new step has applied or vetoed every member."""
+
+    def is_healthy(health):
+        return all(worker.is_connected for worker in health.workers) and all(
+            (replica.model_version or 0) >= version and not (replica.pause_reason or replica.pending_repair_count)
+            for replica in health.replicas
+        )
+
+    async def read_new_step():
+        request = Request("step", "auditor", number=await driver.wait_for_new_steps(1) - 1)
+        return await driver.session.fetch_response(request, Step)
+
+    version = await driver.wait_for_new_steps(1)
+    await poll_until(driver.get_health, is_healthy, "full health")
+    await poll_until(
+        read_new_step, lambda step: all(entry.status != "skipped" for entry in step.entries), "a complete step"
+    )
+
+
+async def continue_through_faults(driver):
+    """Revert each fault only after steps have committed and a month has settled in its presence."""
+    for fault in driver.workload.faults:
+        async with driver.injector.inject_fault(fault):
+            await asyncio.gather(asyncio.sleep(MIN_FAULT_SECONDS), driver.traffic.close_month(REVENUE_CENTS))
+            await driver.wait_for_new_steps(3)
+        await wait_for_recovery(driver)
+
+
+async def resume_after_faults(driver):
+    """Start a month close during each fault. Training and the close may wait until the fault is reverted."""
+    for fault in driver.workload.faults:
+        async with driver.injector.inject_fault(fault):
+            close = asyncio.create_task(driver.traffic.close_month(REVENUE_CENTS))
+            await asyncio.sleep(MIN_FAULT_SECONDS)
+        await close
+        await wait_for_recovery(driver)
+
+
+def run_verified_scenario(directory, workload, scenario):
+    """Run scenario, assert that its faults occurred and that no guarantee broke, and return the faults' effects."""
+
+    async def run_and_recover(driver):
+        await scenario(driver)
+        await wait_for_recovery(driver)
+        await driver.traffic.close_month(REVENUE_CENTS)
+
+    run = RunDirectory(directory)
+    print(f"seed={workload.seed}; history and logs are in {directory}")
+    record_local_run(workload, run, run_and_recover)
+    report = verify_run(run)
+    print_report(report)
+    faults = [impact.fault for impact in report.measurements.fault_impacts]
+    assert report.violations == {}
+    assert report.measurements.read_count and report.measurements.edit_count
+    assert report.recomputation.score_count
+    assert {fault.kind for fault in faults} == {f"{fault.kind} {fault.role}" for fault in workload.faults}
+    assert all(any(fault.effects.values()) for fault in faults), faults
+    return {fault.kind: fault.effects for fault in faults}

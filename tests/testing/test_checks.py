@@ -1,0 +1,286 @@
+"""The history checker, the audit and the recomputation detect defects introduced into a real run."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from guildhall.accounting.entries import Reason, Status
+from guildhall.accounting.events import Event, ProfileEdited
+from guildhall.accounting.months import Month, get_next_month
+from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxUpdateNorm
+from guildhall.accounting.weights import Checkpoint, decode_checkpoint, encode_checkpoint
+from guildhall.schemas import ProfileReceipt
+from guildhall.testing.checks.evidence import Evidence
+from guildhall.testing.checks.progress import Participation, find_learning_shortfalls
+from guildhall.testing.history import FaultRecord, Request
+from guildhall.testing.run_directory import RunDirectory
+from guildhall.testing.runner import record_local_run
+from guildhall.testing.verification import HISTORY_CHECKS
+from guildhall.testing.workload import RuleMix, Stragglers, Traffic
+from tests.support.scenarios import REVENUE_CENTS, create_test_workload
+from tests.support.tampering import TamperedRun
+
+# Each function that introduces a defect, with the checks that must report it.
+DEFECTS = {}
+
+
+def expect_detection(*check_names):
+    def register_defect(introduce_defect):
+        DEFECTS[introduce_defect] = set(check_names)
+        return introduce_defect
+
+    return register_defect
+
+
+@pytest.fixture(scope="module")
+def run_directory(tmp_path_factory):
+    async def train_and_settle(driver):
+        await driver.wait_for_new_steps(20)
+        await driver.traffic.close_month(REVENUE_CENTS)
+        for kind in driver.workload.traffic.read_weights:
+            await driver.session.send_request(Request(kind, "auditor", "member-000"))
+        await driver.wait_for_new_steps(60)
+
+    workload = create_test_workload(
+        stragglers=Stragglers(absent_fraction=0, delayed_fraction=0),
+        rules=RuleMix(member_fraction=0.5, probe_sample_count=16),
+        traffic=Traffic(reads_per_second=30, edits_per_second=5),
+    )
+    directory = RunDirectory(tmp_path_factory.mktemp("run"))
+    record_local_run(workload, directory, train_and_settle)
+    return directory
+
+
+def pin_rules(run, member_index, rules):
+    """Make the last step pin a new profile version with rules."""
+    run.entries["profile_version"][member_index] += 1
+    version, record = int(run.entries["profile_version"][member_index]), run.record
+    edit = ProfileEdited(run.ledger.member_ids[member_index], version, rules)
+    event = Event(record.control_sequence + 1, edit, run.step, record.begin_revision)
+    run.record = replace(record, events=(*record.events, event), control_sequence=event.sequence)
+
+
+@expect_detection("audit", "recomputation")
+def apply_update_twice(run):
+    run.weights += run.compute_member_update(run.list_applied_indexes()[0])
+
+
+@expect_detection("recomputation")
+def apply_update_twice_with_matching_fingerprint(run):
+    apply_update_twice(run)
+    run.entries["fingerprint"][run.list_applied_indexes()[0]] *= 2
+
+
+@expect_detection("check_samples_are_used_once")
+def repeat_samples_of_an_earlier_step(run):
+    run.entries["sample_start"] = 0
+
+
+@expect_detection("audit", "recomputation")
+def credit_update_without_applying_it(run):
+    run.weights -= run.compute_member_update(run.list_applied_indexes()[0])
+
+
+@expect_detection("audit", "check_only_applied_entries_have_credit", "check_skipped_entries_have_reasons")
+def credit_skipped_member(run):
+    credit_update_without_applying_it(run)
+    run.entries["status"][run.list_applied_indexes()[0]] = Status.SKIPPED
+
+
+@expect_detection("audit", "check_empty_steps_keep_the_weights")
+def apply_updates_without_crediting_them(run):
+    run.entries[["status", "reason", "score"]] = Status.SKIPPED, Reason.LATE, 0
+
+
+@expect_detection("recomputation")
+def swap_two_scores(run):
+    indexes = run.list_applied_indexes()[:2]
+    run.entries["score"][indexes] = run.entries["score"][indexes[::-1]]
+
+
+@expect_detection("recomputation")
+def apply_update_that_a_rule_rejects(run):
+    skills = [task.name for task in run.ledger.creation.manifest.model.tasks]
+    for index in run.list_applied_indexes():
+        pin_rules(run, index, tuple(map(MaxSkillGain, skills)))
+
+
+@expect_detection("recomputation")
+def veto_update_that_the_rules_pass(run):
+    index = run.list_applied_indexes()[0]
+    pin_rules(run, index, (MaxUpdateNorm(1e6),))
+    credit_update_without_applying_it(run)
+    run.entries[["status", "reason", "score"]][index] = Status.VETOED, Reason.MAX_UPDATE_NORM, 0
+    run.entries["fingerprint"][index] = 0
+
+
+@expect_detection("audit", "check_statuses_agree_with_the_rules")
+def apply_update_under_deny_all(run):
+    pin_rules(run, run.list_applied_indexes()[0], (DenyAll(),))
+
+
+@expect_detection("recomputation")
+def keep_optimizer_state_of_an_aborted_step(run):
+    frame = run.earlier_frames[8]
+    checkpoint = decode_checkpoint(frame.checkpoint)
+    decayed = Checkpoint(checkpoint.second_moment * np.float32(0.95), checkpoint.cursors)
+    run.earlier_frames[8] = replace(frame, checkpoint=encode_checkpoint(decayed))
+
+
+@expect_detection("audit", "check_steps_use_acknowledged_profiles", "check_entries_record_the_pinned_profiles", "check_old_profiles_end_within_the_in_flight_limit")
+def use_stale_profile(run):
+    run.entries["profile_version"] = 0
+
+
+@expect_detection("check_steps_use_acknowledged_profiles")
+def acknowledge_edit_before_storing_it(run):
+    edits = run.list_successes("edit")
+    last_edit = max(edits, key=lambda edit: edit.decode_response(ProfileReceipt).effective_step)
+    run.repeat_operation(last_edit, run.operations[0])
+
+
+@expect_detection("check_acknowledged_edits_are_retained")
+def lose_acknowledged_edit(run):
+    run.replace_last_response("edit", version=10_000)
+
+
+@expect_detection("check_versions_come_from_accepted_edits")
+def store_refused_edits(run):
+    for edit in [operation for operation in run.operations if operation.request.kind == "edit"]:
+        run.replace_operation(edit, status_code=409)
+
+
+@expect_detection("check_members_act_only_for_themselves")
+def accept_edit_from_another_client(run):
+    edit = run.list_successes("edit")[0]
+    run.replace_operation(edit, request=replace(edit.request, client="auditor"))
+
+
+@expect_detection("check_versions_never_decrease")
+def serve_stale_balance(run):
+    run.repeat_operation(run.list_successes("balance")[0], run.operations[-1])
+
+
+@expect_detection("check_versions_never_decrease")
+def report_committed_step_as_missing(run):
+    run.replace_operation(run.operations[-1], request=Request("step", "auditor", number=0), status_code=404)
+
+
+@expect_detection("check_profile_reads_are_current")
+def serve_stale_profiles(run):
+    for read in run.list_successes("profile"):
+        run.repeat_operation(read, run.operations[-1])
+
+
+@expect_detection("check_observed_steps_are_retained")
+def lose_committed_step(run):
+    run.replace_last_response("status", model_version=run.step + 2)
+
+
+@expect_detection("audit", "check_steps_form_one_chain")
+def fork_the_chain(run):
+    run.record = replace(run.record, parent_hash=run.ledger.hashes[run.step - 1])
+
+
+@expect_detection("audit", "check_each_enrolled_member_has_one_entry")
+def omit_an_entry(run):
+    run.entries = run.entries[1:]
+
+
+@expect_detection("audit", "check_steps_use_the_pinned_validation_set")
+def score_on_another_validation_set(run):
+    run.record = replace(run.record, validation_set=min(run.ledger.assets.keys() - {run.record.validation_set}))
+
+
+@expect_detection(
+    "check_models_match_the_ledger",
+    "check_steps_match_the_ledger",
+    "check_entry_pages_match_the_ledger",
+    "check_balances_match_a_committed_prefix",
+    "check_profile_versions_are_immutable",
+)
+def serve_speculative_state(run):
+    run.replace_last_response("model", sha256="0" * 64)
+    run.replace_last_response("step", entries=[])
+    run.replace_last_response("entries", entries=[])
+    run.replace_last_response("balance", credit=1)
+    run.replace_last_response("profile", rules=[{"type": "deny_all"}])
+
+
+@expect_detection("check_servers_have_no_internal_errors")
+def fail_with_an_internal_error(run):
+    run.replace_operation(run.operations[-1], status_code=500)
+
+
+@expect_detection("audit", "check_each_month_has_one_settlement")
+def store_second_settlement(run):
+    run.settlements *= 2
+
+
+@expect_detection("check_each_month_has_one_settlement")
+def return_second_settlement(run):
+    run.replace_last_response("settle", revenue_cents=REVENUE_CENTS + 1)
+
+
+@expect_detection("audit", "check_amounts_follow_from_the_entries", "check_payouts_are_unique_and_exact")
+def move_one_cent(run):
+    amounts = run.settlements[0].settlement.amounts
+    lowest_id, *_, highest_id = sorted(amounts, key=amounts.get)
+    amounts[highest_id] -= 1
+    amounts[lowest_id] += 1
+
+
+@expect_detection("audit", "check_months_partition_the_steps")
+def leave_a_step_between_months(run):
+    run.months[-1] = replace(run.months[-1], start_step=run.months[-1].start_step + 1)
+
+
+@expect_detection("check_months_end_only_when_due")
+def close_the_following_month(run):
+    last = run.months.pop()
+    run.months += [replace(last, end_step=run.step), Month(get_next_month(last.month), run.step)]
+
+
+@expect_detection("check_closes_take_effect_in_real_time")
+def report_closed_month_as_open(run):
+    run.replace_last_response("status", open_month=run.months[0].month)
+
+
+@expect_detection("check_open_months_refuse_payouts")
+def pay_during_the_open_month(run):
+    run.repeat_operation(run.list_successes("payout")[0], run.operations[0])
+
+
+def test_unmodified_run_has_no_violation(run_directory):
+    assert TamperedRun(run_directory).find_violations() == {}
+
+
+@pytest.mark.parametrize("introduce_defect", DEFECTS)
+def test_defect_is_detected(run_directory, introduce_defect):
+    run = TamperedRun(run_directory)
+    introduce_defect(run)
+    assert DEFECTS[introduce_defect] <= run.find_violations().keys()
+
+
+def test_every_check_has_a_defect():
+    assert {check.__name__ for check in HISTORY_CHECKS} <= set.union(*DEFECTS.values())
+
+
+def test_skipping_a_member_is_a_shortfall_only_while_it_is_healthy(run_directory):
+    evidence = Evidence.load(run_directory)
+    evidence.ledger.entries["status"][:, 0] = Status.SKIPPED
+    participation = Participation(evidence)
+    assert not len(participation.counted_steps)
+    assert "member_id=member-000 took part in 0.0% of steps" in participation.find_shortfalls()
+
+    targets = "member-000-node-0", "member-000-node-1"
+    evidence.faults.append(FaultRecord(kind="kill agent", targets=targets, start_time=0, end_time=np.inf))
+    participation = Participation(evidence)
+    assert len(participation.counted_steps)
+    assert not any("member-000" in shortfall for shortfall in participation.find_shortfalls())
+
+
+def test_rising_loss_is_a_shortfall(run_directory):
+    evidence = Evidence.load(run_directory)
+    evidence.ledger.records[-1] = replace(evidence.ledger.records[-1], validation_loss=2.0)
+    assert "to 2.0000" in next(find_learning_shortfalls(evidence))
