@@ -27,6 +27,7 @@ FOREIGN = create_report(99, ledger_id=8)
         (3, [LOST, LONG, SHORT], "b"),
         (3, [LONG, LONG, create_report(6, generation=2)], "c"),
         (3, [LONG_BUT_FULL, SHORT, LONG], "c"),
+        (3, [Report(LONG.position, revision_sum=8), Report(LONG.position, revision_sum=9), SHORT], "b"),
         (3, [FOREIGN, LONG, SHORT], "b"),
         (3, [BOOTSTRAP, BOOTSTRAP, SHORT], "c"),
         (3, [BOOTSTRAP] * 3, "a"),

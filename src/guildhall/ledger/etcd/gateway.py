@@ -121,16 +121,15 @@ class Gateway:
             response.succeeded, response.header.revision, {value.key: value for value in values}
         )
 
-    async def verify_page(self, start_key: bytes) -> bytes:
+    async def read_local_page(self, start_key: bytes) -> tuple[list[KeyValue], bytes]:
         """Read a page of the member's own values. Raises IntegrityError if one is corrupt.
 
-        Returns the start_key of the next page, which is FIRST_KEY after the last page.
+        Also returns the start_key of the next page, which is FIRST_KEY after the last page.
         """
         body = {"key": start_key, "range_end": b"\0", "limit": SCAN_PAGE_KEY_COUNT, "serializable": True}
         page = await self.post_request("kv/range", body, _RangeResponse)
-        for stored in page.kvs:
-            _decode_value(stored)
-        return page.kvs[-1].key + b"\0" if page.more else FIRST_KEY
+        next_key = page.kvs[-1].key + b"\0" if page.more else FIRST_KEY
+        return [_decode_value(stored) for stored in page.kvs], next_key
 
 
 def _decode_value(stored: _StoredValue) -> KeyValue:

@@ -51,10 +51,8 @@ class MemberRunner:
         try:
             await self._run_on_disk(self._storage.prepare_generation, task.round_id.generation)
             # Without a snapshot, a seed rebuilds the database from the checksummed log alone.
-            if log and log.snapshot_files and not await self._is_database_intact(log):
-                # This raises if the check failed because the disk filled up meanwhile.
-                await self._run_on_disk(self._storage.prepare_generation, task.round_id.generation)
-                return Report(None)
+            if log and log.snapshot_files:
+                return await self._inspect_database(log, task.round_id.generation)
         except (OSError, UnavailableError) as error:
             return Report(position, storage_error=str(error))
         return Report(position)
@@ -91,14 +89,15 @@ class MemberRunner:
                     has_committed.set()
                 await process.monitor_exit(PROBE_INTERVAL_SECONDS if is_committed else PROBE_RETRY_SECONDS)
 
-    async def _is_database_intact(self, log: RaftLog) -> bool:
+    async def _inspect_database(self, log: RaftLog, generation: int) -> Report:
         directory = await self._run_on_disk(self._storage.create_scratch_directory, isolate_log(log))
         try:
-            await verify_database(self._binary, directory)
+            return Report(log.position, revision_sum=await verify_database(self._binary, directory))
         except IntegrityError as error:
+            # This raises OSError if the check failed because the disk filled up meanwhile.
+            await self._run_on_disk(self._storage.prepare_generation, generation)
             logger.error("the etcd database is corrupt: %s", error)
-            return False
-        return True
+            return Report(None)
 
     def _create_directory(self, task: RunMember) -> Path:
         self._storage.prepare_generation(split_cluster_id(task.cluster_id)[1])
@@ -132,7 +131,7 @@ class MemberRunner:
         start_key = FIRST_KEY
         while True:
             try:
-                start_key = await gateway.verify_page(start_key)
+                _, start_key = await gateway.read_local_page(start_key)
                 is_writable = await resolve_space_alarm(gateway, QUOTA_BYTES)
                 self.pause_reason = (
                     None if is_writable else f"the keys in etcd exceed quota_bytes={QUOTA_BYTES}"

@@ -22,6 +22,9 @@ class Report(Struct, frozen=True):
     position: LogPosition | None
     # None if the round's generation is durably promised and the replica can run a new member.
     storage_error: str | None = None
+    # The sum of all keys' mod_revision, or None if the log alone determines the database. Corruption that
+    # hides a record passes the checksums, but lowers this sum below that of an intact copy at position.
+    revision_sum: int | None = None
 
 
 class Phase(Enum):

@@ -1,5 +1,6 @@
 """The coordinator's side of a recovery round, without I/O. docs/recovery.md has the safety argument."""
 
+import math
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 
@@ -63,7 +64,11 @@ def choose_seed(topology: Topology, reports: Mapping[str, Report]) -> tuple[str,
     if not seed_names or len(reports) - len(errors) < topology.quorum_size:
         causes = _join_names(f"{name} ({error})" for name, error in errors.items())
         raise RecoveryBlockedError(f"recovery needs working storage on {causes}")
-    return min(seed_names), last_position
+    return max(sorted(seed_names), key=lambda name: _get_completeness(reports[name])), last_position
+
+
+def _get_completeness(report: Report) -> float:
+    return math.inf if report.revision_sum is None else report.revision_sum
 
 
 def _get_comparable_positions(reports: Mapping[str, Report]) -> dict[str, LogPosition]:

@@ -34,8 +34,8 @@ def isolate_log(log: RaftLog) -> RaftLog:
     return replace_members(log, cluster_id, member_id, {member_id: PEER_URL})
 
 
-async def verify_database(binary: Path, scratch_directory: Path) -> None:
-    """Run etcd on an isolated copy in scratch_directory, and read every value.
+async def verify_database(binary: Path, scratch_directory: Path) -> int:
+    """Run etcd on an isolated copy in scratch_directory, read every value and return Report.revision_sum.
 
     Raises IntegrityError if etcd cannot load the copy or a checksum differs, and UnavailableError if the
     check ends without a result.
@@ -49,7 +49,9 @@ async def verify_database(binary: Path, scratch_directory: Path) -> None:
                 run_etcd(binary, scratch_directory, ISOLATED_OPTIONS, socket_directory) as process,
                 asyncio.timeout(TIMEOUT_SECONDS),
             ):
-                await _verify_when_ready(Gateway(session, "http://localhost", TIMEOUT_SECONDS), process)
+                return await _verify_when_ready(
+                    Gateway(session, "http://localhost", TIMEOUT_SECONDS), process
+                )
     except EtcdExitedError as error:
         if error.exit_status < 0:
             raise
@@ -58,11 +60,13 @@ async def verify_database(binary: Path, scratch_directory: Path) -> None:
         raise UnavailableError(f"the database check exceeded timeout_seconds={TIMEOUT_SECONDS}") from None
 
 
-async def _verify_when_ready(gateway: Gateway, process: EtcdProcess) -> None:
-    start_key = FIRST_KEY
+async def _verify_when_ready(gateway: Gateway, process: EtcdProcess) -> int:
+    start_key, revision_sum = FIRST_KEY, 0
     while True:
         try:
-            if (start_key := await gateway.verify_page(start_key)) == FIRST_KEY:
-                return
+            values, start_key = await gateway.read_local_page(start_key)
+            revision_sum += sum(value.mod_revision for value in values)
+            if start_key == FIRST_KEY:
+                return revision_sum
         except UnavailableError:
             await process.monitor_exit(POLL_INTERVAL_SECONDS)
