@@ -1,0 +1,34 @@
+"""guildhall entry: verify a committed entry from the member's own data."""
+
+from typing import Annotated
+
+import typer
+
+from guildhall.cli.checks import AgentConfigFiles, report_checks
+from guildhall.cli.connection import MemberOption, pass_client, resolve_member_id
+from guildhall.cli.options import JsonOption
+from guildhall.client import Client
+from guildhall.config import AgentConfig, load_config
+
+# The callback keeps Typer from collapsing a group that has one command.
+app = typer.Typer(
+    add_completion=False, no_args_is_help=True, callback=lambda: None, help="Verify a committed entry."
+)
+
+
+@app.command("verify")
+@pass_client
+def verify_entry(
+    client: Client,
+    step: Annotated[int, typer.Argument(min=0, help="From `guildhall step entries`.")],
+    config_files: AgentConfigFiles,
+    member_id: MemberOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Recompute the member's update in a step, and compare its fingerprint and verdict with the ledger."""
+    configs = [load_config(path, AgentConfig) for path in config_files]
+    member_id = resolve_member_id(client, member_id)
+    # Imported here, so that other commands do not load PyTorch.
+    from guildhall.member import verification
+
+    report_checks(verification.verify_entry(client, member_id, step, configs), as_json)

@@ -1,0 +1,84 @@
+"""guildhall node: enroll, check, renew and revoke a member's nodes."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from guildhall.cli.checks import report_checks
+from guildhall.cli.connection import MemberOption, pass_client, resolve_member_id
+from guildhall.cli.member import show_member
+from guildhall.cli.options import JsonOption, YesOption
+from guildhall.client import Client
+from guildhall.config import AgentConfig, load_config
+from guildhall.member import enrollment
+
+app = typer.Typer(add_completion=False, no_args_is_help=True, help="Enroll, check, renew and revoke nodes.")
+
+ConfigOption = Annotated[Path, typer.Option("--config", help="The node's agent configuration.")]
+
+app.command("list")(show_member)
+
+
+@app.command("enroll")
+@pass_client
+def enroll_node(
+    client: Client,
+    node_id: Annotated[str, typer.Argument(help="A name that is unique among the member's nodes.")],
+    output_directory: Annotated[Path, typer.Argument(help="An absent or empty directory.")],
+    data_files: Annotated[list[Path], typer.Argument(help="JSON Lines, CSV or Parquet files.")],
+    data_directory: Annotated[
+        Path | None, typer.Option(help="Where the agent indexes the files.", show_default="in OUTPUT_DIRECTORY")
+    ] = None,
+    model_factory: Annotated[
+        str | None, typer.Option(help="The cooperative's custom factory, which the agent may then import.")
+    ] = None,
+    replace_existing: Annotated[
+        bool, typer.Option("--replace-existing", help="Take over NODE_ID and invalidate its certificates.")
+    ] = False,
+) -> None:
+    """Create a node's key, certificate and agent configuration. Consumes an enrollment token."""
+    config_path = enrollment.enroll_node(
+        client,
+        node_id,
+        output_directory,
+        data_files,
+        data_directory=data_directory,
+        model_factory=model_factory,
+        replace_existing=replace_existing,
+    )
+    print(f"Enrolled {node_id}. Check it with: guildhall node preflight --config {config_path}")
+
+
+@app.command("preflight")
+def check_node(config_file: ConfigOption, as_json: JsonOption = False) -> None:
+    """Check certificate, tokenizer, model, disclosure, workers and data. Safe beside a running agent."""
+    config = load_config(config_file, AgentConfig)
+    # Imported here, so that other commands do not load PyTorch.
+    from guildhall.member.preflight import run_preflight
+
+    report_checks(run_preflight(config), as_json)
+
+
+@app.command("renew")
+@pass_client
+def renew_node(client: Client, config_file: ConfigOption) -> None:
+    """Replace a node's key and certificate. With an enrollment token, this also restores a revoked node."""
+    node = enrollment.renew_node(client, load_config(config_file, AgentConfig))
+    print(f"Renewed {node.node_id} until {node.expiry_time:%Y-%m-%d}. Its agent needs no restart.")
+
+
+@app.command("revoke")
+@pass_client
+def revoke_node(
+    client: Client,
+    node_id: Annotated[str, typer.Argument(help="From `guildhall node list`.")],
+    member_id: MemberOption = None,
+    is_confirmed: YesOption = False,
+) -> None:
+    """Invalidate all certificates of a node. Workers disconnect its agent."""
+    member_id = resolve_member_id(client, member_id)
+    if not is_confirmed:
+        typer.confirm(f"Revoke {node_id} of {member_id}? Later steps will not visit it.", abort=True)
+    client.revoke_node(member_id, node_id)
+    print(f"Revoked {node_id}. To restore it, run `guildhall node renew` with an enrollment token.")

@@ -1,0 +1,57 @@
+"""guildhall skill: register and list the probes that rules name."""
+
+from pathlib import Path
+from typing import Annotated
+
+import rich
+import typer
+from rich.table import Column, Table
+
+from guildhall.cli.connection import pass_client
+from guildhall.cli.options import JsonOption, print_json
+from guildhall.client import Client
+from guildhall.member.skills import read_probe
+from guildhall.schemas import RECOMMENDED_PROBE_SAMPLES
+
+app = typer.Typer(add_completion=False, no_args_is_help=True, help="Register and list skills.")
+
+
+@app.command("register")
+@pass_client
+def register_skill(
+    client: Client,
+    name: Annotated[str, typer.Argument(help="Unique in the cooperative, and permanent.")],
+    examples_file: Annotated[Path, typer.Argument(help="JSON Lines, CSV or Parquet with text, task, label.")],
+    allow_small_probe: Annotated[
+        bool, typer.Option("--allow-small-probe", help=f"Accept fewer than {RECOMMENDED_PROBE_SAMPLES} examples.")
+    ] = False,
+) -> None:
+    """Register a skill. The text of the examples is sent to the service."""
+    examples, duplicate_count = read_probe(examples_file, client.get_cooperative().manifest.model)
+    if duplicate_count:
+        print(f"Omitted {duplicate_count:,} duplicate examples.")
+    if len(examples) < RECOMMENDED_PROBE_SAMPLES and not allow_small_probe:
+        allow_small_probe = typer.confirm(
+            f"The probe has {len(examples)} examples. With fewer than {RECOMMENDED_PROBE_SAMPLES}, many "
+            "updates that raise the skill can pass. Register it anyway (--allow-small-probe)?",
+            abort=True,
+        )
+    skill = client.register_skill(name, examples, allow_small_probe)
+    print(f"Registered {skill.name} with {skill.sample_count:,} samples and SHA-256 {skill.probe}.")
+
+
+@app.command("list")
+@pass_client
+def list_skills(client: Client, as_json: JsonOption = False) -> None:
+    """List the skills. A member sees its own and the operator's."""
+    skills = client.list_skills()
+    if as_json:
+        print_json(skills)
+        return
+    table = Table(
+        Column("Skill", overflow="fold"), Column("Owner", overflow="fold"), Column("Samples", justify="right"), ""
+    )
+    for skill in skills:
+        note = "small probe" if skill.sample_count < RECOMMENDED_PROBE_SAMPLES else ""
+        table.add_row(skill.name, skill.owner_id or "(operator)", f"{skill.sample_count:,}", note)
+    rich.print(table)

@@ -1,0 +1,61 @@
+"""A node's private key and certificate on disk."""
+
+import os
+from dataclasses import dataclass
+from datetime import datetime
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.x509.oid import NameOID
+
+from guildhall.config import TlsConfig
+from guildhall.durable_files import write_file_atomically
+from guildhall.errors import InvalidInputError, PermissionDeniedError
+from guildhall.transport.tls import format_serial
+
+KEY_FILE_MODE = 0o600
+
+
+@dataclass(frozen=True)
+class NodeIdentity:
+    member_id: str
+    node_id: str
+    serial: str
+    expiry_time: datetime
+
+
+def read_identity(certificate_file: Path) -> NodeIdentity:
+    try:
+        certificate = x509.load_pem_x509_certificate(certificate_file.read_bytes())
+        [member_id] = certificate.subject.get_attributes_for_oid(NameOID.ORGANIZATION_NAME)
+        [node_id] = certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)
+    except OSError as error:
+        raise InvalidInputError(f"cannot read certificate_file={certificate_file}: {error.strerror}") from error
+    except ValueError as error:
+        raise InvalidInputError(f"certificate_file={certificate_file} has no node certificate") from error
+    serial = format_serial(certificate.serial_number)
+    return NodeIdentity(str(member_id.value), str(node_id.value), serial, certificate.not_valid_after_utc)
+
+
+def require_writable_credentials(tls: TlsConfig) -> None:
+    for path in tls.key_file, tls.certificate_file:
+        if not os.access(directory := path.resolve(strict=True).parent, os.W_OK):
+            raise PermissionDeniedError(f"cannot replace {path}: directory={directory} is not writable")
+
+
+def replace_credentials(tls: TlsConfig, key_pem: str, certificate_pem: str) -> None:
+    """Replace the existing files of tls.
+
+    An enrolled node has both values in one file, so the replacement is atomic. With two files, an
+    interruption leaves the old certificate_file, from which the renewal can be repeated.
+    """
+    _replace_file(tls.key_file, key_pem + certificate_pem)
+    if not tls.certificate_file.samefile(tls.key_file):
+        _replace_file(tls.certificate_file, certificate_pem)
+
+
+def _replace_file(path: Path, text: str) -> None:
+    """Preserve the owner, so that the agent can still read a file that root replaced."""
+    owner_id = path.stat().st_uid
+    write_file_atomically(path.resolve(), text.encode(), KEY_FILE_MODE)
+    os.chown(path, owner_id, -1)

@@ -1,0 +1,112 @@
+"""Obtains a node's certificates. Private keys are generated here, and only public keys are sent."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+from guildhall.accounting.manifest import ModelSpec
+from guildhall.client import Client
+from guildhall.cluster.layout import create_output_directory
+from guildhall.config import AgentConfig, FileSource, TlsConfig, load_config, write_config
+from guildhall.durable_files import write_file_atomically
+from guildhall.errors import InvalidInputError, PermissionDeniedError
+from guildhall.member.credentials import (
+    KEY_FILE_MODE,
+    NodeIdentity,
+    read_identity,
+    replace_credentials,
+    require_writable_credentials,
+)
+from guildhall.transport.certificates import create_key_and_request
+
+CONFIG_FILE = Path("agent.toml")
+CA_FILE = Path("service-ca.crt")
+CREDENTIALS_FILE = Path("node.pem")
+DEFAULT_DATA_DIRECTORY = Path("index")
+
+
+def enroll_node(
+    client: Client,
+    node_id: str,
+    output_directory: Path,
+    data_files: Sequence[Path],
+    *,
+    data_directory: Path | None = None,
+    model_factory: str | None = None,
+    replace_existing: bool = False,
+) -> Path:
+    """Consume the client's enrollment token, and return the agent configuration in output_directory.
+
+    output_directory must be absent or empty, and is empty after a failure. The request that consumes the
+    token comes last, after every file has been created. model_factory must repeat the cooperative's factory
+    if that is a custom one. replace_existing allows taking over a node_id that has a valid certificate.
+    """
+    token = client.get_identity()
+    if token.role != "enrollment" or token.member_id is None:
+        raise PermissionDeniedError(
+            f"the token has role={token.role}; create one with `guildhall token issue enrollment`"
+        )
+    cooperative = client.get_cooperative()
+    _require_trusted_factory(cooperative.manifest.model, model_factory)
+    config = AgentConfig(
+        name=node_id,
+        tls=TlsConfig(ca_file=CA_FILE, certificate_file=CREDENTIALS_FILE, key_file=CREDENTIALS_FILE),
+        workers=cooperative.workers,
+        model=cooperative.manifest.model,
+        data=_create_source(data_files),
+        data_directory=data_directory.absolute() if data_directory else DEFAULT_DATA_DIRECTORY,
+    )
+    config_path = output_directory / CONFIG_FILE
+    key_pem, csr_pem = create_key_and_request()
+    with create_output_directory(output_directory):
+        write_config(config_path, config)
+        config = load_config(config_path, AgentConfig)
+        config.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        write_file_atomically(config.tls.ca_file, client.ca_file.read_bytes())
+        write_file_atomically(config.tls.key_file, key_pem.encode(), KEY_FILE_MODE)
+        certificate = client.enroll_node(token.member_id, node_id, csr_pem, replace_existing)
+        replace_credentials(config.tls, key_pem, certificate.certificate_pem)
+    return config_path
+
+
+def renew_node(client: Client, config: AgentConfig) -> NodeIdentity:
+    """Replace the node's key and certificate. A running agent uses them from its next connection on.
+
+    With a member token, the previous certificate stays valid until the next renewal. An enrollment token
+    invalidates it at once, and also restores a revoked node.
+    """
+    node, token = read_identity(config.tls.certificate_file), client.get_identity()
+    if token.member_id != node.member_id:
+        raise PermissionDeniedError(
+            f"node_id={node.node_id!r} needs a member or enrollment token of member_id={node.member_id!r}; "
+            f"this token has role={token.role} and member_id={token.member_id!r}"
+        )
+    require_writable_credentials(config.tls)
+    key_pem, csr_pem = create_key_and_request()
+    if token.role == "enrollment":
+        certificate = client.enroll_node(node.member_id, node.node_id, csr_pem, replace_existing=True)
+    else:
+        certificate = client.renew_certificate(node.member_id, node.node_id, csr_pem, node.serial)
+    replace_credentials(config.tls, key_pem, certificate.certificate_pem)
+    return read_identity(config.tls.certificate_file)
+
+
+def _require_trusted_factory(spec: ModelSpec, model_factory: str | None) -> None:
+    """The agent imports the module of a factory with a colon, so the service alone must not choose it."""
+    if model_factory not in (None, spec.factory):
+        raise InvalidInputError(
+            f"model_factory={model_factory!r} differs from the cooperative's factory={spec.factory!r}"
+        )
+    if model_factory is None and ":" in spec.factory:
+        raise PermissionDeniedError(
+            f"the cooperative uses the custom model factory={spec.factory!r}, which would run with access to "
+            "this node's data; review and install that code, then repeat its name with --model-factory"
+        )
+
+
+def _create_source(data_files: Sequence[Path]) -> FileSource:
+    if not data_files:
+        raise InvalidInputError("data_files is empty; expected at least one JSON Lines, CSV or Parquet file")
+    for path in data_files:
+        if not path.is_file():
+            raise InvalidInputError(f"data_file={path} does not exist or is not a file")
+    return FileSource(paths=tuple(path.absolute() for path in data_files))

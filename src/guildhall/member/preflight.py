@@ -1,0 +1,129 @@
+"""Checks that an agent configuration can train, without affecting an agent that already runs with it."""
+
+import asyncio
+import contextlib
+import stat
+from collections.abc import Callable, Iterator
+from datetime import UTC, datetime, timedelta
+
+from guildhall.agent.handshake import CONNECT_TIMEOUT_SECONDS, connect_to_worker, receive_request
+from guildhall.config import AgentConfig, Endpoint, FileSource, TlsConfig
+from guildhall.data.examples import stream_examples
+from guildhall.data.tokenizer import load_tokenizer
+from guildhall.errors import GuildhallError, InvalidInputError, UnavailableError
+from guildhall.member.checks import Check
+from guildhall.member.credentials import read_identity
+from guildhall.member.node_data import open_node_dataset
+from guildhall.models.disclosure import check_disclosure
+from guildhall.models.factory import build_model
+from guildhall.transport.agent_messages import Hello
+from guildhall.transport.connection import PROTOCOL_VERSION, Connection, ConnectionClosedError, ProtocolError
+from guildhall.transport.tls import create_tls_context
+
+MIN_REMAINING_VALIDITY = timedelta(days=30)
+
+
+def run_preflight(config: AgentConfig) -> Iterator[Check]:
+    """Yield each result when it is known. The data check is last, because it reads every new file in full."""
+    yield _run_check("certificate", _check_certificate, config)
+    yield _run_check("tokenizer", _check_tokenizer, config)
+    yield (model_check := _run_check("model", _check_model, config))
+    if model_check.status == "ok":
+        yield _run_check("disclosure", _check_disclosure, config)
+        worker_checks = asyncio.run(_check_workers(config, build_model(config.model).digest))
+    else:
+        yield Check("disclosure", "skipped", "requires the model")
+        worker_checks = asyncio.run(_check_workers(config, model_digest=""))
+    yield from worker_checks
+    is_model_accepted = any(check.status == "ok" for check in worker_checks)
+    yield _run_check("data", _index_data if is_model_accepted else _validate_data, config)
+
+
+def _run_check(name: str, check: Callable[[AgentConfig], str], config: AgentConfig) -> Check:
+    try:
+        return Check(name, "ok", check(config))
+    except (GuildhallError, OSError) as error:
+        return Check(name, "failed", str(error))
+
+
+def _check_certificate(config: AgentConfig) -> str:
+    node = read_identity(config.tls.certificate_file)
+    create_tls_context(config.tls, is_server=False)
+    if node.node_id != config.name:
+        raise InvalidInputError(f"name={config.name!r} differs from the certificate's node_id={node.node_id!r}")
+    if (mode := stat.S_IMODE(config.tls.key_file.stat().st_mode)) & (stat.S_IRWXG | stat.S_IRWXO):
+        raise InvalidInputError(f"key_file={config.tls.key_file} has mode={mode:04o}; expected 0600")
+    validity = f"valid until {node.expiry_time:%Y-%m-%d}"
+    if node.expiry_time - datetime.now(UTC) < MIN_REMAINING_VALIDITY:
+        raise InvalidInputError(f"the certificate is only {validity}; run `guildhall node renew`")
+    return f"member_id={node.member_id}, node_id={node.node_id}, {validity}"
+
+
+def _check_tokenizer(config: AgentConfig) -> str:
+    return f"{config.model.tokenizer}, digest={load_tokenizer(config.model).digest}"
+
+
+def _check_model(config: AgentConfig) -> str:
+    return f"{config.model.factory}, digest={build_model(config.model).digest}"
+
+
+def _check_disclosure(config: AgentConfig) -> str:
+    model = build_model(config.model)
+    settings = {
+        "allow_token_activations": config.allow_token_activations,
+        "allow_embedding_gradients": config.allow_embedding_gradients,
+    }
+    check_disclosure(model, **settings)
+    summary = (
+        f"sends a task, a label and activations of shape {list(model.cut_shape)} per sample, "
+        f"and {model.encoder_parameter_count:,} gradient values per visit"
+    )
+    warnings = [f"{name}=true can reveal the text" for name, is_enabled in settings.items() if is_enabled]
+    return "; ".join([summary, *warnings])
+
+
+def _index_data(config: AgentConfig) -> str:
+    dataset = open_node_dataset(config)
+    return f"{dataset.sample_count:,} samples, digest={dataset.digest}"
+
+
+def _validate_data(config: AgentConfig) -> str:
+    """Write no index: under a wrong model it would replace the one that a running agent reads."""
+    if not isinstance(config.data, FileSource):
+        return _index_data(config)
+    sample_count = sum(1 for path in config.data.paths for _ in stream_examples(path, config.model))
+    return f"{sample_count:,} samples; not indexed, because no worker confirmed the model"
+
+
+async def _check_workers(config: AgentConfig, model_digest: str) -> list[Check]:
+    """With an empty model_digest, only the connection and the worker's certificate are checked."""
+    hello = Hello(model_digest, sample_count=0, dataset_digest="", is_preflight=True)
+    return await asyncio.gather(*(_check_worker(worker, config.tls, hello) for worker in config.workers))
+
+
+async def _check_worker(worker: Endpoint, tls: TlsConfig, hello: Hello) -> Check:
+    address = f"{worker.host}:{worker.port}"
+    try:
+        with contextlib.closing(await connect_to_worker(worker, tls, hello)) as connection:
+            if not hello.model_digest:
+                return Check(worker.name, "skipped", f"{address} is reachable; the rest requires the model")
+            await _receive_acceptance(connection)
+    except GuildhallError as error:
+        return Check(worker.name, "failed", str(error))
+    detail = f"{address} accepts the certificate, protocol_version={PROTOCOL_VERSION}, model and tokenizer"
+    return Check(worker.name, "ok", detail)
+
+
+async def _receive_acceptance(connection: Connection) -> None:
+    try:
+        await asyncio.wait_for(receive_request(connection), CONNECT_TIMEOUT_SECONDS)
+    except TimeoutError as error:
+        raise UnavailableError(f"no answer within timeout_seconds={CONNECT_TIMEOUT_SECONDS}") from error
+    except ProtocolError:
+        raise
+    except ConnectionClosedError as error:
+        # In TLS 1.3, a client completes the handshake before the server has verified its certificate.
+        raise UnavailableError(
+            f"{error}; the certificate may be expired or from another cooperative, "
+            f"or the worker may not support protocol_version={PROTOCOL_VERSION}"
+        ) from error

@@ -1,0 +1,81 @@
+"""What a draft profile would have vetoed and cost in a member's recent steps."""
+
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from guildhall.accounting.entries import Status
+from guildhall.client import Client
+from guildhall.config import AgentConfig
+from guildhall.data.sources import DatasetChangedError
+from guildhall.errors import ExpiredError
+from guildhall.learning.verdict import Verdict
+from guildhall.member.profile_edits import validate_draft
+from guildhall.member.profile_file import ProfileDraft
+from guildhall.member.recomputation import MissingNodeError, UpdateRecomputer
+from guildhall.schemas import Entry
+
+
+@dataclass(kw_only=True)
+class Preview:
+    """Covers the member's entries in [start_step, end_step). Credit is a net score, in units of 1e-9 loss."""
+
+    start_step: int
+    end_step: int
+    evaluated_count: int = 0
+    # Updates that the draft withholds, in total and by the first rule that rejects or cannot be evaluated.
+    vetoed_count: int = 0
+    vetoed_counts_by_rule: list[int]
+    # What the evaluated updates earned, and what those among them earned that the draft withholds.
+    earned_credit: int = 0
+    forgone_credit: int = 0
+    # Updates that were vetoed and pass the draft. They were never scored, so their credit is unknown.
+    unscored_count: int = 0
+    # Entries that could not be evaluated, by cause.
+    missing_node_counts: Counter[str] = field(default_factory=Counter)
+    no_update_count: int = 0
+    changed_data_count: int = 0
+    expired_count: int = 0
+
+    @property
+    def veto_rate(self) -> float | None:
+        return self.vetoed_count / self.evaluated_count if self.evaluated_count else None
+
+    def record_verdict(self, entry: Entry, verdict: Verdict) -> None:
+        self.evaluated_count += 1
+        self.earned_credit += entry.score
+        if verdict.status != Status.APPLIED:
+            self.vetoed_count += 1
+            self.vetoed_counts_by_rule[verdict.rule_index] += 1
+            self.forgone_credit += entry.score
+        elif entry.status == "vetoed":
+            self.unscored_count += 1
+
+
+def preview_draft(
+    client: Client, draft: ProfileDraft, configs: Sequence[AgentConfig], step_count: int
+) -> Preview:
+    """Evaluate draft on the member's updates in the latest step_count steps. The draft is not sent anywhere.
+
+    Each update is evaluated at its committed parent model, which the draft's vetoes would have changed.
+    """
+    validate_draft(client, draft)
+    recomputer = UpdateRecomputer(client, draft.member_id, configs)
+    end_step = client.get_status().model_version
+    start_step = max(0, end_step - step_count)
+    preview = Preview(start_step=start_step, end_step=end_step, vetoed_counts_by_rule=[0] * len(draft.rules))
+    for entry in client.iterate_entries(draft.member_id, start_step, end_step):
+        if entry.status == "skipped" or not entry.path:
+            preview.no_update_count += 1
+            continue
+        try:
+            recomputed = recomputer.recompute_update(entry)
+        except MissingNodeError:
+            preview.missing_node_counts[entry.path[0].node_id] += 1
+        except DatasetChangedError:
+            preview.changed_data_count += 1
+        except ExpiredError:
+            preview.expired_count += 1
+        else:
+            preview.record_verdict(entry, recomputer.evaluate_rules(recomputed, draft.rules))
+    return preview

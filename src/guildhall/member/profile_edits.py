@@ -1,0 +1,127 @@
+"""Submits a draft profile, and waits until it governs every step in flight."""
+
+import time
+from collections.abc import Sequence
+
+import msgspec
+
+from guildhall.accounting.control import ControlState, validate_rules
+from guildhall.accounting.events import SkillRegistered
+from guildhall.accounting.profiles import MaxSkillGain, MaxSkillLoss, Profile, Rule, Rules
+from guildhall.client import Client
+from guildhall.errors import ConflictError, InvalidInputError, UnavailableError
+from guildhall.member.profile_file import ProfileDraft
+
+POLL_INTERVAL_SECONDS = 0.1
+DEFAULT_TIMEOUT_SECONDS = 600.0
+
+
+class Receipt(msgspec.Struct, frozen=True, kw_only=True):
+    """A profile version as the ledger holds it. probes has the SHA-256 of each named skill's probe."""
+
+    cooperative: str
+    member_id: str
+    version: int
+    effective_step: int
+    rules: Rules
+    probes: dict[str, str]
+
+
+def describe_rule(rule: Rule) -> str:
+    """Return text such as "max_skill_gain skill=pricing limit=0.0"."""
+    fields = msgspec.to_builtins(rule)
+    return " ".join([fields.pop("type"), *(f"{name}={value}" for name, value in fields.items())])
+
+
+def get_skill_names(rules: Sequence[Rule]) -> set[str]:
+    return {rule.skill for rule in rules if isinstance(rule, MaxSkillGain | MaxSkillLoss)}
+
+
+def create_draft(client: Client, member_id: str) -> ProfileDraft:
+    """Return a draft with the member's current rules."""
+    profile = client.get_profile(member_id)
+    return ProfileDraft(member_id=member_id, base_version=profile.version, rules=profile.rules)
+
+
+def get_receipt(client: Client, member_id: str, version: int | None = None) -> Receipt:
+    profile = client.get_profile(member_id, version)
+    skill_names = get_skill_names(profile.rules)
+    return Receipt(
+        cooperative=client.get_cooperative().manifest.name,
+        member_id=member_id,
+        version=profile.version,
+        effective_step=profile.effective_step,
+        rules=profile.rules,
+        probes={skill.name: skill.probe for skill in client.list_skills() if skill.name in skill_names},
+    )
+
+
+def validate_draft(client: Client, draft: ProfileDraft) -> None:
+    """Raise the InvalidInputError with which the service would refuse the draft's rules."""
+    cooperative = client.get_cooperative()
+    skills = msgspec.convert(client.list_skills(), list[SkillRegistered], from_attributes=True)
+    visible_state = ControlState(
+        sequence=0,
+        manifest=cooperative.manifest,
+        policy=cooperative.policy,
+        validation_set=cooperative.validation_set,
+        skills={skill.name: skill for skill in skills},
+    )
+    validate_rules(visible_state, draft.member_id, draft.rules)
+
+
+def find_removed_rules(current: Profile, draft: ProfileDraft) -> list[Rule]:
+    """Return the rules that draft removes or changes. Raises ConflictError if draft is based on another."""
+    if draft.base_version != current.version and draft.rules != current.rules:
+        raise ConflictError(
+            f"the draft has base_version={draft.base_version}, but the profile is now version="
+            f"{current.version} with rules [{'; '.join(map(describe_rule, current.rules))}]; "
+            f"merge these into the draft and set base_version = {current.version}"
+        )
+    return [rule for rule in current.rules if rule not in draft.rules]
+
+
+def apply_draft(client: Client, draft: ProfileDraft, *, allow_removal: bool = False) -> Receipt:
+    """Make the draft's rules current. If they already are, return the receipt of the current version.
+
+    Raises ConflictError if another edit followed draft.base_version. Removing or changing a rule requires
+    allow_removal.
+    """
+    current = client.get_profile(draft.member_id)
+    if (removed_rules := find_removed_rules(current, draft)) and not allow_removal:
+        raise InvalidInputError(
+            f"the draft removes [{'; '.join(map(describe_rule, removed_rules))}]; confirm with allow_removal"
+        )
+    version = current.version
+    if draft.rules != current.rules:
+        version = client.edit_profile(draft.member_id, draft.base_version, draft.rules).version
+    return get_receipt(client, draft.member_id, version)
+
+
+def wait_for_profile(
+    client: Client, effective_step: int, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
+) -> None:
+    """Return when no step that began before the acknowledged edit with effective_step is in flight.
+
+    Raises UnavailableError after timeout_seconds.
+    """
+    deadline = time.monotonic() + timeout_seconds
+    while reason := _find_waiting_reason(client, effective_step):
+        if time.monotonic() >= deadline:
+            raise UnavailableError(
+                f"the edit is saved, but after timeout_seconds={timeout_seconds:g} steps under an earlier "
+                f"version may still be in flight: {reason}"
+            )
+        time.sleep(POLL_INTERVAL_SECONDS)
+
+
+def _find_waiting_reason(client: Client, effective_step: int) -> str | None:
+    try:
+        status = client.get_status()
+    except UnavailableError as error:
+        return str(error)
+    # Paused training may never reach effective_step. With no step in flight, every later step pins the edit.
+    if status.model_version >= effective_step or status.steps_in_flight == 0:
+        return None
+    reason = f"model_version={status.model_version} is below effective_step={effective_step}"
+    return f"{reason}; {status.pause_reason}" if status.pause_reason else reason

@@ -1,0 +1,88 @@
+"""A draft of a value profile as a commented TOML file."""
+
+import stat
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import tomlkit
+
+from guildhall.accounting.manifest import Identifier
+from guildhall.accounting.profiles import Rules
+from guildhall.config import Settings, load_config
+from guildhall.durable_files import write_file_atomically
+from guildhall.errors import ConflictError, InvalidInputError
+
+MAX_FILE_BYTES = 1 << 16
+
+_TEMPLATE = """\
+# A Guildhall value profile. If any rule rejects an update, the whole update is withheld and earns nothing.
+# Estimate the cost with `guildhall profile preview`, then submit the file with `guildhall profile apply`.
+member_id = "{member_id}"
+
+# The version that this file edits. `profile apply` advances it, and refuses the file after another edit.
+base_version = {base_version}
+
+# For a profile without rules, delete every [[rules]] table and uncomment the next line.
+# rules = []
+{rules}
+# To add a rule, copy an example without the leading "# ". `guildhall skill list` shows the skills.
+
+# [[rules]]
+# type = "max_skill_gain"  # Rejects an update that lowers the loss on the skill's probe by more than limit.
+# skill = "skill-name"
+# limit = 0.0
+
+# [[rules]]
+# type = "max_skill_loss"  # Rejects an update that raises that loss by more than limit. Own skills only.
+# skill = "skill-name"
+# limit = 0.0
+
+# [[rules]]
+# type = "max_update_norm"  # Rejects an update whose L2 norm exceeds limit.
+# limit = 0.05
+
+# [[rules]]
+# type = "deny_all"  # Rejects every update. The member's nodes are not visited.
+"""
+
+
+class ProfileDraft(Settings, frozen=True, kw_only=True):
+    """No field has a default, so an empty or incomplete file never means a profile without rules."""
+
+    member_id: Identifier
+    base_version: Annotated[int, msgspec.Meta(ge=0)]
+    rules: Rules
+
+
+def read_draft(path: Path) -> ProfileDraft:
+    """Raises InvalidInputError that names the file, and the line or key."""
+    if (size := path.stat().st_size) > MAX_FILE_BYTES:
+        raise InvalidInputError(f"{path}: has {size} bytes; a profile file may have {MAX_FILE_BYTES}")
+    try:
+        return load_config(path, ProfileDraft)
+    except RecursionError as error:
+        raise InvalidInputError(f"{path}: arrays or tables are nested too deeply") from error
+    except InvalidInputError as error:
+        raise InvalidInputError(
+            f"{error}\nA profile file is UTF-8 TOML with member_id, base_version, and either one [[rules]] "
+            "table per rule or `rules = []`. `guildhall profile init` writes one with examples."
+        ) from error
+
+
+def write_draft(path: Path, draft: ProfileDraft) -> None:
+    """Create path. Raises ConflictError instead of replacing a file."""
+    rules = "".join(f"\n[[rules]]\n{msgspec.toml.encode(rule).decode()}" for rule in draft.rules)
+    text = _TEMPLATE.format(member_id=draft.member_id, base_version=draft.base_version, rules=rules)
+    try:
+        with path.open("x", encoding="utf-8") as file:
+            file.write(text)
+    except FileExistsError as error:
+        raise ConflictError(f"{path} already exists; choose another file name") from error
+
+
+def update_base_version(path: Path, version: int) -> None:
+    """Set base_version in the file, preserving its comments, layout and permissions."""
+    document = tomlkit.parse(path.read_bytes().decode("utf-8-sig"))
+    document["base_version"] = version
+    write_file_atomically(path.resolve(), document.as_string().encode(), stat.S_IMODE(path.stat().st_mode))
