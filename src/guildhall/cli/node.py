@@ -28,7 +28,8 @@ def enroll_node(
     output_directory: Annotated[Path, typer.Argument(help="An absent or empty directory.")],
     data_files: Annotated[list[Path], typer.Argument(help="JSON Lines, CSV or Parquet files.")],
     data_directory: Annotated[
-        Path | None, typer.Option(help="Where the agent indexes the files.", show_default="in OUTPUT_DIRECTORY")
+        Path | None,
+        typer.Option(help="Where the agent indexes the files.", show_default="in OUTPUT_DIRECTORY"),
     ] = None,
     model_factory: Annotated[
         str | None, typer.Option(help="The cooperative's custom factory, which the agent may then import.")

@@ -17,7 +17,9 @@ from guildhall.member.profile_file import ProfileDraft, read_draft, update_base_
 if TYPE_CHECKING:
     from guildhall.member.preview import Preview
 
-app = typer.Typer(add_completion=False, no_args_is_help=True, help="Write, preview and apply a value profile.")
+app = typer.Typer(
+    add_completion=False, no_args_is_help=True, help="Write, preview and apply a value profile."
+)
 
 FileArgument = Annotated[Path, typer.Argument(help="The profile's TOML file.")]
 TimeoutOption = Annotated[float, typer.Option(min=0, help="How long to wait for the steps in flight.")]
@@ -130,7 +132,9 @@ def _print_receipt(receipt: Receipt, as_json: bool) -> None:
 
 def _print_coverage(preview: "Preview") -> None:
     step_count = preview.end_step - preview.start_step
-    print(f"Recomputed {preview.evaluated_count} updates in {step_count} steps from step {preview.start_step}.")
+    print(
+        f"Recomputed {preview.evaluated_count} updates in {step_count} steps from step {preview.start_step}."
+    )
     missing_nodes = preview.missing_node_counts
     omissions = {
         f"on nodes without a --config ({', '.join(sorted(missing_nodes))})": missing_nodes.total(),

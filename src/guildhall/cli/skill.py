@@ -23,7 +23,8 @@ def register_skill(
     name: Annotated[str, typer.Argument(help="Unique in the cooperative, and permanent.")],
     examples_file: Annotated[Path, typer.Argument(help="JSON Lines, CSV or Parquet with text, task, label.")],
     allow_small_probe: Annotated[
-        bool, typer.Option("--allow-small-probe", help=f"Accept fewer than {RECOMMENDED_PROBE_SAMPLES} examples.")
+        bool,
+        typer.Option("--allow-small-probe", help=f"Accept fewer than {RECOMMENDED_PROBE_SAMPLES} examples."),
     ] = False,
 ) -> None:
     """Register a skill. The text of the examples is sent to the service."""
@@ -49,7 +50,10 @@ def list_skills(client: Client, as_json: JsonOption = False) -> None:
         print_json(skills)
         return
     table = Table(
-        Column("Skill", overflow="fold"), Column("Owner", overflow="fold"), Column("Samples", justify="right"), ""
+        Column("Skill", overflow="fold"),
+        Column("Owner", overflow="fold"),
+        Column("Samples", justify="right"),
+        "",
     )
     for skill in skills:
         note = "small probe" if skill.sample_count < RECOMMENDED_PROBE_SAMPLES else ""

@@ -30,7 +30,9 @@ def read_identity(certificate_file: Path) -> NodeIdentity:
         [member_id] = certificate.subject.get_attributes_for_oid(NameOID.ORGANIZATION_NAME)
         [node_id] = certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)
     except OSError as error:
-        raise InvalidInputError(f"cannot read certificate_file={certificate_file}: {error.strerror}") from error
+        raise InvalidInputError(
+            f"cannot read certificate_file={certificate_file}: {error.strerror}"
+        ) from error
     except ValueError as error:
         raise InvalidInputError(f"certificate_file={certificate_file} has no node certificate") from error
     serial = format_serial(certificate.serial_number)

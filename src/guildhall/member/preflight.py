@@ -50,7 +50,9 @@ def _check_certificate(config: AgentConfig) -> str:
     node = read_identity(config.tls.certificate_file)
     create_tls_context(config.tls, is_server=False)
     if node.node_id != config.name:
-        raise InvalidInputError(f"name={config.name!r} differs from the certificate's node_id={node.node_id!r}")
+        raise InvalidInputError(
+            f"name={config.name!r} differs from the certificate's node_id={node.node_id!r}"
+        )
     if (mode := stat.S_IMODE(config.tls.key_file.stat().st_mode)) & (stat.S_IRWXG | stat.S_IRWXO):
         raise InvalidInputError(f"key_file={config.tls.key_file} has mode={mode:04o}; expected 0600")
     validity = f"valid until {node.expiry_time:%Y-%m-%d}"

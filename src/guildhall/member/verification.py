@@ -85,7 +85,9 @@ def _check_verdict(entry: Entry, verdict: Verdict) -> Check:
     if verdict.status != Status.APPLIED:
         recomputed += f" by {verdict.reason.name.lower()} at rule_index={verdict.rule_index}"
     if recorded != recomputed or verdict.status == Status.APPLIED:
-        return create_check("verdict", recorded == recomputed, f"recorded {recorded}; recomputed {recomputed}")
+        return create_check(
+            "verdict", recorded == recomputed, f"recorded {recorded}; recomputed {recomputed}"
+        )
     measurement = entry.measurement or 0.0
     is_close = math.isclose(
         measurement, verdict.measurement, rel_tol=RELATIVE_TOLERANCE, abs_tol=MEASURED_GAIN_MARGIN

@@ -1,0 +1,69 @@
+import stat
+
+import pytest
+from msgspec.structs import replace
+
+from guildhall.config import AgentConfig, load_config
+from guildhall.errors import ConflictError, InvalidInputError, PermissionDeniedError, UnavailableError
+from guildhall.member.credentials import read_identity
+from guildhall.member.enrollment import enroll_node, renew_node
+from guildhall.schemas import TokenInfo
+from guildhall.transport.certificates import Authority
+from guildhall.transport.tls import create_tls_context
+
+
+def test_private_key_stays_on_the_node(client, config):
+    assert "PRIVATE KEY" in config.tls.key_file.read_text()
+    assert "PRIVATE KEY" not in str(client.mock_calls)
+    assert stat.S_IMODE(config.tls.key_file.stat().st_mode) == 0o600
+
+
+def test_custom_factory_must_be_named_by_the_administrator(client, data_files, tmp_path):
+    manifest = client.get_cooperative().manifest
+    manifest.model = replace(manifest.model, factory="vendor.model:create")
+    arguments = client, "first", tmp_path / "node", data_files
+    with pytest.raises(PermissionDeniedError, match="--model-factory"):
+        enroll_node(*arguments)
+    with pytest.raises(InvalidInputError, match="differs from the cooperative's"):
+        enroll_node(*arguments, model_factory="reviewed.model:create")
+    client.enroll_node.assert_not_called()
+    path = enroll_node(*arguments, model_factory="vendor.model:create")
+    assert load_config(path, AgentConfig).model == manifest.model
+
+
+def test_local_failures_do_not_consume_the_token(client, data_files, tmp_path):
+    with pytest.raises(InvalidInputError, match=r"missing\.csv"):
+        enroll_node(client, "first", tmp_path / "node", [tmp_path / "missing.csv"])
+    with pytest.raises(ConflictError, match="not empty"):
+        enroll_node(client, "first", tmp_path, data_files)
+    with pytest.raises(FileExistsError):
+        enroll_node(client, "first", tmp_path / "node", data_files, data_directory=data_files[0])
+    client.enroll_node.assert_not_called()
+    assert data_files[0].is_file()
+    assert list((tmp_path / "node").iterdir()) == []
+
+
+def test_member_token_does_not_enroll(client, data_files, tmp_path):
+    client.get_identity.return_value = TokenInfo("0" * 64, "member", "clinic")
+    with pytest.raises(PermissionDeniedError, match="token issue enrollment"):
+        enroll_node(client, "first", tmp_path / "node", data_files)
+
+
+def test_failed_renewal_preserves_the_credentials(client, config):
+    expected = config.tls.key_file.read_bytes()
+    client.enroll_node.side_effect = UnavailableError("no quorum")
+    with pytest.raises(UnavailableError):
+        renew_node(client, config)
+    client.get_identity.return_value = TokenInfo("0" * 64, "member", "other")
+    with pytest.raises(PermissionDeniedError, match="member_id='clinic'"):
+        renew_node(client, config)
+    assert config.tls.key_file.read_bytes() == expected
+
+
+def test_renewal_replaces_separate_key_and_certificate_files(client, config, tmp_path):
+    credentials = Authority.create("agents").issue_agent_certificate("clinic", "first")
+    tls = credentials.save_tls_config(tmp_path, "first", config.tls.ca_file)
+    renewed = renew_node(client, replace(config, tls=tls))
+    assert read_identity(tls.certificate_file).serial == renewed.serial != credentials.serial
+    assert "PRIVATE KEY" not in tls.certificate_file.read_text()
+    assert create_tls_context(tls, is_server=False)
