@@ -84,7 +84,10 @@ def register_skills(runner, directory):
     output = runner.run_section("Register a skill")
     assert "Registered patient-risk with 256 samples" in output
     assert "tiny" not in output
-    assert "Registered" in runner.run_script("guildhall skill register tiny small.csv --allow-small-probe").stdout
+    assert (
+        "Registered"
+        in runner.run_script("guildhall skill register tiny small.csv --allow-small-probe").stdout
+    )
 
 
 def refuse_unsafe_edits(runner, directory):

@@ -73,7 +73,9 @@ def revoke_and_restore_node(runner, cluster, config_path):
     preflight = runner.run_script(f"guildhall node preflight --config {config_path}")
     assert preflight.returncode == 1
     assert "is not enrolled" in preflight.stdout
-    assert "not a valid certificate" in runner.run_script(f"guildhall node renew --config {config_path}").stderr
+    assert (
+        "not a valid certificate" in runner.run_script(f"guildhall node renew --config {config_path}").stderr
+    )
     wait_for_status(cluster, lambda status: status.model_version > start_step + 3)
     with cluster.create_client("clinic") as client:
         assert {entry.status for entry in client.iterate_entries("clinic", start_step)} == {"skipped"}
@@ -137,7 +139,9 @@ def test_agent_with_another_members_identity_is_refused(cluster, tmp_path, is_au
         data_directory=tmp_path / "index",
     )
     write_config(tmp_path / "agent.toml", config)
-    expected_message = f"serial={credentials.serial} is not enrolled" if is_authority_trusted else "to worker-"
+    expected_message = (
+        f"serial={credentials.serial} is not enrolled" if is_authority_trusted else "to worker-"
+    )
 
     with cluster.create_client("auditor") as client:
         expected_node = client.get_member("member-000").nodes[RUNNING_NODE]

@@ -12,7 +12,9 @@ CURRENT = Profile(2, (MaxSkillGain("risk"), DenyAll()))
 
 
 def create_status(model_version, steps_in_flight, pause_reason=None):
-    return SimpleNamespace(model_version=model_version, steps_in_flight=steps_in_flight, pause_reason=pause_reason)
+    return SimpleNamespace(
+        model_version=model_version, steps_in_flight=steps_in_flight, pause_reason=pause_reason
+    )
 
 
 @pytest.mark.parametrize("last_status", [create_status(10, 5), create_status(9, 0)], ids=["commit", "abort"])

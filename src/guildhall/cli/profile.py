@@ -112,8 +112,8 @@ def _wait_for_receipt(client: Client, receipt: Receipt, timeout_seconds: float) 
 def _advance_file(file: Path, version: int) -> None:
     try:
         update_base_version(file, version)
-    except OSError as error:
-        typer.echo(f"The edit is saved. Set base_version = {version} in {file}: {error.strerror}", err=True)
+    except (OSError, ValueError) as error:
+        typer.echo(f"The edit is saved. Set base_version = {version} in {file}: {error}", err=True)
 
 
 def _print_receipt(receipt: Receipt, as_json: bool) -> None:

@@ -1,5 +1,6 @@
 """A draft of a value profile as a commented TOML file."""
 
+import re
 import stat
 from pathlib import Path
 from typing import Annotated
@@ -83,6 +84,7 @@ def write_draft(path: Path, draft: ProfileDraft) -> None:
 
 def update_base_version(path: Path, version: int) -> None:
     """Set base_version in the file, preserving its comments, layout and permissions."""
-    document = tomlkit.parse(path.read_bytes().decode("utf-8-sig"))
+    # read_draft accepts a lone carriage return as a line ending, and tomlkit does not.
+    document = tomlkit.parse(re.sub(r"\r(?!\n)", "\n", path.read_bytes().decode("utf-8-sig")))
     document["base_version"] = version
     write_file_atomically(path.resolve(), document.as_string().encode(), stat.S_IMODE(path.stat().st_mode))
