@@ -1,13 +1,12 @@
 """Submits a draft profile, and waits until it governs every step in flight."""
 
 import time
-from collections.abc import Sequence
 
 import msgspec
 
 from guildhall.accounting.control import ControlState, validate_rules
 from guildhall.accounting.events import SkillRegistered
-from guildhall.accounting.profiles import MaxSkillGain, MaxSkillLoss, Profile, Rule, Rules
+from guildhall.accounting.profiles import Profile, Rule, Rules, get_skill_names
 from guildhall.client import Client
 from guildhall.errors import ConflictError, InvalidInputError, UnavailableError
 from guildhall.member.profile_file import ProfileDraft
@@ -31,10 +30,6 @@ def describe_rule(rule: Rule) -> str:
     """Return text such as "max_skill_gain skill=pricing limit=0.0"."""
     fields = msgspec.to_builtins(rule)
     return " ".join([fields.pop("type"), *(f"{name}={value}" for name, value in fields.items())])
-
-
-def get_skill_names(rules: Sequence[Rule]) -> set[str]:
-    return {rule.skill for rule in rules if isinstance(rule, MaxSkillGain | MaxSkillLoss)}
 
 
 def create_draft(client: Client, member_id: str) -> ProfileDraft:
@@ -71,7 +66,7 @@ def validate_draft(client: Client, draft: ProfileDraft) -> None:
 
 
 def find_removed_rules(current: Profile, draft: ProfileDraft) -> list[Rule]:
-    """Return the rules that draft removes or changes. Raises ConflictError if draft is based on another."""
+    """Return the rules that draft removes or changes. Raises ConflictError for a stale base_version."""
     if draft.base_version != current.version and draft.rules != current.rules:
         raise ConflictError(
             f"the draft has base_version={draft.base_version}, but the profile is now version="

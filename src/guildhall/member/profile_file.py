@@ -66,8 +66,8 @@ def read_draft(path: Path) -> ProfileDraft:
         raise InvalidInputError(f"{path}: arrays or tables are nested too deeply") from error
     except InvalidInputError as error:
         raise InvalidInputError(
-            f"{error}\nA profile file is UTF-8 TOML with member_id, base_version, and either one [[rules]] "
-            "table per rule or `rules = []`. `guildhall profile init` writes one with examples."
+            f"{error}. A profile is UTF-8 TOML, with ASCII quotes and spaces, that has member_id, "
+            "base_version, and either one [[rules]] table per rule or `rules = []`"
         ) from error
 
 

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from guildhall import schemas
-from guildhall.accounting.profiles import Rule
+from guildhall.accounting.profiles import Rule, get_skill_names
 from guildhall.accounting.records import compute_sha256
 from guildhall.accounting.weights import Vector, decode_checkpoint, decode_weights
 from guildhall.client import Client
@@ -20,7 +20,6 @@ from guildhall.learning.traversal import EncoderPass, run_trunk
 from guildhall.learning.update import build_update, compute_scale
 from guildhall.learning.verdict import Verdict
 from guildhall.member.node_data import open_node_dataset
-from guildhall.member.profile_edits import get_skill_names
 from guildhall.models.factory import build_model
 
 
