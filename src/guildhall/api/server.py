@@ -35,6 +35,12 @@ class _BoundedHttpProtocol(HttpToolsProtocol):
         self.transport.write(b"HTTP/1.1 400 Bad Request\r\n%s\r\n%s" % (headers, response.body))
         self.transport.close()
 
+    def shutdown(self) -> None:
+        super().shutdown()
+        # An idle client does not answer the TLS close notification, which would delay the server's exit.
+        if self.transport.is_closing():
+            self.transport.abort()
+
     def on_body(self, body: bytes) -> None:
         self._header_byte_count = 0
         super().on_body(body)

@@ -1,0 +1,46 @@
+# API requests: one view, msgspec bodies
+
+## Problem
+
+Reads may never go backward across servers, and a revoked token must fail on all of them at once. The ledger's
+types are msgspec Structs, while FastAPI expects Pydantic models.
+
+## One linearizable view per request
+
+Tokens live in the control state, so one etcd read authenticates a request and fixes the prefix that answers it.
+A token cache would save nothing, since the answer needs the same read, and it would delay revocation. Data below
+the head is immutable and cached. Steps are keyed by generation and number, because a restore from a backup can
+give a step number another record.
+
+## Bodies
+
+| Option | CPU time for a step with 400 entries | Other cost |
+| --- | --- | --- |
+| Dictionaries through FastAPI's `jsonable_encoder` | 31 ms | no schemas in OpenAPI |
+| Pydantic copies of the ledger's types | not built | every rule and policy defined twice |
+| msgspec, with FastAPI only for paths and query parameters (chosen) | 1.6 ms | our own body decoding and OpenAPI merge |
+
+Reading the body ourselves also puts authentication and the size limit before parsing.
+
+## Wrong guesses
+
+- We expected uvicorn to bound request headers. Its httptools protocol does not, so `api/server.py` does.
+- A renewal that keeps the two latest serials invalidates the certificate in use when a response is lost and
+  the client retries. The request therefore names the serial to keep.
+- Returning the stored payout makes a retry's response change once the payout is marked as paid. The request
+  returns a receipt with only the constant fields.
+- Keeping one operator token does not prevent a lockout: a retried issue can leave one whose secret nobody holds.
+  So an operator token also cannot revoke itself.
+- The leader's name in etcd outlives the leader when no standby exists. Health follows the heartbeat instead.
+
+## Latency
+
+Seven members, two servers, 200 reads/s and 2 edits/s in an open loop, six runs of 20 s. Other work kept the
+32-core machine at a load average of 94 to 222, so these runs say little about a dedicated machine.
+
+| Measure | Range over the runs | Target |
+| --- | --- | --- |
+| Read p99 | 66 to 483 ms | 50 ms |
+| Edit p99, from 40 edits per run | 121 to 765 ms | 100 ms |
+| API server CPU time per request | 1.9 to 2.1 ms | |
+| Time to 503 with two of three replicas paused | 2.0 s | 2 s |
