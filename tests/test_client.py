@@ -9,7 +9,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 import pytest
 
 from guildhall.client import Client
-from guildhall.errors import ConflictError, InvalidInputError, UnavailableError
+from guildhall.errors import ConflictError, GuildhallError, InvalidInputError, UnavailableError
 from guildhall.schemas import ProfileReceipt
 from tests.support.certificates import CertificateFactory
 
@@ -104,6 +104,12 @@ def test_token_is_not_sent_to_a_server_of_another_authority(start_server, tmp_pa
     with client, pytest.raises(UnavailableError, match="CERTIFICATE_VERIFY_FAILED"):
         client.get_status()
     assert server.request_bodies == []
+
+
+def test_response_of_another_version_names_the_remedy(certificates, start_server):
+    client = create_client(certificates, [start_server(200)])
+    with client, pytest.raises(GuildhallError, match="install the Guildhall version"):
+        client.get_status()
 
 
 def test_identifier_cannot_change_the_url(certificates, start_server):

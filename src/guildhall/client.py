@@ -15,6 +15,7 @@ from guildhall.accounting.months import Month, parse_month
 from guildhall.accounting.profiles import Profile, Rule
 from guildhall.accounting.settlement import Payout, Settlement
 from guildhall.data.examples import Example
+from guildhall.errors import GuildhallError
 from guildhall.transport.http import FailoverSession, QueryValue
 
 T = TypeVar("T")
@@ -267,7 +268,13 @@ class Client:
             timeout_seconds=timeout_seconds,
             content=content,
         )
-        return msgspec.json.decode(data, type=response_type)
+        try:
+            return msgspec.json.decode(data, type=response_type)
+        except msgspec.DecodeError as error:
+            raise GuildhallError(
+                f"the response to {method} {path} does not match this client: {error}; "
+                "install the Guildhall version that the service runs"
+            ) from error
 
     def _download(self, path: str) -> bytes:
         return self._session.send_request(
