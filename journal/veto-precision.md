@@ -1,0 +1,34 @@
+# Floating-point precision of verdicts and scores
+
+## Problem
+
+Most rules have limit 0, so the sign of a small difference between two losses decides the verdict. Verdicts must
+equal a float64 evaluation, and scores must be within 2e-7 of it.
+
+## Options
+
+Evaluating everything in float64 is simplest, but a pass over a 64-sample probe takes 17.9 ms instead of 7.6 ms.
+We run the model in float32, compute the cross-entropy and its mean from the logits in float64, and repeat a rule's
+measurement in float64 only when it is near the limit.
+
+Largest differences from float64, over 40 updates per row for the stand-in and 30 for MiniLM, one seed. The
+directional error is relative to the product of the gradient and update norms.
+
+| Model (validation and probe samples) | Step | Validation loss | Score | Measured gain | Directional gain |
+| --- | --- | --- | --- | --- | --- |
+| Stand-in (1,024 and 64) | 0 | 1.39 | 1.5e-9 | 7.4e-9 | 1.4e-8 |
+| | 30 | 0.47 | 1.6e-8 | 7.5e-8 | 1.3e-8 |
+| | 120 | 0.13 | 1.0e-8 | 7.3e-8 | 2.0e-8 |
+| | 400 | 0.12 | 1.3e-8 | 5.6e-8 | 1.6e-8 |
+| MiniLM with LoRA (12 and 12) | 0 | 1.20 | 6.6e-8 | 4.0e-8 | 2.2e-8 |
+| | 10 | 0.75 | 1.4e-7 | 1.3e-7 | 3.6e-8 |
+| | 40 | 0.61 | 1.8e-7 | 3.6e-7 | 7.1e-8 |
+
+## Choice
+
+The margins are 4e-6 for the measured gain, 11 times the largest error, and 1e-4 for the directional gain. We
+expected directional errors near 1e-5, so that margin is far wider than necessary; it stays because only 1 of these
+250 updates fell within either margin.
+
+The margins are empirical, not bounds. A deeper model or a smaller probe has larger errors, and MiniLM on 12
+validation samples already comes close to the score tolerance.
