@@ -6,7 +6,7 @@ import logging
 
 from guildhall.accounting.records import Head
 from guildhall.config import OrchestratorConfig
-from guildhall.errors import FencedError, UnavailableError
+from guildhall.errors import ExpiredError, FencedError, UnavailableError
 from guildhall.ledger.leadership import Leadership, LeaderStatus
 from guildhall.ledger.metadata import MetadataStore
 from guildhall.ledger.replica_client import ReplicaClient
@@ -79,7 +79,8 @@ class Orchestrator:
                 self._runner = EpochRunner(epoch, committed, self._components)
                 await self._runner.run_steps()
                 heartbeats.cancel()
-        except* FencedError:
+        # Retention removes the state at head only after a later leader has committed more steps.
+        except* (FencedError, ExpiredError):
             logger.warning("epoch=%d was superseded", epoch)
         except* IsolatedError as errors:
             logger.warning("yielding epoch=%d: %r", epoch, errors.exceptions[0])
