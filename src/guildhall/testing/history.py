@@ -47,6 +47,7 @@ class Operation(Struct, frozen=True, kw_only=True):
 
     request_id: int
     request: Request
+    # Empty in the record of a request that timed out at every server.
     server: str
     # None for requests outside the open-loop traffic, which do not count toward latency.
     scheduled_time: float | None

@@ -45,7 +45,7 @@ class Measurements(Struct, frozen=True, kw_only=True):
 def measure_run(evidence: Evidence, counted_steps: NDArray[np.intp]) -> Measurements:
     ledger, start_time, end_time = evidence.ledger, evidence.interval.start_time, evidence.interval.end_time
     gaps = _list_commit_gaps(evidence, start_time, end_time)
-    reads, edits = _list_last_attempts(evidence)
+    reads, edits = _list_outcomes(evidence)
     return Measurements(
         duration_seconds=end_time - start_time,
         counted_step_count=len(counted_steps),
@@ -89,11 +89,12 @@ def _list_commit_gaps(evidence: Evidence, start_time: float, end_time: float) ->
     return np.asarray(np.diff(times)[(times[1:] > start_time) & (times[:-1] < end_time)])
 
 
-def _list_last_attempts(evidence: Evidence) -> tuple[list[Operation], list[Operation]]:
-    """Return the last attempt of each open-loop read, and of each open-loop edit."""
-    attempts = {
-        operation.request_id: operation for operation in evidence.operations if operation.scheduled_time
-    }
+def _list_outcomes(evidence: Evidence) -> tuple[list[Operation], list[Operation]]:
+    """Return the attempt that ended each open-loop read, and each open-loop edit."""
+    attempts: dict[int, Operation] = {}
+    for operation in evidence.operations:
+        if operation.scheduled_time and (operation.is_final or not operation.server):
+            attempts.setdefault(operation.request_id, operation)
     reads = [operation for operation in attempts.values() if operation.request.kind != "edit"]
     return reads, [operation for operation in attempts.values() if operation.request.kind == "edit"]
 

@@ -73,7 +73,10 @@ async def _drive_local_cluster(
 ) -> None:
     cluster = injector.cluster
     logger.info("Starting %d processes", len(cluster.list_names()))
-    await injector.start_processes(cluster.list_names())
+    # Orchestrators start last, so that few steps run while the agents are still being forked.
+    orchestrators = cluster.list_names("orchestrator")
+    await injector.start_processes([name for name in cluster.list_names() if name not in orchestrators])
+    await injector.start_processes(orchestrators)
     async with asyncio.TaskGroup() as tasks:
         monitor = tasks.create_task(injector.detect_unexpected_exits())
         await _record_scenario(driver, output, scenario)

@@ -1,6 +1,7 @@
 """An asynchronous API client that fails over between servers and records every attempt in the history."""
 
 import asyncio
+import contextlib
 import itertools
 import ssl
 from pathlib import Path
@@ -8,6 +9,7 @@ from typing import Self, TypeVar
 
 import aiohttp
 import msgspec
+from msgspec.structs import replace
 
 from guildhall.accounting.records import compute_sha256
 from guildhall.cluster.admin import AdminDirectory
@@ -17,13 +19,15 @@ from guildhall.testing.history import NULL, Operation, OperationKind, Request, r
 T = TypeVar("T")
 
 ENTRY_PAGE_SIZE = 20
-# Attempt timeouts and backoffs double after each round of the servers, this many times.
-MAX_DOUBLING_COUNT = 4
-INITIAL_ATTEMPT_TIMEOUT_SECONDS = 1.0
-INITIAL_BACKOFF_SECONDS = 0.05
-# After a failure, new requests start at another server for this long.
+# A slow attempt is hedged on the next server, not aborted: aborting closes its connection, and under overload
+# the resulting TLS handshakes delay every other attempt past its timeout too.
+HEDGE_DELAY_SECONDS = 0.25
+ATTEMPT_TIMEOUT_SECONDS = 15.0
+INITIAL_BACKOFF_SECONDS = 0.01
+MAX_BACKOFF_SECONDS = 1.0
+# After a failure or a hedge, new requests start at another server for this long.
 SERVER_EXCLUSION_SECONDS = 1.0
-MAX_CONNECTIONS_PER_SERVER = 256
+MAX_CONNECTIONS_PER_SERVER = 32
 RECOVERY_TIMEOUT_SECONDS = 180.0
 
 ROUTES: dict[OperationKind, tuple[str, str]] = {
@@ -59,8 +63,15 @@ class RecordingSession:
             for client in admin.token_files
         }
         context = ssl.create_default_context(cafile=admin.ca_file)
-        connector = aiohttp.TCPConnector(ssl=context, limit=0, limit_per_host=MAX_CONNECTIONS_PER_SERVER)
-        self._http = aiohttp.ClientSession(connector=connector)
+        self._http = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=context, limit=0),
+            timeout=aiohttp.ClientTimeout(ATTEMPT_TIMEOUT_SECONDS),
+        )
+        self._connection_limits = {
+            url: asyncio.Semaphore(MAX_CONNECTIONS_PER_SERVER) for url in admin.api_urls
+        }
+        self._attempts: set[asyncio.Task[Operation]] = set()
+        self._active_request_ids: set[int] = set()
         self._history_file = history_path.open("wb")
         self._request_ids = itertools.count()
         self._failure_times = dict.fromkeys(admin.api_urls, 0.0)
@@ -69,6 +80,9 @@ class RecordingSession:
         return self
 
     async def __aexit__(self, *_: object) -> None:
+        for attempt in self._attempts:
+            attempt.cancel()
+        await asyncio.gather(*self._attempts, return_exceptions=True)
         self._history_file.close()
         await self._http.close()
 
@@ -87,33 +101,46 @@ class RecordingSession:
         scheduled_time: float | None = None,
         timeout_seconds: float = RECOVERY_TIMEOUT_SECONDS,
     ) -> Operation:
-        """Retry until success, refusal or timeout_seconds, and return the last attempt."""
-        request_id = next(self._request_ids)
-        deadline = read_clock() + timeout_seconds
-        doubling_count = 0
+        """Return the first attempt that succeeds or is refused, or status_code 0 after timeout_seconds."""
+        unanswered = Operation(
+            request_id=next(self._request_ids),
+            request=request,
+            server="",
+            scheduled_time=scheduled_time,
+            invocation_time=read_clock(),
+            response_time=0.0,
+            status_code=0,
+        )
+        self._active_request_ids.add(unanswered.request_id)
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                return await self._retry_request(unanswered)
+        except TimeoutError:
+            return self._record_operation(unanswered)
+        finally:
+            self._active_request_ids.remove(unanswered.request_id)
+
+    async def _retry_request(self, unanswered: Operation) -> Operation:
+        """Keep at most one attempt pending at each server."""
+        servers = itertools.cycle(self._order_servers(unanswered.request_id))
+        pending: dict[str, asyncio.Task[Operation]] = {}
+        backoff_seconds = INITIAL_BACKOFF_SECONDS
         while True:
-            for server in self._order_servers(request_id):
-                invocation_time = read_clock()
-                attempt_timeout_seconds = INITIAL_ATTEMPT_TIMEOUT_SECONDS * 2**doubling_count
-                status_code, response = await self._send_once(request, server, attempt_timeout_seconds)
-                operation = Operation(
-                    request_id=request_id,
-                    request=request,
-                    server=server,
-                    scheduled_time=scheduled_time,
-                    invocation_time=invocation_time,
-                    response_time=read_clock(),
-                    status_code=status_code,
-                    response=response,
-                )
-                self._history_file.write(msgspec.json.encode(operation) + b"\n")
+            if (server := next(servers)) not in pending:
+                pending[server] = asyncio.create_task(self._run_attempt(replace(unanswered, server=server)))
+                self._attempts.add(pending[server])
+                pending[server].add_done_callback(self._attempts.remove)
+            done, _ = await asyncio.wait(
+                pending.values(), timeout=HEDGE_DELAY_SECONDS, return_when=asyncio.FIRST_COMPLETED
+            )
+            for operation in (attempt.result() for attempt in done):
                 if operation.is_final:
                     return operation
-                self._failure_times[server] = operation.response_time
-            if read_clock() > deadline:
-                return operation
-            await asyncio.sleep(INITIAL_BACKOFF_SECONDS * 2**doubling_count)
-            doubling_count = min(doubling_count + 1, MAX_DOUBLING_COUNT)
+                del pending[operation.server]
+            self._failure_times[server] = read_clock()
+            if done:
+                await asyncio.sleep(backoff_seconds)
+                backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
 
     def _order_servers(self, request_id: int) -> list[str]:
         """Rotate the servers by request_id, and move those with a recent failure to the end."""
@@ -122,21 +149,34 @@ class RecordingSession:
         rotation = self._api_urls[first_index:] + self._api_urls[:first_index]
         return sorted(rotation, key=lambda server: self._failure_times[server] > cutoff_time)
 
-    async def _send_once(
-        self, request: Request, server: str, timeout_seconds: float
-    ) -> tuple[int, msgspec.Raw]:
-        """Return the status code and the JSON body. Any other body is replaced by its SHA-256."""
+    async def _run_attempt(self, operation: Operation) -> Operation:
+        """Send and record operation, unless its request ends while it waits for a connection."""
+        async with self._connection_limits[operation.server]:
+            if operation.request_id not in self._active_request_ids:
+                return operation
+            operation = replace(operation, invocation_time=read_clock())
+            try:
+                with contextlib.suppress(aiohttp.ClientError, OSError):
+                    operation = await self._exchange_messages(operation)
+            finally:
+                operation = self._record_operation(operation)
+        return operation
+
+    async def _exchange_messages(self, operation: Operation) -> Operation:
+        """Return operation with the response. A body other than JSON is replaced by its SHA-256."""
+        request = operation.request
         method, path = ROUTES[request.kind]
-        url = f"{server}/v1{path.format(request)}"
+        url = f"{operation.server}/v1{path.format(request)}"
         body = None if request.body == NULL else bytes(request.body)
-        try:
-            async with (
-                asyncio.timeout(timeout_seconds),
-                self._http.request(method, url, data=body, headers=self._headers[request.client]) as response,
-            ):
-                data = await response.read()
-        except (aiohttp.ClientError, OSError):
-            return 0, NULL
+        async with self._http.request(
+            method, url, data=body, headers=self._headers[request.client]
+        ) as response:
+            data = await response.read()
         if not response.content_type.endswith("json"):
             data = msgspec.json.encode(compute_sha256(data))
-        return response.status, msgspec.Raw(data)
+        return replace(operation, status_code=response.status, response=msgspec.Raw(data))
+
+    def _record_operation(self, operation: Operation) -> Operation:
+        operation = replace(operation, response_time=read_clock())
+        self._history_file.write(msgspec.json.encode(operation) + b"\n")
+        return operation

@@ -15,6 +15,7 @@ from guildhall.testing.workload import Cohort, ReadKind, Workload
 
 STATUS_REQUEST = Request("status", "auditor")
 STATUS_INTERVAL_SECONDS = 0.05
+STATUS_TIMEOUT_SECONDS = 2.0
 READ_TIMEOUT_SECONDS = 15.0
 # uvloop rounds a shorter sleep to zero, which would turn waiting into polling.
 TIMER_RESOLUTION_SECONDS = 0.001
@@ -84,7 +85,7 @@ class TrafficGenerator:
                 await self._session.fetch_response(request, schemas.MemberInfo)
 
     async def _read_status(self, _scheduled_time: float) -> None:
-        operation = await self._session.send_request(STATUS_REQUEST, timeout_seconds=0)
+        operation = await self._session.send_request(STATUS_REQUEST, timeout_seconds=STATUS_TIMEOUT_SECONDS)
         if operation.is_success:
             self._model_version = operation.decode_response(schemas.ClusterStatus).model_version
 

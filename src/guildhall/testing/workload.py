@@ -8,6 +8,7 @@ from msgspec import Meta, field
 
 from guildhall.accounting.manifest import Identifier, TrainingPolicy
 from guildhall.config import PositiveInt, Seconds, Settings
+from guildhall.data.synthetic import SYNTHETIC_TASKS
 
 WORKLOAD_FILE = "workload.toml"
 
@@ -68,6 +69,12 @@ class Cohort(Settings, frozen=True, kw_only=True):
             raise ValueError(
                 f"min_node_gigabytes={self.min_node_gigabytes} exceeds "
                 f"max_node_gigabytes={self.max_node_gigabytes}"
+            )
+        if self.task_weights and (
+            len(self.task_weights) != len(SYNTHETIC_TASKS) or not any(self.task_weights)
+        ):
+            raise ValueError(
+                f"task_weights={self.task_weights} needs {len(SYNTHETIC_TASKS)} values, not all 0"
             )
         if self.leave_seconds is not None and self.leave_seconds <= (self.join_seconds or 0):
             raise ValueError(
