@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from guildhall.errors import UnavailableError
+from guildhall.ledger.etcd.bootstrap import write_bootstrap
 from guildhall.ledger.etcd.raft_log import SNAPSHOT_PATH, WAL_PATH, read_log
 from guildhall.ledger.transactions import Get, Put
 from tests.support.etcd import (
@@ -53,6 +54,16 @@ async def test_replica_with_empty_disk_rejoins_the_running_generation(cluster):
     await cluster.increment_counter()
     assert await cluster.get_generation(0) == generation
     assert len(await list_members(cluster, 0)) == 3
+
+
+@with_etcd_cluster()
+async def test_data_of_another_ledger_is_refused_and_kept(cluster):
+    cluster.kill_replicas(0)
+    cluster.erase_disk(0)
+    write_bootstrap(cluster.get_data_directory(0), {"other": b"ledger"})
+    cluster.start_replicas(0)
+    await cluster.wait_for_output(0, "belongs to another ledger")
+    assert [path.name for path in cluster.get_data_directory(0).glob("etcd/*")] == ["bootstrap"]
 
 
 @with_etcd_cluster()

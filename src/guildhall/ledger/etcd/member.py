@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
 from guildhall.config import LedgerConfig, ReplicaEndpoint
-from guildhall.errors import IntegrityError, UnavailableError
+from guildhall.errors import ConflictError, IntegrityError, UnavailableError
 from guildhall.ledger.etcd.gateway import FIRST_KEY, Gateway, create_session, format_address, get_client_url
 from guildhall.ledger.etcd.generations import split_cluster_id
 from guildhall.ledger.etcd.guard import MAX_BACKOFF_FACTOR, Inspect, Register, RunMember
@@ -59,9 +59,16 @@ class MemberRunner:
 
     async def register_member(self, task: Register) -> int:
         """Return the new member ID. A replica that cannot write fails before it changes the membership."""
-        await self._run_on_disk(self._storage.prepare_generation, split_cluster_id(task.cluster_id)[1])
+        ledger_id, generation = split_cluster_id(task.cluster_id)
+        log = await self._run_on_disk(self._storage.read_log)
+        if log and log.position.ledger_id != ledger_id:
+            raise ConflictError(
+                f"data_directory={self._config.data_directory} belongs to another ledger than "
+                f"{task.peer.name} does: correct the path, or run `guildhall ledger replace`"
+            )
+        await self._run_on_disk(self._storage.prepare_generation, generation)
         # A replaced machine that returns with its old address and data must not evict its replacement.
-        allow_address_change = task.is_address_known or not await self._run_on_disk(self._storage.has_data)
+        allow_address_change = task.is_address_known or log is None
         async with create_session(create_tls_context(self._config.tls, is_server=False)) as session:
             gateway = Gateway(session, get_client_url(task.peer), task.timeout_seconds)
             replacement = MemberReplacement(gateway, self._config.topology, self._replica, task.cluster_id)

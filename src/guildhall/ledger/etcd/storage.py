@@ -33,9 +33,6 @@ class MemberStorage:
         # Member directories are built and deleted under this name, so that none is ever seen incomplete.
         self._scratch_directory = self._directory / "scratch"
 
-    def has_data(self) -> bool:
-        return self._find_log()[0] is not None
-
     def read_log(self) -> RaftLog | None:
         """Return the replica's log, or None if it is absent or corrupt. etcd must not be running."""
         return self._find_log()[1]
