@@ -38,3 +38,16 @@ def test_documented_commands_deploy_the_example_cooperative(tmp_path):
             assert (manifest.currency, manifest.time_zone) == ("EUR", "Europe/Berlin")
             assert [member.member_id for member in client.list_members()] == ["north-clinic", "harbor-union"]
             assert [skill.name for skill in client.list_skills()] == ["insurance-risk"]
+
+            hosts = (*hosts[:-1], replace(hosts[-1], roles=("worker",) * 3))
+            write_config(tmp_path / "inventory.toml", Inventory(hosts=hosts, listen_host="127.0.0.1"))
+            runner.run_section("Change the hosts")
+            client.admit_member("later-member")
+            for host in hosts:
+                directory = tmp_path / host.name
+                Host(directory).stop()
+                shutil.copytree(tmp_path / "deployment-2/hosts" / host.name, directory, dirs_exist_ok=True)
+                Host(directory).start_processes()
+            wait_until(lambda: all(map(admin.is_api_ready, admin.api_urls)))
+            wait_until(lambda: sum(worker.is_connected for worker in client.get_health().workers) == 5)
+            assert client.get_member("later-member").is_enrolled

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from guildhall.accounting.profiles import MaxSkillGain
-from guildhall.cluster.generation import generate_deployment
+from guildhall.cluster.generation import generate_deployment, regenerate_deployment
 from guildhall.cluster.host import Host
 from guildhall.cluster.inventory import Inventory
 from guildhall.cluster.seeding import seed_replicas
@@ -114,3 +114,13 @@ def test_invalid_inventory_is_refused(tmp_path, original, replacement, expected_
     path.write_text((EXAMPLE_DIRECTORY / "inventory.toml").read_text().replace(original, replacement))
     with pytest.raises(InvalidInputError, match=expected_message):
         generate_deployment(tmp_path / "output", SPEC, load_config(path, Inventory))
+
+
+def test_regeneration_creates_no_ledger_and_refuses_moved_replicas(tmp_path):
+    generate_deployment(tmp_path / "first", SPEC, INVENTORY)
+    directories = regenerate_deployment(tmp_path / "second", SPEC, INVENTORY, tmp_path / "first")
+    assert not Host(directories["core-a"]).genesis_file.exists()
+    with pytest.raises(InvalidInputError, match=r"ledger-0 at core-a\.example\.org:7400"):
+        regenerate_deployment(
+            tmp_path / "third", SPEC, replace(INVENTORY, base_port=8000), tmp_path / "first"
+        )

@@ -1,5 +1,6 @@
 """guildhall cluster"""
 
+import shlex
 from pathlib import Path
 from typing import Annotated
 
@@ -66,10 +67,29 @@ def start_cluster(directory: DirectoryArgument, names: NamesOption = None) -> No
     """Start each process that is not running, and return when the API answers."""
     cluster = LocalCluster(directory)
     cluster.start(names)
-    typer.echo(f"The API answers at {', '.join(cluster.admin.api_urls)}")
+    typer.echo(f"The API and the dashboard answer at {', '.join(cluster.admin.api_urls)}")
+    typer.echo(f'Connect this shell with: eval "$(guildhall cluster env {shlex.quote(str(directory))})"')
 
 
 app.command("down")(stop_processes)
+
+
+@app.command("env")
+def print_environment(
+    directory: DirectoryArgument,
+    identity: Annotated[
+        str, typer.Option("--as", help="operator, treasurer, auditor or a founding member.")
+    ] = "operator",
+) -> None:
+    """Print the shell variables with which other commands reach this cluster's API."""
+    admin = LocalCluster(directory).admin
+    variables = {
+        "GUILDHALL_API_URL": ",".join(admin.api_urls),
+        "GUILDHALL_CA_FILE": str(admin.ca_file),
+        "GUILDHALL_TOKEN_FILE": str(admin.get_token_file(identity)),
+    }
+    for name, value in variables.items():
+        typer.echo(f"export {name}={shlex.quote(value)}")
 
 
 @app.command("status")

@@ -23,15 +23,24 @@ def generate_directories(
     output_directory: Annotated[Path, typer.Argument(help="An empty directory.")],
     inventory: Annotated[Path, typer.Option(help="The TOML file that lists hosts and their roles.")],
     cooperative: Annotated[Path, typer.Option(help="The TOML file that defines the model and members.")],
+    previous: Annotated[
+        Path | None, typer.Option(help="An earlier output directory whose ledger and credentials continue.")
+    ] = None,
 ) -> None:
     """Write one directory per host, with only that host's configuration and credentials."""
     hosts, spec = load_config(inventory, Inventory), load_config(cooperative, CooperativeSpec)
     # Imported here, because it loads PyTorch.
-    from guildhall.cluster.generation import generate_deployment
+    from guildhall.cluster.generation import generate_deployment, regenerate_deployment
 
-    for name, directory in generate_deployment(output_directory, spec, hosts).items():
+    if previous is None:
+        directories = generate_deployment(output_directory, spec, hosts)
+        instruction = (
+            "Copy each directory to its host. There, run `guildhall host init` once, then `host up`."
+        )
+    else:
+        directories = regenerate_deployment(output_directory, spec, hosts, previous)
+        instruction = "One host at a time: run `guildhall host down`, copy its files in, and run `host up`."
+    for name, directory in directories.items():
         typer.echo(f"{name}: {directory}")
-    typer.echo(
-        "Copy each directory to its host. There, run `guildhall host init` once, then `guildhall host up`."
-    )
+    typer.echo(instruction)
     typer.echo(f"Keep {output_directory / ADMIN_DIRECTORY} private: it contains all tokens and the CA keys.")

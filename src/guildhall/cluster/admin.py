@@ -9,11 +9,14 @@ import httpx
 from guildhall.accounting.events import TokenRole
 from guildhall.client import Client
 from guildhall.config import ServiceConfig, Settings, load_config
+from guildhall.errors import NotFoundError
 
 ADMIN_DIRECTORY = "admin"
 DEPLOYMENT_FILE = "deployment.toml"
 OPERATOR_CONFIG_FILE = "operator.toml"
-SERVICE_CA_FILE = "service-ca.crt"
+SERVICE_CA_FILE, SERVICE_CA_KEY_FILE = "service-ca.crt", "service-ca.key"
+AGENT_CA_FILE, AGENT_CA_KEY_FILE = "agent-ca.crt", "agent-ca.key"
+PROMETHEUS_TARGETS_FILE = "prometheus-targets.json"
 STAFF_ROLES: tuple[TokenRole, ...] = ("operator", "treasurer", "auditor")
 PROBE_TIMEOUT_SECONDS = 2.0
 
@@ -44,8 +47,15 @@ class AdminDirectory:
         """Return the topology and the credentials for direct access to the ledger."""
         return load_config(self.directory / OPERATOR_CONFIG_FILE, ServiceConfig)
 
+    def get_token_file(self, role_or_member_id: str) -> Path:
+        if role_or_member_id not in self.token_files:
+            raise NotFoundError(
+                f"{role_or_member_id!r} is neither a founding member nor one of {STAFF_ROLES}"
+            )
+        return self.token_files[role_or_member_id]
+
     def read_token(self, role_or_member_id: str) -> str:
-        return self.token_files[role_or_member_id].read_text().strip()
+        return self.get_token_file(role_or_member_id).read_text().strip()
 
     def create_client(self, role_or_member_id: str) -> Client:
         return Client(self.api_urls, self.read_token(role_or_member_id), self.ca_file)
@@ -54,13 +64,11 @@ class AdminDirectory:
         """Return whether the server at api_url answers a linearizable read."""
         try:
             response = httpx.get(
-                f"{api_url}/v1/status",
-                headers={"Authorization": f"Bearer {self.read_token('operator')}"},
+                f"{api_url}/healthz",
                 verify=ssl.create_default_context(cafile=self.ca_file),
                 timeout=PROBE_TIMEOUT_SECONDS,
                 trust_env=False,
             )
         except httpx.TransportError:
             return False
-        # Refusing a token that was revoked since generation also takes a current read.
-        return not response.is_server_error
+        return response.is_success

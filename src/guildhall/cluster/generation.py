@@ -1,5 +1,7 @@
 """Generates a deployment: one directory per host and the operator's directory."""
 
+import json
+import shutil
 from collections.abc import Mapping
 from pathlib import Path
 from typing import get_args
@@ -11,52 +13,103 @@ from guildhall.cluster.host_writer import HostWriter
 from guildhall.cluster.inventory import Inventory
 from guildhall.cluster.layout import Role, create_output_directory
 from guildhall.cluster.placement import Placement, place_processes
+from guildhall.cluster.seeding import Genesis
 from guildhall.cluster.spec import CooperativeSpec
 from guildhall.config import ServiceConfig, TlsConfig, write_config
 from guildhall.errors import InvalidInputError
-from guildhall.transport.certificates import write_secret
+from guildhall.transport.certificates import Authority, write_secret
 
 
 def generate_deployment(
     output_directory: Path, spec: CooperativeSpec, inventory: Inventory
 ) -> dict[str, Path]:
     """Write admin/ and hosts/NAME/ in output_directory, and return the host directories by name."""
-    host_directories = {host.name: output_directory / "hosts" / host.name for host in inventory.hosts}
+    host_directories = _get_host_directories(output_directory, inventory)
     placement = place_processes(spec, inventory)
     with create_output_directory(output_directory):
         write_directories(spec, placement, output_directory / admin.ADMIN_DIRECTORY, host_directories)
     return host_directories
 
 
+def regenerate_deployment(
+    output_directory: Path, spec: CooperativeSpec, inventory: Inventory, previous_directory: Path
+) -> dict[str, Path]:
+    """Like generate_deployment, for the ledger, authorities and tokens of previous_directory."""
+    previous = admin.AdminDirectory(previous_directory / admin.ADMIN_DIRECTORY)
+    placement = place_processes(spec, inventory)
+    replicas = previous.load_operator_config().topology.replicas
+    if placement.topology.replicas != replicas:
+        addresses = ", ".join(f"{replica.name} at {replica.host}:{replica.port}" for replica in replicas)
+        raise InvalidInputError(f"the inventory must keep the replicas unchanged: {addresses}")
+    if placement.agents:
+        raise InvalidInputError(
+            f"member_id={placement.agents[0].member_id!r} has nodes, which only a new deployment can generate"
+        )
+    credentials = DeploymentCredentials(
+        service_authority=Authority.load(previous.ca_file, previous.directory / admin.SERVICE_CA_KEY_FILE),
+        agent_authority=Authority.load(
+            previous.directory / admin.AGENT_CA_FILE, previous.directory / admin.AGENT_CA_KEY_FILE
+        ),
+        agents={},
+        tokens={},
+        token_changes=[],
+    )
+    host_directories = _get_host_directories(output_directory, inventory)
+    with create_output_directory(output_directory):
+        admin_directory = shutil.copytree(previous.directory, output_directory / admin.ADMIN_DIRECTORY)
+        _write_addresses(admin_directory, placement, credentials, previous.member_ids)
+        _write_hosts(host_directories, spec, placement, credentials, genesis=None)
+    return host_directories
+
+
 def write_directories(
     spec: CooperativeSpec, placement: Placement, admin_directory: Path, host_directories: Mapping[str, Path]
 ) -> None:
-    _check_override_keys(spec, placement)
+    """Create new credentials and a new ledger, and write them with the configuration of placement."""
     credentials = create_credentials(spec)
     serials = {node_id: agent.serial for node_id, agent in credentials.agents.items()}
     genesis = create_genesis(spec, serials, credentials.token_changes)
-    _write_admin_directory(admin_directory, spec, placement, credentials)
-    for host in placement.inventory.hosts:
-        HostWriter(host_directories[host.name], host, spec, placement, credentials).write_directory(genesis)
+    _write_secrets(admin_directory, credentials)
+    _write_addresses(
+        admin_directory, placement, credentials, tuple(member.member_id for member in spec.members)
+    )
+    _write_hosts(host_directories, spec, placement, credentials, genesis)
 
 
-def _check_override_keys(spec: CooperativeSpec, placement: Placement) -> None:
+def _get_host_directories(output_directory: Path, inventory: Inventory) -> dict[str, Path]:
+    return {host.name: output_directory / "hosts" / host.name for host in inventory.hosts}
+
+
+def _write_hosts(
+    directories: Mapping[str, Path],
+    spec: CooperativeSpec,
+    placement: Placement,
+    credentials: DeploymentCredentials,
+    genesis: Genesis | None,
+) -> None:
     names = {service.name for service in placement.services} | {agent.name for agent in placement.agents}
     if unknown_keys := spec.overrides.keys() - names - set(get_args(Role)):
         raise InvalidInputError(f"overrides has keys {sorted(unknown_keys)} that name no role or process")
+    for host in placement.inventory.hosts:
+        HostWriter(directories[host.name], host, spec, placement, credentials).write_directory(genesis)
 
 
-def _write_admin_directory(
-    directory: Path, spec: CooperativeSpec, placement: Placement, credentials: DeploymentCredentials
-) -> None:
+def _write_secrets(directory: Path, credentials: DeploymentCredentials) -> None:
     directory.mkdir(mode=0o700)
-    credentials.service_authority.save(directory / admin.SERVICE_CA_FILE, directory / "service-ca.key")
-    credentials.agent_authority.save(directory / "agent-ca.crt", directory / "agent-ca.key")
+    credentials.service_authority.save(
+        directory / admin.SERVICE_CA_FILE, directory / admin.SERVICE_CA_KEY_FILE
+    )
+    credentials.agent_authority.save(directory / admin.AGENT_CA_FILE, directory / admin.AGENT_CA_KEY_FILE)
     for name, token in credentials.tokens.items():
         token_path = admin.get_token_path(directory, name)
         token_path.parent.mkdir(exist_ok=True)
         write_secret(token_path, token)
 
+
+def _write_addresses(
+    directory: Path, placement: Placement, credentials: DeploymentCredentials, member_ids: tuple[str, ...]
+) -> None:
+    """Write the files with which the operator reaches the ledger, the API and the metrics."""
     tls = TlsConfig(
         ca_file=Path(admin.SERVICE_CA_FILE),
         certificate_file=Path("operator.crt"),
@@ -67,6 +120,14 @@ def _write_admin_directory(
     operator_config = ServiceConfig(name="operator", tls=tls, topology=placement.topology)
     write_config(directory / admin.OPERATOR_CONFIG_FILE, operator_config)
 
-    member_ids = tuple(member.member_id for member in spec.members)
     manifest = admin.DeploymentManifest(format_version=1, api_urls=placement.api_urls, member_ids=member_ids)
     write_config(directory / admin.DEPLOYMENT_FILE, manifest)
+
+    targets = [
+        {
+            "targets": [f"{service.host.address}:{service.metrics_port}"],
+            "labels": {"process": service.name, "role": service.role},
+        }
+        for service in placement.services
+    ]
+    (directory / admin.PROMETHEUS_TARGETS_FILE).write_text(json.dumps(targets, indent=2))

@@ -5,22 +5,14 @@ import time
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
-import numpy as np
-
 from guildhall.accounting import events
-from guildhall.accounting.control import apply_events
-from guildhall.accounting.entries import create_entries, encode_entries
+from guildhall.accounting.genesis import create_genesis_payload
 from guildhall.accounting.manifest import Manifest, ModelSpec
 from guildhall.accounting.money import get_minor_digits
 from guildhall.accounting.months import get_calendar_month
 from guildhall.accounting.records import (
-    GENESIS_STEP,
-    StepPayload,
-    StepRecord,
     compute_sha256,
-    encode_record,
 )
-from guildhall.accounting.weights import Checkpoint, encode_checkpoint, encode_weights
 from guildhall.cluster.seeding import Genesis
 from guildhall.cluster.spec import CooperativeSpec, SyntheticProbe, SyntheticValidation
 from guildhall.config import FileSource, SyntheticSource
@@ -55,9 +47,11 @@ def create_genesis(
         *(events.ProfileEdited(member.member_id, 1, member.rules) for member in spec.members if member.rules),
         *tokens,
     ]
-    log = tuple(events.Event(sequence, change) for sequence, change in enumerate(changes, start=1))
+    loss, gradient = LossEvaluator(model, validation).compute_gradient(model.initial_weights)
+    second_moment = create_second_moment(gradient)
+    payload = create_genesis_payload(changes, model.initial_weights, second_moment, loss, time.time())
     assets = [encode_batch(batch) for batch in (validation, *probes)]
-    return Genesis(payload=_create_payload(model, validation, log), assets=assets)
+    return Genesis(payload=payload, assets=assets)
 
 
 def _create_manifest(spec: CooperativeSpec, model: FlatModel) -> Manifest:
@@ -74,33 +68,6 @@ def _create_manifest(spec: CooperativeSpec, model: FlatModel) -> Manifest:
         time_zone=spec.time_zone,
         currency=spec.currency,
     )
-
-
-def _create_payload(model: FlatModel, validation: Batch, log: tuple[events.Event, ...]) -> StepPayload:
-    control = apply_events(None, log)
-    loss, gradient = LossEvaluator(model, validation).compute_gradient(model.initial_weights)
-    weights = encode_weights(model.initial_weights, model.parameter_shapes)
-    cursors = np.zeros(control.node_count, np.int64)
-    checkpoint = encode_checkpoint(Checkpoint(create_second_moment(gradient), cursors))
-    record = StepRecord(
-        step=GENESIS_STEP,
-        parent_hash="",
-        epoch=0,
-        begin_revision=0,
-        control_sequence=control.sequence,
-        events=log,
-        timestamp=time.time(),
-        batch_size=0,
-        learning_rate=control.policy.learning_rate,
-        scoring=control.policy.scoring,
-        validation_set=control.validation_set,
-        validation_loss=loss,
-        weights_sha256=compute_sha256(weights),
-        checkpoint_sha256=compute_sha256(checkpoint),
-        workers=(),
-        entries=encode_entries(create_entries(0)),
-    )
-    return StepPayload(encode_record(record), weights, checkpoint)
 
 
 def _create_node_changes(

@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 
 from guildhall.cluster import layout
+from guildhall.cluster.admin import AGENT_CA_FILE, AGENT_CA_KEY_FILE, SERVICE_CA_FILE
 from guildhall.cluster.credentials import DeploymentCredentials
 from guildhall.cluster.inventory import HostSpec
 from guildhall.cluster.layout import Role
@@ -29,6 +30,7 @@ from guildhall.transport.certificates import Credentials
 
 # The credentials directory as a configuration file refers to it.
 RELATIVE_CREDENTIALS = Path("..", layout.CREDENTIALS_DIRECTORY)
+WORKER_CA_FILE = "worker-ca.crt"
 # A worker hedges the jobs of a paused scorer on a sibling.
 MIN_SCORER_COUNT = 2
 
@@ -52,7 +54,8 @@ class HostWriter:
             host.data_directory or placement.inventory.data_directory or layout.DEFAULT_DATA_DIRECTORY
         )
 
-    def write_directory(self, genesis: Genesis) -> None:
+    def write_directory(self, genesis: Genesis | None) -> None:
+        """genesis is None for a ledger that already exists."""
         (self._directory / layout.CONFIG_DIRECTORY).mkdir(parents=True)
         self._credentials_directory.mkdir(mode=0o700)
         self._write_authorities()
@@ -65,7 +68,7 @@ class HostWriter:
             if agent.host is self._host:
                 roles[agent.name] = "agent"
                 self._write_config("agent", self._create_agent_config(agent))
-        if "ledger" in self._host.roles:
+        if genesis and "ledger" in self._host.roles:
             genesis_file = self._directory / layout.GENESIS_FILE
             genesis_file.touch(mode=0o600)
             genesis_file.write_bytes(msgspec.msgpack.encode(genesis))
@@ -75,18 +78,18 @@ class HostWriter:
     def _write_authorities(self) -> None:
         directory, agent_authority = self._credentials_directory, self._credentials.agent_authority
         service_pem = self._credentials.service_authority.certificate_pem
-        (directory / "service-ca.crt").write_text(service_pem)
+        (directory / SERVICE_CA_FILE).write_text(service_pem)
         if "worker" in self._host.roles:
-            (directory / "worker-ca.crt").write_text(service_pem + agent_authority.certificate_pem)
+            (directory / WORKER_CA_FILE).write_text(service_pem + agent_authority.certificate_pem)
         if "api" in self._host.roles:
-            agent_authority.save(directory / "agent-ca.crt", directory / "agent-ca.key")
+            agent_authority.save(directory / AGENT_CA_FILE, directory / AGENT_CA_KEY_FILE)
 
     def _write_tls_files(self, name: str, role: Role, credentials: Credentials) -> TlsConfig:
         credentials.save(
             self._credentials_directory / f"{name}.crt", self._credentials_directory / f"{name}.key"
         )
         return TlsConfig(
-            ca_file=RELATIVE_CREDENTIALS / ("worker-ca.crt" if role == "worker" else "service-ca.crt"),
+            ca_file=RELATIVE_CREDENTIALS / (WORKER_CA_FILE if role == "worker" else SERVICE_CA_FILE),
             certificate_file=RELATIVE_CREDENTIALS / f"{name}.crt",
             key_file=RELATIVE_CREDENTIALS / f"{name}.key",
         )
@@ -118,8 +121,8 @@ class HostWriter:
                 return ApiConfig(
                     **common_fields,
                     port=service.ports["port"],
-                    agent_ca_file=RELATIVE_CREDENTIALS / "agent-ca.crt",
-                    agent_ca_key_file=RELATIVE_CREDENTIALS / "agent-ca.key",
+                    agent_ca_file=RELATIVE_CREDENTIALS / AGENT_CA_FILE,
+                    agent_ca_key_file=RELATIVE_CREDENTIALS / AGENT_CA_KEY_FILE,
                 )
             case _:
                 return OrchestratorConfig(**common_fields)

@@ -1,0 +1,24 @@
+# Prometheus alerting rules. docs/operations.md has the action for each alert.
+groups:
+  - name: guildhall
+    rules:
+      - alert: ProcessDown
+        expr: up{job="guildhall"} == 0
+        for: 1m
+      - alert: NoCommits
+        expr: sum(rate(guildhall_committed_steps_total[2m])) == 0
+        for: 3m
+      - alert: RepeatedFailover
+        expr: sum(increase(guildhall_epochs_total[10m])) > 10
+      - alert: ReplicaBehind
+        expr: scalar(max(guildhall_ledger_model_version)) - guildhall_ledger_model_version > 1000
+        for: 5m
+      - alert: RepairPending
+        expr: guildhall_ledger_pending_repairs > 0
+        for: 1h
+      - alert: StorageAlmostFull
+        expr: guildhall_ledger_seconds_until_full < 86400
+        for: 10m
+      - alert: ApiUnavailable
+        expr: sum by (process) (rate(guildhall_api_request_seconds_count{status="503"}[2m])) > 0
+        for: 3m
