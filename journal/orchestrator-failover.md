@@ -31,4 +31,4 @@ Longest commit gap on one 32-core machine, 8 members, 2 workers, while other job
 
 In the last row, the new epoch's first step began 0.94 to 1.93 s after the fault and took 0.35 to 1.39 s. Loading the
 state was expected to need a standby that follows the ledger. It does not at this model size: from acquiring the epoch
-to the first begin took 0.06 to 0.11 s.
+to the first begin took 0.05 to 0.11 s.

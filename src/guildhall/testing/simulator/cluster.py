@@ -1,13 +1,10 @@
 """The simulated cluster: production orchestrators and replicas, with workers, agents and clients."""
 
 import contextlib
-import random
 import tempfile
-import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
-from unittest.mock import patch
 
 from msgspec.structs import replace
 
@@ -26,6 +23,7 @@ from guildhall.testing.simulator.agent import SimulatedAgent
 from guildhall.testing.simulator.checker import SafetyChecker
 from guildhall.testing.simulator.client import SimulatedClient
 from guildhall.testing.simulator.disks import Disk
+from guildhall.testing.simulator.environment import virtualize_environment
 from guildhall.testing.simulator.etcd import SimulatedEtcdClient
 from guildhall.testing.simulator.loop import Scheduler
 from guildhall.testing.simulator.network import Network, Process
@@ -164,13 +162,10 @@ class SimulatedCluster:
 
 @contextlib.contextmanager
 def simulate_cluster(scheduler: Scheduler, shape: ClusterShape) -> Iterator[SimulatedCluster]:
-    """Start a cluster. Until exit, this process's clocks show virtual time, and fsync and TLS do nothing."""
-    random.seed(scheduler.random.random())
+    """Yield a cluster whose processes have all been started."""
     with (
         tempfile.TemporaryDirectory(prefix="guildhall-simulator-") as directory,
-        patch.multiple(time, time=lambda: scheduler.now, monotonic=lambda: scheduler.now),
-        patch("os.fsync", lambda _: None),
-        patch("ssl.SSLContext"),
+        virtualize_environment(scheduler),
     ):
         cluster = SimulatedCluster(scheduler, shape, Path(directory))
         try:

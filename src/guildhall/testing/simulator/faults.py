@@ -48,6 +48,7 @@ class Fault(enum.Enum):
     EMPTY_DISK = enum.auto()
     OLD_DISK = enum.auto()
     CORRUPT_DISK = enum.auto()
+    FAILING_DISKS = enum.auto()
     DUPLICATE = enum.auto()
     REORDER = enum.auto()
     UNKNOWN_OUTCOME = enum.auto()
@@ -121,6 +122,10 @@ class FaultInjector:
                 ):
                     self._cluster.network.unpowered_hosts.add(name)
                     self._crash_process(name, self._random.uniform(0, seconds))
+            case Fault.FAILING_DISKS:
+                for name in self._cluster.disks:
+                    recovery_time = self._scheduler.now + self._random.uniform(0, seconds)
+                    self._cluster.processes[name].disk_recovery_time = recovery_time
             case Fault.EMPTY_DISK:
                 self._damage_disk(self._disk.erase_files, seconds)
             case Fault.OLD_DISK:

@@ -73,6 +73,8 @@ class VirtualLoop(asyncio.BaseEventLoop):
         self.name = name
         self.scheduler = scheduler
         self.is_alive = True
+        # Until this time, some of the process's fsync calls fail.
+        self.disk_recovery_time = 0.0
         self._pause_count = 0
         self._ready_handles: deque[asyncio.Handle] = deque()
         self._live_tasks: set[asyncio.Task[Any]] = set()
