@@ -9,9 +9,7 @@ from prometheus_client import REGISTRY
 from guildhall.accounting.entries import Status, decode_entries
 from guildhall.accounting.events import NodeDataChanged, PauseChanged
 from guildhall.ledger import keys
-from guildhall.ledger.leadership import decode_leader
 from guildhall.ledger.store.step_store import StepStore
-from guildhall.ledger.transactions import Get
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.etcd import ETCD_HOST
 from guildhall.testing.simulator.loop import Scheduler
@@ -28,10 +26,6 @@ def cluster():
         cluster.scheduler.advance_time(4)
         assert cluster.checker.model_version > 0
         yield cluster
-
-
-def get_leader(cluster):
-    return decode_leader(cluster.store.execute_transaction([], [Get(keys.EPOCH), Get(keys.LEADER)]))
 
 
 def partition_hosts(cluster, names, other_names, duration_seconds=1000):
@@ -52,7 +46,7 @@ def append_change(cluster, change):
 
 
 def test_commits_resume_within_three_seconds_of_losing_the_machine_with_both_leaders(cluster):
-    leader = get_leader(cluster)
+    leader = cluster.get_leader()
     for name in (leader.name, "worker-0", "ledger-0"):
         cluster.processes[name].pause_process()
     partition_hosts(cluster, [ETCD_HOST], cluster.processes, duration_seconds=0.9)
@@ -64,7 +58,7 @@ def test_commits_resume_within_three_seconds_of_losing_the_machine_with_both_lea
 
 
 def test_former_leader_stands_by_after_it_resumes(cluster):
-    process = cluster.processes[get_leader(cluster).name]
+    process = cluster.processes[cluster.get_leader().name]
     process.pause_process()
     epoch = wait_for_new_step(cluster, 3).epoch
 
@@ -76,12 +70,12 @@ def test_former_leader_stands_by_after_it_resumes(cluster):
 
 @pytest.mark.parametrize("role", ["worker", "ledger"])
 def test_leader_that_reaches_etcd_but_not_a_dependency_yields(cluster, role):
-    leader = get_leader(cluster)
+    leader = cluster.get_leader()
 
     partition_hosts(cluster, [leader.name], cluster.list_hosts(role))
 
     wait_for_new_step(cluster, 5)
-    assert get_leader(cluster).name != leader.name
+    assert cluster.get_leader().name != leader.name
 
 
 def test_worker_rejoins_without_a_new_epoch(cluster):
@@ -92,29 +86,29 @@ def test_worker_rejoins_without_a_new_epoch(cluster):
     cluster.start_process("worker-1")
 
     assert cluster.scheduler.run_until(lambda: "worker-1" in cluster.checker.records[-1].workers, 10)
-    assert get_leader(cluster).epoch == record.epoch
+    assert cluster.get_leader().epoch == record.epoch
 
 
 def test_flapping_worker_does_not_stop_progress(cluster):
-    version, epoch = cluster.checker.model_version, get_leader(cluster).epoch
+    version, epoch = cluster.checker.model_version, cluster.get_leader().epoch
 
     for _ in range(25):
         cluster.processes["worker-1"].kill_process()
         cluster.start_process("worker-1")
         cluster.scheduler.advance_time(0.6)
 
-    assert get_leader(cluster).epoch - epoch <= 2
+    assert cluster.get_leader().epoch - epoch <= 2
     assert cluster.checker.model_version - version >= 30
 
 
 def test_full_disks_pause_training_with_a_reason_until_they_have_space(cluster):
-    epoch = get_leader(cluster).epoch
+    epoch = cluster.get_leader().epoch
     with patch.object(StepStore, "write_blob", side_effect=OSError(errno.ENOSPC, "No space left on device")):
         cluster.scheduler.advance_time(5)
-        assert "free disk space" in get_leader(cluster).status.pause_reason
+        assert "free disk space" in cluster.get_leader().status.pause_reason
 
     assert wait_for_new_step(cluster, 3).epoch == epoch
-    assert get_leader(cluster).status.pause_reason is None
+    assert cluster.get_leader().status.pause_reason is None
 
 
 def test_operator_pauses_and_resumes_training(cluster):
@@ -123,7 +117,7 @@ def test_operator_pauses_and_resumes_training(cluster):
     version = cluster.checker.model_version
     cluster.scheduler.advance_time(2)
     assert cluster.checker.model_version == int(cluster.store.values[keys.NEXT_STEP].value) == version
-    assert "operator" in get_leader(cluster).status.pause_reason
+    assert "operator" in cluster.get_leader().status.pause_reason
 
     append_change(cluster, PauseChanged(False))
 
@@ -137,7 +131,7 @@ def test_no_step_begins_without_a_ready_member(cluster):
     cluster.scheduler.advance_time(4)
 
     assert cluster.scheduler.now - cluster.checker.records[-1].timestamp > 3
-    assert "no member" in get_leader(cluster).status.pause_reason
+    assert "no member" in cluster.get_leader().status.pause_reason
 
 
 def test_each_reported_data_change_is_appended_once(cluster):

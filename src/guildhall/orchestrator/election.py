@@ -3,11 +3,15 @@
 These decisions affect only liveness: the epoch comparison in every etcd transaction provides safety.
 """
 
+import logging
+
 from guildhall.ledger.leadership import Leader
 
 # An orchestrator that has yielded or reaches no worker waits this many failure timeouts before it takes
 # over, so that a better connected one is first.
 IMPAIRED_TIMEOUT_FACTOR = 3
+
+logger = logging.getLogger(__name__)
 
 
 class Election:
@@ -53,6 +57,6 @@ class OutageTimer:
         if is_reachable:
             self._reachable_time = now
         elif now - self._reachable_time >= self._timeout_seconds:
-            raise IsolatedError(
-                f"cannot reach {self._dependency} for timeout_seconds={self._timeout_seconds}"
-            )
+            reason = f"cannot reach {self._dependency} for timeout_seconds={self._timeout_seconds}"
+            logger.warning("yielding leadership: %s", reason)
+            raise IsolatedError(reason)

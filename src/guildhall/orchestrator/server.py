@@ -82,8 +82,7 @@ class Orchestrator:
         # Retention removes the state at head only after a later leader has committed more steps.
         except* (FencedError, ExpiredError):
             logger.warning("epoch=%d was superseded", epoch)
-        except* IsolatedError as errors:
-            logger.warning("yielding epoch=%d: %r", epoch, errors.exceptions[0])
+        except* IsolatedError:
             self._election.record_yield(epoch)
         finally:
             self._runner = None

@@ -9,12 +9,14 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from guildhall.config import Endpoint, LedgerConfig, OrchestratorConfig, ReplicaEndpoint, TlsConfig, Topology
+from guildhall.ledger import keys
 from guildhall.ledger.initialize import initialize_replica
-from guildhall.ledger.keys import create_initial_keys
+from guildhall.ledger.leadership import Leader, decode_leader
 from guildhall.ledger.metadata import MetadataStore
 from guildhall.ledger.replica.server import ReplicaServer
 from guildhall.ledger.replica_client import ReplicaClient
 from guildhall.ledger.store.state import advance_state
+from guildhall.ledger.transactions import Get
 from guildhall.ledger.treasury import Treasury
 from guildhall.orchestrator.server import Orchestrator
 from guildhall.testing.memory_store import MemoryStore
@@ -95,12 +97,15 @@ class SimulatedCluster:
         for disk in self.disks.values():
             initialize_replica(disk.directory, genesis, [model.VALIDATION_ASSET])
         self.store = MemoryStore(
-            create_initial_keys(advance_state(None, genesis.record).head, model.FIRST_MONTH)
+            keys.create_initial_keys(advance_state(None, genesis.record).head, model.FIRST_MONTH)
         )
         self.checker = SafetyChecker(genesis, self.store, self.disks)
 
     def list_hosts(self, role: str) -> list[str]:
         return [name for name, identity in self.identities.items() if identity.role == role]
+
+    def get_leader(self) -> Leader:
+        return decode_leader(self.store.execute_transaction([], [Get(keys.EPOCH), Get(keys.LEADER)]))
 
     def start_process(self, name: str) -> None:
         """Start the host's process, unless it is running."""

@@ -13,6 +13,7 @@ from guildhall.testing.simulator.network import Packet, Partition
 
 # Fault durations span the failure timeout, so some faults cause a failover and others end just before one.
 MAX_FAULT_SECONDS = 3.0
+MAX_FAULTS_PER_PACKET = 3
 
 logger = logging.getLogger(__name__)
 
@@ -54,6 +55,8 @@ class Fault(enum.Enum):
     UNKNOWN_OUTCOME = enum.auto()
 
 
+# Fencing matters only when a leader or its requests outlive its epoch, so such faults are drawn more often.
+_FAULT_WEIGHTS = {Fault.PAUSE: 3, Fault.PARTITION: 2, Fault.REORDER: 4}
 # The orchestrator never repeats a message to a worker, and TLS prevents the network from doing so.
 _IMPOSSIBLE_PAIRS = {(Phase.START_EPOCH, Fault.DUPLICATE), (Phase.START_STEP, Fault.DUPLICATE)}
 PAIRS = [pair for pair in itertools.product(Phase, Fault) if pair not in _IMPOSSIBLE_PAIRS]
@@ -61,13 +64,13 @@ Coverage = Counter[tuple[Phase, Fault]]
 
 
 class FaultInjector:
-    """Every fault heals by itself within MAX_FAULT_SECONDS."""
+    """Every fault heals by itself."""
 
     def __init__(self, cluster: SimulatedCluster) -> None:
         self.coverage: Coverage = Counter()
         # Each pair is injected, and removed, at the next packet of its phase.
-        self.armed_pairs: list[tuple[Phase, Fault]] = []
-        self.heal_time = 0.0
+        self._armed_pairs: list[tuple[Phase, Fault]] = []
+        self._heal_time = 0.0
         self._cluster = cluster
         self._scheduler = cluster.scheduler
         self._random = cluster.scheduler.random
@@ -78,12 +81,29 @@ class FaultInjector:
         self._scheduler.schedule_call(self._random.uniform(1, 4), self._disk.save_backup)
         cluster.network.on_packet = self._inspect_packet
 
+    def arm_faults(self) -> None:
+        """Choose a phase, and up to MAX_FAULTS_PER_PACKET faults for its next packet."""
+        phase = self._random.choice([*Phase, Phase.COMMIT, Phase.COMMIT])
+        pairs = [pair for pair in PAIRS if pair[0] is phase]
+        weights = [_FAULT_WEIGHTS.get(fault, 1) for _, fault in pairs]
+        fault_count = self._random.randint(1, MAX_FAULTS_PER_PACKET)
+        self._armed_pairs += self._random.choices(pairs, weights, k=fault_count)
+
+    def isolate_replica(self, seconds: float) -> None:
+        """Cut off a random replica, so that commits have no spare copy and later faults matter more."""
+        self._heal_time = max(self._heal_time, self._scheduler.now + seconds)
+        self._partition_host(self._random.choice(list(self._cluster.disks)), seconds, direction_count=2)
+
+    def wait_for_heal(self) -> None:
+        self._armed_pairs.clear()
+        self._scheduler.advance_time(max(0.0, self._heal_time - self._scheduler.now))
+
     def _inspect_packet(self, packet: Packet) -> None:
-        for phase, fault in [pair for pair in self.armed_pairs if pair[0].matches_packet(packet)]:
-            self.armed_pairs.remove((phase, fault))
+        for phase, fault in [pair for pair in self._armed_pairs if pair[0].matches_packet(packet)]:
+            self._armed_pairs.remove((phase, fault))
             self.coverage[phase, fault] += 1
             seconds = self._random.uniform(0, MAX_FAULT_SECONDS)
-            self.heal_time = max(self.heal_time, self._scheduler.now + seconds + 2 * packet.delay_seconds)
+            self._heal_time = max(self._heal_time, self._scheduler.now + seconds + 2 * packet.delay_seconds)
             logger.info(
                 "%s at %s from %s to %s, for %.3f s",
                 fault.name,
@@ -105,7 +125,8 @@ class FaultInjector:
                     self._scheduler.schedule_call(delay_seconds, self._fail_host, fault, packet, seconds)
 
     def _fail_host(self, fault: Fault, packet: Packet, seconds: float) -> None:
-        host = self._random.choice((packet.source, packet.destination))
+        leader = self._cluster.get_leader().name or packet.source
+        host = self._random.choice((packet.source, packet.destination, leader))
         process = self._cluster.processes[packet.source if host == ETCD_HOST else host]
         match fault:
             case Fault.CRASH:

@@ -6,11 +6,12 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from guildhall.testing.simulator.cluster import ClusterShape, SimulatedCluster, simulate_cluster
-from guildhall.testing.simulator.faults import PAIRS, Coverage, FaultInjector, Phase
+from guildhall.testing.simulator.faults import Coverage, FaultInjector
 from guildhall.testing.simulator.loop import Scheduler, ViolationError
 
 ROUND_COUNT = 6
 MAX_ROUND_SECONDS = 3.0
+DEGRADED_PROBABILITY = 0.3
 # Below the orchestrator's stall timeout, so that a lost message is reported instead of being masked.
 RECOVERY_TIMEOUT_SECONDS = 45.0
 
@@ -66,16 +67,13 @@ def _draw_shape(generator: random.Random) -> ClusterShape:
 
 
 def _inject_faults(scheduler: Scheduler, injector: FaultInjector) -> None:
-    """Return once all faults have healed. Rounds overlap, and half of them put two faults on one packet."""
-    generator = scheduler.random
+    """Return once all faults have healed. A round may start before the previous one's faults heal."""
+    if scheduler.random.random() < DEGRADED_PROBABILITY:
+        injector.isolate_replica(ROUND_COUNT * MAX_ROUND_SECONDS / 2)
     for _ in range(ROUND_COUNT):
-        phase = generator.choice(list(Phase))
-        injector.armed_pairs += generator.sample(
-            [pair for pair in PAIRS if pair[0] is phase], generator.randint(1, 2)
-        )
-        scheduler.advance_time(generator.uniform(0, MAX_ROUND_SECONDS))
-    injector.armed_pairs.clear()
-    scheduler.advance_time(max(0.0, injector.heal_time - scheduler.now))
+        injector.arm_faults()
+        scheduler.advance_time(scheduler.random.uniform(0, MAX_ROUND_SECONDS))
+    injector.wait_for_heal()
 
 
 def _check_liveness(cluster: SimulatedCluster) -> None:
