@@ -24,12 +24,22 @@ Option 2 was chosen. Workers and agents keep a small driver of their own, becaus
 
 ## Wrong guesses
 
-- The first 300 seeds all passed, which said little until deliberate defects were tried. Seven of eight were found by
-  random seeds, the missing epoch condition within about 30 and the others within a few.
-- The missing incarnation condition was not found in several minutes of random seeds. It needs three faults at
-  once: one replica that did not store the step, a delayed commit, and a second replica erased and registered again
-  before that commit arrives. A scripted scenario covers it. Other defects that need three coincident faults may
-  equally escape the random seeds.
+- The first 4,000 or so seeds all passed, which said little until deliberate defects were tried. Six of eight showed in
+  the first seed. With uniformly drawn faults, only 3 of 60 seeds fenced a former leader, the missing epoch condition
+  needed 162 seeds, and the missing incarnation condition was not found in several minutes. It needs three faults at
+  once: a replica that did not store the step, a delayed commit, and a second replica erased and registered again
+  before that commit arrives.
+- Faults now favor the commit phase, the leader, pauses and delays, and 30% of the seeds start with a partitioned
+  replica. Of 200 seeds, 5 then find the missing epoch condition and 1 the missing incarnation condition, which also
+  has a scripted scenario. Defects that need four coincident faults probably still escape.
 - A commit without the epoch condition was expected to show as a lost step. The first symptom was a broken
   `effective_step`: the new epoch lowered the begun step, an edit was promised for that step, and then the old
   epoch's version of it committed.
+
+## Defects found
+
+Both came from scripted scenarios, which assert on epochs and on virtual time; random seeds tolerate slow recovery.
+
+- A worker that joined within a second of an epoch's start, during a begin transaction, aborted that step.
+- A worker that completed its handshake and then froze delayed a new leader's first step by a whole failure timeout.
+  The wait for workers' statuses is now half of it.

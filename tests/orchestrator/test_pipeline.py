@@ -22,7 +22,7 @@ from guildhall.transport import step_messages as messages
 
 EPOCH = 3
 # Worker i serves member i. The float32 sum of the updates depends on their order.
-UPDATES = {"worker-0": 1e8, "worker-1": -1e8, "worker-2": 1.0}
+UPDATES = {"worker-0": 1e8, "worker-1": -1e8, "worker-2": 1e-3}
 WORKER_NAMES = list(UPDATES)
 
 

@@ -30,14 +30,24 @@ def test_only_worker_is_used_during_its_probation():
     assert list(pool.get_readiness(2)) == ["only"]
 
 
-def test_new_epoch_waits_for_all_statuses_up_to_the_failure_timeout():
+def test_new_epoch_waits_for_all_statuses_up_to_half_the_failure_timeout():
     pool = create_pool("fast", "slow")
     pool.start_epoch(10)
     pool.statuses["fast"] = STATUS
-    assert pool.is_discovering(10.9)
-    assert not pool.is_discovering(11)
+    assert pool.is_discovering(10.4)
+    assert not pool.is_discovering(10.5)
 
     pool.statuses["slow"] = STATUS
+    assert not pool.is_discovering(10.1)
+
+
+def test_worker_that_joins_during_an_epoch_delays_nothing():
+    pool = create_pool("initial")
+    pool.start_epoch(10)
+    pool.statuses["initial"] = STATUS
+
+    pool.add_connection("joining", 10.1)
+
     assert not pool.is_discovering(10.1)
 
 

@@ -32,6 +32,8 @@ class WorkerPool:
         self._failure_timeout_seconds = failure_timeout_seconds
         self._histories: defaultdict[str, _FailureHistory] = defaultdict(_FailureHistory)
         self._reconnect_deadline = -math.inf
+        # Workers that were connected when the epoch started. One that joins later delays nothing.
+        self._initial_names: set[str] = set()
         self._status_deadline = -math.inf
 
     def add_connection(self, name: str, now: float) -> None:
@@ -43,10 +45,12 @@ class WorkerPool:
     def remove_connection(self, name: str) -> None:
         self.connected_names.remove(name)
         self.statuses.pop(name, None)
+        self._initial_names.discard(name)
 
     def start_epoch(self, now: float) -> None:
         self.statuses.clear()
-        self._status_deadline = now + self._failure_timeout_seconds
+        self._initial_names = set(self.connected_names)
+        self._status_deadline = now + self._failure_timeout_seconds / 2
 
     def record_failure(self, name: str, now: float) -> None:
         """Note that the worker caused steps to be aborted."""
@@ -56,7 +60,7 @@ class WorkerPool:
 
     def is_discovering(self, now: float) -> bool:
         """Return whether more workers are about to become live. Planning earlier would skip their members."""
-        has_all_statuses = len(self.statuses) == len(self.connected_names)
+        has_all_statuses = self._initial_names <= self.statuses.keys()
         return now < self._reconnect_deadline or (not has_all_statuses and now < self._status_deadline)
 
     def get_readiness(self, now: float) -> dict[str, frozenset[str]]:
