@@ -3,14 +3,16 @@
 import contextlib
 import json
 
+import pytest
 import uvloop
 
 from guildhall.accounting.events import MemberAdmitted
+from guildhall.accounting.manifest import RetentionPolicy
 from guildhall.cluster.local import LocalCluster
-from guildhall.errors import UnavailableError
+from guildhall.errors import ExpiredError, UnavailableError
 from guildhall.ledger.client import LedgerClient
 from guildhall.testing.preload import preload_history
-from tests.support.cluster import create_test_spec, wait_for_steps
+from tests.support.cluster import create_test_spec, run_cluster, wait_for_status, wait_for_steps
 from tests.support.commands import run_guildhall
 from tests.support.replica_set import read_store_files
 from tests.support.waiting import wait_until
@@ -75,3 +77,14 @@ def test_training_continues_from_a_restored_backup(tmp_path):
         members = call_metadata(cluster, lambda metadata: metadata.read_view()).control.members
         assert "before-backup" in members
         assert "after-backup" not in members
+
+
+def test_training_pauses_at_max_storage_bytes_until_retention_frees_space(tmp_path):
+    spec = create_test_spec(overrides={"ledger": {"max_storage_bytes": 20_000_000}})
+    with run_cluster(tmp_path, spec) as cluster, cluster.create_client("operator") as client:
+        status = wait_for_status(cluster, lambda status: "max_storage_bytes" in (status.pause_reason or ""))
+        assert "guildhall training retention" in status.pause_reason
+        client.set_retention(RetentionPolicy(keep_latest=1))
+        wait_for_steps(cluster, 40)
+        with pytest.raises(ExpiredError):
+            client.download_weights(1)

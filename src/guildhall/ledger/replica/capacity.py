@@ -6,7 +6,7 @@ GROWTH_WINDOW_SECONDS = 60.0
 # A failed write is reported for this long unless a write succeeds, because nothing may retry it.
 WRITE_ERROR_SECONDS = 5.0
 
-_RETENTION_REMEDY = "set a retention policy that deletes old model versions (PUT /v1/training/retention)"
+_RETENTION_REMEDY = "set a retention policy with `guildhall training retention keep_latest=N`"
 
 
 class CapacityMonitor:
