@@ -1,8 +1,6 @@
 """Small real clusters for process-level tests."""
 
 import contextlib
-import os
-import signal
 
 from guildhall.cluster.host import DEFAULT_AGENT_ENTRY_POINT
 from guildhall.cluster.local import LocalCluster
@@ -51,9 +49,3 @@ def wait_for_steps(cluster, step_count, timeout_seconds=180):
     return wait_for_status(
         cluster, lambda status: status.model_version >= version, timeout_seconds
     ).model_version
-
-
-def kill_process(cluster, name):
-    """Send SIGKILL to the named process and wait until it has exited."""
-    os.kill(cluster.get_pid(name), signal.SIGKILL)
-    wait_until(lambda: cluster.get_pid(name) is None)

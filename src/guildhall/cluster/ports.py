@@ -26,11 +26,19 @@ def allocate_ports(port_count: int) -> list[int]:
         if len(ports) >= port_count:
             return ports[:port_count]
         if reservation := _bind_port(block_start):
-            _reservations.append(reservation)
+            _hold_port(reservation)
             block = range(block_start + 1, block_start + BLOCK_SIZE)
             if all(map(_is_port_free, block)):
                 ports += block
     raise UnavailableError(f"fewer than port_count={port_count} loopback ports are free in {PORT_RANGE}")
+
+
+def _hold_port(reservation: socket.socket) -> None:
+    """Keep the port bound. A connection in TIME_WAIT also covers the minute after `cluster init` exits."""
+    _reservations.append(reservation)
+    reservation.listen()
+    with socket.create_connection(reservation.getsockname()):
+        reservation.accept()[0].close()
 
 
 def _bind_port(port: int) -> socket.socket | None:
