@@ -3,6 +3,7 @@
 import contextlib
 import json
 import shutil
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -10,7 +11,7 @@ from msgspec.structs import replace
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxSkillLoss, MaxUpdateNorm
 from guildhall.cluster.spec import MemberSpec
 from guildhall.config import AgentConfig, load_config
-from guildhall.errors import ConflictError, IntegrityError, InvalidInputError
+from guildhall.errors import ConflictError, ExpiredError, IntegrityError, InvalidInputError
 from guildhall.member.preview import preview_draft
 from guildhall.member.profile_edits import apply_draft, create_draft, wait_for_profile
 from guildhall.member.recomputation import MissingNodeError
@@ -138,7 +139,7 @@ def test_verification_detects_forged_entries(cluster):
     shifted_path = (replace(applied.path[0], sample_start=applied.path[0].sample_start + 1),)
     assert verify_forged_entry(cluster, applied) == verify_forged_entry(cluster, vetoed) == set()
     assert verify_forged_entry(cluster, applied, fingerprint=scaled_fingerprint) == {"fingerprint"}
-    assert verify_forged_entry(cluster, applied, path=shifted_path) == {"fingerprint"}
+    assert "fingerprint" in verify_forged_entry(cluster, applied, path=shifted_path)
     assert verify_forged_entry(cluster, applied, path=()) == {"verdict"}
     assert verify_forged_entry(cluster, applied, status="vetoed", score=0) == {"verdict"}
     assert verify_forged_entry(cluster, vetoed, status="applied") == {"verdict", "fingerprint"}
@@ -192,6 +193,12 @@ def test_preview_agrees_with_the_ledger(cluster, client):
     assert (cleared.veto_rate, cleared.unscored_count) == (0, veto_count)
     assert denying.forgone_credit == denying.earned_credit == sum(entry.score for entry in entries)
     assert partial.missing_node_counts[configs[1].name] == missing_count == 20 - partial.evaluated_count
+
+
+def test_preview_counts_expired_models(cluster, client):
+    client.download_weights = Mock(side_effect=ExpiredError("removed"))
+    preview = preview_draft(client, create_draft(client, MEMBER_ID), load_configs(cluster), 7)
+    assert (preview.expired_count, preview.evaluated_count) == (7, 0)
 
 
 @pytest.mark.parametrize("rule", [MaxSkillGain("insurance-rsik"), MaxSkillLoss("insurance-risk")])

@@ -58,6 +58,7 @@ def renew_certificate_twice(runner, cluster, key_file, log_path):
     runner.run_section("Renew a certificate")
     assert first_key not in key_file.read_text()
     assert stat.S_IMODE(key_file.stat().st_mode) == 0o600
+    wait_for_visit(cluster)
     runner.run_section("Run the preflight")
     wait_for_visit(cluster)
     assert "WARNING" not in log_path.read_text()
@@ -169,4 +170,4 @@ def test_preflight_with_another_model_fails_and_preserves_the_index(cluster, tmp
 def test_preflight_names_another_protocol_version(cluster, monkeypatch):
     monkeypatch.setattr(connection, "PROTOCOL_VERSION", 200)
     failures = get_failures(run_preflight(load_config(cluster.get_config_path(RUNNING_NODE), AgentConfig)))
-    assert "protocol_version=" in failures["worker-0"]
+    assert "; expected 200" in failures["worker-0"]

@@ -132,9 +132,7 @@ def _print_receipt(receipt: Receipt, as_json: bool) -> None:
 
 def _print_coverage(preview: "Preview") -> None:
     step_count = preview.end_step - preview.start_step
-    print(
-        f"Recomputed {preview.evaluated_count} updates in {step_count} steps from step {preview.start_step}."
-    )
+    print(f"Steps evaluated: {preview.evaluated_count} of {step_count}, from step {preview.start_step}")
     missing_nodes = preview.missing_node_counts
     omissions = {
         f"on nodes without a --config ({', '.join(sorted(missing_nodes))})": missing_nodes.total(),
@@ -144,7 +142,7 @@ def _print_coverage(preview: "Preview") -> None:
     }
     for cause, count in omissions.items():
         if count:
-            print(f"Not evaluated: {count} steps {cause}.")
+            print(f"Not evaluated: {count} {cause}")
 
 
 def _print_cost(preview: "Preview", draft: ProfileDraft) -> None:

@@ -126,6 +126,5 @@ async def _receive_acceptance(connection: Connection) -> None:
     except ConnectionClosedError as error:
         # In TLS 1.3, a client completes the handshake before the server has verified its certificate.
         raise UnavailableError(
-            f"{error}; the certificate may be expired or from another cooperative, "
-            f"or the worker may not support protocol_version={PROTOCOL_VERSION}"
+            f"{error}; the certificate may be expired or from another cooperative"
         ) from error

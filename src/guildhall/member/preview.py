@@ -1,7 +1,7 @@
 """What a draft profile would have vetoed and cost in a member's recent steps."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 
 from guildhall.accounting.entries import Status
@@ -12,7 +12,8 @@ from guildhall.errors import ExpiredError
 from guildhall.learning.verdict import Verdict
 from guildhall.member.profile_edits import validate_draft
 from guildhall.member.profile_file import ProfileDraft
-from guildhall.member.recomputation import MissingNodeError, UpdateRecomputer
+from guildhall.member.recomputation import UpdateRecomputer
+from guildhall.member.step_state import prefetch_step_states
 from guildhall.schemas import Entry
 
 
@@ -64,18 +65,29 @@ def preview_draft(
     end_step = client.get_status().model_version
     start_step = max(0, end_step - step_count)
     preview = Preview(start_step=start_step, end_step=end_step, vetoed_counts_by_rule=[0] * len(draft.rules))
-    for entry in client.iterate_entries(draft.member_id, start_step, end_step):
-        if entry.status == "skipped" or not entry.path:
-            preview.no_update_count += 1
-            continue
+    entries = client.iterate_entries(draft.member_id, start_step, end_step)
+    for entry, download in prefetch_step_states(client, _select_entries(entries, configs, preview)):
         try:
-            recomputed = recomputer.recompute_update(entry)
-        except MissingNodeError:
-            preview.missing_node_counts[entry.path[0].node_id] += 1
+            state = download.result()
+            update = recomputer.recompute_update(entry, state)
         except DatasetChangedError:
             preview.changed_data_count += 1
         except ExpiredError:
             preview.expired_count += 1
         else:
-            preview.record_verdict(entry, recomputer.evaluate_rules(recomputed, draft.rules))
+            preview.record_verdict(entry, recomputer.evaluate_rules(state, update, draft.rules))
     return preview
+
+
+def _select_entries(
+    entries: Iterable[Entry], configs: Sequence[AgentConfig], preview: Preview
+) -> Iterator[Entry]:
+    """Yield the entries with an update from a node in configs, and count the others in preview."""
+    node_ids = {config.name for config in configs}
+    for entry in entries:
+        if entry.status == "skipped" or not entry.path:
+            preview.no_update_count += 1
+        elif (node_id := entry.path[0].node_id) not in node_ids:
+            preview.missing_node_counts[node_id] += 1
+        else:
+            yield entry

@@ -2,17 +2,15 @@
 
 import functools
 from collections.abc import Sequence
-from dataclasses import dataclass
 
 from guildhall import schemas
 from guildhall.accounting.profiles import Rule, get_skill_names
-from guildhall.accounting.records import compute_sha256
-from guildhall.accounting.weights import Vector, decode_checkpoint, decode_weights
+from guildhall.accounting.weights import Vector
 from guildhall.client import Client
 from guildhall.config import AgentConfig
 from guildhall.data.batch import Batch, decode_batch
 from guildhall.data.sources import Dataset, DatasetChangedError
-from guildhall.errors import IntegrityError, InvalidInputError
+from guildhall.errors import InvalidInputError
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.filter import UpdateFilter
 from guildhall.learning.planner import derive_visit_seed, get_sample_indexes
@@ -20,17 +18,12 @@ from guildhall.learning.traversal import EncoderPass, run_trunk
 from guildhall.learning.update import build_update, compute_scale
 from guildhall.learning.verdict import Verdict
 from guildhall.member.node_data import open_node_dataset
+from guildhall.member.step_state import StepState
 from guildhall.models.factory import build_model
 
 
 class MissingNodeError(InvalidInputError):
     """The step visited a node whose agent configuration was not given."""
-
-
-@dataclass(frozen=True)
-class RecomputedUpdate:
-    parent_weights: Vector
-    update: Vector
 
 
 class UpdateRecomputer:
@@ -46,28 +39,24 @@ class UpdateRecomputer:
         self._get_dataset = functools.cache(self._open_dataset)
         self._get_evaluator = functools.cache(self._create_evaluator)
 
-    def recompute_update(self, entry: schemas.Entry) -> RecomputedUpdate:
-        """entry must have a path. Raises MissingNodeError, DatasetChangedError or ExpiredError."""
+    def recompute_update(self, entry: schemas.Entry, state: StepState) -> Vector:
+        """entry must have a path. Raises MissingNodeError or DatasetChangedError."""
         [visit] = entry.path
         if visit.node_id not in self._configs:
             raise MissingNodeError(
                 f"step={entry.step} visited node_id={visit.node_id!r}; give that node's agent configuration"
             )
-        inputs = self._client.get_step_inputs(entry.member_id, entry.step)
-        batch = self._read_samples(entry.step, visit, inputs.member.nodes[visit.node_id])
-        step, weights = self._client.get_step(entry.step), self._download_weights(entry.step)
-        checkpoint = decode_checkpoint(self._client.download_optimizer_state(entry.step))
-        dropout_seed = derive_visit_seed(self.manifest.seed, entry.step, inputs.member.index)
-        gradient = self._compute_gradient(weights, batch, dropout_seed)
-        scale = compute_scale(inputs.policy, checkpoint.second_moment)
-        update = build_update(gradient, scale, inputs.policy, step.learning_rate, len(batch), step.batch_size)
-        return RecomputedUpdate(weights, update)
+        step, policy, member = state.step, state.inputs.policy, state.inputs.member
+        batch = self._read_samples(entry.step, visit, member.nodes[visit.node_id])
+        dropout_seed = derive_visit_seed(self.manifest.seed, entry.step, member.index)
+        gradient = self._compute_gradient(state.parent_weights, batch, dropout_seed)
+        scale = compute_scale(policy, state.second_moment)
+        return build_update(gradient, scale, policy, step.learning_rate, len(batch), step.batch_size)
 
-    def evaluate_rules(self, recomputed: RecomputedUpdate, rules: Sequence[Rule]) -> Verdict:
+    def evaluate_rules(self, state: StepState, update: Vector, rules: Sequence[Rule]) -> Verdict:
         # Downloaded first, because the filter would report a network failure as a rule error.
         evaluators = {skill: self._get_evaluator(skill) for skill in get_skill_names(rules)}
-        update_filter = UpdateFilter(recomputed.parent_weights, evaluators.__getitem__)
-        return update_filter.evaluate_rules(recomputed.update, rules)
+        return UpdateFilter(state.parent_weights, evaluators.__getitem__).evaluate_rules(update, rules)
 
     def _read_samples(self, step: int, visit: schemas.Visit, node: schemas.NodeInfo) -> Batch:
         dataset = self._get_dataset(node.node_id)
@@ -81,14 +70,6 @@ class UpdateRecomputer:
             self.manifest.seed, node.index, dataset.sample_count, visit.sample_start, visit.sample_count
         )
         return dataset.read_batch(indexes)
-
-    def _download_weights(self, version: int) -> Vector:
-        data, expected_sha256 = self._client.download_weights(version), self._client.get_model(version).sha256
-        if (sha256 := compute_sha256(data)) != expected_sha256:
-            raise IntegrityError(
-                f"the weights of model_version={version} have sha256={sha256}; expected {expected_sha256}"
-            )
-        return decode_weights(data)
 
     def _compute_gradient(self, weights: Vector, batch: Batch, dropout_seed: int) -> Vector:
         encoder_size = self._model.encoder_parameter_count

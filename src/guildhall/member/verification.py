@@ -17,10 +17,11 @@ from guildhall.learning.filter import MEASURED_GAIN_MARGIN
 from guildhall.learning.verdict import Verdict
 from guildhall.member.checks import Check, create_check
 from guildhall.member.recomputation import UpdateRecomputer
+from guildhall.member.step_state import StepState, download_step_state
 from guildhall.schemas import Entry
 
-# Allows for float32 rounding on another processor. One different sample in a visit exceeds it many times.
-RELATIVE_TOLERANCE = 1e-3
+# Allows for float32 rounding on another processor. See journal/member-recomputation.md.
+RELATIVE_TOLERANCE = 1e-4
 
 
 def verify_entry(client: Client, member_id: str, step: int, configs: Sequence[AgentConfig]) -> list[Check]:
@@ -38,7 +39,8 @@ def verify_entry(client: Client, member_id: str, step: int, configs: Sequence[Ag
         return [*checks, Check("verdict", "skipped", f"no update to recompute: reason={entry.reason}")]
     if not entry.path:
         return [*checks, _check_unvisited_entry(entry, rules)]
-    return [*checks, *_check_update(UpdateRecomputer(client, member_id, configs), entry, rules)]
+    recomputer = UpdateRecomputer(client, member_id, configs)
+    return [*checks, *_check_update(recomputer, entry, download_step_state(client, entry), rules)]
 
 
 def _get_entry(client: Client, member_id: str, step: int) -> Entry:
@@ -63,18 +65,18 @@ def _check_unvisited_entry(entry: Entry, rules: Rules) -> Check:
     return create_check("verdict", is_ok, f"{entry.status} without a visit, {cause}")
 
 
-def _check_update(recomputer: UpdateRecomputer, entry: Entry, rules: Rules) -> list[Check]:
+def _check_update(recomputer: UpdateRecomputer, entry: Entry, state: StepState, rules: Rules) -> list[Check]:
     try:
-        recomputed = recomputer.recompute_update(entry)
+        update = recomputer.recompute_update(entry, state)
     except DatasetChangedError as error:
         return [Check("data", "failed", str(error))]
     [visit] = entry.path
     checks = [
         Check("data", "ok", f"{visit.sample_count} samples of node_id={visit.node_id}, which is unchanged"),
-        _check_verdict(entry, recomputer.evaluate_rules(recomputed, rules)),
+        _check_verdict(entry, recomputer.evaluate_rules(state, update, rules)),
     ]
     if entry.status == "applied":
-        checks.append(_check_fingerprint(entry, recomputed.update, recomputer.manifest.seed))
+        checks.append(_check_fingerprint(entry, update, recomputer.manifest.seed))
     return checks
 
 

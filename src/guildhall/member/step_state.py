@@ -1,0 +1,55 @@
+"""Downloads the committed state from which a member recomputes its update in a step."""
+
+from collections import deque
+from collections.abc import Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+
+from guildhall.accounting.records import compute_sha256
+from guildhall.accounting.weights import Vector, decode_checkpoint, decode_weights
+from guildhall.client import Client
+from guildhall.errors import IntegrityError
+from guildhall.schemas import Entry, Step, StepInputs
+
+# Each prefetched step holds two vectors of the model's size.
+PREFETCH_STEP_COUNT = 4
+
+
+@dataclass(frozen=True, kw_only=True)
+class StepState:
+    step: Step
+    inputs: StepInputs
+    parent_weights: Vector
+    second_moment: Vector
+
+
+def download_step_state(client: Client, entry: Entry) -> StepState:
+    """Raises ExpiredError if the retention policy removed the parent model or its optimizer state."""
+    return StepState(
+        parent_weights=_download_weights(client, entry.step),
+        second_moment=decode_checkpoint(client.download_optimizer_state(entry.step)).second_moment,
+        step=client.get_step(entry.step),
+        inputs=client.get_step_inputs(entry.member_id, entry.step),
+    )
+
+
+def prefetch_step_states(
+    client: Client, entries: Iterable[Entry]
+) -> Iterator[tuple[Entry, Future[StepState]]]:
+    """Yield each entry with its download, while the next PREFETCH_STEP_COUNT downloads proceed."""
+    pending: deque[tuple[Entry, Future[StepState]]] = deque()
+    with ThreadPoolExecutor(PREFETCH_STEP_COUNT) as executor:
+        for entry in entries:
+            pending.append((entry, executor.submit(download_step_state, client, entry)))
+            if len(pending) > PREFETCH_STEP_COUNT:
+                yield pending.popleft()
+        yield from pending
+
+
+def _download_weights(client: Client, version: int) -> Vector:
+    data, expected_sha256 = client.download_weights(version), client.get_model(version).sha256
+    if (sha256 := compute_sha256(data)) != expected_sha256:
+        raise IntegrityError(
+            f"the weights of model_version={version} have sha256={sha256}; expected {expected_sha256}"
+        )
+    return decode_weights(data)
