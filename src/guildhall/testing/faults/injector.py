@@ -142,7 +142,8 @@ class FaultInjector:
                 return self._pause_processes(processes.list_process_trees(self.cluster, names))
             case "partition" | "partition_inbound" | "partition_outbound":
                 blocks = fault.kind != "partition_outbound", fault.kind != "partition_inbound"
-                return self._partition_network(Partition(names, *blocks))
+                pids = [pid for name in names if (pid := self.cluster.get_pid(name))]
+                return self._partition_network(Partition(names, pids, *blocks))
             case "full_disk":
                 return self._fill_disks(names)
             case "clock_skew":

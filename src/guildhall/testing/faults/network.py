@@ -10,37 +10,44 @@ from collections.abc import AsyncIterator, Iterator, Sequence
 from dataclasses import dataclass, field
 from urllib.parse import urlsplit
 
-import psutil
 from msgspec.structs import replace
 
 from guildhall.cluster.local import LOOPBACK_ADDRESS, LocalCluster
 from guildhall.cluster.placement import PORT_NAMES
 from guildhall.cluster.spec import ClusterSpec
-from guildhall.ledger.batching import Batcher
-from guildhall.testing.faults.processes import list_process_trees
+from guildhall.testing.faults.sockets import find_socket_inode, is_socket_owned
 
 LISTEN_ADDRESS = "127.0.0.2"
 CHUNK_BYTES = 1 << 18
 
-# The client's port and the proxy's port.
-PortPair = tuple[int, int]
+
+@dataclass(frozen=True, eq=False)
+class Link:
+    """One proxied connection."""
+
+    client_inode: int | None
+    server_name: str
 
 
-@dataclass
+@dataclass(eq=False)
 class Partition:
-    """Separates the processes called names, and their children, from all others."""
+    """Separates the processes called names, with pids, and their children from all others."""
 
     names: Sequence[str]
+    pids: Sequence[int]
     blocks_inbound: bool
     blocks_outbound: bool
     held_byte_count: int = 0
     healed: asyncio.Event = field(default_factory=asyncio.Event)
-    is_client_inside: dict[PortPair, bool] = field(default_factory=dict)
+    _is_client_inside: dict[Link, bool] = field(default_factory=dict)
 
-    def is_blocked(self, is_sender_inside: bool, is_receiver_inside: bool) -> bool:
-        if is_sender_inside == is_receiver_inside:
+    def is_blocked(self, link: Link, is_from_client: bool) -> bool:
+        if link not in self._is_client_inside:
+            self._is_client_inside[link] = is_socket_owned(link.client_inode, self.pids)
+        if self._is_client_inside[link] == (link.server_name in self.names):
             return False
-        return self.blocks_outbound if is_sender_inside else self.blocks_inbound
+        is_outbound = self._is_client_inside[link] == is_from_client
+        return self.blocks_outbound if is_outbound else self.blocks_inbound
 
 
 def move_listeners(spec: ClusterSpec) -> ClusterSpec:
@@ -54,7 +61,7 @@ def move_listeners(spec: ClusterSpec) -> ClusterSpec:
 class ProxyNetwork:
     def __init__(self, cluster: LocalCluster) -> None:
         self._cluster = cluster
-        self._partitions: list[tuple[Partition, Batcher[PortPair, bool]]] = []
+        self._partitions: list[Partition] = []
 
     @contextlib.asynccontextmanager
     async def serve_proxies(self) -> AsyncIterator[None]:
@@ -68,16 +75,11 @@ class ProxyNetwork:
 
     @contextlib.contextmanager
     def apply_partition(self, partition: Partition) -> Iterator[None]:
-        async def classify_clients(port_pairs: Sequence[PortPair]) -> list[bool]:
-            inside_pairs = await asyncio.to_thread(self._list_connections, partition.names)
-            return [port_pair in inside_pairs for port_pair in port_pairs]
-
-        scan = Batcher(classify_clients)
-        self._partitions.append((partition, scan))
+        self._partitions.append(partition)
         try:
             yield
         finally:
-            self._partitions.remove((partition, scan))
+            self._partitions.remove(partition)
             partition.healed.set()
 
     def _list_ports(self) -> Iterator[tuple[str, int]]:
@@ -88,16 +90,6 @@ class ProxyNetwork:
         for name, url in zip(self._cluster.list_names("api"), self._cluster.admin.api_urls, strict=True):
             yield name, urlsplit(url).port or 443
 
-    def _list_connections(self, names: Sequence[str]) -> set[PortPair]:
-        port_pairs: set[PortPair] = set()
-        for process in list_process_trees(self._cluster, names):
-            with contextlib.suppress(psutil.NoSuchProcess):
-                sockets = process.net_connections("tcp4")
-                port_pairs.update(
-                    (socket.laddr.port, socket.raddr.port) for socket in sockets if socket.raddr
-                )
-        return port_pairs
-
     async def _relay_connection(
         self,
         server_name: str,
@@ -105,13 +97,15 @@ class ProxyNetwork:
         client_reader: asyncio.StreamReader,
         client_writer: asyncio.StreamWriter,
     ) -> None:
-        port_pair = client_writer.get_extra_info("peername")[1], port
+        # peername is None if the client has already reset the connection.
+        client_address = client_writer.get_extra_info("peername") or (LOOPBACK_ADDRESS, 0)
+        link = Link(find_socket_inode(client_address, (LOOPBACK_ADDRESS, port)), server_name)
 
         async def copy_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
             with contextlib.closing(writer), contextlib.suppress(OSError):
                 while True:
                     data = await reader.read(CHUNK_BYTES)
-                    await self._wait_for_route(port_pair, server_name, reader is client_reader, len(data))
+                    await self._wait_for_route(link, reader is client_reader, len(data))
                     if not data or writer.is_closing():
                         return
                     writer.write(data)
@@ -123,13 +117,8 @@ class ProxyNetwork:
                 copy_stream(client_reader, server_writer), copy_stream(server_reader, client_writer)
             )
 
-    async def _wait_for_route(
-        self, port_pair: PortPair, server_name: str, is_from_client: bool, byte_count: int
-    ) -> None:
-        for partition, scan in list(self._partitions):
-            if port_pair not in partition.is_client_inside:
-                partition.is_client_inside[port_pair] = await scan.submit_request(port_pair)
-            sides = partition.is_client_inside[port_pair], server_name in partition.names
-            if partition.is_blocked(*(sides if is_from_client else sides[::-1])):
+    async def _wait_for_route(self, link: Link, is_from_client: bool, byte_count: int) -> None:
+        for partition in list(self._partitions):
+            if partition.is_blocked(link, is_from_client):
                 partition.held_byte_count += byte_count
                 await partition.healed.wait()

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import resource
 import signal
+import time
 from collections.abc import AsyncIterator, Iterable, Sequence
 
 import psutil
@@ -11,6 +12,8 @@ import psutil
 from guildhall.cluster.host import Host
 
 POLL_INTERVAL_SECONDS = 0.01
+# A child that is exiting never stops.
+STOP_TIMEOUT_SECONDS = 5.0
 
 
 def list_process_trees(host: Host, names: Iterable[str]) -> list[psutil.Process]:
@@ -41,7 +44,8 @@ def is_stopped(process: psutil.Process) -> bool:
 async def pause_processes(processes: Sequence[psutil.Process]) -> AsyncIterator[None]:
     send_signal(processes, signal.SIGSTOP)
     try:
-        while not is_stopped(processes[0]):
+        deadline = time.monotonic() + STOP_TIMEOUT_SECONDS
+        while not all(map(is_stopped, processes)) and time.monotonic() < deadline:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
         yield
     finally:
