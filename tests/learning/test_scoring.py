@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from guildhall.data.synthetic import create_validation_set
+from guildhall.errors import IntegrityError
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.scoring import compute_score
 from guildhall.models.factory import build_model
@@ -25,8 +26,12 @@ def test_scores_are_within_tolerance_of_float64():
         assert score * 1e-9 == pytest.approx(expected, abs=2e-7)
 
 
-@pytest.mark.parametrize(
-    ("loss", "expected"), [(0.75, 250_000_000), (1 + 1.6e-9, -2), (math.inf, -(10**12)), (math.nan, 0)]
-)
+@pytest.mark.parametrize(("loss", "expected"), [(0.75, 250_000_000), (1 + 1.6e-9, -2), (1e30, -(10**12))])
 def test_score_is_a_bounded_integer(loss, expected):
     assert compute_score(1.0, loss) == expected
+
+
+@pytest.mark.parametrize("loss", [math.inf, math.nan])
+def test_loss_that_is_not_finite_has_no_score(loss):
+    with pytest.raises(IntegrityError, match="must be finite"):
+        compute_score(1.0, loss)

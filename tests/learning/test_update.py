@@ -1,3 +1,4 @@
+import msgspec
 import numpy as np
 import pytest
 
@@ -49,3 +50,22 @@ def test_second_moment_decays_by_the_applied_samples_only():
 
 def test_step_without_applied_updates_leaves_the_second_moment_unchanged():
     assert np.array_equal(advance_second_moment(WEIGHTS, [Status.VETOED]), CHECKPOINT.second_moment)
+
+
+@pytest.mark.filterwarnings("error")
+def test_growing_finite_gradients_of_one_member_leave_the_second_moment_finite():
+    entries, weights, checkpoint = create_entries(1), WEIGHTS, CHECKPOINT
+    entries["status"], entries["sample_count"] = Status.APPLIED, 8
+    for step in range(200):
+        gradient = np.zeros_like(WEIGHTS)
+        gradient[0] = min(1e4 * 2.0**step, 1e30)
+        update = build_update(gradient, compute_scale(POLICY, checkpoint.second_moment), POLICY, 0.003, 8, 8)
+        checkpoint = advance_checkpoint(checkpoint, POLICY, weights, weights + update, entries, 0.003, 8)
+        weights = weights + update
+    assert np.isfinite(checkpoint.second_moment).all()
+
+
+@pytest.mark.parametrize("name", ["learning_rate", "epsilon"])
+def test_constant_that_is_zero_in_float32_is_refused(name):
+    with pytest.raises(msgspec.ValidationError, match=name):
+        msgspec.convert({name: 1e-50}, TrainingPolicy)

@@ -50,10 +50,11 @@ class TrainingPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     target_batch_size: Annotated[int, Meta(ge=1, le=1 << 24)] = 4096
     min_quota: Annotated[int, Meta(ge=1, le=65535)] = 2
     max_quota: Annotated[int, Meta(ge=1, le=65535)] = 32
-    learning_rate: Annotated[float, Meta(gt=0, le=10)] = 0.003
+    # The optimizer divides by learning_rate and epsilon in float32, so neither may round to zero.
+    learning_rate: Annotated[float, Meta(ge=1e-12, le=10)] = 0.003
     clip_factor: Annotated[float, Meta(gt=0, le=1e12)] = 0.5
     second_moment_rate: Annotated[float, Meta(gt=0, lt=1)] = 0.05
-    epsilon: Annotated[float, Meta(gt=0, le=1)] = 1e-5
+    epsilon: Annotated[float, Meta(ge=1e-12, le=1)] = 1e-5
     scoring: ScoringMethod = "direct"
 
     def __post_init__(self) -> None:

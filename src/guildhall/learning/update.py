@@ -10,6 +10,10 @@ from guildhall.accounting.weights import Checkpoint, Vector
 from guildhall.errors import InvalidInputError
 from guildhall.learning.planner import advance_cursors
 
+# One member's finite gradients can multiply an element in every step. At infinity it would become NaN, which
+# makes every later update of every member invalid.
+MAX_SECOND_MOMENT = np.float32(1e24)
+
 
 def get_learning_rate(policy: TrainingPolicy, step: int) -> float:
     """Return the learning rate of step. The schedule is constant."""
@@ -70,4 +74,5 @@ def advance_checkpoint(
         squared_gradient = np.square((next_weights - weights) / step_sizes)
         decay = np.float32(1 - policy.second_moment_rate * applied_sample_count / batch_size)
         second_moment = decay * second_moment + np.float32(policy.second_moment_rate) * squared_gradient
+        np.minimum(second_moment, MAX_SECOND_MOMENT, out=second_moment)
     return Checkpoint(second_moment, advance_cursors(checkpoint.cursors, entries))
