@@ -40,6 +40,8 @@ class JsonFormatter(logging.Formatter):
 
 def limit_thread_counts() -> None:
     """Use one compute thread per process. Call this before importing NumPy or PyTorch."""
+    # Autograd starts a thread for each visible GPU, and then refuses backward passes in forked children.
+    os.environ["CUDA_VISIBLE_DEVICES"] = ""
     os.environ.update(OMP_NUM_THREADS="1", MKL_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
 
 
