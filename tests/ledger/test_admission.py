@@ -1,8 +1,8 @@
 import pytest
 
 from guildhall.accounting import events
-from guildhall.accounting.profiles import DenyAll
-from guildhall.errors import RateLimitError
+from guildhall.accounting.profiles import DenyAll, MaxSkillGain
+from guildhall.errors import InvalidInputError, RateLimitError
 from guildhall.ledger.admission import MAX_PENDING_EVENTS, MAX_PENDING_PROFILE_EDITS, ChangeAdmission
 from tests.support.memory_ledger import MemoryLedger
 
@@ -44,3 +44,13 @@ def test_profile_edits_of_one_member_do_not_fill_the_log():
         admission.admit_change(events.ProfileEdited("alder", MAX_PENDING_PROFILE_EDITS + 1, ()))
     admission.admit_change(events.MemberAdmitted("elm"))
     admission.admit_change(events.ProfileEdited("birch", 1, ()))
+
+
+def test_profile_with_too_many_probe_samples_is_refused():
+    admission = ChangeAdmission(MemoryLedger().control, [])
+    rules = tuple(MaxSkillGain(f"large-{index}") for index in range(3))
+    for rule in rules:
+        admission.admit_change(events.SkillRegistered(rule.skill, "1" * 64, 4096, "alder"))
+    admission.admit_change(events.ProfileEdited("alder", 1, rules[:2] * 2))
+    with pytest.raises(InvalidInputError, match="sample_count=12288"):
+        admission.admit_change(events.ProfileEdited("alder", 2, rules))

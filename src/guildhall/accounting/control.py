@@ -1,13 +1,13 @@
 """The state that results from a prefix of the control log. Values are never mutated after construction."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from guildhall.accounting import events
 from guildhall.accounting.manifest import Manifest, RetentionPolicy, TrainingPolicy
-from guildhall.accounting.profiles import MaxSkillGain, MaxSkillLoss, Profile, Rule
+from guildhall.accounting.profiles import MaxSkillGain, MaxSkillLoss, Profile, Rule, get_skill_names
 from guildhall.errors import (
     ConflictError,
     IntegrityError,
@@ -18,6 +18,8 @@ from guildhall.errors import (
 
 MAX_NODES_PER_MEMBER = 64
 MAX_SKILLS_PER_MEMBER = 32
+# Every step waits until each profile's probes are evaluated, so this bounds how far one member slows all.
+MAX_PROBE_SAMPLES_PER_PROFILE = 8192
 
 
 class Node(Struct, frozen=True, array_like=True):
@@ -91,7 +93,7 @@ def apply_events(state: ControlState | None, log: Iterable[events.Event]) -> Con
     return state
 
 
-def validate_rules(state: ControlState, member_id: str, rules: Iterable[Rule]) -> None:
+def validate_rules(state: ControlState, member_id: str, rules: Sequence[Rule]) -> None:
     """Raise InvalidInputError unless member_id may use every skill that rules name."""
     for rule in rules:
         if not isinstance(rule, MaxSkillGain | MaxSkillLoss):
@@ -104,6 +106,12 @@ def validate_rules(state: ControlState, member_id: str, rules: Iterable[Rule]) -
                 f"max_skill_loss requires a probe supplied by member_id={member_id!r}; "
                 f"skill={rule.skill!r} belongs to the operator"
             )
+    sample_count = sum(state.skills[name].sample_count for name in get_skill_names(rules))
+    if sample_count > MAX_PROBE_SAMPLES_PER_PROFILE:
+        raise InvalidInputError(
+            f"the probes of the rules have sample_count={sample_count} in total; "
+            f"the limit is {MAX_PROBE_SAMPLES_PER_PROFILE}"
+        )
 
 
 def _apply_change(state: ControlState, event: events.Event) -> ControlState:

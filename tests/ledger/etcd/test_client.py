@@ -49,6 +49,13 @@ async def test_oversized_transactions_are_refused(cluster):
             await cluster.run_transaction([], operations)
 
 
+@with_etcd_cluster(replica_count=1)
+async def test_response_may_exceed_the_default_grpc_limit(cluster):
+    for index in range(6):
+        await cluster.run_transaction([], [Put(f"k/{index}", bytes(1 << 20))])
+    assert len((await cluster.run_transaction([], [Get("k/", "k0")])).values) == 6
+
+
 @with_etcd_cluster()
 async def test_writes_continue_while_the_leader_or_any_member_is_paused(cluster):
     for index in (await cluster.find_leader(), *cluster.indexes):
