@@ -18,6 +18,7 @@ logger = logging.getLogger(__name__)
 JSON_MEDIA_TYPE = "application/json"
 BINARY_MEDIA_TYPE = "application/octet-stream"
 MAX_DETAIL_LENGTH = 2000
+DOWNLOAD_CHUNK_BYTES = 256 << 10
 
 # A cached response would be a stale read.
 _COMMON_HEADERS = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff"}
@@ -32,7 +33,8 @@ def encode_result(result: object) -> Response:
     if result is None:
         return Response(status_code=204, headers=_COMMON_HEADERS)
     if isinstance(result, bytes):
-        return Response(result, headers=_COMMON_HEADERS, media_type=BINARY_MEDIA_TYPE)
+        headers = _COMMON_HEADERS | {"Content-Length": str(len(result))}
+        return StreamingResponse(_stream_chunks(result), headers=headers, media_type=BINARY_MEDIA_TYPE)
     if isinstance(result, AsyncIterator):
         return StreamingResponse(result, headers=_COMMON_HEADERS, media_type=BINARY_MEDIA_TYPE)
     return Response(msgspec.json.encode(result), headers=_COMMON_HEADERS, media_type=JSON_MEDIA_TYPE)
@@ -66,3 +68,9 @@ def add_error_handlers(app: FastAPI) -> None:
 
     for error_type in (HTTPException, RequestValidationError, Exception):
         app.add_exception_handler(error_type, handle_error)
+
+
+async def _stream_chunks(data: bytes) -> AsyncIterator[bytes]:
+    """uvicorn counts a connection as idle, and later closes it, once the last chunk is in its buffer."""
+    for offset in range(0, len(data), DOWNLOAD_CHUNK_BYTES):
+        yield data[offset : offset + DOWNLOAD_CHUNK_BYTES]

@@ -1,6 +1,8 @@
 """The HTTPS server."""
 
+import asyncio
 import contextlib
+import socket
 from collections.abc import Generator
 
 import uvicorn
@@ -12,15 +14,33 @@ from guildhall.config import TlsConfig
 
 # Longer than common clients keep an idle connection, so that the client closes it first.
 KEEP_ALIVE_SECONDS = 75
+WRITE_TIMEOUT_SECONDS = 75
 SHUTDOWN_TIMEOUT_SECONDS = 1
 MAX_HEADER_BYTES = 64 << 10
 
 
 class _BoundedHttpProtocol(HttpToolsProtocol):
-    """Limits the request line and the headers, which httptools buffers without a bound."""
+    """Limits the size of the headers and the wait for them.
+
+    httptools buffers headers without a bound. uvicorn's keep-alive timer starts only after a response, and
+    any received byte cancels it.
+    """
 
     # Bytes received since the last read that contained body data or the end of a request.
     _header_byte_count = 0
+    _header_timer: asyncio.TimerHandle
+
+    def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
+        super().connection_made(transport)
+        self._start_header_timer()
+        # uvicorn has no write timeout, so a client that stops reading would retain its download in memory.
+        transport.get_extra_info("socket").setsockopt(
+            socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * WRITE_TIMEOUT_SECONDS
+        )
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._header_timer.cancel()
+        super().connection_lost(exc)
 
     def data_received(self, data: bytes | memoryview) -> None:
         self._header_byte_count += len(data)
@@ -48,6 +68,19 @@ class _BoundedHttpProtocol(HttpToolsProtocol):
     def on_message_complete(self) -> None:
         self._header_byte_count = 0
         super().on_message_complete()
+
+    def on_response_complete(self) -> None:
+        self._header_timer.cancel()
+        if not self.transport.is_closing():
+            self._start_header_timer()
+        super().on_response_complete()
+
+    def _start_header_timer(self) -> None:
+        self._header_timer = self.loop.call_later(KEEP_ALIVE_SECONDS, self._close_idle_connection)
+
+    def _close_idle_connection(self) -> None:
+        if not self.cycle or self.cycle.response_complete:
+            self.transport.close()
 
 
 class _Server(uvicorn.Server):

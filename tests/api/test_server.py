@@ -1,0 +1,76 @@
+"""Connection timeouts of the HTTPS server, with an application that needs no ledger."""
+
+import asyncio
+import contextlib
+import ssl
+
+import pytest
+import uvloop
+from fastapi import FastAPI
+
+from guildhall.api import server
+from guildhall.api.responses import encode_result
+from guildhall.cluster.ports import allocate_ports
+from tests.support.certificates import CertificateFactory
+from tests.support.waiting import wait_until_async
+
+DOWNLOAD_BYTES = 64 << 20
+
+
+@contextlib.asynccontextmanager
+async def connect_to_server(directory, app):
+    tls, (port,) = CertificateFactory(directory).create_service_tls("api-0", "api"), allocate_ports(1)
+
+    async def open_connection():
+        with contextlib.suppress(ConnectionRefusedError):
+            context = ssl.create_default_context(cafile=tls.ca_file)
+            return await asyncio.open_connection("127.0.0.1", port, ssl=context)
+
+    async with asyncio.TaskGroup() as tasks, asyncio.timeout(60):
+        serving = tasks.create_task(server.serve_https(app, "127.0.0.1", port, tls))
+        reader, writer = await wait_until_async(open_connection)
+        with contextlib.closing(writer):
+            yield reader, writer
+        serving.cancel()
+
+
+@pytest.mark.parametrize(
+    ("answered_request", "remaining_data"),
+    [
+        (b"", b""),
+        (b"", b"GET / HTTP/1.1\r\n"),
+        (b"GET / HTTP/1.1\r\nHost: api\r\n\r\n", b"GET / HTTP/1.1\r\n"),
+        (b"PUT / HTTP/1.1\r\nHost: api\r\nContent-Length: 2\r\n\r\n", b"{}"),
+    ],
+    ids=["no_request", "incomplete_request", "incomplete_second_request", "body_after_the_response"],
+)
+def test_connection_without_a_request_is_closed(tmp_path, monkeypatch, answered_request, remaining_data):
+    monkeypatch.setattr(server, "KEEP_ALIVE_SECONDS", 1)
+
+    async def read_until_closed():
+        async with connect_to_server(tmp_path, FastAPI()) as (reader, writer):
+            if answered_request:
+                writer.write(answered_request)
+                await reader.readuntil(b"}")
+            writer.write(remaining_data)
+            return await reader.read()
+
+    assert uvloop.run(read_until_closed()) == b""
+
+
+def test_download_stays_active_until_the_client_has_read_most_of_it(tmp_path):
+    """The keep-alive timeout starts when the application returns, and would truncate a slow download."""
+    is_complete = asyncio.Event()
+
+    async def send_download(scope, receive, send):
+        await encode_result(bytes(DOWNLOAD_BYTES))(scope, receive, send)
+        is_complete.set()
+
+    async def download_body():
+        async with connect_to_server(tmp_path, send_download) as (reader, writer):
+            writer.write(b"GET / HTTP/1.1\r\nHost: api\r\n\r\n")
+            assert b"content-length: %d" % DOWNLOAD_BYTES in await reader.readuntil(b"\r\n\r\n")
+            assert not is_complete.is_set()
+            return await reader.readexactly(DOWNLOAD_BYTES)
+
+    assert len(uvloop.run(download_body())) == DOWNLOAD_BYTES
