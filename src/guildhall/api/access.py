@@ -23,7 +23,11 @@ def parse_bearer_token(authorization: str) -> str:
 
 
 def authenticate_token(control: ControlState, token: str) -> TokenIssued:
-    caller = control.tokens.get(hash_token(token))
+    return get_unrevoked_token(control, hash_token(token))
+
+
+def get_unrevoked_token(control: ControlState, token_sha256: str) -> TokenIssued:
+    caller = control.tokens.get(token_sha256)
     if caller is None:
         raise AuthenticationError("the token is unknown, revoked or an enrollment token that is already used")
     return caller

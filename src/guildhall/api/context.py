@@ -3,10 +3,12 @@
 from dataclasses import dataclass
 
 from guildhall.accounting.events import Change, Event, TokenIssued
+from guildhall.api.access import get_unrevoked_token
 from guildhall.api.monitor import ClusterMonitor
 from guildhall.api.rate_limits import RateLimiter
 from guildhall.api.reader import LedgerReader
 from guildhall.config import Topology
+from guildhall.ledger.admission import Precondition
 from guildhall.ledger.client import LedgerClient
 from guildhall.ledger.metadata import LedgerView
 from guildhall.transport.certificates import Authority
@@ -35,8 +37,11 @@ class RequestContext:
     def ledger(self) -> LedgerClient:
         return self.services.ledger
 
-    async def append_change(self, change: Change) -> Event:
-        return await self.ledger.metadata.append_change(change)
+    async def append_change(self, change: Change, *preconditions: Precondition) -> Event:
+        """Append change unless a precondition refuses it or the caller's token was revoked since view."""
+        return await self.ledger.metadata.append_change(
+            change, lambda control: get_unrevoked_token(control, self.caller.token_sha256), *preconditions
+        )
 
     async def refresh_view(self) -> LedgerView:
         """Advance view past this request's own write, or past the concurrent write that refused it."""

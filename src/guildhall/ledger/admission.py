@@ -1,7 +1,7 @@
 """Decides which changes may join the control log. No I/O."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import msgspec
 
@@ -14,6 +14,9 @@ MAX_CHANGE_BYTES = 8192
 # An event is pending until a committed step embeds it, so pending events accumulate while training pauses.
 MAX_PENDING_EVENTS = 16384
 MAX_PENDING_PROFILE_EDITS = 2048
+
+# Receives the state directly before a change, and raises a GuildhallError to refuse the change.
+Precondition = Callable[[ControlState], object]
 
 
 def normalize_change(change: events.Change) -> events.Change:
@@ -43,8 +46,10 @@ class ChangeAdmission:
             if isinstance(event.change, events.ProfileEdited)
         )
 
-    def admit_change(self, change: events.Change) -> None:
+    def admit_change(self, change: events.Change, *preconditions: Precondition) -> None:
         """Count change as appended, or raise the GuildhallError that refuses it."""
+        for check_precondition in preconditions:
+            check_precondition(self._control)
         control = apply_events(self._control, [events.Event(self._control.sequence + 1, change)])
         is_full = self._pending_count >= MAX_PENDING_EVENTS or (
             isinstance(change, events.ProfileEdited)

@@ -11,7 +11,7 @@ from guildhall.accounting.months import Month
 from guildhall.accounting.records import Head
 from guildhall.errors import GuildhallError, RateLimitError
 from guildhall.ledger import control_log, keys
-from guildhall.ledger.admission import ChangeAdmission, normalize_change
+from guildhall.ledger.admission import ChangeAdmission, Precondition, normalize_change
 from guildhall.ledger.batching import Batcher
 from guildhall.ledger.calendar import decode_calendar, finish_month_end
 from guildhall.ledger.leadership import LeaderStatus, decode_leader
@@ -20,6 +20,8 @@ from guildhall.ledger.transactions import Get, Put, RevisionCondition, Transacti
 _VIEW_READS = [Get(key) for key in (keys.HEAD, keys.EPOCH, keys.LEADER, keys.NEXT_STEP, keys.SEQUENCE)]
 # An attempt fails only because another writer's succeeded.
 _MAX_APPEND_ATTEMPTS = 256
+
+_Append = tuple[Change, Sequence[Precondition]]
 
 
 class LedgerView(Struct, frozen=True):
@@ -76,7 +78,7 @@ class MetadataStore:
         self._load_control_state = load_control_state
         self._cache: _ViewCache | None = None
         self._reads: Batcher[None, LedgerView] = Batcher(self._read_batch)
-        self._appends: Batcher[Change, Event] = Batcher(self._append_batch, control_log.MAX_APPEND_SIZE)
+        self._appends: Batcher[_Append, Event] = Batcher(self._append_batch, control_log.MAX_APPEND_SIZE)
 
     def close(self) -> None:
         self._appends.close()
@@ -86,12 +88,12 @@ class MetadataStore:
         """Return a linearizable view. Callers that wait at the same time share one transaction."""
         return await self._reads.submit_request(None)
 
-    async def append_change(self, change: Change) -> Event:
-        """Validate and acknowledge change.
+    async def append_change(self, change: Change, *preconditions: Precondition) -> Event:
+        """Validate and acknowledge change, atomically with preconditions.
 
         After UnavailableError the change may still take effect, at most once; any other error is a refusal.
         """
-        return await self._appends.submit_request(normalize_change(change))
+        return await self._appends.submit_request((normalize_change(change), preconditions))
 
     async def read_head(self) -> tuple[int, Head]:
         """Return the current epoch and head without contacting a replica."""
@@ -154,11 +156,11 @@ class MetadataStore:
             else:
                 return cache, result
 
-    async def _append_batch(self, changes: Sequence[Change]) -> list[Event | GuildhallError]:
+    async def _append_batch(self, appends: Sequence[_Append]) -> list[Event | GuildhallError]:
         for _ in range(_MAX_APPEND_ATTEMPTS):
             view = await self.read_view()
-            refusals = _find_refusals(view, changes)
-            accepted = [change for index, change in enumerate(changes) if index not in refusals]
+            refusals = _find_refusals(view, appends)
+            accepted = [change for index, (change, _) in enumerate(appends) if index not in refusals]
             if not accepted:
                 return list(refusals.values())
             next_step = view.head.model_version + view.steps_in_flight
@@ -166,16 +168,16 @@ class MetadataStore:
             # A refusal can depend on an earlier change of the batch, so it is final only after the append.
             if events is not None:
                 remaining = iter(events)
-                return [refusals.get(index) or next(remaining) for index in range(len(changes))]
+                return [refusals.get(index) or next(remaining) for index in range(len(appends))]
         raise RateLimitError(f"other writers preceded this change {_MAX_APPEND_ATTEMPTS} times; retry it")
 
 
-def _find_refusals(view: LedgerView, changes: Sequence[Change]) -> dict[int, GuildhallError]:
+def _find_refusals(view: LedgerView, appends: Sequence[_Append]) -> dict[int, GuildhallError]:
     admission = ChangeAdmission(view.control, view.pending_events)
     refusals = {}
-    for index, change in enumerate(changes):
+    for index, (change, preconditions) in enumerate(appends):
         try:
-            admission.admit_change(change)
+            admission.admit_change(change, *preconditions)
         except GuildhallError as error:
             refusals[index] = error
     return refusals

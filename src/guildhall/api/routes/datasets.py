@@ -1,11 +1,13 @@
 """Skills' probes and the validation set. The server tokenizes the examples and stores no text."""
 
 import asyncio
+import contextlib
 from collections.abc import Sequence
 
 import msgspec
 
 from guildhall import schemas
+from guildhall.accounting.control import ControlState
 from guildhall.accounting.events import SkillRegistered, ValidationSetReplaced
 from guildhall.accounting.records import compute_sha256
 from guildhall.api.access import PROFILE_READERS, can_access_member
@@ -20,6 +22,10 @@ group = OperationGroup("datasets")
 
 MAX_PROBE_BODY_BYTES = 8 << 20
 MAX_VALIDATION_BODY_BYTES = 64 << 20
+
+
+class _UncheckedAssetError(ConflictError):
+    """A concurrent request added a probe or replaced the validation set during the disjointness check."""
 
 
 @group.add_operation("GET", "/v1/skills", PROFILE_READERS)
@@ -75,33 +81,56 @@ async def replace_validation_set(
 ) -> schemas.ValidationSet:
     """Replace the validation set from the next step that begins. It must be disjoint from every probe."""
     validation_set = await _tokenize_examples(context, body.examples)
-    checked_names: set[str] = set()
-    # The check takes long with many probes, so it continues with those that were registered meanwhile.
-    while unchecked_names := context.view.control.skills.keys() - checked_names:
-        for name in sorted(unchecked_names):
-            await _require_disjoint(name, decode_batch(await download_probe(context, name)), validation_set)
-        checked_names |= unchecked_names
-        await context.refresh_view()
-    sha256 = await context.ledger.replicas.put_asset(encode_batch(validation_set))
+    sha256 = compute_sha256(encode_batch(validation_set))
     if sha256 != context.view.control.validation_set:
-        await context.append_change(ValidationSetReplaced(sha256))
+        await _append_disjoint_samples(context, ValidationSetReplaced(sha256), validation_set)
     return schemas.ValidationSet(sha256, len(validation_set))
 
 
 async def _store_skill(context: RequestContext, skill: SkillRegistered, probe: Batch) -> None:
     # Validate first, so that a refused request leaves no asset on the replicas.
     ChangeAdmission(context.view.control, context.view.pending_events).admit_change(normalize_change(skill))
-    await _require_disjoint(skill.name, probe, decode_batch(await download_validation_set(context)))
-    await context.ledger.replicas.put_asset(encode_batch(probe))
-    await context.append_change(skill)
+    await _append_disjoint_samples(context, skill, probe)
+
+
+async def _append_disjoint_samples(
+    context: RequestContext, change: SkillRegistered | ValidationSetReplaced, samples: Batch
+) -> None:
+    """Store samples and append change, unless a probe would then overlap the validation set."""
+    checked_assets: set[str] = set()
+
+    def require_checked_assets(control: ControlState) -> None:
+        if _list_counterparts(control, change).keys() - checked_assets:
+            raise _UncheckedAssetError
+
+    while True:
+        for sha256, skill_name in _list_counterparts(context.view.control, change).items():
+            if sha256 not in checked_assets:
+                counterpart = decode_batch(await context.ledger.replicas.get_asset(sha256))
+                await _require_disjoint(skill_name, samples, counterpart)
+                checked_assets.add(sha256)
+        await context.ledger.replicas.put_asset(encode_batch(samples))
+        with contextlib.suppress(_UncheckedAssetError):
+            await context.append_change(change, require_checked_assets)
+            return
+        await context.refresh_view()
+
+
+def _list_counterparts(
+    control: ControlState, change: SkillRegistered | ValidationSetReplaced
+) -> dict[str, str]:
+    """Return the assets that the samples of change must not overlap: the affected skill, by SHA-256."""
+    if isinstance(change, SkillRegistered):
+        return {control.validation_set: change.name}
+    return {skill.probe: skill.name for skill in control.skills.values()}
 
 
 async def _tokenize_examples(context: RequestContext, examples: Sequence[Example]) -> Batch:
     return await asyncio.to_thread(encode_examples, context.view.control.manifest.model, examples)
 
 
-async def _require_disjoint(skill_name: str, probe: Batch, validation_set: Batch) -> None:
-    if shared_count := await asyncio.to_thread(count_shared_samples, probe, validation_set):
+async def _require_disjoint(skill_name: str, first: Batch, second: Batch) -> None:
+    if shared_count := await asyncio.to_thread(count_shared_samples, first, second):
         raise InvalidInputError(
             f"the probe of skill={skill_name!r} and the validation set have shared_count={shared_count} "
             "samples in common; they must be disjoint"

@@ -5,7 +5,7 @@ import contextlib
 import msgspec
 
 from guildhall import schemas
-from guildhall.accounting.control import Member, Node
+from guildhall.accounting.control import ControlState, Member, Node
 from guildhall.accounting.events import MemberAdmitted, MemberRemoved, NodeEnrolled
 from guildhall.api.access import PROFILE_READERS, READERS, STAFF
 from guildhall.api.context import RequestContext
@@ -62,14 +62,18 @@ async def enroll_node(
 ) -> schemas.NodeCertificate:
     """Sign a node's public key and consume the enrollment token. A refusal leaves the token unused."""
     schemas.validate_identifier("node_id", node_id)
-    existing = context.view.control.get_member(member_id).nodes.get(node_id)
-    if existing is not None and existing.certificate_serials and not body.replace_existing:
-        raise ConflictError(
-            f"node_id={node_id!r} is already enrolled; choose another node_id, or set replace_existing"
-        )
+
+    def require_unused_node_id(control: ControlState) -> None:
+        existing = control.get_member(member_id).nodes.get(node_id)
+        if existing is not None and existing.certificate_serials and not body.replace_existing:
+            raise ConflictError(
+                f"node_id={node_id!r} is already enrolled; choose another node_id, or set replace_existing"
+            )
+
     certificate = _sign_request(context, member_id, node_id, body.csr_pem)
     await context.append_change(
-        NodeEnrolled(member_id, node_id, (certificate.serial,), context.caller.token_sha256)
+        NodeEnrolled(member_id, node_id, (certificate.serial,), context.caller.token_sha256),
+        require_unused_node_id,
     )
     return certificate
 

@@ -6,6 +6,7 @@ from typing import Annotated
 from fastapi import Path
 
 from guildhall import schemas
+from guildhall.accounting.control import ControlState
 from guildhall.accounting.events import TokenIssued, TokenRevoked
 from guildhall.api.access import ALL_ROLES, READERS
 from guildhall.api.context import RequestContext
@@ -42,16 +43,7 @@ async def issue_token(context: RequestContext, body: schemas.TokenRequest) -> sc
     secret = create_token()
     token = TokenIssued(hash_token(secret), body.role, body.member_id)
     _require_management(context.caller, token)
-    tokens = context.view.control.tokens.values()
-    if (
-        sum((other.role, other.member_id) == (token.role, token.member_id) for other in tokens)
-        >= MAX_TOKEN_COUNT
-    ):
-        raise ConflictError(
-            f"role={token.role} with member_id={token.member_id!r} has {MAX_TOKEN_COUNT} tokens, the limit; "
-            "revoke one first"
-        )
-    await context.append_change(token)
+    await context.append_change(token, lambda control: _check_token_limit(control, token))
     return schemas.IssuedToken(token.token_sha256, token.role, token.member_id, secret)
 
 
@@ -70,6 +62,18 @@ async def revoke_token(
         # A concurrent request can revoke the token first.
         with contextlib.suppress(NotFoundError):
             await context.append_change(TokenRevoked(token_sha256))
+
+
+def _check_token_limit(control: ControlState, token: TokenIssued) -> None:
+    tokens = control.tokens.values()
+    if (
+        sum((other.role, other.member_id) == (token.role, token.member_id) for other in tokens)
+        >= MAX_TOKEN_COUNT
+    ):
+        raise ConflictError(
+            f"role={token.role} with member_id={token.member_id!r} has {MAX_TOKEN_COUNT} tokens, the limit; "
+            "revoke one first"
+        )
 
 
 def _can_manage(caller: TokenIssued, token: TokenIssued) -> bool:
