@@ -51,7 +51,8 @@ async def wait_for_recovery(driver):
 
     def is_healthy(health):
         return all(worker.is_connected for worker in health.workers) and all(
-            (replica.model_version or 0) >= version and not (replica.pause_reason or replica.pending_repair_count)
+            (replica.model_version or 0) >= version
+            and not (replica.pause_reason or replica.pending_repair_count)
             for replica in health.replicas
         )
 
@@ -62,7 +63,9 @@ async def wait_for_recovery(driver):
     version = await driver.wait_for_new_steps(1)
     await poll_until(driver.get_health, is_healthy, "full health")
     await poll_until(
-        read_new_step, lambda step: all(entry.status != "skipped" for entry in step.entries), "a complete step"
+        read_new_step,
+        lambda step: all(entry.status != "skipped" for entry in step.entries),
+        "a complete step",
     )
 
 
@@ -86,7 +89,7 @@ async def resume_after_faults(driver):
 
 
 def run_verified_scenario(directory, workload, scenario):
-    """Run scenario, assert that its faults occurred and that no guarantee broke, and return the faults' effects."""
+    """Run scenario, assert that its faults occurred and no guarantee broke, and return their effects."""
 
     async def run_and_recover(driver):
         await scenario(driver)

@@ -10,7 +10,13 @@ from msgspec.structs import replace
 from guildhall.accounting.balances import Balances, encode_balances
 from guildhall.accounting.entries import Status, decode_entries, encode_entries
 from guildhall.accounting.export_format import AssetFrame, BalancesFrame, HeaderFrame, StepFrame, read_export
-from guildhall.accounting.records import CHECKPOINT_INTERVAL, Head, compute_sha256, decode_record, encode_record
+from guildhall.accounting.records import (
+    CHECKPOINT_INTERVAL,
+    Head,
+    compute_sha256,
+    decode_record,
+    encode_record,
+)
 from guildhall.accounting.weights import decode_checkpoint, decode_weights, encode_weights
 from guildhall.testing.checks.evidence import Evidence
 from guildhall.testing.checks.ledger import ExportedLedger
@@ -22,8 +28,8 @@ from guildhall.testing.verification import find_violations
 class TamperedRun:
     """A prefix of a run. No client has seen its last step, whose parent has a checkpoint.
 
-    record, entries and weights describe that step. Its hashes, the head and the balances are derived from them
-    again, so a defect is found only by a check of its own meaning.
+    record, entries and weights describe that step. Its hashes, the head and the balances are derived from
+    them again, so a defect is found only by a check of its own meaning.
     """
 
     def __init__(self, run_directory):
@@ -48,13 +54,22 @@ class TamperedRun:
 
     def compute_member_update(self, member_index):
         parent = self.earlier_frames[-1]
-        weights, second_moment = decode_weights(parent.weights), decode_checkpoint(parent.checkpoint).second_moment
+        weights, second_moment = (
+            decode_weights(parent.weights),
+            decode_checkpoint(parent.checkpoint).second_moment,
+        )
         inputs = create_step_inputs(self.ledger, self.step, np.float64(weights), np.float64(second_moment))
         entries = list_recorded_entries(self.original, self.step)
-        return compute_update(inputs, next(entry for entry in entries if entry.row["member_index"] == member_index))
+        return compute_update(
+            inputs, next(entry for entry in entries if entry.row["member_index"] == member_index)
+        )
 
     def list_successes(self, kind):
-        return [operation for operation in self.operations if operation.request.kind == kind and operation.is_success]
+        return [
+            operation
+            for operation in self.operations
+            if operation.request.kind == kind and operation.is_success
+        ]
 
     def replace_operation(self, operation, **fields):
         self.operations[self.operations.index(operation)] = replace(operation, **fields)
@@ -77,7 +92,9 @@ class TamperedRun:
 
     def _create_frames(self):
         weights = encode_weights(np.float32(self.weights), self.ledger.creation.manifest.parameter_shapes)
-        record = replace(self.record, entries=encode_entries(self.entries), weights_sha256=compute_sha256(weights))
+        record = replace(
+            self.record, entries=encode_entries(self.entries), weights_sha256=compute_sha256(weights)
+        )
         steps = [*self.earlier_frames, StepFrame(encode_record(record), weights)]
         entries = (decode_entries(decode_record(frame.record).entries) for frame in steps)
         balances = functools.reduce(Balances.add_entries, entries, Balances.create_empty())

@@ -4,7 +4,6 @@ import json
 import os
 import signal
 import subprocess
-import sys
 import time
 
 import psutil
@@ -86,12 +85,7 @@ def test_interrupted_run_leaves_no_process_or_data(tmp_path, workload_file, sign
 
     command = [*GUILDHALL_COMMAND, "bench", "--workload", workload_file]
     environment = os.environ | {"TMPDIR": str(tmp_path)}
-    with subprocess.Popen(
-        command,
-        env=environment,
-        stderr=subprocess.PIPE,
-        text=True
-    ) as process:
+    with subprocess.Popen(command, env=environment, stderr=subprocess.PIPE, text=True) as process:
         assert any("timed interval" in line for line in process.stderr)
         assert len(list_processes()) > 15
         process.send_signal(signal_number)

@@ -127,7 +127,12 @@ def keep_optimizer_state_of_an_aborted_step(run):
     run.earlier_frames[8] = replace(frame, checkpoint=encode_checkpoint(decayed))
 
 
-@expect_detection("audit", "check_steps_use_acknowledged_profiles", "check_entries_record_the_pinned_profiles", "check_old_profiles_end_within_the_in_flight_limit")
+@expect_detection(
+    "audit",
+    "check_steps_use_acknowledged_profiles",
+    "check_entries_record_the_pinned_profiles",
+    "check_old_profiles_end_within_the_in_flight_limit",
+)
 def use_stale_profile(run):
     run.entries["profile_version"] = 0
 
@@ -189,7 +194,9 @@ def omit_an_entry(run):
 
 @expect_detection("audit", "check_steps_use_the_pinned_validation_set")
 def score_on_another_validation_set(run):
-    run.record = replace(run.record, validation_set=min(run.ledger.assets.keys() - {run.record.validation_set}))
+    run.record = replace(
+        run.record, validation_set=min(run.ledger.assets.keys() - {run.record.validation_set})
+    )
 
 
 @expect_detection(

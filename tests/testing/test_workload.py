@@ -22,7 +22,11 @@ def test_defaults_are_the_reference_workload():
     assert Counter(member.nodes[0].label_noise for member in spec.members) == {0.0: 350, 0.4: 40, 1.0: 10}
     assert all(20e6 <= node.sample_count <= 200e6 for node in nodes)
     assert [skill.probe.sample_count for skill in spec.skills] == [64] * 8
-    assert (spec.policy.target_batch_size, spec.policy.learning_rate, spec.policy.scoring) == (4096, 0.003, "direct")
+    assert (spec.policy.target_batch_size, spec.policy.learning_rate, spec.policy.scoring) == (
+        4096,
+        0.003,
+        "direct",
+    )
     assert spec.validation.sample_count == 1024
     assert (spec.replica_count, spec.orchestrator_count, spec.api_count, spec.overrides) == (3, 2, 2, {})
 
@@ -30,7 +34,9 @@ def test_defaults_are_the_reference_workload():
 def test_saved_workload_keeps_its_new_seed_and_cooperative(tmp_path):
     workload = Workload()
     write_config(tmp_path / "workload.toml", workload)
-    assert create_cluster_spec(load_config(tmp_path / "workload.toml", Workload)) == create_cluster_spec(workload)
+    assert create_cluster_spec(load_config(tmp_path / "workload.toml", Workload)) == create_cluster_spec(
+        workload
+    )
     assert workload.seed != Workload().seed
 
 
@@ -60,10 +66,14 @@ def test_invalid_workload_names_the_cause(tmp_path, text, expected_message):
 
 def test_stragglers_are_three_percent_each_and_change_gradually():
     schedules = [StragglerSchedule(Workload(seed=1), f"node-{index}") for index in range(2000)]
-    first, second, later = ([schedule.get_delay(1.8e9 + offset) for schedule in schedules] for offset in (0, 1, 20))
+    first, second, later = (
+        [schedule.get_delay(1.8e9 + offset) for schedule in schedules] for offset in (0, 1, 20)
+    )
     for delays in first, later:
         assert delays.count(ABSENT) == pytest.approx(60, abs=20)
         assert sum(1 <= delay <= 5 for delay in delays) == pytest.approx(60, abs=20)
     assert 0 < sum(map(float.__ne__, first, second)) < 30
     assert sum(map(float.__ne__, first, later)) > 180
-    assert [schedule.has_fault(1.8e9, 1.8e9 + 20) for schedule in schedules] == list(map(any, zip(first, later, strict=True)))
+    assert [schedule.has_fault(1.8e9, 1.8e9 + 20) for schedule in schedules] == list(
+        map(any, zip(first, later, strict=True))
+    )
