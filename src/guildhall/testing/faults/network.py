@@ -6,6 +6,7 @@ A partition holds bytes until it heals, as TCP retransmission does, so peers see
 import asyncio
 import contextlib
 import functools
+import time
 from collections.abc import AsyncIterator, Iterator, Sequence
 from dataclasses import dataclass, field
 from urllib.parse import urlsplit
@@ -15,18 +16,21 @@ from msgspec.structs import replace
 from guildhall.cluster.local import LOOPBACK_ADDRESS, LocalCluster
 from guildhall.cluster.placement import PORT_NAMES
 from guildhall.cluster.spec import ClusterSpec
-from guildhall.testing.faults.sockets import find_socket_inode, is_socket_owned
+from guildhall.testing.faults.sockets import find_socket_inode, list_socket_inodes
 
 LISTEN_ADDRESS = "127.0.0.2"
 CHUNK_BYTES = 1 << 18
+# New connections share one scan of the partitioned processes, so that a burst of them costs bounded CPU time.
+MIN_SCAN_INTERVAL_SECONDS = 0.1
 
 
-@dataclass(frozen=True, eq=False)
+@dataclass(frozen=True)
 class Link:
     """One proxied connection."""
 
     client_inode: int | None
     server_name: str
+    accept_time: float = field(default_factory=time.monotonic)
 
 
 @dataclass(eq=False)
@@ -39,15 +43,20 @@ class Partition:
     blocks_outbound: bool
     held_byte_count: int = 0
     healed: asyncio.Event = field(default_factory=asyncio.Event)
-    _is_client_inside: dict[Link, bool] = field(default_factory=dict)
+    _inside_inodes: set[int] = field(default_factory=set)
+    _scan_time: float = 0.0
 
-    def is_blocked(self, link: Link, is_from_client: bool) -> bool:
-        if link not in self._is_client_inside:
-            self._is_client_inside[link] = is_socket_owned(link.client_inode, self.pids)
-        if self._is_client_inside[link] == (link.server_name in self.names):
+    async def is_blocked(self, link: Link, is_from_client: bool) -> bool:
+        if self._scan_time < link.accept_time:
+            await asyncio.sleep(self._scan_time + MIN_SCAN_INTERVAL_SECONDS - time.monotonic())
+        if self._scan_time < link.accept_time:
+            self._inside_inodes.update(list_socket_inodes(self.pids))
+            # No connection is accepted during the scan, because it blocks the event loop.
+            self._scan_time = time.monotonic()
+        is_client_inside = link.client_inode in self._inside_inodes
+        if is_client_inside == (link.server_name in self.names):
             return False
-        is_outbound = self._is_client_inside[link] == is_from_client
-        return self.blocks_outbound if is_outbound else self.blocks_inbound
+        return self.blocks_outbound if is_client_inside == is_from_client else self.blocks_inbound
 
 
 def move_listeners(spec: ClusterSpec) -> ClusterSpec:
@@ -119,6 +128,6 @@ class ProxyNetwork:
 
     async def _wait_for_route(self, link: Link, is_from_client: bool, byte_count: int) -> None:
         for partition in list(self._partitions):
-            if partition.is_blocked(link, is_from_client):
+            if await partition.is_blocked(link, is_from_client):
                 partition.held_byte_count += byte_count
                 await partition.healed.wait()

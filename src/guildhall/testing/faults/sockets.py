@@ -3,6 +3,7 @@
 import contextlib
 import glob
 import os
+import re
 import socket
 import struct
 from collections.abc import Iterable, Iterator
@@ -17,6 +18,7 @@ _ALL_STATES = _NO_COOKIE = -1
 _REQUEST = struct.Struct("=IHH8xBB2xiHH16s16s4xq")
 # nlmsg_type of nlmsghdr, and idiag_inode of inet_diag_msg.
 _RESPONSE = struct.Struct("=4xH78xI")
+_SOCKET_LINK = re.compile(r"socket:\[([0-9]+)\]")
 
 Address = tuple[str, int]
 
@@ -36,17 +38,15 @@ def find_socket_inode(local: Address, remote: Address) -> int | None:
     return inode if message_type == _SOCK_DIAG_BY_FAMILY else None
 
 
-def is_socket_owned(inode: int | None, pids: Iterable[int]) -> bool:
-    """Return whether one of pids or their current descendants has the socket with that inode open."""
+def list_socket_inodes(pids: Iterable[int]) -> Iterator[int]:
+    """Yield the inodes of the sockets that pids and their current descendants have open."""
     for pid in pids:
         with contextlib.suppress(OSError), os.scandir(f"/proc/{pid}/fd") as descriptors:
             for descriptor in descriptors:
                 with contextlib.suppress(OSError):
-                    if os.readlink(descriptor) == f"socket:[{inode}]":
-                        return True
-        if is_socket_owned(inode, _list_children(pid)):
-            return True
-    return False
+                    if match := _SOCKET_LINK.fullmatch(os.readlink(descriptor)):
+                        yield int(match[1])
+        yield from list_socket_inodes(_list_children(pid))
 
 
 def _list_children(pid: int) -> Iterator[int]:
