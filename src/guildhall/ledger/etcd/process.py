@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import os
+import platform
 import subprocess
 from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
@@ -53,7 +54,8 @@ def create_member_options(config: LedgerConfig, replica: ReplicaEndpoint) -> dic
         "pre-vote": "true",
         # The check refuses any change for 5 s after a member connects; membership.py has the needed rule.
         "strict-reconfig-check": "false",
-        "snapshot-count": 5000,
+        # A new member replays every membership change since the last snapshot, and each one is expensive.
+        "snapshot-count": 500,
         "max-snapshots": 3,
         "max-wals": 1,
         "auto-compaction-retention": f"{HISTORY_RETENTION_SECONDS}s",
@@ -85,6 +87,15 @@ class EtcdProcess(asyncio.Protocol):
             raise EtcdExitedError(exit_status, self._output.decode(errors="replace").strip())
 
 
+def _create_environment() -> dict[str, str]:
+    """Inherit nothing: ETCD_* variables would change options, and proxy variables would redirect peers."""
+    environment = {"GOMAXPROCS": str(MAX_THREAD_COUNT)}
+    if platform.machine() == "aarch64":
+        # etcd 3.4 refuses to start on this architecture without the variable.
+        environment["ETCD_UNSUPPORTED_ARCH"] = "arm64"
+    return environment
+
+
 @contextlib.asynccontextmanager
 async def run_etcd(
     binary: Path, member_directory: Path, options: Mapping[str, object], working_directory: str | None = None
@@ -94,8 +105,7 @@ async def run_etcd(
     child = subprocess.Popen(
         [binary.absolute(), *(f"--{name}={value}" for name, value in all_options.items())],
         cwd=working_directory,
-        # Inherited ETCD_* variables would change options, and proxy variables would redirect peers.
-        env={"GOMAXPROCS": str(MAX_THREAD_COUNT), "ETCD_UNSUPPORTED_ARCH": "arm64"},
+        env=_create_environment(),
         stdin=subprocess.DEVNULL,
         stdout=subprocess.DEVNULL,
         stderr=subprocess.PIPE,

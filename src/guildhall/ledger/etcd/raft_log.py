@@ -116,8 +116,8 @@ def write_log(member_directory: Path, log: RaftLog) -> None:
     `etcd --force-new-cluster` instead discards the entries above the locally known commit index, which can
     include acknowledged writes.
     """
-    create_directory(member_directory, 0o700)
-    create_directory(member_directory / SNAPSHOT_PATH, 0o700)
+    for directory in (*reversed(SNAPSHOT_PATH.parents), SNAPSHOT_PATH):
+        create_directory(member_directory / directory, 0o700)
     for path in log.snapshot_files:
         write_file_atomically(member_directory / SNAPSHOT_PATH / path.name, path.read_bytes(), 0o600)
     write_records(member_directory / WAL_PATH, _encode_records(log))
