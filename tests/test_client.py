@@ -101,7 +101,7 @@ def test_interrupted_export_keeps_the_existing_file(certificates, start_server, 
 def test_token_is_not_sent_to_a_server_of_another_authority(start_server, tmp_path):
     server = start_server(200)
     client = create_client(CertificateFactory(tmp_path / "other"), [server], retry_seconds=0)
-    with client, pytest.raises(UnavailableError, match="CERTIFICATE_VERIFY_FAILED"):
+    with client, pytest.raises(UnavailableError, match=r"CERTIFICATE_VERIFY_FAILED.*ca_file"):
         client.get_status()
     assert server.request_bodies == []
 

@@ -12,6 +12,7 @@ from rich.filesize import decimal
 from rich.table import Table
 
 from guildhall.accounting.records import Head
+from guildhall.cli.options import JsonOption, print_json
 from guildhall.cli.roles import create_role_app
 from guildhall.config import LedgerConfig, TlsConfig, Topology, load_config
 from guildhall.ledger.backup import create_backup
@@ -37,15 +38,12 @@ class AccessConfig(msgspec.Struct, frozen=True):
 
 
 @app.command("status")
-def show_status(
-    config_file: AccessConfigOption,
-    as_json: Annotated[bool, typer.Option("--json", help="Print JSON instead of a table.")] = False,
-) -> None:
+def show_status(config_file: AccessConfigOption, as_json: JsonOption = False) -> None:
     """Show each replica's version, storage and repairs. Exits with 1 unless a majority can store steps."""
     config = load_config(config_file, AccessConfig)
     statuses = asyncio.run(_fetch_statuses(config))
     if as_json:
-        typer.echo(msgspec.json.encode(statuses).decode())
+        print_json(statuses)
     else:
         _print_statuses(statuses)
     ready_count = sum(status is not None and not status.pause_reason for status in statuses.values())
@@ -63,14 +61,20 @@ def replace_replica(config_file: ReplicaConfigOption) -> None:
 
 
 @app.command("backup")
-def back_up_ledger(backup_directory: Path, config_file: AccessConfigOption) -> None:
+def back_up_ledger(
+    backup_directory: Annotated[Path, typer.Argument(help="A new directory, or an earlier backup.")],
+    config_file: AccessConfigOption,
+) -> None:
     """Copy the running ledger to BACKUP_DIRECTORY. Repeating the command copies only what is new."""
     head = asyncio.run(_create_backup(load_config(config_file, AccessConfig), backup_directory))
     typer.echo(f"Backed up model version {head.model_version} with hash {head.hash} to {backup_directory}.")
 
 
 @app.command("restore")
-def restore_from_backup(backup_directory: Path, config_file: ReplicaConfigOption) -> None:
+def restore_from_backup(
+    backup_directory: Annotated[Path, typer.Argument(help="Written by `guildhall ledger backup`.")],
+    config_file: ReplicaConfigOption,
+) -> None:
     """Fill one empty replica from BACKUP_DIRECTORY. Run this for every replica, then start them."""
     config = load_config(config_file, LedgerConfig)
     head, lost_versions = restore_replica(backup_directory, config.data_directory)

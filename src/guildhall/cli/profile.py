@@ -39,7 +39,9 @@ def initialize_file(client: Client, file: FileArgument, member_id: MemberOption 
 def show_profile(
     client: Client,
     member_id: MemberOption = None,
-    version: Annotated[int | None, typer.Option(min=0, show_default="the latest")] = None,
+    version: Annotated[
+        int | None, typer.Option(min=0, help="Profile version.", show_default="the latest")
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Print the receipt of a profile version."""

@@ -20,7 +20,10 @@ app = typer.Typer(add_completion=False, no_args_is_help=True, help="Inspect comm
 @pass_client
 def show_step(
     client: Client,
-    number: Annotated[int | None, typer.Argument(min=0, metavar="[STEP]", show_default="the latest")] = None,
+    number: Annotated[
+        int | None,
+        typer.Argument(min=0, metavar="[STEP]", help="A committed step.", show_default="the latest"),
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Show a step with each member's verdict, score and path. A member sees only its own entry."""
@@ -38,7 +41,9 @@ def show_step(
 def list_entries(
     client: Client,
     member_id: MemberOption = None,
-    start_step: Annotated[int | None, typer.Option(min=0, show_default="the latest steps")] = None,
+    start_step: Annotated[
+        int | None, typer.Option(min=0, help="The first step of the range.", show_default="the latest steps")
+    ] = None,
     step_count: Annotated[int, typer.Option(min=1, help="The length of the step range.")] = 20,
     as_json: JsonOption = False,
 ) -> None:

@@ -38,7 +38,7 @@ def replace_validation_set(
 @app.command("download")
 @pass_client
 def download_validation_set(
-    client: Client, output_file: Annotated[Path, typer.Argument(dir_okay=False)]
+    client: Client, output_file: Annotated[Path, typer.Argument(dir_okay=False, help="The file to write.")]
 ) -> None:
     """Write the current validation set, tokenized, as a safetensors file."""
     data = client.download_validation_set()

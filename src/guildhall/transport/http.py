@@ -92,6 +92,11 @@ class FailoverSession:
                 if not response.is_success:
                     raise _decode_error(response)
                 return read_response(response)
+        except httpx.ConnectError as error:
+            raise UnavailableError(
+                f"cannot connect to {request.url.netloc.decode()}: {error}; check that the API server is "
+                "running, and that api_url and ca_file belong to the same cluster"
+            ) from error
         except httpx.TransportError as error:
             raise UnavailableError(f"{request.method} {request.url} failed: {error!r}") from error
 
