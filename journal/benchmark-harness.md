@@ -25,7 +25,8 @@ no failed request. Any asynchronous client of the API with short timeouts can co
 | Firewall rules in a network namespace | Not built: needs privileges or user namespaces. |
 | A separate topology per process, with a proxy per link | Not built: etcd members learn their peers' addresses from the shared membership. |
 | One proxy per port; find the client's process with `psutil.net_connections` | Failed. With 37,000 sockets on the machine, reading `/proc/net/tcp` took 0.15 s for each process, before parsing. New *healthy* connections missed the 1 s failure timeout, and one run went through 30 epochs without a commit. |
-| The same proxy; one `sock_diag` lookup per connection | 0.08 ms. Chosen. |
+| The same proxy; one `sock_diag` lookup per connection | 0.08 ms for the lookup, but scanning the partitioned processes' descriptors for each connection still stalled the proxy when two of five replicas were cut off. |
+| The same lookup; new connections share one descriptor scan per 100 ms | Chosen. That test then ran in one epoch at a load average of 150. |
 
 ## Power loss
 

@@ -2,7 +2,6 @@
 
 import contextlib
 import logging
-import resource
 import signal
 import tempfile
 from collections.abc import Iterator
@@ -137,8 +136,6 @@ def _configure_client_process() -> None:
     # A background job inherits an ignored SIGINT. Both signals must raise, so that the cluster is removed.
     signal.signal(signal.SIGINT, signal.default_int_handler)
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 
 
 @contextlib.contextmanager

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from guildhall.config import LedgerConfig
 from guildhall.errors import InvalidInputError
+from guildhall.exception_groups import raise_first_error
 from guildhall.ledger.client import LedgerClient
 from guildhall.ledger.data_directory import lock_data_directory
 from guildhall.ledger.etcd.supervisor import EtcdSupervisor
@@ -32,15 +33,8 @@ async def _serve_ledger(config: LedgerConfig, port: int) -> None:
     peers = ReplicaClient(replace(config.topology, replicas=others), config.tls)
     async with LedgerClient(config.topology, config.tls) as ledger, peers:
         server = ReplicaServer(config, ledger.metadata, peers, lambda: supervisor.pause_reason)
-        try:
+        with raise_first_error():
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(server.run(port))
                 tasks.create_task(supervisor.run())
                 tasks.create_task(ledger.treasury.run_calendar())
-        except ExceptionGroup as group:
-            raise _get_first_error(group) from None
-
-
-def _get_first_error(error: Exception) -> Exception:
-    """Unwrap task groups, so that the command line can report a port in use as one line."""
-    return _get_first_error(error.exceptions[0]) if isinstance(error, ExceptionGroup) else error

@@ -5,7 +5,6 @@ import contextlib
 import logging
 import shutil
 import tempfile
-from collections.abc import Coroutine
 from pathlib import Path
 
 import uvloop
@@ -13,6 +12,7 @@ import uvloop
 from guildhall.cluster.admin import AdminDirectory
 from guildhall.cluster.local import LocalCluster
 from guildhall.config import write_config
+from guildhall.exception_groups import raise_first_error
 from guildhall.schemas import BalanceTable
 from guildhall.testing.cooperative import create_cluster_spec
 from guildhall.testing.driver import Driver, Scenario, run_schedule
@@ -27,6 +27,7 @@ from guildhall.testing.workload import WORKLOAD_FILE, Workload
 logger = logging.getLogger(__name__)
 
 
+@raise_first_error()
 def record_local_run(workload: Workload, output: RunDirectory, scenario: Scenario = run_schedule) -> None:
     """Run scenario on a temporary cluster. No process or cluster data remains, whatever the outcome."""
     spec = create_cluster_spec(workload)
@@ -39,7 +40,10 @@ def record_local_run(workload: Workload, output: RunDirectory, scenario: Scenari
             RecordingSession(cluster.admin, output.history_file) as session,
         ):
             injector = FaultInjector(cluster, network, session, workload.create_generator("faults"))
-            await _drive_local_cluster(Driver(workload, session, injector), injector, output, scenario)
+            try:
+                await _drive_local_cluster(Driver(workload, session, injector), injector, output, scenario)
+            finally:
+                write_json_lines(output.faults_file, injector.records)
 
     with (
         tempfile.TemporaryDirectory(prefix="guildhall-bench-") as directory,
@@ -50,12 +54,13 @@ def record_local_run(workload: Workload, output: RunDirectory, scenario: Scenari
             directories = [cluster.get_data_directory(name) for name in cluster.list_names("ledger")]
             preload_history(directories, workload.preloaded_step_count, workload.seed)
         try:
-            _run_coroutine(run_cluster(cluster))
+            uvloop.run(run_cluster(cluster))
         finally:
             if cluster.log_directory.exists():
                 shutil.copytree(cluster.log_directory, output.log_directory)
 
 
+@raise_first_error()
 def record_deployment_run(workload: Workload, admin: AdminDirectory, output: RunDirectory) -> None:
     """Run the workload's traffic against a running deployment. Whoever injects faults writes faults_file."""
 
@@ -64,7 +69,7 @@ def record_deployment_run(workload: Workload, admin: AdminDirectory, output: Run
             await _record_scenario(Driver(workload, session, None), output, run_schedule)
 
     output.faults_file.touch()
-    _run_coroutine(drive_deployment())
+    uvloop.run(drive_deployment())
     _download_export(admin, output)
 
 
@@ -82,7 +87,6 @@ async def _drive_local_cluster(
         await _record_scenario(driver, output, scenario)
         monitor.cancel()
     cluster.check_running(cluster.list_names())
-    write_json_lines(output.faults_file, injector.records)
 
     logger.info("Killing the cluster and restarting its replicas")
     await injector.kill_processes(cluster.list_names())
@@ -100,14 +104,3 @@ def _download_export(admin: AdminDirectory, output: RunDirectory) -> None:
     logger.info("Exporting the ledger")
     with admin.create_client("auditor") as client:
         client.download_export(output.export_file, weights_from=0, include_assets=True)
-
-
-def _run_coroutine(coroutine: Coroutine[None, None, None]) -> None:
-    """Run coroutine, and raise the first error of its task groups by itself."""
-    try:
-        uvloop.run(coroutine)
-    except ExceptionGroup as group:
-        error: Exception = group
-        while isinstance(error, ExceptionGroup):
-            error = error.exceptions[0]
-        raise error from None

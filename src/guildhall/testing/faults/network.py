@@ -6,6 +6,7 @@ A partition holds bytes until it heals, as TCP retransmission does, so peers see
 import asyncio
 import contextlib
 import functools
+import resource
 import time
 from collections.abc import AsyncIterator, Iterator, Sequence
 from dataclasses import dataclass, field
@@ -74,6 +75,8 @@ class ProxyNetwork:
 
     @contextlib.asynccontextmanager
     async def serve_proxies(self) -> AsyncIterator[None]:
+        _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
         with contextlib.ExitStack() as servers:
             for name, port in self._list_ports():
                 relay = functools.partial(self._relay_connection, name, port)
