@@ -106,6 +106,12 @@ class ReplicaClient:
         response = await self._group.read_from_any(request, messages.MemberEntries)
         return response.steps, decode_entries(response.entries), response.worker_names
 
+    async def collect_intact_frames(self, segment_index: int) -> list[bytes]:
+        """Return the undamaged frames of every reachable copy of a segment."""
+        tasks = self._group.broadcast_request(messages.GetIntactFrames(segment_index), list[bytes]).values()
+        responses = await asyncio.gather(*tasks, return_exceptions=True)
+        return [frame for response in responses if isinstance(response, list) for frame in response]
+
     async def get_statuses(self) -> dict[str, ReplicaStatus | None]:
         """Return each replica's status, or None if it does not answer within the failure timeout."""
         tasks = self._group.broadcast_request(messages.GetStatus(), ReplicaStatus)

@@ -38,6 +38,12 @@ class GetAsset(BaseRequest, frozen=True):
     sha256: str
 
 
+class GetIntactFrames(BaseRequest, frozen=True):
+    """A list of the segment's undamaged frame bodies. They are unverified and may be of aborted steps."""
+
+    segment_index: int
+
+
 class GetStatus(BaseRequest, frozen=True):
     """A ReplicaStatus."""
 
@@ -96,7 +102,9 @@ class GetMemberEntries(BaseRead, frozen=True):
 ReadRequest = (
     GetRecords | GetBlob | GetSnapshot | GetControlState | GetProfile | GetBalances | GetMemberEntries
 )
-ReplicaRequest = StorePayloads | AnnounceHead | PutAsset | GetAsset | GetStatus | ReadRequest
+ReplicaRequest = (
+    StorePayloads | AnnounceHead | PutAsset | GetAsset | GetIntactFrames | GetStatus | ReadRequest
+)
 
 
 class MemberEntries(Struct, frozen=True):

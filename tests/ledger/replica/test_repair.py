@@ -128,6 +128,23 @@ def test_snapshots_lost_on_all_replicas_are_rebuilt_from_records(tmp_path):
     run_with_replicas(tmp_path, run_scenario)
 
 
+def test_segment_damaged_at_a_different_offset_on_every_replica_is_merged(tmp_path):
+    async def run_scenario(replicas):
+        await replicas.commit_steps(STEPS_PER_SEGMENT)
+        await replicas.commit_steps(1)
+        expected = await replicas.wait_until_identical()
+        await replicas.stop_replicas(*REPLICA_NAMES)
+        for index, name in enumerate(REPLICA_NAMES):
+            path = tmp_path / name / "store/segments/00000001/records"
+            content = bytearray(path.read_bytes())
+            content[index * len(content) // len(REPLICA_NAMES)] ^= 0xFF
+            path.write_bytes(content)
+        await replicas.start_replicas(*REPLICA_NAMES)
+        assert await replicas.wait_until_identical() == expected
+
+    run_with_replicas(tmp_path, run_scenario)
+
+
 def test_disk_of_another_history_is_never_served_or_extended(tmp_path):
     async def commit_other_history(replicas):
         await replicas.commit_steps(STEPS_PER_SEGMENT)

@@ -13,6 +13,7 @@ from guildhall.ledger.replica.history import History
 from guildhall.ledger.replica.writer import Writer
 from guildhall.ledger.replica_client import ReplicaClient
 from guildhall.ledger.store.layout import BlobKind, get_segment_versions
+from guildhall.ledger.store.salvage import assemble_chain
 from guildhall.ledger.store.state import LedgerState, advance_state
 
 Key = TypeVar("Key", int, str)
@@ -93,9 +94,13 @@ class Repairer:
 
     async def _rebuild_segment(self, segment_index: int, parent: LedgerState | None) -> LedgerState:
         """Rewrite the segment's records and snapshot. Intact local records need no peer."""
-        last_hash = await asyncio.to_thread(self._find_last_hash, segment_index)
-        records = await asyncio.to_thread(self._store.read_sealed_segment, segment_index, last_hash or "")
-        records = records or await self._fetch_segment(segment_index)
+        last_hash = await asyncio.to_thread(self._find_last_hash, segment_index) or ""
+        records = await asyncio.to_thread(self._store.read_sealed_segment, segment_index, last_hash)
+        try:
+            records = records or await self._fetch_segment(segment_index)
+        except UnavailableError:
+            if (records := await self._merge_damaged_copies(segment_index, last_hash)) is None:
+                raise
         state = await asyncio.to_thread(_replay_records, parent, records)
         await asyncio.to_thread(self._store.replace_segment, segment_index, records)
         await asyncio.to_thread(self._store.write_snapshot, state)
@@ -118,6 +123,12 @@ class Repairer:
                 f"segment_index={segment_index} has {len(records)} records; expected {len(versions)}"
             )
         return records
+
+    async def _merge_damaged_copies(self, segment_index: int, last_hash: str) -> list[bytes] | None:
+        frames = await self._peers.collect_intact_frames(segment_index)
+        frames += await asyncio.to_thread(self._store.read_intact_frames, segment_index)
+        record_count = len(get_segment_versions(segment_index))
+        return await asyncio.to_thread(assemble_chain, frames, last_hash, record_count)
 
     async def _complete_segment(self, segment_index: int) -> None:
         blobs = await asyncio.to_thread(self._list_needed_blobs, segment_index)

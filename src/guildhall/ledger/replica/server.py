@@ -116,6 +116,8 @@ class ReplicaServer:
                 if asset := await asyncio.to_thread(self._store.read_asset, sha256):
                     return asset
                 raise NotFoundError(f"no asset has sha256={sha256}")
+            case messages.GetIntactFrames(segment_index):
+                return await asyncio.to_thread(self._store.read_intact_frames, segment_index)
             case messages.GetStatus():
                 return self._get_status()
             case _:

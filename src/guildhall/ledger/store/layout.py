@@ -40,15 +40,21 @@ def encode_frames(bodies: Iterable[bytes]) -> bytes:
     return b"".join(FRAME_HEADER.pack(FRAME_MAGIC, len(body), zlib.crc32(body)) + body for body in bodies)
 
 
+def decode_frame(data: bytes, offset: int) -> bytes | None:
+    """Return the body of the frame at offset, or None if it is torn or corrupt."""
+    body_offset = offset + FRAME_HEADER.size
+    if body_offset > len(data):
+        return None
+    magic, size, checksum = FRAME_HEADER.unpack_from(data, offset)
+    body = data[body_offset : body_offset + size]
+    # A header torn after the magic number reads as zeros, and 0 is the CRC-32 of an empty body.
+    return body if magic == FRAME_MAGIC and 0 < len(body) == size and zlib.crc32(body) == checksum else None
+
+
 def decode_frames(data: bytes) -> list[bytes]:
     """Return the bodies before the first torn or corrupt frame."""
     bodies, offset = [], 0
-    while offset + FRAME_HEADER.size <= len(data):
-        magic, size, checksum = FRAME_HEADER.unpack_from(data, offset)
-        offset += FRAME_HEADER.size + size
-        body = data[offset - size : offset]
-        # A header torn after the magic number reads as zeros, and 0 is the CRC-32 of an empty body.
-        if magic != FRAME_MAGIC or not 0 < len(body) == size or zlib.crc32(body) != checksum:
-            break
+    while body := decode_frame(data, offset):
         bodies.append(body)
+        offset += FRAME_HEADER.size + len(body)
     return bodies

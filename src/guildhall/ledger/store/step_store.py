@@ -11,7 +11,7 @@ import re
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from guildhall.accounting.records import StepRecord, compute_sha256, decode_record
+from guildhall.accounting.records import StepRecord, compute_sha256
 from guildhall.errors import IntegrityError, InvalidInputError
 from guildhall.ledger.store.files import FileTree, evict_cached_pages, list_names, read_file
 from guildhall.ledger.store.layout import (
@@ -25,6 +25,7 @@ from guildhall.ledger.store.layout import (
     list_blob_kinds,
 )
 from guildhall.ledger.store.retention import Retention
+from guildhall.ledger.store.salvage import assemble_chain, find_intact_frames
 from guildhall.ledger.store.state import LedgerState, decode_snapshot, encode_snapshot
 
 RECORDS_FILE = "records"
@@ -81,12 +82,12 @@ class StepStore:
 
     def read_sealed_segment(self, segment_index: int, last_hash: str) -> list[bytes] | None:
         """Return all records of the segment if they form a hash chain that ends in last_hash."""
-        records = self.read_segment(segment_index)
-        for record in reversed(records):
-            if compute_sha256(record) != last_hash:
-                return None
-            last_hash = decode_record(record).parent_hash
-        return records if len(records) == len(get_segment_versions(segment_index)) else None
+        record_count = len(get_segment_versions(segment_index))
+        return assemble_chain(self.read_segment(segment_index), last_hash, record_count)
+
+    def read_intact_frames(self, segment_index: int) -> list[bytes]:
+        """Return what remains of a damaged segment. The caller selects the records by hash."""
+        return find_intact_frames(read_file(self._get_directory(segment_index) / RECORDS_FILE))
 
     def read_snapshot(self, segment_index: int) -> LedgerState | None:
         for body in decode_frames(read_file(self._get_directory(segment_index) / SNAPSHOT_FILE)):
