@@ -27,5 +27,5 @@ first time. Indexing uses one core; files are independent and could be indexed i
 the data at 32 tokens, and would be as large as the data at 512. It also reveals the text.
 
 Changes are detected from file metadata, because hashing the content at each start would read the whole dataset.
-The change time is included, since a copy can preserve size and modification time. The price is that `chmod` also
-causes a file to be indexed again; the digest covers the records, so it stays the same.
+The change time is included, since a copy can preserve size and modification time. At first `chmod` therefore
+caused hours of indexing. Now a metadata change causes the file to be hashed, and the index is named by that hash.

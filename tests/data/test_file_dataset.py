@@ -28,7 +28,7 @@ def open_files(*paths, spec=TEXT_SPEC):
 
 
 def list_index_files(path):
-    return list(path.parent.glob("cache/*/*"))
+    return list(path.parent.glob("cache/*/*.*"))
 
 
 @pytest.fixture
@@ -70,6 +70,16 @@ def test_edit_that_preserves_size_and_modification_time_is_detected(path):
         dataset.read_batch(FIRST_INDEX)
     assert open_files(path).digest != dataset.digest
     assert len(list_index_files(path)) == 1
+
+
+def test_index_is_reused_when_only_metadata_changes(path):
+    open_files(path)
+    [index_path] = list_index_files(path)
+    os.utime(index_path, ns=(1, 1))
+    os.utime(path, ns=(1, 1))
+    path.chmod(0o400)
+    assert open_files(path).sample_count == 300
+    assert index_path.stat().st_mtime_ns == 1
 
 
 def test_deleted_file_is_detected(path):

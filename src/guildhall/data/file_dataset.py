@@ -1,7 +1,7 @@
 """Random access to data files of any size, through an on-disk index of fixed-size tokenized records.
 
 An index file holds the records of one data file, followed by the SHA-256 of those records. Its name
-covers the data file's path and metadata and everything that determines the tokens, so an index that
+covers the data file's path and content and everything that determines the tokens, so an index that
 exists is current.
 """
 
@@ -12,7 +12,7 @@ import itertools
 import logging
 import os
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -24,12 +24,14 @@ from guildhall.accounting.records import compute_sha256
 from guildhall.data.batch import Batch, Indexes
 from guildhall.data.examples import Example, encode_examples, stream_examples
 from guildhall.data.tokenizer import load_tokenizer
+from guildhall.durable_files import write_file_atomically
 from guildhall.errors import GuildhallError, InvalidInputError
 
 logger = logging.getLogger(__name__)
 
 INDEX_FORMAT_VERSION = 1
 EXAMPLES_PER_WRITE = 128
+_CONTENT_DIGEST_FILE = "content-digest"
 _DIGEST_BYTES = 32
 _CHECKSUM_BYTES = 4
 _BATCH_COLUMNS = ("tokens", "lengths", "tasks", "labels")
@@ -74,11 +76,13 @@ class _IndexedFile:
         self._record_bytes = _create_record_dtype(spec).itemsize
         encoding = spec.tasks, load_tokenizer(spec).digest, spec.vocabulary_size, spec.sequence_length
         directory = cache_directory / compute_sha256(os.fsencode(path.absolute()))
-        name = compute_sha256(msgspec.json.encode([INDEX_FORMAT_VERSION, self._signature, encoding]))
+        # The tokens reveal the text, so only the owner may read them.
+        directory.mkdir(mode=0o700, exist_ok=True)
+        content_digest = self._load_content_digest(directory / _CONTENT_DIGEST_FILE)
+        name = compute_sha256(msgspec.json.encode([INDEX_FORMAT_VERSION, content_digest, encoding]))
         self._index_path = directory / f"{name}.index"
         if not self._load_trailer():
-            _write_index(path, spec, self._index_path)
-            self._check_signature()
+            _write_index(path, spec, self._index_path, self._check_signature)
             self._load_trailer()
 
     def read_record(self, index: int) -> bytes:
@@ -97,6 +101,16 @@ class _IndexedFile:
         if _read_signature(self._path) != self._signature:
             raise DatasetChangedError(f"{self._path}: the file changed after it was opened")
 
+    def _load_content_digest(self, cache_path: Path) -> bytes:
+        """Return the data file's SHA-256, reading the file only if its signature changed."""
+        signature = msgspec.json.encode(self._signature)
+        if not (cache_path.exists() and cache_path.read_bytes().startswith(signature)):
+            with self._path.open("rb") as stream:
+                digest = hashlib.file_digest(stream, "sha256").digest()
+            self._check_signature()
+            write_file_atomically(cache_path, signature + digest)
+        return cache_path.read_bytes().removeprefix(signature)
+
     def _load_trailer(self) -> bool:
         """Set sample_count and digest from the index, and return whether the index is complete."""
         if not self._index_path.exists():
@@ -108,12 +122,10 @@ class _IndexedFile:
         return _has_valid_checksum(trailer)
 
 
-def _write_index(path: Path, spec: ModelSpec, index_path: Path) -> None:
-    """Replace everything in the directory of index_path, which only this data file uses."""
+def _write_index(path: Path, spec: ModelSpec, index_path: Path, check_signature: Callable[[], None]) -> None:
+    """Replace every index in the directory of index_path, which only this data file uses."""
     logger.info("indexing path=%s", path)
-    # The tokens reveal the text, so only the owner may read them.
-    index_path.parent.mkdir(mode=0o700, exist_ok=True)
-    for stale_path in index_path.parent.iterdir():
+    for stale_path in index_path.parent.glob("*.*"):
         stale_path.unlink()
     partial_path = index_path.with_suffix(".partial")
     examples, digest = stream_examples(path, spec), hashlib.sha256()
@@ -126,6 +138,7 @@ def _write_index(path: Path, spec: ModelSpec, index_path: Path) -> None:
             stream.write(_append_checksum(digest.digest()))
             stream.flush()
             os.fsync(stream)
+        check_signature()
         partial_path.rename(index_path)
     finally:
         partial_path.unlink(missing_ok=True)
