@@ -118,8 +118,9 @@ class Client:
 
     # Credit
 
-    def get_balance(self, member_id: str) -> schemas.Balance:
-        return self._call("GET", f"{_get_member_path(member_id)}/balance", schemas.Balance)
+    def get_balance(self, member_id: str, model_version: int | None = None) -> schemas.Balance:
+        path = f"{_get_member_path(member_id)}/balance"
+        return self._call("GET", path, schemas.Balance, model_version=model_version)
 
     def get_balances(self) -> schemas.BalanceTable:
         return self._call("GET", "/balances", schemas.BalanceTable)

@@ -8,7 +8,13 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from guildhall.accounting.reports import format_payments, format_statement, list_payments
+from guildhall.accounting.reports import (
+    format_payments,
+    format_statement,
+    format_summary,
+    list_payments,
+    list_range_boundaries,
+)
 from guildhall.accounting.settlement import compute_settlement, create_payout
 from guildhall.errors import IntegrityError
 
@@ -60,3 +66,12 @@ def test_statement_shares_are_proportional_and_sum_to_the_amount(scores, revenue
 def test_statement_with_a_missing_entry_is_refused():
     with pytest.raises(IntegrityError, match="weight=20000"):
         format_statement(SETTLEMENT, "alder", create_statement_entries([15000]))
+
+
+def test_summary_of_millions_of_steps_covers_the_month_and_sums_to_the_amount():
+    settlement = compute_settlement("2027-02", 7, 6_000_010, 100001, {"alder": 2 * 6_000_003, "birch": 5})
+    totals = {version: (3 * version, version) for version in list_range_boundaries(settlement)}
+    *rows, total = read_rows(format_summary(settlement, "alder", totals))
+    assert (len(rows), rows[0]["start_step"], rows[-1]["end_step"]) == (100, "7", "6000010")
+    share_total = sum(Fraction(row["share_cents"]) for row in rows)
+    assert share_total == int(total["share_cents"]) == settlement.amounts["alder"]

@@ -46,6 +46,16 @@ def test_balances_equal_the_sums_of_entries(clients):
         assert totals.penalty == sum(max(-score, 0) for score in scores)
 
 
+def test_earlier_balance_covers_only_the_steps_below_its_version(clients):
+    client = clients["member-000"]
+    for version in (0, 7):
+        balance = client.get_balance("member-000", version)
+        expected = sum(entry.score for entry in client.iterate_entries("member-000", 0, version))
+        assert (balance.model_version, balance.credit - balance.penalty) == (version, expected)
+    with pytest.raises(NotFoundError, match="not committed"):
+        client.get_balance("member-000", FUTURE_STEP)
+
+
 def test_entry_pages_continue_at_next_step(clients):
     client = clients["member-002"]
     first = client.get_entries("member-002", limit=3)

@@ -2,7 +2,8 @@
 
 import csv
 import io
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import pairwise
 from typing import Protocol
 
 from guildhall.accounting.money import format_decimal, get_minor_digits
@@ -11,7 +12,12 @@ from guildhall.errors import IntegrityError
 
 PAYMENT_COLUMNS = ("payout_id", "member_id", "currency", "amount", "amount_cents", "payment_reference")
 STATEMENT_COLUMNS = ("step", "status", "reason", "profile_version", "credit", "penalty", "share_cents")
+SUMMARY_COLUMNS = ("start_step", "end_step", "credit", "penalty", "share_cents")
+SUMMARY_ROW_COUNT = 100
 _SHARE_DIGITS = 6
+
+# The leading cells of a statement's row, its credit and its penalty.
+_Line = tuple[Sequence[object], int, int]
 
 
 class StatementEntry(Protocol):
@@ -58,28 +64,53 @@ def format_statement(settlement: Settlement, member_id: str, entries: Iterable[S
 
     The shares sum exactly to the member's amount. Raises IntegrityError unless entries give its weight.
     """
-    return _format_csv(STATEMENT_COLUMNS, _generate_statement_rows(settlement, member_id, entries))
+    lines = (
+        (
+            (entry.step, entry.status, entry.reason, entry.profile_version),
+            max(entry.score, 0),
+            max(-entry.score, 0),
+        )
+        for entry in entries
+    )
+    rows = _generate_statement_rows(settlement, member_id, lines, ("total", "", "", ""))
+    return _format_csv(STATEMENT_COLUMNS, rows)
+
+
+def list_range_boundaries(settlement: Settlement) -> list[int]:
+    """Return the model versions that divide the month into at most SUMMARY_ROW_COUNT step ranges."""
+    start_step, step_count = settlement.start_step, settlement.end_step - settlement.start_step
+    return sorted(
+        {start_step + step_count * row // SUMMARY_ROW_COUNT for row in range(SUMMARY_ROW_COUNT + 1)}
+    )
+
+
+def format_summary(settlement: Settlement, member_id: str, totals: Mapping[int, tuple[int, int]]) -> bytes:
+    """Like format_statement, with one row per step range. totals has (credit, penalty) at each boundary."""
+    lines = (
+        ((start, end), totals[end][0] - totals[start][0], totals[end][1] - totals[start][1])
+        for start, end in pairwise(totals)
+    )
+    return _format_csv(SUMMARY_COLUMNS, _generate_statement_rows(settlement, member_id, lines, ("total", "")))
 
 
 def _generate_statement_rows(
-    settlement: Settlement, member_id: str, entries: Iterable[StatementEntry]
+    settlement: Settlement, member_id: str, lines: Iterable[_Line], total_labels: Sequence[str]
 ) -> Iterator[Sequence[object]]:
     amount_cents, weight = settlement.amounts.get(member_id, 0), settlement.weights.get(member_id, 0)
     total_credit = total_penalty = total_share = 0
-    for entry in entries:
-        credit, penalty = max(entry.score, 0), max(-entry.score, 0)
+    for labels, credit, penalty in lines:
         total_credit += credit
         total_penalty += penalty
         # Rounding the running total, not each share, keeps rounding errors from accumulating.
         running_share = amount_cents * 10**_SHARE_DIGITS * (total_credit - total_penalty) // max(weight, 1)
         share, total_share = format_decimal(running_share - total_share, _SHARE_DIGITS), running_share
-        yield entry.step, entry.status, entry.reason, entry.profile_version, credit, penalty, share
+        yield *labels, credit, penalty, share
     if max(0, total_credit - total_penalty) != weight:
         raise IntegrityError(
             f"the entries of member_id={member_id!r} sum to credit={total_credit} and "
             f"penalty={total_penalty}; the settlement of month={settlement.month} has weight={weight}"
         )
-    yield "total", "", "", "", total_credit, total_penalty, amount_cents
+    yield *total_labels, total_credit, total_penalty, amount_cents
 
 
 def _escape_formula(text: str) -> str:

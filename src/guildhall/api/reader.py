@@ -28,7 +28,7 @@ class LedgerReader:
     def __init__(self, replicas: ReplicaClient) -> None:
         self._replicas = replicas
         self._steps: LoadingCache[CommittedStep] = LoadingCache(max_size=128)
-        self._balances: LoadingCache[Balances] = LoadingCache(max_size=8)
+        self._balances: LoadingCache[Balances] = LoadingCache(max_size=256)
         self._history_points: LoadingCache[HistoryPoint] = LoadingCache(max_size=4096)
 
     async def get_step(self, view: LedgerView, step: int) -> CommittedStep:
@@ -56,10 +56,9 @@ class LedgerReader:
 
         return await self._history_points.get_value(_get_step_key(view, version - 1), load_point)
 
-    async def get_balances(self, view: LedgerView) -> Balances:
-        head = view.head
+    async def get_balances(self, view: LedgerView, version: int) -> Balances:
         return await self._balances.get_value(
-            head.hash, lambda: self._replicas.get_balances(head, head.model_version)
+            _get_step_key(view, version - 1), lambda: self._replicas.get_balances(view.head, version)
         )
 
     async def get_profile(self, view: LedgerView, member_id: str, version: int) -> Profile:

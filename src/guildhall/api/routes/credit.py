@@ -9,24 +9,29 @@ from guildhall.accounting.months import get_month_of_step
 from guildhall.api.access import READERS, STAFF
 from guildhall.api.context import RequestContext
 from guildhall.api.entries import describe_entries
-from guildhall.api.operations import OperationGroup, PathNumber, QueryNumber
+from guildhall.api.operations import MAX_NUMBER, OperationGroup, PathNumber, QueryNumber
 from guildhall.api.reader import CommittedStep
 
 group = OperationGroup("credit")
 
 
 @group.add_operation("GET", "/v1/members/{member_id}/balance", READERS)
-async def get_balance(context: RequestContext, member_id: str) -> schemas.Balance:
-    """Return the member's credit and penalty over all committed steps."""
+async def get_balance(
+    context: RequestContext,
+    member_id: str,
+    model_version: Annotated[int | None, Query(ge=0, le=MAX_NUMBER)] = None,
+) -> schemas.Balance:
+    """Return the member's credit and penalty over all committed steps, or over those below model_version."""
     member = context.view.control.get_member(member_id)
-    balances = await context.services.reader.get_balances(context.view)
-    return schemas.Balance(*balances.get_totals(member.index), context.view.head.model_version)
+    version = context.view.head.model_version if model_version is None else model_version
+    balances = await context.services.reader.get_balances(context.view, version)
+    return schemas.Balance(*balances.get_totals(member.index), version)
 
 
 @group.add_operation("GET", "/v1/balances", STAFF)
 async def get_balances(context: RequestContext) -> schemas.BalanceTable:
     """Return every member's credit and penalty at one model version."""
-    balances = await context.services.reader.get_balances(context.view)
+    balances = await context.services.reader.get_balances(context.view, context.view.head.model_version)
     totals = {
         member_id: schemas.Totals(*balances.get_totals(member.index))
         for member_id, member in context.view.control.members.items()
