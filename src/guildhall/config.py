@@ -145,7 +145,6 @@ class AgentConfig(Settings, frozen=True, kw_only=True):
     model: ModelSpec
     data: SyntheticSource | FileSource
     data_directory: Path
-    api_urls: tuple[str, ...] = ()
     # Both disclose the text to the service; see docs/privacy.md. Enable them only for public data.
     allow_token_activations: bool = False
     allow_embedding_gradients: bool = False

@@ -135,7 +135,6 @@ class HostWriter:
             model=self._spec.model,
             data=agent.data,
             data_directory=self._get_data_directory(agent.name),
-            api_urls=self._placement.api_urls,
         )
 
     def _get_data_directory(self, name: str) -> Path:
