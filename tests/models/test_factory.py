@@ -1,8 +1,12 @@
+import copy
+
 import numpy as np
 import pytest
 import safetensors.torch
 from msgspec.structs import replace
+from torch import nn
 
+from guildhall.accounting.manifest import is_same_output
 from guildhall.accounting.weights import encode_weights
 from guildhall.errors import InvalidInputError
 from guildhall.models.factory import build_model
@@ -23,6 +27,24 @@ def test_digest_covers_options_tasks_and_frozen_weights():
     module.encoder.embedding.weight[0, 0] += 1
     specs = [spec, create_small_spec(head_count=4), replace(spec, tasks=spec.tasks[::-1])]
     assert len({FlatModel(module, spec).digest, *(build_model(other).digest for other in specs)}) == 4
+
+
+@pytest.mark.parametrize(
+    ("change_module", "expected"),
+    [
+        (lambda module: module.trunk[2].reset_parameters(), True),
+        (lambda module: module.trunk.set_submodule("1", nn.ReLU()), False),
+        (lambda module: module.encoder.register_forward_pre_hook(lambda _, inputs: (inputs[0], None)), False),
+    ],
+    ids=["initial_weights", "activation_function", "ignored_mask"],
+)
+def test_reference_output_covers_code_that_the_digest_does_not(change_module, expected):
+    model = build_model(create_variant_spec("frozen_layers"))
+    module = copy.deepcopy(model.module)
+    change_module(module)
+    changed = FlatModel(module, model.spec)
+    assert changed.digest == model.digest
+    assert is_same_output(changed.reference_output, model.reference_output) == expected
 
 
 def test_stored_weights_have_the_names_of_the_module_and_each_tied_parameter_once():

@@ -184,7 +184,11 @@ def test_new_epoch_discards_visits_and_ignores_the_former_leader(worker):
 
 @pytest.mark.parametrize(
     ("serial", "hello", "expected_text"),
-    [("clinic-first", None, "not enrolled"), ("archive-first", Hello("other", 100, "data"), "model_digest")],
+    [
+        ("clinic-first", None, "not enrolled"),
+        ("archive-first", Hello("other", 100, "data"), "model_digest"),
+        ("archive-first", Hello("model", 100, "data", (1.0,)), "reference_output"),
+    ],
 )
 def test_agent_with_another_identity_or_model_is_rejected(worker, serial, hello, expected_text):
     worker.connect_agent("new", "archive", "first", serial, hello)

@@ -2,11 +2,20 @@
 
 from typing import Annotated, Literal
 
+import numpy as np
 from msgspec import Meta, Struct
 
 Identifier = Annotated[str, Meta(pattern=r"^[a-z0-9][a-z0-9._-]{0,62}$(?!\n)")]
 Sha256 = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}$", max_length=64)]
 ScoringMethod = Literal["direct", "sampled"]
+
+# Unlike a digest, FlatModel.reference_output differs between CPU types by float32 rounding.
+ReferenceOutput = Annotated[tuple[float, ...], Meta(max_length=256)]
+REFERENCE_OUTPUT_TOLERANCE = 1e-3
+
+
+def is_same_output(first: ReferenceOutput, second: ReferenceOutput) -> bool:
+    return len(first) == len(second) and np.allclose(first, second, rtol=0, atol=REFERENCE_OUTPUT_TOLERANCE)
 
 
 class Task(Struct, frozen=True, forbid_unknown_fields=True):
@@ -35,6 +44,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     model: ModelSpec
     # Covers the parameter layout, frozen weights, tasks and tokenizer.
     model_digest: str
+    # Covers the model's code.
+    reference_output: ReferenceOutput = ()
     # Trainable parameters. The flat vector concatenates them in sorted name order.
     parameter_shapes: dict[str, tuple[int, ...]]
     # Keys the sample permutations, dropout masks and fingerprint projections.

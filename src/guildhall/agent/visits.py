@@ -22,7 +22,7 @@ class VisitRunner:
     """Retains one forward pass: a node is visited once per step, so a new request supersedes the last."""
 
     def __init__(self, model: FlatModel, dataset: Dataset) -> None:
-        self.hello = Hello(model.digest, dataset.sample_count, dataset.digest)
+        self.hello = Hello(model.digest, dataset.sample_count, dataset.digest, model.reference_output)
         self._model = model
         self._dataset = dataset
         self._forward_passes: dict[VisitKey, EncoderPass] = {}

@@ -62,6 +62,7 @@ def _create_manifest(spec: CooperativeSpec, model: FlatModel) -> Manifest:
         name=spec.name,
         model=spec.model,
         model_digest=model.digest,
+        reference_output=model.reference_output,
         parameter_shapes=model.parameter_shapes,
         seed=spec.seed,
         first_month=spec.first_month or current_month,

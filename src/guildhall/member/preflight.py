@@ -16,6 +16,7 @@ from guildhall.member.credentials import read_identity
 from guildhall.member.node_data import open_node_dataset
 from guildhall.models.disclosure import check_disclosure
 from guildhall.models.factory import build_model
+from guildhall.models.flat import FlatModel
 from guildhall.transport.agent_messages import Hello
 from guildhall.transport.connection import PROTOCOL_VERSION, Connection, ConnectionClosedError, ProtocolError
 from guildhall.transport.tls import create_tls_context
@@ -30,10 +31,10 @@ def run_preflight(config: AgentConfig) -> Iterator[Check]:
     yield (model_check := _run_check("model", _check_model, config))
     if model_check.status == "ok":
         yield _run_check("disclosure", _check_disclosure, config)
-        worker_checks = asyncio.run(_check_workers(config, build_model(config.model).digest))
+        worker_checks = asyncio.run(_check_workers(config, build_model(config.model)))
     else:
         yield Check("disclosure", "skipped", "requires the model")
-        worker_checks = asyncio.run(_check_workers(config, model_digest=""))
+        worker_checks = asyncio.run(_check_workers(config, model=None))
     yield from worker_checks
     is_model_accepted = any(check.status == "ok" for check in worker_checks)
     yield _run_check("data", _index_data if is_model_accepted else _validate_data, config)
@@ -97,9 +98,10 @@ def _validate_data(config: AgentConfig) -> str:
     return f"{sample_count:,} samples; not indexed, because no worker confirmed the model"
 
 
-async def _check_workers(config: AgentConfig, model_digest: str) -> list[Check]:
-    """With an empty model_digest, only the connection and the worker's certificate are checked."""
-    hello = Hello(model_digest, sample_count=0, dataset_digest="", is_preflight=True)
+async def _check_workers(config: AgentConfig, model: FlatModel | None) -> list[Check]:
+    """Without a model, only the connection and the worker's certificate are checked."""
+    digest, output = (model.digest, model.reference_output) if model else ("", ())
+    hello = Hello(digest, sample_count=0, dataset_digest="", reference_output=output, is_preflight=True)
     return await asyncio.gather(*(_check_worker(worker, config.tls, hello) for worker in config.workers))
 
 

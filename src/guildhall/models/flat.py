@@ -4,6 +4,7 @@ import copy
 import functools
 import hashlib
 import itertools
+import math
 import threading
 
 import msgspec
@@ -12,7 +13,7 @@ import torch
 from torch import Tensor, nn
 from torch.nn import functional
 
-from guildhall.accounting.manifest import ModelSpec
+from guildhall.accounting.manifest import ModelSpec, ReferenceOutput
 from guildhall.accounting.weights import Vector
 from guildhall.data.batch import Batch, IntArray, count_labels
 from guildhall.data.synthetic import create_validation_set
@@ -21,6 +22,7 @@ from guildhall.models.split import SplitModel
 
 # A forward pass replaces the parameters and mode of a shared module, and seeds PyTorch's global generator.
 _FORWARD_LOCK = threading.Lock()
+_REFERENCE_VALUES_PER_PART = 16
 
 
 class FlatModel:
@@ -48,6 +50,7 @@ class FlatModel:
         self._is_other_task = ~np.repeat(np.eye(len(spec.tasks), dtype=bool), label_counts, axis=1)
         activations = self.run_encoder(torch.tensor(self.initial_weights), create_validation_set(spec, 0, 2))
         self.cut_shape = tuple(activations.shape[1:])
+        self.reference_output = _compute_reference_output(self)
 
     def run_encoder(self, weights: Tensor, batch: Batch, dropout_seed: int | None = None) -> Tensor:
         """Return the activations. weights is the flat vector or its encoder prefix."""
@@ -146,3 +149,19 @@ def _compute_digest(module: SplitModel, spec: ModelSpec) -> str:
         for name, tensor in list_tensors(module).items()
     }
     return hashlib.sha256(msgspec.json.encode([portable_spec, tensors], order="sorted")).hexdigest()
+
+
+def _compute_reference_output(model: FlatModel) -> ReferenceOutput:
+    """Return random projections of both parts' normalized outputs, for fixed weights and a fixed batch."""
+    # NumPy keeps the stream of RandomState constant. Initial weights may be zero or depend on the CPU type.
+    random = np.random.RandomState(0)
+    tensors = [random.normal(0, math.prod(s[1:]) ** -0.5, s).ravel() for s in model.parameter_shapes.values()]
+    weights, length = torch.tensor(np.concatenate(tensors), dtype=torch.float32), model.spec.sequence_length
+    tokens = random.randint(model.spec.vocabulary_size, size=(2, length)).astype(np.int32)
+    zeros = np.zeros(2, np.int32)
+    batch = Batch(tokens, np.array([length, (length + 1) // 2], np.int32), tasks=zeros, labels=zeros)
+    activations = model.run_encoder(weights, batch)
+    logits = model.select_task_logits(model.run_trunk(weights, activations.clone(), batch.tasks), 0)
+    outputs = [functional.normalize(output.flatten(), dim=0).numpy() for output in (activations, logits)]
+    values = [random.randn(_REFERENCE_VALUES_PER_PART, len(output)) @ output for output in outputs]
+    return tuple(np.nan_to_num(np.concatenate(values)).tolist())

@@ -8,6 +8,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from guildhall.accounting.events import SampleCount
+from guildhall.accounting.manifest import ReferenceOutput
 from guildhall.config import Endpoint
 from guildhall.transport.step_messages import Message, StepKey
 
@@ -27,6 +28,7 @@ class Hello(Message, frozen=True):
     model_digest: Digest
     sample_count: SampleCount
     dataset_digest: Digest
+    reference_output: ReferenceOutput = ()
     # Asks only for the answer: the worker opens no session, so a running agent keeps its own.
     is_preflight: bool = False
 

@@ -8,6 +8,7 @@ import numpy as np
 from guildhall.accounting.control import ControlState, apply_events
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.events import ProfileEdited
+from guildhall.accounting.manifest import ReferenceOutput, is_same_output
 from guildhall.config import Endpoint
 from guildhall.errors import IntegrityError
 from guildhall.transport import agent_messages, step_messages
@@ -32,6 +33,8 @@ from guildhall.worker.sessions import AgentSession, SessionRegistry
 from guildhall.worker.shard import ShardStep
 from guildhall.worker.visits import MemberTraversal
 
+_CODE_MISMATCH_REASON = "reference_output differs from the cooperative's: install the same model code"
+
 
 class WorkerCore:
     """now is a monotonic time in seconds. The driver calls handle_tick every few milliseconds."""
@@ -42,11 +45,13 @@ class WorkerCore:
         model_digest: str,
         encoder_parameter_count: int,
         latency: LatencyTracker,
+        reference_output: ReferenceOutput = (),
     ) -> None:
         self.sessions = SessionRegistry(latency)
         self.steps: dict[StepKey, ShardStep] = {}
         self._endpoints = {endpoint.name: endpoint for endpoint in workers}
         self._model_digest = model_digest
+        self._reference_output = reference_output
         self._encoder_parameter_count = encoder_parameter_count
         self._leader_link: Link | None = None
         self._epoch = 0
@@ -160,6 +165,8 @@ class WorkerCore:
                 f"the worker has model_digest={self._model_digest}; "
                 f"the ledger requires {message.control.manifest.model_digest}"
             )
+        if not is_same_output(message.control.manifest.reference_output, self._reference_output):
+            raise IntegrityError(_CODE_MISMATCH_REASON)
         closures = [] if self._leader_link in (None, link) else [Close(self._leader_link)]
         self._leader_link, self._epoch, self._control = link, message.epoch, message.control
         self._sent_status = None
@@ -223,6 +230,8 @@ class WorkerCore:
                 f"model_digest={session.hello.model_digest} differs from the cooperative's "
                 f"{self._model_digest}: check the model, tasks and tokenizer in the agent's configuration"
             )
+        if not is_same_output(session.hello.reference_output, self._reference_output):
+            return _CODE_MISMATCH_REASON
         if self._control and not session.find_node(self._control):
             return (
                 f"certificate serial={session.peer.serial} is not enrolled for "

@@ -54,7 +54,13 @@ class WorkerServer:
         self._model = model
         self._assets = assets
         latency = LatencyTracker(config.min_deadline_seconds, config.max_deadline_seconds)
-        self._core = WorkerCore(config.topology.workers, model.digest, model.encoder_parameter_count, latency)
+        self._core = WorkerCore(
+            config.topology.workers,
+            model.digest,
+            model.encoder_parameter_count,
+            latency,
+            model.reference_output,
+        )
         # PyTorch runs on its own thread so that heartbeats continue during computation.
         self._executor = ThreadPoolExecutor(1, "computation")
         self._computation = ShardComputation(model)
