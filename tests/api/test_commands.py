@@ -6,6 +6,7 @@ import re
 import pytest
 
 from guildhall.api.app import OPERATIONS
+from guildhall.cli import payout
 from guildhall.cli.main import main
 from guildhall.client import Client
 from guildhall.tokens import hash_token
@@ -123,3 +124,13 @@ def test_null_restores_unlimited_retention(run_command):
 )
 def test_invalid_command_names_the_cause(run_command, command, expected_message):
     assert expected_message in run_command(*command.split(), expected_exit_code=1)
+
+
+def test_statement_of_a_long_month_lists_step_ranges(clients, run_command, tmp_path, monkeypatch):
+    monkeypatch.setattr(payout, "MAX_ITEMIZED_STEPS", -1)
+    month = clients["treasurer"].get_status().open_month
+    settlement = clients["treasurer"].settle_month(month, 1000, end_early=True)
+    run_command("payout", "statements", month, tmp_path, "--member", "member-000")
+    header, *_, total = (tmp_path / f"{month}-member-000.csv").read_text().splitlines()
+    assert header.startswith("start_step,end_step,")
+    assert total.endswith(f",{settlement.amounts['member-000']}")

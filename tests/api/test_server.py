@@ -34,6 +34,20 @@ async def connect_to_server(directory, app):
         serving.cancel()
 
 
+@contextlib.asynccontextmanager
+async def start_download(directory):
+    """Yield the client's reader, and an event that is set when the application has returned."""
+    is_complete = asyncio.Event()
+
+    async def send_download(scope, receive, send):
+        await encode_result(bytes(DOWNLOAD_BYTES))(scope, receive, send)
+        is_complete.set()
+
+    async with connect_to_server(directory, send_download) as (reader, writer):
+        writer.write(b"GET / HTTP/1.1\r\nHost: api\r\n\r\n")
+        yield reader, is_complete
+
+
 @pytest.mark.parametrize(
     ("answered_request", "remaining_data"),
     [
@@ -60,17 +74,21 @@ def test_connection_without_a_request_is_closed(tmp_path, monkeypatch, answered_
 
 def test_download_stays_active_until_the_client_has_read_most_of_it(tmp_path):
     """The keep-alive timeout starts when the application returns, and would truncate a slow download."""
-    is_complete = asyncio.Event()
-
-    async def send_download(scope, receive, send):
-        await encode_result(bytes(DOWNLOAD_BYTES))(scope, receive, send)
-        is_complete.set()
 
     async def download_body():
-        async with connect_to_server(tmp_path, send_download) as (reader, writer):
-            writer.write(b"GET / HTTP/1.1\r\nHost: api\r\n\r\n")
+        async with start_download(tmp_path) as (reader, is_complete):
             assert b"content-length: %d" % DOWNLOAD_BYTES in await reader.readuntil(b"\r\n\r\n")
             assert not is_complete.is_set()
             return await reader.readexactly(DOWNLOAD_BYTES)
 
     assert len(uvloop.run(download_body())) == DOWNLOAD_BYTES
+
+
+def test_download_that_the_client_never_reads_is_released(tmp_path, monkeypatch):
+    monkeypatch.setattr(server, "WRITE_TIMEOUT_SECONDS", 1)
+
+    async def wait_for_release():
+        async with start_download(tmp_path) as (_, is_complete):
+            return await is_complete.wait()
+
+    assert uvloop.run(wait_for_release())

@@ -1,0 +1,59 @@
+# Assumptions about libraries, checked
+
+An engineer who wrote none of the code read the ledger, orchestrator, worker, agent, transport, accounting and API
+against the guarantees and the libraries' behavior. Versions: Python 3.11.7, etcd 3.4.23, PyTorch 2.13 (CPU build),
+uvicorn 0.59.1, uvloop 0.24, msgspec 0.23. The reading found no way to lose a committed step, bypass a veto or
+miscalculate a settlement. It found the following.
+
+## Mismatches
+
+| Assumption | Source | Actual behavior | Fix |
+| --- | --- | --- | --- |
+| `timeout_keep_alive` bounds idle connections | uvicorn, `httptools_impl.py` | The timer starts only after a response, and any byte cancels it. Even a body that arrives after a 401 left the connection open forever. | Our own timer until the next complete headers |
+| A response is complete when it is sent | The same file; asyncio's `SSL_SHUTDOWN_TIMEOUT` | It is complete when it is buffered. The keep-alive timeout and the TLS shutdown timeout then leave a model download about 105 s. | Downloads are written in chunks, under flow control |
+| A stalled download ends | The same file | There is no write timeout. | `TCP_USER_TIMEOUT` |
+| A process may fork after a backward pass | PyTorch, `Engine::start_device_threads` | Only without an accelerator. With a CUDA build and a GPU, every forked agent would fail in its first backward pass. | `CUDA_VISIBLE_DEVICES` is empty |
+| Finite, clipped updates keep the optimizer finite | Reproduced with NumPy float32 | One member that concentrates growing gradients on one parameter overflows its second moment. The next step computes 0/0, and the NaN, stored in checkpoints, makes every later update invalid. | The second moment is capped at 1e24 |
+| `Meta(gt=0)` keeps a divisor positive | msgspec accepts 1e-50 | That is 0 in float32, with the same permanent NaN. | `learning_rate` and `epsilon` are at least 1e-12 |
+
+`tests/api/test_server.py` and `tests/learning/test_update.py` cover these, except the GPU case: no GPU was available.
+
+## Assumptions that hold
+
+| Assumption | Evidence |
+| --- | --- |
+| The JSON gateway returns more than gRPC's default 4 MiB, as a backup needs after some years | We guessed that 3.4 could not. etcd pull requests 13099 and 13100 lifted the limit in both series; a new test reads 6 MiB. |
+| An append fits etcd's 128 operations and 1.5 MiB | At most 102 operations and about 820 kB; an existing test confirms both limits. |
+| A hedged transaction may execute twice | Reading: every write falsifies its own condition, except a heartbeat, whose repetition is harmless. |
+| A failed fsync is never retried on the same pages | Reading: the next write replaces the file from memory. |
+| Retention keeps what verification needs | Within `keep_latest` it keeps all versions back to a checkpoint (property test). Older versions are models only, as documented. |
+
+aiohttp's timeouts, uvloop's flow control and etcd's log format were read only against the reviewer's knowledge of
+them. etcd 3.5 was not run.
+
+## Other faults fixed
+
+- **Check, then append.** The token limit, an enrolled `node_id`, the disjointness of probes and validation set, and
+  the caller's own token were checked at an earlier view. A token could issue its successor after its revocation was
+  acknowledged. `append_change` now evaluates preconditions on the state that its compare-and-swap covers.
+- **Model code.** A hash of source text would reject harmless upgrades, and a hash of outputs would reject other CPU
+  types. Processes compare 32 projections of the output on fixed weights within 1e-3. PyTorch's scalar and AVX2 kernels
+  differ by 4e-7 on the stand-in.
+- **Probe cost.** One profile could name 32 probes of 4,096 samples, all evaluated before every step can finish.
+  The total is now 8,192.
+- **A segment damaged on every replica** is reassembled from the intact frames along the hash chain.
+- **Statements** of more than 10,000 steps list 100 step ranges, computed from balances.
+- **A metadata change of a data file** costs one SHA-256 pass instead of a new index.
+
+## Left as they are
+
+- A profile at the probe limit still slows every member's steps. The fix is to evaluate probes in parallel.
+- If a passed update gives a non-finite validation loss, the step is recomputed until the operator intervenes, and
+  only the logs give the reason. With clipping, this takes a diverged model or one that is undefined for some weights.
+- An invalid forward reply does not advance the node's cursor, so a sample that always overflows blocks that node.
+- The open segment, at most the latest few hundred steps, is not merged: it needs one intact copy.
+- The treasurer's export contains profiles. Removing them would break the hash chain that an offline reproduction
+  verifies. The manuals state it.
+- Requests without a valid token have no rate limit. They share one ledger read, and a limit per address would
+  penalize members behind one proxy.
+- Indexing uses one core, once per file content.
