@@ -54,6 +54,7 @@ def test_cluster_commands_start_restart_and_stop_every_process(tmp_path):
         role_counts = Counter(process["role"] for process in status["processes"])
         assert role_counts == {"ledger": 3, "orchestrator": 2, "worker": 2, "api": 2, "agent": 4}
         assert set(status["token_files"]) == {"operator", "treasurer", "auditor", *status["member_ids"]}
+        assert all(os.path.isdir(process["data_directory"]) for process in status["processes"])
         pids = {process["name"]: process["pid"] for process in status["processes"]}
         assert len(set(pids.values()) - {None}) == 13
 

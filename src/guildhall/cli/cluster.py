@@ -9,7 +9,7 @@ import typer
 from guildhall.accounting.control import MAX_NODES_PER_MEMBER
 from guildhall.cli.host import NamesOption, print_processes, stop_processes
 from guildhall.cli.options import JsonOption, print_json
-from guildhall.cluster.local import LocalCluster
+from guildhall.cluster.local import MAX_STORAGE_BYTES, LocalCluster
 from guildhall.cluster.spec import ClusterSpec, create_synthetic_spec
 from guildhall.config import load_config
 from guildhall.errors import InvalidInputError
@@ -68,7 +68,12 @@ def start_cluster(directory: DirectoryArgument, names: NamesOption = None) -> No
     cluster = LocalCluster(directory)
     cluster.start(names)
     typer.echo(f"The API and the dashboard answer at {', '.join(cluster.admin.api_urls)}")
-    typer.echo(f'Connect this shell with: eval "$(guildhall cluster env {shlex.quote(str(directory))})"')
+    quoted_directory = shlex.quote(str(directory))
+    typer.echo(
+        f"Training runs continuously, by default until a replica stores {MAX_STORAGE_BYTES / 1e9:.0f} GB."
+    )
+    typer.echo(f'Connect this shell with: eval "$(guildhall cluster env {quoted_directory})"')
+    typer.echo(f"Stop the cluster with: guildhall cluster down {quoted_directory}")
 
 
 app.command("down")(stop_processes)

@@ -10,7 +10,7 @@ from typing import BinaryIO, Self
 
 from msgspec import Struct
 
-from guildhall.cluster.layout import STATEFUL_ROLES, HostLayout, Role
+from guildhall.cluster.layout import HostLayout, Role
 from guildhall.cluster.processes import kill_process_groups, read_running_pid, terminate_process_groups
 from guildhall.errors import NotFoundError, UnavailableError
 
@@ -23,8 +23,8 @@ class ProcessStatus(Struct, frozen=True):
     role: Role
     # None unless the process is running or paused.
     pid: int | None
-    # None for a role that keeps no state.
-    data_directory: Path | None
+    # Stays empty for a role that keeps no state.
+    data_directory: Path
 
 
 class Host(HostLayout):
@@ -46,7 +46,10 @@ class Host(HostLayout):
         return read_running_pid(self.get_pid_path(name))
 
     def list_processes(self) -> list[ProcessStatus]:
-        return [self._get_process_status(name) for name in self.list_names()]
+        return [
+            ProcessStatus(name, self.get_role(name), self.get_pid(name), self.get_data_directory(name))
+            for name in self.list_names()
+        ]
 
     def start_processes(
         self,
@@ -105,11 +108,6 @@ class Host(HostLayout):
         with path.open("rb") as log_file:
             log_file.seek(max(0, path.stat().st_size - LOG_TAIL_BYTES))
             return log_file.read().decode(errors="replace")
-
-    def _get_process_status(self, name: str) -> ProcessStatus:
-        role = self.get_role(name)
-        data_directory = self.get_data_directory(name) if role in STATEFUL_ROLES else None
-        return ProcessStatus(name, role, self.get_pid(name), data_directory)
 
     def _select_names(self, names: Iterable[str] | None) -> list[str]:
         """Return names without duplicates. Raises NotFoundError for an unknown name."""

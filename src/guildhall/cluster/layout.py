@@ -16,7 +16,6 @@ GENESIS_FILE = "genesis.msgpack"
 CONFIG_DIRECTORY = "config"
 CREDENTIALS_DIRECTORY = "credentials"
 DEFAULT_DATA_DIRECTORY = Path("data")
-STATEFUL_ROLES = ("ledger", "agent")
 
 
 class HostManifest(Settings, frozen=True, kw_only=True):

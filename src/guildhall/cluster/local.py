@@ -69,6 +69,8 @@ class LocalCluster(Host):
             write_directories(spec, placement, directory / ADMIN_DIRECTORY, {host.name: directory})
             cluster = cls(directory)
             seed_replicas(cluster)
+            for name in cluster.list_names():
+                cluster.get_data_directory(name).mkdir(mode=0o700, exist_ok=True)
         return cluster
 
     @property
