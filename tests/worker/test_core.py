@@ -163,6 +163,17 @@ def test_silent_member_is_skipped_without_waiting_again_and_returns_after_a_ping
     assert worker.get_entries()["status"].tolist() == [Status.APPLIED] * 2
 
 
+def test_invalid_forward_reply_consumes_its_samples(worker):
+    worker.silent_links = {("archive", "first"), ("archive", "second")}
+    worker.start_step(1)
+    request = worker.list_actions(ForwardRequest)[0]
+    reply = ForwardReply(request.message.visit, EMPTY, EMPTY, EMPTY)
+    (job,) = worker.core.handle_agent_message(request.link, reply, worker.now)
+    worker.perform_actions(worker.core.handle_trunk_result(job, None, worker.now))
+    entry = worker.get_entries()[0]
+    assert (entry["reason"], entry["sample_count"]) == (Reason.INVALID, 3)
+
+
 def test_deny_all_member_is_not_visited(worker):
     worker.append_change(events.ProfileEdited("archive", 1, (DenyAll(),)))
     worker.start_step(1)

@@ -98,6 +98,8 @@ class MemberTraversal:
             return
         if result is None:
             self.skip_member(Reason.INVALID)
+            # Recording the path moves the cursor, so a sample that overflows cannot block its node.
+            self.completed_visit = visit
             return
         attempt.trunk_gradient = result.trunk_gradient
         request = BackwardRequest(VisitKey(self._step.key, visit.attempt), result.cut_gradient.data)
