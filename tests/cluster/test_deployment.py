@@ -51,3 +51,4 @@ def test_documented_commands_deploy_the_example_cooperative(tmp_path):
             wait_until(lambda: all(map(admin.is_api_ready, admin.api_urls)))
             wait_until(lambda: sum(worker.is_connected for worker in client.get_health().workers) == 5)
             assert client.get_member("later-member").is_enrolled
+    assert Host(tmp_path / "compute-b").get_pid("worker-4") is None

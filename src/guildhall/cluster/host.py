@@ -85,7 +85,12 @@ class Host(HostLayout):
     def stop(self, names: Iterable[str] | None = None) -> None:
         """End names (default: all) and their children, paused or not, and wait until they have exited."""
         with self._lock_directory():
-            terminate_process_groups(pid for name in self._select_names(names) if (pid := self.get_pid(name)))
+            if names is None:
+                # This includes a process that was started under another version of the host's files.
+                pid_paths = list(self.run_directory.glob("*.pid"))
+            else:
+                pid_paths = [self.get_pid_path(name) for name in self._select_names(names)]
+            terminate_process_groups(filter(None, map(read_running_pid, pid_paths)))
 
     def kill_process(self, name: str) -> None:
         """Crash the running process and its children with SIGKILL, and wait until they have exited."""
