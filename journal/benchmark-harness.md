@@ -48,3 +48,13 @@ replayed model differed by 2.5e-5 of the median member's update, so one typical 
 With six members, one late reply breaks the rule that 99% of healthy members take part in a step. That rule decides
 whether a benchmark counts. Fault tests must pass on an overloaded machine, so they instead require no violation and,
 after each fault, a step in which every member takes part.
+
+## Overlapping random faults
+
+Two 4-minute runs with 7 members, one with 3 replicas and one with 5, injected 58 and 56 random faults that overlapped
+across roles, and settled 14 months each. Neither had a violation in 43,168 operations, 2,943 recomputed verdicts and
+1,928 recomputed scores. The longest commit gap, 24 s at a load average of 230, followed the kill of all five replicas
+and the loss of one disk during their recovery.
+
+The largest score error in those runs was 1.3e-7, with 64 validation samples: nine times the reference workload's. A
+scorer with more rounding error will reach the limit of 2e-7 in the small test workloads first.
