@@ -1,5 +1,6 @@
 """guildhall cluster"""
 
+import asyncio
 import shlex
 from pathlib import Path
 from typing import Annotated
@@ -17,6 +18,7 @@ from guildhall.errors import InvalidInputError
 DEFAULT_MEMBER_COUNT = 8
 DEFAULT_NODES_PER_MEMBER = 2
 MAX_AGENT_COUNT = 20_000
+REJOIN_TIMEOUT_SECONDS = 30.0
 
 app = typer.Typer(help="Run a whole cluster on this machine.", add_completion=False, no_args_is_help=True)
 DirectoryArgument = Annotated[Path, typer.Argument(help="The cluster's directory.")]
@@ -59,18 +61,26 @@ def initialize_cluster(
         spec = load_config(cooperative, ClusterSpec)
     cluster = LocalCluster.create(directory, spec)
     typer.echo(f"Configured {len(spec.members)} members and {len(cluster.list_names())} processes.")
-    typer.echo(f"Start them with: guildhall cluster up {directory}")
+    typer.echo(f"Start them with: guildhall cluster up {shlex.quote(str(directory))}")
 
 
 @app.command("up")
 def start_cluster(directory: DirectoryArgument, names: NamesOption = None) -> None:
-    """Start each process that is not running, and return when the API answers."""
+    """Start each process that is not running, and return when the API answers and replicas have rejoined."""
+    # Imported here, so that the other commands do not load the ledger's clients.
+    from guildhall.cluster.readiness import wait_for_replicas
+
     cluster = LocalCluster(directory)
-    cluster.start(names)
+    started_names = cluster.start(names)
+    for name in asyncio.run(wait_for_replicas(cluster.admin_config, started_names, REJOIN_TIMEOUT_SECONDS)):
+        typer.echo(
+            f"Warning: {name} has not caught up; check `guildhall status` before stopping another replica.",
+            err=True,
+        )
     typer.echo(f"The API and the dashboard answer at {', '.join(cluster.admin.api_urls)}")
     quoted_directory = shlex.quote(str(directory))
     typer.echo(
-        f"Training runs continuously, by default until a replica stores {MAX_STORAGE_BYTES / 1e9:.0f} GB."
+        f"Training runs continuously, by default until each replica stores {MAX_STORAGE_BYTES / 1e9:.0f} GB."
     )
     typer.echo(f'Connect this shell with: eval "$(guildhall cluster env {quoted_directory})"')
     typer.echo(f"Stop the cluster with: guildhall cluster down {quoted_directory}")

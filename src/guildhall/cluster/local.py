@@ -1,5 +1,6 @@
 """A whole cluster on loopback: a deployment with one host, whose directory also contains admin/."""
 
+import logging
 import os
 import time
 from collections.abc import Iterable, Sequence
@@ -17,7 +18,7 @@ from guildhall.cluster.placement import count_ports, place_processes
 from guildhall.cluster.ports import allocate_ports
 from guildhall.cluster.spec import ClusterSpec
 from guildhall.config import ServiceConfig
-from guildhall.errors import UnavailableError
+from guildhall.errors import GuildhallError, UnavailableError
 
 LOOPBACK_ADDRESS = "127.0.0.1"
 MAX_STORAGE_BYTES = 10**10
@@ -25,6 +26,9 @@ CORES_PER_WORKER = 4
 MIN_MEMBERS_PER_CORE = 4
 START_TIMEOUT_SECONDS = 180.0
 PROBE_INTERVAL_SECONDS = 0.2
+WARNING_INTERVAL_SECONDS = 30.0
+
+logger = logging.getLogger(__name__)
 
 
 class LocalClusterStatus(Struct, frozen=True):
@@ -92,19 +96,33 @@ class LocalCluster(Host):
         run_agent: str = DEFAULT_AGENT_ENTRY_POINT,
         main_module: str = "guildhall",
         wait: bool = True,
-    ) -> None:
-        """Call start_processes. With wait, return when the API answers, which takes a ledger quorum.
+    ) -> list[str]:
+        """Return start_processes' result. With wait, first wait for the API, which takes a ledger quorum.
 
         Raises UnavailableError if a started process exits meanwhile, or after START_TIMEOUT_SECONDS.
         """
         started_names = self.start_processes(names, run_agent, main_module)
         deadline = time.monotonic() + START_TIMEOUT_SECONDS
+        warning_time = time.monotonic() + WARNING_INTERVAL_SECONDS
         while wait and not self._is_ready(started_names):
             if time.monotonic() > deadline:
                 raise UnavailableError(
                     f"the API did not answer within {START_TIMEOUT_SECONDS:.0f} s; see {self.log_directory}"
                 )
+            if time.monotonic() > warning_time:
+                self._log_api_error()
+                warning_time += WARNING_INTERVAL_SECONDS
             time.sleep(PROBE_INTERVAL_SECONDS)
+        return started_names
+
+    def _log_api_error(self) -> None:
+        """A 503 names the replicas that a safe recovery needs."""
+        admin = self.admin
+        with Client(admin.api_urls, admin.read_token("auditor"), admin.ca_file, retry_seconds=0) as client:
+            try:
+                client.get_status()
+            except GuildhallError as error:
+                logger.warning("Still waiting for the API: %s", error)
 
     def _is_ready(self, started_names: Sequence[str]) -> bool:
         """Every API server in started_names must answer; if there is none, any one suffices."""
