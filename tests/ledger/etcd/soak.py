@@ -58,7 +58,9 @@ async def inject_fault(cluster, fault, generator):
     elif fault == "etcd_crash":
         for child in (child for index in indexes for child in cluster.processes[index].children()):
             with contextlib.suppress(psutil.NoSuchProcess):
-                child.send_signal(signal.SIGKILL)
+                # A failed version check at start-up ends the supervisor, which is not the fault meant here.
+                if any(argument.startswith("--data-dir") for argument in child.cmdline()):
+                    child.send_signal(signal.SIGKILL)
     else:
         with cluster.pause_replicas(*indexes) if fault == "pause" else cluster.fill_disks(*indexes):
             await asyncio.sleep(duration_seconds)

@@ -47,6 +47,9 @@ class EtcdClient:
         self._session: aiohttp.ClientSession | None = None
         self._members: list[_Member] = []
         self._attempts: set[_Attempt] = set()
+        # The estimate of the member that answered last, and the time of the first hedge since then.
+        self._recent_latency_seconds = 0.0
+        self._stall_start_time: float | None = None
         self._next_probe_time = time.monotonic() + LATENCY_PROBE_INTERVAL_SECONDS
 
     async def run_transaction(
@@ -56,16 +59,16 @@ class EtcdClient:
         members = self._rank_members()
         self._probe_latencies(members[1:])
         rotation = itertools.cycle(members)
-        start_time = time.monotonic()
+        deadline = time.monotonic() + self._timeout_seconds
         pending: set[_Attempt] = set()
         errors: list[GuildhallError] = []
-        while (elapsed_seconds := time.monotonic() - start_time) < self._timeout_seconds:
+        while time.monotonic() < deadline:
             member = next(rotation)
             pending.add(self._start_attempt(member, (conditions, success, failure)))
-            delay_seconds = self._get_hedge_delay(elapsed_seconds)
-            if result := await self._wait_for_result(pending, errors, delay_seconds):
+            if result := await self._wait_for_result(pending, errors, self._get_hedge_delay()):
                 return result
             member.is_suspected = True
+            self._stall_start_time = self._stall_start_time or time.monotonic()
         raise UnavailableError(
             f"no etcd member committed the transaction within timeout_seconds={self._timeout_seconds:g}"
             + (f"; last error: {errors[-1]}" if errors else "")
@@ -94,13 +97,11 @@ class EtcdClient:
             for member in members:
                 self._start_attempt(member, ((), (), ()))
 
-    def _get_hedge_delay(self, elapsed_seconds: float) -> float:
-        """The delay grows with latency and elapsed_seconds, so that hedging does not worsen an overload."""
-        latency_seconds = min(
-            (member.latency_seconds for member in self._members if not member.is_suspected), default=0.0
-        )
+    def _get_hedge_delay(self) -> float:
+        """Each hedge can cost a TLS handshake, so the delay grows under overload and during a long stall."""
+        stall_seconds = time.monotonic() - self._stall_start_time if self._stall_start_time else 0.0
         min_delay_seconds = MIN_HEDGE_DELAY_SECONDS + 3 * self._topology.round_trip_seconds
-        delay_seconds = max(min_delay_seconds, 2 * latency_seconds, elapsed_seconds / 6)
+        delay_seconds = max(min_delay_seconds, 2 * self._recent_latency_seconds, stall_seconds / 6)
         return min(delay_seconds, self._topology.failure_timeout_seconds)
 
     async def _wait_for_result(
@@ -125,19 +126,22 @@ class EtcdClient:
         return None
 
     def _start_attempt(self, member: _Member, transaction: _Transaction) -> _Attempt:
-        attempt = asyncio.create_task(_run_attempt(member, transaction))
+        attempt = asyncio.create_task(self._run_attempt(member, transaction))
         self._attempts.add(attempt)
         attempt.add_done_callback(self._attempts.discard)
         return attempt
 
-
-async def _run_attempt(member: _Member, transaction: _Transaction) -> TransactionResult | GuildhallError:
-    start_time = time.monotonic()
-    try:
-        result = await member.gateway.run_transaction(*transaction)
-    except GuildhallError as error:
-        member.is_suspected = True
-        return error
-    member.latency_seconds += LATENCY_SMOOTHING * (time.monotonic() - start_time - member.latency_seconds)
-    member.is_suspected = False
-    return result
+    async def _run_attempt(
+        self, member: _Member, transaction: _Transaction
+    ) -> TransactionResult | GuildhallError:
+        start_time = time.monotonic()
+        try:
+            result = await member.gateway.run_transaction(*transaction)
+        except GuildhallError as error:
+            member.is_suspected = True
+            return error
+        member.latency_seconds += LATENCY_SMOOTHING * (time.monotonic() - start_time - member.latency_seconds)
+        member.is_suspected = False
+        self._recent_latency_seconds = member.latency_seconds
+        self._stall_start_time = None
+        return result
