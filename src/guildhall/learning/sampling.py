@@ -1,0 +1,78 @@
+"""Sampled scoring: an unbiased estimate of an update's loss reduction from a few validation samples.
+
+The first-order term comes from the gradient of the whole validation set. Only the remainder is estimated,
+on one weighted subset per step. See journal/sampled-scoring.md.
+"""
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from guildhall.accounting.weights import Vector
+from guildhall.data.batch import IntArray
+from guildhall.data.hashing import derive_seed
+
+Floats = NDArray[np.float64]
+
+# With p the probability of a sample's label, the curvature of the softmax makes its remainder grow with
+# p * (1 - p), and the curvature of the logits with 1 - p. This is the relative weight of the second term.
+LOGIT_CURVATURE_WEIGHT = 0.25
+# Added to every importance, relative to their mean. It bounds the weight of a confidently predicted sample.
+IMPORTANCE_OFFSET = 0.02
+# Keeps importances positive when every loss rounds to 0.
+MIN_ERROR_PROBABILITY = 1e-12
+
+
+class ScoringSubset(Struct, frozen=True, array_like=True):
+    """The subset loss is sum(sample_weights * losses[indexes]), whose expectation is the validation loss."""
+
+    # Distinct rows of the validation set, in ascending order.
+    indexes: tuple[int, ...]
+    # 1 / (validation sample count * probability of inclusion).
+    sample_weights: tuple[float, ...]
+
+
+def choose_subset(seed: int, step: int, losses: Floats, tasks: IntArray, subset_size: int) -> ScoringSubset:
+    """Return the subset on which all updates of step are scored.
+
+    losses and tasks describe each validation sample at the step's parent model. Other losses, non-finite
+    ones included, increase the variance of the estimate but do not bias it.
+    """
+    error_probabilities = np.nan_to_num(-np.expm1(-losses), nan=1.0).clip(MIN_ERROR_PROBABILITY)
+    importances = error_probabilities * (1 - error_probabilities + LOGIT_CURVATURE_WEIGHT)
+    generator = np.random.default_rng(derive_seed("scoring", seed, step))
+    return draw_subset(importances + IMPORTANCE_OFFSET * importances.mean(), tasks, subset_size, generator)
+
+
+def draw_subset(
+    importances: Floats, strata: IntArray, subset_size: int, generator: np.random.Generator
+) -> ScoringSubset:
+    """Sample systematically, without replacement and in proportion to importances, which must be positive.
+
+    Each stratum receives its expected number of samples, rounded up or down.
+    """
+    probabilities = _compute_inclusion_probabilities(importances, subset_size)
+    order = np.lexsort((generator.random(len(strata)), strata))
+    selected_counts = np.floor(np.cumsum(probabilities[order]) + generator.random())
+    indexes = np.sort(order[np.diff(selected_counts, prepend=0) > 0])
+    sample_weights = 1 / (len(probabilities) * probabilities[indexes])
+    return ScoringSubset(tuple(indexes.tolist()), tuple(sample_weights.tolist()))
+
+
+def compute_baseline_loss(subset_loss: float, gradient_difference: Vector, update: Vector) -> float:
+    """Return the baseline_loss for compute_score, whose loss is then the subset loss at weights + update.
+
+    subset_loss is at the parent weights, and gradient_difference is the gradient of the subset loss minus
+    that of the validation loss, also at the parent weights.
+    """
+    return subset_loss + float(np.einsum("i,i", gradient_difference, update, dtype=np.float64))
+
+
+def _compute_inclusion_probabilities(importances: Floats, subset_size: int) -> Floats:
+    """Return min(1, rate * importances) with the rate at which their sum is subset_size."""
+    if subset_size >= len(importances):
+        return np.ones(len(importances))
+    # Candidate k assumes that exactly the k largest reach 1. A wrong k underestimates the rate.
+    uncapped_totals = np.cumsum(np.sort(importances), dtype=np.float64)[::-1][:subset_size]
+    rate = ((subset_size - np.arange(subset_size)) / uncapped_totals).max()
+    return np.asarray(np.minimum(1.0, rate * importances))
