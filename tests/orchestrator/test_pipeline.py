@@ -14,11 +14,11 @@ from guildhall.orchestrator import pipeline as pipeline_module
 from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.pacing import Pacer
 from guildhall.orchestrator.pipeline import Pipeline, Snapshot
-from guildhall.orchestrator.routes import Router
 from guildhall.orchestrator.step import TrainingState
 from guildhall.orchestrator.workers import WorkerPool
 from guildhall.testing.simulator.model import PARAMETER_COUNT, create_genesis
 from guildhall.transport import step_messages as messages
+from guildhall.transport.routes import Router
 
 EPOCH = 3
 # Worker i serves member i. The float32 sum of the updates depends on their order.

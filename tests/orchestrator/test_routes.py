@@ -1,7 +1,8 @@
 from collections import Counter
 
 from guildhall.config import Endpoint
-from guildhall.orchestrator.routes import Router, assign_members
+from guildhall.orchestrator.assignment import assign_members
+from guildhall.transport.routes import Router
 
 WORKERS = [Endpoint(name=f"worker-{index}", host=f"host-{index // 2}", port=1) for index in range(8)]
 HOSTS = {worker.name: worker.host for worker in WORKERS}

@@ -7,11 +7,11 @@ from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import Executor
 
 from guildhall.agent.connector import Connector
-from guildhall.agent.handshake import connect_to_worker, receive_request
 from guildhall.agent.visits import VisitRunner
 from guildhall.config import AgentConfig, Endpoint
 from guildhall.data.sources import DatasetChangedError
 from guildhall.errors import GuildhallError
+from guildhall.transport.agent_handshake import connect_to_worker, receive_request
 from guildhall.transport.agent_messages import BackwardRequest, ForwardRequest, Ping, Pong, Route, VisitFailed
 from guildhall.transport.connection import Connection
 from guildhall.transport.step_messages import Message

@@ -9,7 +9,7 @@ from guildhall.cluster.layout import Role
 from guildhall.cluster.spec import CooperativeSpec, DataSource
 from guildhall.config import Endpoint, ReplicaEndpoint, Topology
 from guildhall.errors import InvalidInputError
-from guildhall.orchestrator.routes import Router
+from guildhall.transport.routes import Router
 
 PORT_NAMES: Mapping[Role, tuple[str, ...]] = {
     "ledger": ("port", "guard_port", "etcd_client_port", "etcd_peer_port"),

@@ -16,8 +16,8 @@ from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.metrics import COMMITTED_STEPS, STEPS_IN_FLIGHT, StageTimer
 from guildhall.orchestrator.pacing import Pacer
 from guildhall.orchestrator.pipeline import Pipeline, Snapshot
-from guildhall.orchestrator.routes import Router
 from guildhall.orchestrator.storage import RETRY_DELAY_SECONDS, LedgerWriter
+from guildhall.transport.routes import Router
 from guildhall.transport.step_messages import WorkerMessage
 
 TICK_SECONDS = 0.05

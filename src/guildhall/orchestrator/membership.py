@@ -13,8 +13,9 @@ from guildhall.accounting.events import (
     PolicyChanged,
 )
 from guildhall.learning.planner import compute_quotas
-from guildhall.orchestrator.routes import Readiness, Route, Router, assign_members
+from guildhall.orchestrator.assignment import assign_members
 from guildhall.orchestrator.workers import WorkerPool
+from guildhall.transport.routes import Readiness, Route, Router
 from guildhall.transport.step_messages import OrchestratorMessage, StartEpoch, UpdateControl, UpdateRoutes
 
 _QUOTA_CHANGES = (MemberAdmitted, MemberRemoved, NodeEnrolled, NodeDataChanged, PolicyChanged)

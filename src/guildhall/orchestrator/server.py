@@ -16,8 +16,8 @@ from guildhall.orchestrator.election import Election, IsolatedError, OutageTimer
 from guildhall.orchestrator.epoch import Components, EpochRunner
 from guildhall.orchestrator.metrics import EPOCHS, IS_LEADER
 from guildhall.orchestrator.pacing import Pacer
-from guildhall.orchestrator.routes import Router
 from guildhall.orchestrator.storage import LedgerWriter
+from guildhall.transport.routes import Router
 
 HEARTBEATS_PER_TIMEOUT = 5
 LEADER_READS_PER_TIMEOUT = 10

@@ -1,6 +1,5 @@
-"""Which workers a member's agents stay connected to, and which of them serves the member in a step."""
+"""Which workers a member's agents stay connected to."""
 
-from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence, Set
 
 from guildhall.config import Endpoint
@@ -38,27 +37,3 @@ class Router:
                 self._hosts, key=lambda name: derive_seed("route", member_id, name)
             )
         return self._rankings[member_id]
-
-
-def assign_members(routes: Mapping[str, Route], readiness: Readiness) -> dict[str, list[str]]:
-    """Return the nonempty shards by worker name, in name order, each with its members in the order of routes.
-
-    A member that is ready nowhere adds no load. It is assigned all the same, because it needs an entry.
-    """
-    choices = {
-        member_id: [name for name in route if member_id in readiness[name]]
-        for member_id, route in routes.items()
-    }
-    # An unassigned member counts toward each of its choices in equal parts.
-    loads: Counter[str] = Counter()
-    for names in choices.values():
-        for name in names:
-            loads[name] += 2 // len(names)
-    shards: dict[str, list[str]] = {}
-    for member_id, names in choices.items():
-        chosen, *others = sorted(names, key=loads.__getitem__) or routes[member_id][:1]
-        for other in others:
-            loads[chosen] += 1
-            loads[other] -= 1
-        shards.setdefault(chosen, []).append(member_id)
-    return dict(sorted(shards.items()))
