@@ -3,7 +3,7 @@ import pytest
 from guildhall.accounting.entries import decode_entries
 from guildhall.accounting.weights import decode_checkpoint
 from guildhall.errors import ConflictError
-from guildhall.ledger.initialize import initialize_replica
+from guildhall.ledger.maintenance.initialize import initialize_replica
 from guildhall.ledger.replica.payloads import PayloadVerifier
 from guildhall.ledger.store.state import advance_state
 from guildhall.ledger.store.step_store import StepStore

@@ -15,12 +15,12 @@ from guildhall.accounting.records import Head
 from guildhall.cli.options import JsonOption, print_json
 from guildhall.cli.roles import create_role_app
 from guildhall.config import LedgerConfig, TlsConfig, Topology, load_config
-from guildhall.ledger.backup import create_backup
 from guildhall.ledger.client import LedgerClient
 from guildhall.ledger.data_directory import move_data_aside
+from guildhall.ledger.maintenance.backup import create_backup
+from guildhall.ledger.maintenance.restore import restore_replica
 from guildhall.ledger.replica_client import ReplicaClient
 from guildhall.ledger.replica_messages import ReplicaStatus
-from guildhall.ledger.restore import restore_replica
 
 app = create_role_app("ledger", LedgerConfig, "Run and maintain the ledger's replicas.")
 

@@ -7,7 +7,7 @@ from guildhall.cluster.layout import HostLayout
 from guildhall.durable_files import sync_directory
 from guildhall.errors import ConflictError
 from guildhall.ledger.data_directory import check_no_ledger_data
-from guildhall.ledger.initialize import initialize_replica
+from guildhall.ledger.maintenance.initialize import initialize_replica
 
 
 class Genesis(msgspec.Struct, frozen=True, kw_only=True):

@@ -10,8 +10,8 @@ from guildhall.accounting.records import Head
 from guildhall.config import Topology
 from guildhall.errors import ConflictError, UnavailableError
 from guildhall.ledger.leadership import Leadership
-from guildhall.ledger.recovery import load_training_state
 from guildhall.ledger.replica_client import ReplicaClient
+from guildhall.ledger.training_state import load_training_state
 from guildhall.orchestrator.election import OutageTimer
 from guildhall.orchestrator.metrics import StageTimer
 from guildhall.orchestrator.pipeline import ScoredStep, Snapshot

@@ -8,7 +8,7 @@ import pytest
 from guildhall.accounting.events import RetentionChanged
 from guildhall.accounting.manifest import RetentionPolicy
 from guildhall.errors import ConflictError, ExpiredError, UnavailableError
-from guildhall.ledger.recovery import load_training_state
+from guildhall.ledger.training_state import load_training_state
 from guildhall.ledger.treasury import Treasury
 from tests.support.replica_chain import Chain
 from tests.support.replica_set import REPLICA_NAMES, run_with_replicas

@@ -14,7 +14,7 @@ from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup, PathNumber, QueryNumber
 from guildhall.api.reader import require_committed_step
 from guildhall.ledger.export import stream_export
-from guildhall.ledger.recovery import load_training_state
+from guildhall.ledger.training_state import load_training_state
 
 group = OperationGroup("models")
 

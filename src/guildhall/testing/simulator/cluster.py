@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from guildhall.config import Endpoint, LedgerConfig, OrchestratorConfig, ReplicaEndpoint, TlsConfig, Topology
 from guildhall.ledger import keys
-from guildhall.ledger.initialize import initialize_replica
 from guildhall.ledger.leadership import Leader, decode_leader
+from guildhall.ledger.maintenance.initialize import initialize_replica
 from guildhall.ledger.metadata import MetadataStore
 from guildhall.ledger.replica.server import ReplicaServer
 from guildhall.ledger.replica_client import ReplicaClient

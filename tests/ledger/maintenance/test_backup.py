@@ -2,8 +2,8 @@ import pytest
 
 from guildhall.accounting.events import SkillRegistered
 from guildhall.errors import ConflictError, IntegrityError, InvalidInputError
-from guildhall.ledger.backup import create_backup
-from guildhall.ledger.restore import restore_replica
+from guildhall.ledger.maintenance.backup import create_backup
+from guildhall.ledger.maintenance.restore import restore_replica
 from guildhall.ledger.store.layout import STEPS_PER_SEGMENT
 from tests.support.replica_chain import Chain
 from tests.support.replica_set import REPLICA_NAMES, corrupt_file, read_store_files, run_with_replicas

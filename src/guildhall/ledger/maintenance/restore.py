@@ -6,9 +6,9 @@ from pathlib import Path
 
 from guildhall.accounting.records import Head, StepRecord
 from guildhall.errors import IntegrityError
-from guildhall.ledger.backup import BackupManifest, read_manifest
 from guildhall.ledger.data_directory import check_no_ledger_data, lock_data_directory
 from guildhall.ledger.etcd.bootstrap import write_bootstrap
+from guildhall.ledger.maintenance.backup import BackupManifest, read_manifest
 from guildhall.ledger.store.layout import get_segment_index, get_segment_versions, list_blob_kinds
 from guildhall.ledger.store.retention import get_checkpoint_version
 from guildhall.ledger.store.state import advance_state

@@ -1,0 +1,1 @@
+"""The operator's procedures on whole ledgers: initialization, backup and restore."""
