@@ -5,6 +5,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from guildhall.accounting.entries import Reason
 from guildhall.accounting.manifest import Identifier
 
 MAX_RULE_COUNT = 32
@@ -31,6 +32,12 @@ class DenyAll(Struct, frozen=True, tag="deny_all", forbid_unknown_fields=True):
 
 Rule = MaxSkillGain | MaxSkillLoss | MaxUpdateNorm | DenyAll
 Rules = Annotated[tuple[Rule, ...], Meta(max_length=MAX_RULE_COUNT)]
+VETO_REASONS = {
+    MaxSkillGain: Reason.MAX_SKILL_GAIN,
+    MaxSkillLoss: Reason.MAX_SKILL_LOSS,
+    MaxUpdateNorm: Reason.MAX_UPDATE_NORM,
+    DenyAll: Reason.DENY_ALL,
+}
 
 
 class Profile(Struct, frozen=True):

@@ -6,18 +6,12 @@ from guildhall.accounting.control import ControlState, Member
 from guildhall.accounting.entries import Entries, Reason, Status
 from guildhall.accounting.epochs import get_generation
 from guildhall.accounting.fingerprints import Fingerprinter, compute_tolerance
-from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxSkillLoss, MaxUpdateNorm
+from guildhall.accounting.profiles import VETO_REASONS, DenyAll
 from guildhall.accounting.records import GENESIS_STEP, StepRecord
 from guildhall.accounting.weights import Vector
 from guildhall.errors import IntegrityError
 
 _SKIP_REASONS = {Reason.ABSENT, Reason.LATE, Reason.INVALID, Reason.NO_DATA, Reason.RULE_ERROR}
-_VETO_REASONS = {
-    MaxSkillGain: Reason.MAX_SKILL_GAIN,
-    MaxSkillLoss: Reason.MAX_SKILL_LOSS,
-    MaxUpdateNorm: Reason.MAX_UPDATE_NORM,
-    DenyAll: Reason.DENY_ALL,
-}
 
 
 def verify_successor(parent_record: StepRecord, parent_hash: str, record: StepRecord) -> None:
@@ -120,7 +114,7 @@ def _find_entry_violation(
     elif score != 0:
         return f"has score={score} but is not applied"
     elif status == Status.VETOED:
-        if rule_index >= len(rules) or _VETO_REASONS[type(rules[rule_index])] != reason:
+        if rule_index >= len(rules) or VETO_REASONS[type(rules[rule_index])] != reason:
             return f"is vetoed with rule_index={rule_index} and reason={reason}, which match no pinned rule"
     elif status != Status.SKIPPED or reason not in _SKIP_REASONS:
         return f"has status={status} with reason={reason}"

@@ -17,7 +17,7 @@ class LoadingCache(Generic[Value]):
         self._loads: OrderedDict[Hashable, asyncio.Task[Value]] = OrderedDict()
 
     async def get_value(self, key: Hashable, load_value: Callable[[], Coroutine[Any, Any, Value]]) -> Value:
-        """Cancelling one caller does not cancel the load."""
+        """Unlike with alru_cache, the load continues after its last caller times out, for the retry."""
         load = self._loads.get(key)
         if load is None:
             load = self._loads[key] = asyncio.create_task(load_value())

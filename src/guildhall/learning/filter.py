@@ -8,7 +8,14 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from guildhall.accounting.entries import Reason, Status
-from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxSkillLoss, MaxUpdateNorm, Rule
+from guildhall.accounting.profiles import (
+    VETO_REASONS,
+    DenyAll,
+    MaxSkillGain,
+    MaxSkillLoss,
+    MaxUpdateNorm,
+    Rule,
+)
 from guildhall.accounting.weights import Vector
 from guildhall.learning.evaluation import FloatVector, LossEvaluator
 from guildhall.learning.verdict import PASSED, Verdict
@@ -19,13 +26,6 @@ logger = logging.getLogger(__name__)
 # The first is relative to max(1, probe loss), the second to the product of the gradient and update norms.
 MEASURED_GAIN_MARGIN = 4e-6
 DIRECTIONAL_GAIN_MARGIN = 1e-4
-
-_VETO_REASONS = {
-    MaxSkillGain: Reason.MAX_SKILL_GAIN,
-    MaxSkillLoss: Reason.MAX_SKILL_LOSS,
-    MaxUpdateNorm: Reason.MAX_UPDATE_NORM,
-    DenyAll: Reason.DENY_ALL,
-}
 
 
 class UpdateFilter:
@@ -46,7 +46,7 @@ class UpdateFilter:
                 logger.warning("rule_index=%d cannot be evaluated: %r", rule_index, error)
                 return Verdict(Status.SKIPPED, Reason.RULE_ERROR, rule_index)
             if measurement is not None:
-                return Verdict(Status.VETOED, _VETO_REASONS[type(rule)], rule_index, measurement)
+                return Verdict(Status.VETOED, VETO_REASONS[type(rule)], rule_index, measurement)
         return PASSED
 
     def _find_violation(self, update: Vector, rule: Rule) -> float | None:

@@ -2,7 +2,6 @@
 
 import copy
 import functools
-import hashlib
 import itertools
 import math
 import threading
@@ -14,6 +13,7 @@ from torch import Tensor, nn
 from torch.nn import functional
 
 from guildhall.accounting.manifest import ModelSpec, ReferenceOutput
+from guildhall.accounting.records import compute_sha256
 from guildhall.accounting.weights import Vector
 from guildhall.data.batch import Batch, IntArray, count_labels
 from guildhall.data.synthetic import create_validation_set
@@ -134,7 +134,7 @@ def list_tensors(module: nn.Module) -> dict[str, Tensor]:
 
 
 def hash_tensor(tensor: Tensor) -> str:
-    return hashlib.sha256(tensor.detach().numpy().tobytes()).hexdigest()
+    return compute_sha256(tensor.detach().numpy().tobytes())
 
 
 def _create_parts(module: SplitModel) -> tuple[_Part, _Part]:
@@ -148,7 +148,7 @@ def _compute_digest(module: SplitModel, spec: ModelSpec) -> str:
         name: (tuple(tensor.shape), None if tensor.requires_grad else hash_tensor(tensor))
         for name, tensor in list_tensors(module).items()
     }
-    return hashlib.sha256(msgspec.json.encode([portable_spec, tensors], order="sorted")).hexdigest()
+    return compute_sha256(msgspec.json.encode([portable_spec, tensors], order="sorted"))
 
 
 def _compute_reference_output(model: FlatModel) -> ReferenceOutput:
