@@ -12,7 +12,7 @@ def create_pool(*names):
     return pool
 
 
-def test_probation_starts_with_the_second_failure_and_grows():
+def test_backoff_starts_with_the_second_failure_and_grows():
     pool = create_pool("stable", "flapping")
     durations = []
     for now in (0, 20, 40, 60, 1000):
@@ -22,7 +22,7 @@ def test_probation_starts_with_the_second_failure_and_grows():
     assert durations == [0, 2, 4, 8, 0]
 
 
-def test_only_worker_is_used_during_its_probation():
+def test_only_worker_is_used_during_its_backoff():
     pool = create_pool("only")
     pool.record_failure("only", 1)
     pool.record_failure("only", 2)

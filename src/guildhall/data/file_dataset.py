@@ -38,7 +38,7 @@ _BATCH_COLUMNS = ("tokens", "lengths", "tasks", "labels")
 
 
 class DatasetChangedError(GuildhallError):
-    """A data file or its index changed after the dataset was opened. Opening it again indexes it anew."""
+    """A data file or its index changed after the dataset was opened. Reopening it rebuilds the index."""
 
 
 class FileDataset:

@@ -21,7 +21,7 @@ class Pacer:
     """Outlives epochs, so that repeated aborts obey the rate limit too."""
 
     def __init__(self, config: OrchestratorConfig) -> None:
-        # A worker that owes a result and sends none for this long has failed, although it is connected.
+        # A connected worker with outstanding results has failed if it sends none for this long.
         self.stall_timeout_seconds = INITIAL_STALL_TIMEOUT_SECONDS
         self._config = config
         self._begin_time = -math.inf

@@ -66,7 +66,7 @@ class Pipeline:
         # The steps in flight, in order: _scored, then _pending.
         self._scored: deque[ScoredStep] = deque()
         self._pending: deque[PendingStep] = deque()
-        # When each worker last delivered a result or received work while it owed none.
+        # When each worker last delivered a result or received work with none outstanding.
         self._progress_times: dict[str, float] = {}
 
     @property

@@ -85,7 +85,7 @@ class PendingStep:
 
     @property
     def awaited_workers(self) -> set[str]:
-        """The workers that owe a result. Empty once the step is ready to commit."""
+        """The workers with an outstanding result. Empty once the step is ready to commit."""
         return self._unscored_workers | self._evaluating_workers
 
     def build_requests(self) -> Iterator[tuple[str, StartStep]]:

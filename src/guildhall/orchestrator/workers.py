@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from guildhall.transport.step_messages import WorkerStatus
 
 # After its n-th consecutive failure, a worker must stay connected this long before it receives work again.
-PROBATION_SECONDS = (0.0, 2.0, 4.0, 8.0, 16.0, 32.0, 60.0)
+BACKOFF_SECONDS = (0.0, 2.0, 4.0, 8.0, 16.0, 32.0, 60.0)
 # Failures that are further apart are not consecutive.
 FAILURE_WINDOW_SECONDS = 120.0
 
@@ -18,9 +18,9 @@ class _FailureHistory:
     last_failure_time: float = -math.inf
     connect_time: float = -math.inf
 
-    def is_on_probation(self, now: float) -> bool:
-        index = min(self.count, len(PROBATION_SECONDS)) - 1
-        return index >= 0 and now < max(self.last_failure_time, self.connect_time) + PROBATION_SECONDS[index]
+    def is_in_backoff(self, now: float) -> bool:
+        index = min(self.count, len(BACKOFF_SECONDS)) - 1
+        return index >= 0 and now < max(self.last_failure_time, self.connect_time) + BACKOFF_SECONDS[index]
 
 
 class WorkerPool:
@@ -64,8 +64,8 @@ class WorkerPool:
         return now < self._reconnect_deadline or (not has_all_statuses and now < self._status_deadline)
 
     def get_readiness(self, now: float) -> dict[str, frozenset[str]]:
-        """Return the ready members of the live workers that are not on probation, or of all if all are."""
-        names = [name for name in self.statuses if not self._histories[name].is_on_probation(now)]
+        """Return the ready members of the live workers that are not in backoff, or of all if all are."""
+        names = [name for name in self.statuses if not self._histories[name].is_in_backoff(now)]
         return {name: self.statuses[name].ready_member_ids for name in names or self.statuses}
 
     def count_agents(self) -> int:

@@ -23,7 +23,7 @@ _CHANNEL = Channel(msgspec.msgpack.Decoder(MessageToAgent), AGENT_IDLE_TIMEOUT_S
 
 
 async def connect_to_worker(endpoint: Endpoint, tls: TlsConfig, hello: Hello) -> Connection:
-    """Send hello on a new connection. The files of tls are read anew, so a renewal needs no restart."""
+    """Send hello on a new connection. The files of tls are reloaded, so a renewal needs no restart."""
     context = create_tls_context(tls, is_server=False)
     connection = await open_connection(endpoint, context, "worker", _CHANNEL, CONNECT_TIMEOUT_SECONDS)
     connection.send_message(hello)

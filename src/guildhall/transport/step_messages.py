@@ -1,6 +1,6 @@
 """Messages between the orchestrator and workers. The orchestrator dials; tensors are raw float32 bytes.
 
-A worker obeys only the connection that delivered the highest StartEpoch. When that connection closes, the
+A worker serves only the connection that delivered the highest StartEpoch. When that connection closes, the
 worker discards its steps, so the orchestrator continues with a new epoch if the worker had any.
 """
 

@@ -54,7 +54,7 @@ class Reject:
 
 @dataclass(frozen=True)
 class Close:
-    """Close the connection of an orchestrator that the worker does not obey."""
+    """Close the connection of an orchestrator that another StartEpoch supersedes."""
 
     link: Link
 
