@@ -13,7 +13,7 @@ from guildhall.accounting.entries import Reason, Status, create_entries, decode_
 from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.manifest import Manifest, ModelSpec, Task, TrainingPolicy
 from guildhall.accounting.profiles import DenyAll
-from guildhall.accounting.records import Head, StepRecord, compute_sha256, encode_record
+from guildhall.accounting.records import Head, StepRecord, compute_sha256, create_head, encode_record
 from guildhall.accounting.weights import decode_weights, encode_weights
 from guildhall.errors import ExpiredError, FencedError
 from guildhall.ledger import keys
@@ -170,7 +170,7 @@ class MemoryLedger:
         )
         self.replicas.records.append(record)
         self.replicas.weights.append(encoded_weights)
-        return Head(record.model_version, compute_sha256(encode_record(record)), self.control.sequence)
+        return create_head(record, encode_record(record))
 
 
 def _create_genesis_events(time_zone, currency):

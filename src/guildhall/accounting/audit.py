@@ -25,7 +25,14 @@ from guildhall.accounting.export_format import (
 )
 from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.months import Month, find_month, get_next_month
-from guildhall.accounting.records import GENESIS_STEP, Head, StepRecord, compute_sha256, decode_record
+from guildhall.accounting.records import (
+    GENESIS_STEP,
+    Head,
+    StepRecord,
+    compute_sha256,
+    create_head,
+    decode_record,
+)
 from guildhall.accounting.settlement import (
     Payout,
     Settlement,
@@ -130,7 +137,7 @@ class _Chain:
         self.balances = self.balances.add_entries(entries)
         self.status_counts += np.bincount(entries["status"], minlength=len(Status))
         self._record: StepRecord = record
-        self.head: Head = Head(record.model_version, compute_sha256(frame.record), record.control_sequence)
+        self.head: Head = create_head(record, frame.record)
 
     def _verify_model(self, frame: StepFrame, record: StepRecord, entries: Entries) -> None:
         _verify_digest("weights", frame.weights, record.weights_sha256)

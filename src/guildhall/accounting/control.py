@@ -43,6 +43,11 @@ class Member(Struct, frozen=True, array_like=True):
     def sample_count(self) -> int:
         return sum(node.sample_count for node in self.nodes.values() if node.certificate_serials)
 
+    def get_node(self, node_id: str) -> Node:
+        if node_id not in self.nodes:
+            raise NotFoundError(f"member_id={self.member_id!r} has no node_id={node_id!r}")
+        return self.nodes[node_id]
+
 
 class ControlState(Struct, frozen=True, kw_only=True):
     sequence: int
@@ -129,9 +134,7 @@ def _apply_change(state: ControlState, event: events.Event) -> ControlState:
             return _enroll_node(state, change)
         case events.NodeDataChanged(member_id, node_id, sample_count, dataset_digest):
             member = state.get_member(member_id)
-            if node_id not in member.nodes:
-                raise NotFoundError(f"member_id={member_id!r} has no node_id={node_id!r}")
-            node = replace(member.nodes[node_id], sample_count=sample_count, dataset_digest=dataset_digest)
+            node = replace(member.get_node(node_id), sample_count=sample_count, dataset_digest=dataset_digest)
             return _replace_node(state, member, node)
         case events.ProfileEdited(member_id, version, rules):
             member = state.get_enrolled_member(member_id)

@@ -4,6 +4,7 @@ A change is acknowledged when etcd commits its event. The next step to begin emb
 so the hash chain contains the whole log and etcd keeps only the tail.
 """
 
+from collections.abc import Iterable
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
@@ -115,3 +116,14 @@ class Event(Struct, frozen=True):
     effective_step: int = 0
     # The etcd revision that acknowledged the event; 0 for the events of the genesis record.
     revision: int = 0
+
+
+def list_event_assets(log: Iterable[Event]) -> list[str]:
+    """Return the SHA-256 of each validation set and probe that the events name, in order."""
+    digests = []
+    for event in log:
+        if isinstance(event.change, CooperativeCreated | ValidationSetReplaced):
+            digests.append(event.change.validation_set)
+        elif isinstance(event.change, SkillRegistered):
+            digests.append(event.change.probe)
+    return digests

@@ -54,6 +54,10 @@ class StepPayload(Struct, frozen=True):
     weights: bytes
     checkpoint: bytes | None
 
+    @property
+    def byte_count(self) -> int:
+        return len(self.record) + len(self.weights) + len(self.checkpoint or b"")
+
 
 class Head(Struct, frozen=True):
     """A committed prefix: steps below model_version, the last of which has this hash and control_sequence."""
@@ -65,6 +69,11 @@ class Head(Struct, frozen=True):
 
 def compute_sha256(data: bytes | memoryview) -> str:
     return hashlib.sha256(data).hexdigest()
+
+
+def create_head(record: StepRecord, encoded_record: bytes) -> Head:
+    """Return the head of the prefix that ends with record."""
+    return Head(record.model_version, compute_sha256(encoded_record), record.control_sequence)
 
 
 def encode_record(record: StepRecord) -> bytes:

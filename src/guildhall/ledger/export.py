@@ -1,9 +1,9 @@
 """Streams one committed prefix of a running ledger in the export format."""
 
-from collections.abc import AsyncIterator, Awaitable, Iterable
+from collections.abc import AsyncIterator, Awaitable
 
-from guildhall.accounting import events
 from guildhall.accounting.balances import encode_balances
+from guildhall.accounting.events import list_event_assets
 from guildhall.accounting.export_format import (
     FORMAT_LINE,
     AssetFrame,
@@ -55,7 +55,7 @@ async def _stream_steps(
                 checkpoint = await _fetch_if_retained(replicas.get_checkpoint(head, record.model_version))
         yield StepFrame(data, weights, checkpoint)
         if include_assets:
-            for sha256 in _list_assets(record.events):
+            for sha256 in list_event_assets(record.events):
                 yield AssetFrame(sha256, await replicas.get_asset(sha256))
 
 
@@ -72,13 +72,3 @@ async def _fetch_if_retained(request: Awaitable[bytes]) -> bytes | None:
         return await request
     except ExpiredError:
         return None
-
-
-def _list_assets(log: Iterable[events.Event]) -> list[str]:
-    digests = []
-    for event in log:
-        if isinstance(event.change, events.CooperativeCreated | events.ValidationSetReplaced):
-            digests.append(event.change.validation_set)
-        elif isinstance(event.change, events.SkillRegistered):
-            digests.append(event.change.probe)
-    return digests

@@ -123,10 +123,9 @@ def _split_payloads(payloads: Sequence[StepPayload]) -> Iterator[list[StepPayloa
     group: list[StepPayload] = []
     group_size = 0
     for payload in payloads:
-        size = len(payload.record) + len(payload.weights) + len(payload.checkpoint or b"")
-        if group and group_size + size > MAX_STORE_REQUEST_BYTES:
+        if group and group_size + payload.byte_count > MAX_STORE_REQUEST_BYTES:
             yield group
             group, group_size = [], 0
         group.append(payload)
-        group_size += size
+        group_size += payload.byte_count
     yield group

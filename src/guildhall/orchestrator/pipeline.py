@@ -171,8 +171,7 @@ class Pipeline:
         group: list[ScoredStep] = []
         byte_count = 0
         for step in self._scored:
-            payload = step.payload
-            byte_count += len(payload.record) + len(payload.weights) + len(payload.checkpoint or b"")
+            byte_count += step.payload.byte_count
             if group and byte_count > MAX_GROUP_BYTES:
                 break
             group.append(step)

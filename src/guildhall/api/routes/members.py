@@ -11,7 +11,7 @@ from guildhall.api.access import PROFILE_READERS, READERS, STAFF
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup, PathNumber
 from guildhall.api.reader import require_committed_step
-from guildhall.errors import ConflictError, NotFoundError
+from guildhall.errors import ConflictError
 
 group = OperationGroup("members")
 
@@ -113,10 +113,7 @@ async def _change_membership(
 
 
 def _get_node(context: RequestContext, member_id: str, node_id: str) -> Node:
-    nodes = context.view.control.get_member(member_id).nodes
-    if node_id not in nodes:
-        raise NotFoundError(f"member_id={member_id!r} has no node_id={node_id!r}")
-    return nodes[node_id]
+    return context.view.control.get_member(member_id).get_node(node_id)
 
 
 def _sign_request(

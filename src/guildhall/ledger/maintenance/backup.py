@@ -9,6 +9,7 @@ from pathlib import Path
 
 import msgspec
 
+from guildhall.accounting.events import list_event_assets
 from guildhall.accounting.records import Head
 from guildhall.durable_files import write_file_atomically
 from guildhall.errors import ConflictError, ExpiredError, IntegrityError, InvalidInputError
@@ -27,7 +28,6 @@ from guildhall.ledger.store.layout import (
     list_blob_kinds,
 )
 from guildhall.ledger.store.retention import Retention, get_checkpoint_version
-from guildhall.ledger.store.state import list_event_assets
 from guildhall.ledger.store.step_store import StepStore
 
 BACKUP_FORMAT_VERSION = 1
@@ -61,7 +61,7 @@ async def create_backup(metadata: MetadataStore, replicas: ReplicaClient, backup
             # A later view names every asset of the events that head does not embed yet.
             view = await metadata.read_view()
             later_state = await replicas.get_state(view.head, view.head.model_version)
-            assets = later_state.assets | list_event_assets(view.pending_events)
+            assets = later_state.assets.union(list_event_assets(view.pending_events))
             history.repairs.unverified_assets |= assets
             history.update_retention(msgspec.structs.replace(view, head=head))
             await _copy_missing_files(history, writer, replicas, head)

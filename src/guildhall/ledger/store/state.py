@@ -1,7 +1,7 @@
 """Everything that a prefix of the chain implies. A snapshot is the stored form of one such state."""
 
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 import msgspec
@@ -12,7 +12,13 @@ from guildhall.accounting import events
 from guildhall.accounting.balances import Balances, decode_balances, encode_balances
 from guildhall.accounting.control import ControlState, apply_events
 from guildhall.accounting.entries import decode_entries
-from guildhall.accounting.records import GENESIS_STEP, Head, StepRecord, compute_sha256, decode_record
+from guildhall.accounting.records import (
+    GENESIS_STEP,
+    Head,
+    StepRecord,
+    create_head,
+    decode_record,
+)
 from guildhall.errors import IntegrityError
 from guildhall.ledger.store.retention import RetentionPeriod
 
@@ -67,14 +73,14 @@ def advance_state(parent: LedgerState | None, encoded_record: bytes) -> LedgerSt
         raise IntegrityError(f"step={record.step} has an entry beyond member_count={len(control.members)}")
     entry_counts = np.bincount(entries["member_index"], minlength=len(control.members))
     past_retention = parent.past_retention if parent else ()
-    assets = list_event_assets(record.events)
+    assets = frozenset(events.list_event_assets(record.events))
     if parent:
         # Consecutive states share one set unless it changes.
         assets = parent.assets | assets if assets else parent.assets
         entry_counts[: len(parent.entry_counts)] += parent.entry_counts
         past_retention += tuple(_list_replaced_policies(parent, record))
     return LedgerState(
-        head=_create_head(record, encoded_record),
+        head=create_head(record, encoded_record),
         record=record,
         encoded_record=encoded_record,
         control=control,
@@ -83,17 +89,6 @@ def advance_state(parent: LedgerState | None, encoded_record: bytes) -> LedgerSt
         assets=assets,
         past_retention=past_retention,
     )
-
-
-def list_event_assets(log: Iterable[events.Event]) -> frozenset[str]:
-    """Return the SHA-256 of each validation set and probe that the events name."""
-    assets = set()
-    for event in log:
-        if isinstance(event.change, events.CooperativeCreated | events.ValidationSetReplaced):
-            assets.add(event.change.validation_set)
-        elif isinstance(event.change, events.SkillRegistered):
-            assets.add(event.change.probe)
-    return frozenset(assets)
 
 
 def encode_snapshot(state: LedgerState) -> bytes:
@@ -119,7 +114,7 @@ def decode_snapshot(data: bytes) -> LedgerState:
         )
     record = decode_record(snapshot.record)
     return LedgerState(
-        head=_create_head(record, snapshot.record),
+        head=create_head(record, snapshot.record),
         record=record,
         encoded_record=snapshot.record,
         control=snapshot.control,
@@ -128,10 +123,6 @@ def decode_snapshot(data: bytes) -> LedgerState:
         assets=frozenset(snapshot.assets),
         past_retention=snapshot.past_retention,
     )
-
-
-def _create_head(record: StepRecord, encoded_record: bytes) -> Head:
-    return Head(record.model_version, compute_sha256(encoded_record), record.control_sequence)
 
 
 def _list_replaced_policies(parent: LedgerState, record: StepRecord) -> Iterator[RetentionPeriod]:
