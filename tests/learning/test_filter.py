@@ -8,11 +8,11 @@ from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxSkillLoss, M
 from guildhall.data.synthetic import create_probe, create_validation_set
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.filter import UpdateFilter
+from guildhall.learning.traversal import run_visit
 from guildhall.learning.verdict import PASSED, Verdict
 from guildhall.models.factory import build_model
 from tests.support.centralized import CentralizedModel, find_rejecting_rule
 from tests.support.models import create_small_spec
-from tests.support.traversal import run_visit
 
 
 class FilterFixture:

@@ -4,10 +4,10 @@ import pytest
 
 from guildhall.data.synthetic import create_validation_set
 from guildhall.learning.sampling import ScoringSubset, choose_subset, compute_baseline_loss
+from guildhall.learning.traversal import run_visit
 from guildhall.models.factory import build_model
 from tests.support.centralized import CentralizedModel
 from tests.support.models import STANDIN_SPEC
-from tests.support.traversal import run_visit
 
 SAMPLE_COUNT = 40
 LOSSES = np.geomspace(1e-6, 5, SAMPLE_COUNT)

@@ -7,10 +7,10 @@ from guildhall.data.synthetic import create_validation_set
 from guildhall.errors import IntegrityError
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.scoring import compute_score
+from guildhall.learning.traversal import run_visit
 from guildhall.models.factory import build_model
 from tests.support.centralized import CentralizedModel
 from tests.support.models import STANDIN_SPEC
-from tests.support.traversal import run_visit
 
 
 def test_scores_are_within_tolerance_of_float64():

@@ -4,11 +4,10 @@ import numpy as np
 import pytest
 
 from guildhall.errors import InvalidInputError
-from guildhall.learning.traversal import EncoderPass, run_trunk
+from guildhall.learning.traversal import EncoderPass, run_trunk, run_visit
 from guildhall.models.factory import build_model
 from tests.support.centralized import CentralizedModel, compute_relative_error
 from tests.support.models import STANDIN_SPEC, create_padded_batch, create_small_spec, create_variant_spec
-from tests.support.traversal import run_visit
 
 VARIANTS = [
     "dropout",

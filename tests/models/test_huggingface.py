@@ -6,12 +6,12 @@ from msgspec.structs import replace
 from guildhall.data.examples import Example, encode_examples
 from guildhall.errors import InvalidInputError
 from guildhall.learning.evaluation import LossEvaluator
+from guildhall.learning.traversal import run_visit
 from guildhall.models.disclosure import check_disclosure
 from guildhall.models.factory import build_model
 from tests.support.centralized import CentralizedModel, compute_relative_error
 from tests.support.models import TEXT_SPEC
 from tests.support.pretrained import PRETRAINED_MODEL, require_pretrained_model
-from tests.support.traversal import run_visit
 
 SPEC = replace(
     TEXT_SPEC,

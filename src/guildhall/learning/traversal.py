@@ -55,6 +55,17 @@ def run_trunk(
     return cut_gradient, gradient
 
 
+def run_visit(model: FlatModel, weights: Vector, batch: Batch, seed: int = 0) -> Vector:
+    """Run both sides of a visit in this process, and return the member's gradient."""
+    encoder_size = model.encoder_parameter_count
+    encoder_pass = EncoderPass(model, weights[:encoder_size], batch, seed)
+    cut_gradient, gradient = run_trunk(
+        model, weights, encoder_pass.activations, batch.tasks, batch.labels, seed
+    )
+    gradient[:encoder_size] += encoder_pass.run_backward(cut_gradient)
+    return gradient
+
+
 def _check_shape(name: str, shape: tuple[int, ...], expected_shape: tuple[int, ...]) -> None:
     if shape != expected_shape:
         raise InvalidInputError(f"{name} has shape={shape}; expected {expected_shape}")

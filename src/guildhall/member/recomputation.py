@@ -14,7 +14,7 @@ from guildhall.errors import InvalidInputError
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.filter import UpdateFilter
 from guildhall.learning.planner import derive_visit_seed, get_sample_indexes
-from guildhall.learning.traversal import EncoderPass, run_trunk
+from guildhall.learning.traversal import run_visit
 from guildhall.learning.update import build_update, compute_scale
 from guildhall.learning.verdict import Verdict
 from guildhall.member.node_data import open_node_dataset
@@ -49,7 +49,7 @@ class UpdateRecomputer:
         step, policy, member = state.step, state.inputs.policy, state.inputs.member
         batch = self._read_samples(entry.step, visit, member.nodes[visit.node_id])
         dropout_seed = derive_visit_seed(self.manifest.seed, entry.step, member.index)
-        gradient = self._compute_gradient(state.parent_weights, batch, dropout_seed)
+        gradient = run_visit(self._model, state.parent_weights, batch, dropout_seed)
         scale = compute_scale(policy, state.second_moment)
         return build_update(gradient, scale, policy, step.learning_rate, len(batch), step.batch_size)
 
@@ -70,15 +70,6 @@ class UpdateRecomputer:
             self.manifest.seed, node.index, dataset.sample_count, visit.sample_start, visit.sample_count
         )
         return dataset.read_batch(indexes)
-
-    def _compute_gradient(self, weights: Vector, batch: Batch, dropout_seed: int) -> Vector:
-        encoder_size = self._model.encoder_parameter_count
-        encoder_pass = EncoderPass(self._model, weights[:encoder_size], batch, dropout_seed)
-        cut_gradient, gradient = run_trunk(
-            self._model, weights, encoder_pass.activations, batch.tasks, batch.labels, dropout_seed
-        )
-        gradient[:encoder_size] += encoder_pass.run_backward(cut_gradient)
-        return gradient
 
     def _open_dataset(self, node_id: str) -> Dataset:
         return open_node_dataset(self._configs[node_id])

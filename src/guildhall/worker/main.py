@@ -15,10 +15,7 @@ def run_worker(config: WorkerConfig) -> None:
     start_metrics_server(config)
 
     async def serve_worker() -> None:
-        replicas = ReplicaClient(config.topology, config.tls)
-        try:
+        async with ReplicaClient(config.topology, config.tls) as replicas:
             await WorkerServer(config, model, AssetCache(replicas.get_asset)).run()
-        finally:
-            await replicas.close()
 
     run_until_signal(serve_worker())
