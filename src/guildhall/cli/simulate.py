@@ -18,7 +18,7 @@ app = typer.Typer(add_completion=False)
 
 
 @app.command()
-def simulate(
+def run_simulations(
     seeds: Annotated[int, typer.Option(min=1, max=1_000_000, help="The number of seeds to run.")] = 100,
     first_seed: Annotated[int, typer.Option(min=0, help="The first of the consecutive seeds.")] = 0,
     processes: Annotated[int | None, typer.Option(min=1, help="Default: one per core.")] = None,

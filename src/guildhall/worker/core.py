@@ -192,7 +192,8 @@ class WorkerCore:
         ]
         self.steps[key] = ShardStep(context, link, traversals)
         self.sessions.latency.update_typical_latency()
-        return self._advance_step(key, (action for member in traversals for action in member.start(now)))
+        actions = (action for traversal in traversals for action in traversal.start_visit(now))
+        return self._advance_step(key, actions)
 
     def _find_traversal(self, key: StepKey, member_id: str) -> MemberTraversal | None:
         return self.steps[key].traversals.get(member_id) if key in self.steps else None

@@ -60,7 +60,7 @@ class MemberTraversal:
         self._attempts: dict[int, Attempt] = {}
         self._attempt_count = 0
 
-    def start(self, now: float) -> Iterator[Action]:
+    def start_visit(self, now: float) -> Iterator[Action]:
         rules = self.member.profile.rules
         if DenyAll() in rules:
             self.result = FilterResult(Verdict(Status.VETOED, Reason.DENY_ALL, rules.index(DenyAll())))

@@ -31,8 +31,8 @@ def chain(tmp_path):
 
 def start_core(directory, epoch=1):
     core = ReplicaCore(StepStore(directory))
-    core.recover()
-    core.register(INCARNATION, epoch)
+    core.recover_from_storage()
+    core.register_incarnation(INCARNATION, epoch)
     return core
 
 
@@ -42,7 +42,7 @@ def import_steps(core, chain, step_count):
 
 def test_no_acknowledgement_before_registration(tmp_path, chain):
     core = ReplicaCore(StepStore(tmp_path))
-    core.recover()
+    core.recover_from_storage()
     with pytest.raises(UnavailableError, match="incarnation"):
         core.store_payloads(1, chain.head, chain.append_steps(1))
 

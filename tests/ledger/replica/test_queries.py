@@ -36,7 +36,7 @@ def history(tmp_path_factory, chain):
     store = StepStore(tmp_path_factory.mktemp("queries"))
     initialize_storage(store, chain.payloads[0])
     core = ReplicaCore(store)
-    core.recover()
+    core.recover_from_storage()
     core.import_records([payload.record for payload in chain.payloads[1:]])
     return History(core, store)
 

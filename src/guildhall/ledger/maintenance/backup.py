@@ -55,7 +55,7 @@ async def create_backup(metadata: MetadataStore, replicas: ReplicaClient, backup
         store = StepStore(backup_directory)
         history = History(ReplicaCore(store), store)
         with contextlib.closing(Writer(history, replicas)) as writer:
-            await writer.recover()
+            await writer.recover_from_storage()
             await _check_same_chain(backup_directory, history, replicas, head)
             await writer.catch_up(head)
             # A later view names every asset of the events that head does not embed yet.
@@ -126,7 +126,7 @@ async def _copy_missing_files(history: History, writer: Writer, replicas: Replic
     repairer = Repairer(history, writer, replicas)
     await repairer.repair_assets()
     history.repairs.damaged_segments.update(
-        filter(history.lacks_sealed_files, range(get_segment_index(head.model_version) + 1))
+        filter(history.is_missing_sealed_files, range(get_segment_index(head.model_version) + 1))
     )
     await repairer.repair_segments()
     await repairer.repair_blobs()

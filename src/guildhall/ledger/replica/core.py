@@ -59,8 +59,9 @@ def initialize_storage(storage: StepStorage, genesis: StepPayload) -> LedgerStat
 class ReplicaCore:
     """Holds the states since the latest snapshot: a committed prefix, then an uncommitted suffix.
 
-    Call recover first, and register before store_payloads. Any thread may call register, get_state and
-    mark_committed, which never wait for storage. One thread at a time may call the other methods.
+    Call recover_from_storage first, and register_incarnation before store_payloads. Any thread may call
+    register_incarnation, get_state and mark_committed, which never wait for storage. One thread at a time may
+    call the other methods.
     """
 
     def __init__(self, storage: StepStorage) -> None:
@@ -74,7 +75,7 @@ class ReplicaCore:
         self._commit_lock = threading.Lock()
         self._verifier = PayloadVerifier()
 
-    def recover(self) -> None:
+    def recover_from_storage(self) -> None:
         """Load the latest snapshot and the records after it, up to the first damaged or unlinked one."""
         if snapshot := self._storage.read_latest_snapshot():
             self._reset_to_snapshot(snapshot)
@@ -89,7 +90,7 @@ class ReplicaCore:
             with contextlib.suppress(OSError):
                 self.write_due_snapshots()
 
-    def register(self, incarnation: int, epoch: int) -> None:
+    def register_incarnation(self, incarnation: int, epoch: int) -> None:
         """Adopt this process's incarnation, and the epoch that the registering transaction read."""
         self._epoch = max(self._epoch, epoch)
         # Set last, because it admits store_payloads.
@@ -172,7 +173,7 @@ class ReplicaCore:
             self._states = self._states[max(0, index - RECENT_STATE_COUNT) :]
 
     def synchronize_open_segments(self) -> None:
-        """Make the records after the latest snapshot durable, including those that recover loaded."""
+        """Make the records after the latest snapshot durable, including those loaded at start-up."""
         self._append_states(())
 
     def _verify_new_payloads(

@@ -65,7 +65,7 @@ class History:
     def is_sealed(self, segment_index: int) -> bool:
         return segment_index * STEPS_PER_SEGMENT <= self.core.snapshot_version
 
-    def lacks_sealed_files(self, segment_index: int) -> bool:
+    def is_missing_sealed_files(self, segment_index: int) -> bool:
         return self.is_sealed(segment_index) and not self.store.has_sealed_files(segment_index)
 
     def get_committed_state(self) -> LedgerState | None:

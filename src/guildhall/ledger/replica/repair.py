@@ -145,7 +145,7 @@ class Repairer:
     def _list_needed_blobs(self, segment_index: int) -> list[tuple[int, BlobKind]]:
         """Return the segment's missing and damaged blobs, newest first. Queues its other missing files."""
         history = self._history
-        if history.lacks_sealed_files(segment_index):
+        if history.is_missing_sealed_files(segment_index):
             self._queue.damaged_segments.add(segment_index)
         versions, committed_version = get_segment_versions(segment_index), history.core.committed_version
         damaged_blobs = self._queue.damaged_blobs

@@ -70,7 +70,7 @@ class ReplicaServer:
     async def run(self, port: int) -> None:
         """Recover from disk, then serve on port until cancelled."""
         with contextlib.closing(self._writer):
-            await self._writer.recover()
+            await self._writer.recover_from_storage()
             logger.info("recovered committed model_version=%d from disk", self._core.committed_version)
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._serve_requests(port))
@@ -161,7 +161,7 @@ class ReplicaServer:
             except UnavailableError:
                 await asyncio.sleep(REPAIR_INTERVAL_SECONDS)
             else:
-                self._core.register(incarnation, epoch)
+                self._core.register_incarnation(incarnation, epoch)
                 self._observe_head(head)
                 logger.info("registered incarnation=%d at model_version=%d", incarnation, head.model_version)
 

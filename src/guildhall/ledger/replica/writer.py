@@ -34,8 +34,8 @@ class Writer:
     def close(self) -> None:
         self._executor.shutdown(cancel_futures=True)
 
-    async def recover(self) -> None:
-        await self._run_on_thread(self._core.recover)
+    async def recover_from_storage(self) -> None:
+        await self._run_on_thread(self._core.recover_from_storage)
         self._history.repairs.add_versions(0, self._core.committed_version)
 
     async def store_payloads(self, request: StorePayloads) -> int:
