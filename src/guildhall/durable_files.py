@@ -4,6 +4,9 @@ import os
 import tempfile
 from pathlib import Path
 
+# For secrets and ledger data: only the owner can read the file.
+PRIVATE_FILE_MODE = 0o600
+
 
 def sync_directory(path: Path) -> None:
     """Make the creation, renaming and removal of the entries of the directory path durable."""

@@ -15,8 +15,8 @@ from guildhall.accounting.export_format import (
     FORMAT_LINE,
     AssetFrame,
     BalancesFrame,
+    ExportEncoder,
     read_export,
-    write_export,
 )
 from guildhall.accounting.profiles import DenyAll
 from guildhall.accounting.records import Head, compute_sha256, encode_record
@@ -25,9 +25,15 @@ from guildhall.errors import IntegrityError, InvalidInputError
 from guildhall.ledger import keys
 from guildhall.ledger.export import stream_export
 from guildhall.ledger.transactions import Put
-from tests.support.memory_ledger import FIRST_MONTH, PARAMETER_SHAPES, MemoryLedger, run_async
+from tests.support.coroutines import run_async
+from tests.support.memory_ledger import FIRST_MONTH, PARAMETER_SHAPES, MemoryLedger
 
 LAST_STEP = 6
+
+
+def write_export(path, frames):
+    encoder = ExportEncoder()
+    path.write_bytes(b"".join([FORMAT_LINE, *map(encoder.encode_frame, frames), encoder.encode_trailer()]))
 
 
 @pytest.fixture

@@ -15,7 +15,8 @@ from guildhall.errors import ConflictError, InvalidInputError
 from guildhall.problems import AuthenticationError
 from guildhall.tokens import create_token, hash_token
 from guildhall.transport.certificates import Authority, create_key_and_request
-from tests.support.memory_ledger import MemoryLedger, run_async
+from tests.support.coroutines import run_async
+from tests.support.memory_ledger import MemoryLedger
 
 
 class MemoryAssets(dict):

@@ -11,8 +11,9 @@ from guildhall.errors import ConflictError, FencedError, InvalidInputError, Unav
 from guildhall.ledger import keys
 from guildhall.ledger.control_log import RETAINED_EVENT_COUNT
 from guildhall.testing.memory_store import MemoryStore
+from tests.support.coroutines import run_async
 from tests.support.faulty_store import FAULTS, InterleavingStore
-from tests.support.memory_ledger import MemoryLedger, run_async
+from tests.support.memory_ledger import MemoryLedger
 
 
 async def admit_members(metadata, count):

@@ -6,8 +6,9 @@ import pytest
 from guildhall.accounting.events import MemberAdmitted, MemberRemoved
 from guildhall.accounting.months import Month, get_month_of_step
 from guildhall.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
+from tests.support.coroutines import run_async
 from tests.support.faulty_store import FAULTS, InterleavingStore, retry_until_available
-from tests.support.memory_ledger import FIRST_MONTH, MemoryLedger, run_async
+from tests.support.memory_ledger import FIRST_MONTH, MemoryLedger
 
 
 async def create_ledger(seed=0):

@@ -1,6 +1,5 @@
 """A ledger without processes: the production metadata code over a FaultyStore, with random updates."""
 
-import asyncio
 import functools
 from types import SimpleNamespace
 
@@ -28,16 +27,6 @@ PARAMETER_COUNT = 512
 PARAMETER_SHAPES = {"weight": (PARAMETER_COUNT,)}
 FINGERPRINTER = Fingerprinter(7, PARAMETER_COUNT)
 VALIDATION_SET = b"validation set"
-
-
-def run_async(test):
-    """Decorate a coroutine function so that pytest runs it in a new event loop."""
-
-    @functools.wraps(test)
-    def run_test(*arguments, **keyword_arguments):
-        return asyncio.run(test(*arguments, **keyword_arguments))
-
-    return run_test
 
 
 class MemoryReplicas:

@@ -7,9 +7,10 @@ from guildhall.ledger.control_log import MAX_APPEND_SIZE, RETAINED_EVENT_COUNT
 from guildhall.ledger.leadership import LeaderStatus
 from guildhall.ledger.transactions import Put, RevisionCondition
 from guildhall.testing.memory_store import MemoryStore
+from tests.support.coroutines import run_async
 from tests.support.etcd import EtcdCluster
 from tests.support.faulty_store import retry_until_available
-from tests.support.memory_ledger import FIRST_MONTH, MemoryLedger, run_async
+from tests.support.memory_ledger import FIRST_MONTH, MemoryLedger
 
 
 class ComparingStore:

@@ -7,7 +7,7 @@ frames are MessagePack.
 
 import hashlib
 import struct
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 from typing import BinaryIO
 
@@ -73,14 +73,6 @@ class ExportEncoder:
 
     def encode_trailer(self) -> bytes:
         return _LENGTH.pack(0) + self._digest.digest()
-
-
-def write_export(path: Path, frames: Iterable[Frame]) -> None:
-    encoder = ExportEncoder()
-    with path.open("wb") as file:
-        file.write(FORMAT_LINE)
-        file.writelines(encoder.encode_frame(frame) for frame in frames)
-        file.write(encoder.encode_trailer())
 
 
 def read_export(path: Path) -> Iterator[Frame]:

@@ -14,12 +14,11 @@ from guildhall.accounting.events import TokenRole
 from guildhall.cli.connection import MemberOption, TokenFile, pass_client, resolve_member_id
 from guildhall.cli.options import JsonOption, print_json
 from guildhall.client import Client
-from guildhall.durable_files import write_file_atomically
+from guildhall.durable_files import PRIVATE_FILE_MODE, write_file_atomically
 from guildhall.errors import InvalidInputError, NotFoundError
 
 # A token's identifier is this many leading characters of its SHA-256.
 TOKEN_ID_LENGTH = 16
-SECRET_FILE_MODE = 0o600
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, help="Issue, renew and revoke API tokens.")
 
@@ -27,7 +26,7 @@ app = typer.Typer(add_completion=False, no_args_is_help=True, help="Issue, renew
 @contextlib.contextmanager
 def create_token_file(path: Path) -> Iterator[TextIO]:
     """Yield a new file that only its owner can read, and remove it if the block raises."""
-    with open(path, "x", opener=lambda name, flags: os.open(name, flags, SECRET_FILE_MODE)) as file:
+    with open(path, "x", opener=lambda name, flags: os.open(name, flags, PRIVATE_FILE_MODE)) as file:
         try:
             yield file
         except BaseException:
@@ -78,7 +77,7 @@ def renew_token(client: Client, token_file: TokenFile) -> None:
     old = client.get_identity()
     new = client.issue_token(old.role, old.member_id)
     try:
-        write_file_atomically(token_file.expanduser().resolve(), f"{new.token}\n".encode(), SECRET_FILE_MODE)
+        write_file_atomically(token_file.expanduser().resolve(), f"{new.token}\n".encode(), PRIVATE_FILE_MODE)
     except PermissionError:
         client.revoke_token(new.token_sha256)
         raise

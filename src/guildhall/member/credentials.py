@@ -9,11 +9,9 @@ from cryptography import x509
 from cryptography.x509.oid import NameOID
 
 from guildhall.config import TlsConfig
-from guildhall.durable_files import write_file_atomically
+from guildhall.durable_files import PRIVATE_FILE_MODE, write_file_atomically
 from guildhall.errors import InvalidInputError, PermissionDeniedError
 from guildhall.transport.tls import format_serial
-
-KEY_FILE_MODE = 0o600
 
 
 @dataclass(frozen=True)
@@ -59,5 +57,5 @@ def replace_credentials(tls: TlsConfig, key_pem: str, certificate_pem: str) -> N
 def _replace_file(path: Path, text: str) -> None:
     """Preserve the owner, so that the agent can still read a file that root replaced."""
     owner_id = path.stat().st_uid
-    write_file_atomically(path.resolve(), text.encode(), KEY_FILE_MODE)
+    write_file_atomically(path.resolve(), text.encode(), PRIVATE_FILE_MODE)
     os.chown(path, owner_id, -1)

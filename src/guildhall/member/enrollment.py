@@ -7,10 +7,9 @@ from guildhall.accounting.manifest import ModelSpec
 from guildhall.client import Client
 from guildhall.cluster.layout import create_output_directory
 from guildhall.config import AgentConfig, FileSource, TlsConfig, load_config, write_config
-from guildhall.durable_files import write_file_atomically
+from guildhall.durable_files import PRIVATE_FILE_MODE, write_file_atomically
 from guildhall.errors import InvalidInputError, PermissionDeniedError
 from guildhall.member.credentials import (
-    KEY_FILE_MODE,
     NodeIdentity,
     read_identity,
     replace_credentials,
@@ -62,7 +61,7 @@ def enroll_node(
         config = load_config(config_path, AgentConfig)
         config.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         write_file_atomically(config.tls.ca_file, client.ca_file.read_bytes())
-        write_file_atomically(config.tls.key_file, key_pem.encode(), KEY_FILE_MODE)
+        write_file_atomically(config.tls.key_file, key_pem.encode(), PRIVATE_FILE_MODE)
         certificate = client.enroll_node(token.member_id, node_id, csr_pem, replace_existing)
         replace_credentials(config.tls, key_pem, certificate.certificate_pem)
     return config_path

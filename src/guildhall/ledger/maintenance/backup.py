@@ -11,7 +11,7 @@ import msgspec
 
 from guildhall.accounting.events import list_event_assets
 from guildhall.accounting.records import Head
-from guildhall.durable_files import write_file_atomically
+from guildhall.durable_files import PRIVATE_FILE_MODE, write_file_atomically
 from guildhall.errors import ConflictError, ExpiredError, IntegrityError, InvalidInputError
 from guildhall.ledger import keys
 from guildhall.ledger.data_directory import lock_data_directory
@@ -94,7 +94,7 @@ def read_manifest(backup_directory: Path) -> BackupManifest:
 
 def _write_manifest(backup_directory: Path, manifest: BackupManifest) -> None:
     data = encode_frames([msgspec.msgpack.encode(manifest)])
-    write_file_atomically(backup_directory / MANIFEST_FILE, data, mode=0o600)
+    write_file_atomically(backup_directory / MANIFEST_FILE, data, PRIVATE_FILE_MODE)
 
 
 async def _check_same_chain(

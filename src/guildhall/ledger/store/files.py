@@ -6,7 +6,7 @@ import os
 import time
 from pathlib import Path
 
-from guildhall.durable_files import create_directory, write_file_atomically
+from guildhall.durable_files import PRIVATE_FILE_MODE, create_directory, write_file_atomically
 
 # No write lasts this long, so an older temporary file was left by a crash.
 TEMPORARY_FILE_LIFETIME_SECONDS = 3600
@@ -52,7 +52,7 @@ class FileTree:
 
     def replace_file(self, path: Path, data: bytes) -> None:
         create_directory(path.parent)
-        write_file_atomically(path, data, mode=0o600)
+        write_file_atomically(path, data, PRIVATE_FILE_MODE)
         self.mark_changed(path.parent)
 
     def append_to_file(self, path: Path, data: bytes, expected_size: int) -> bool:
