@@ -35,8 +35,8 @@ Reading the body ourselves also puts authentication and the size limit before pa
 
 ## Latency
 
-Seven members, two servers, 200 reads/s and 2 edits/s in an open loop, six runs of 20 s. Other work kept the
-32-core machine at a load average of 94 to 222, so these runs say little about a dedicated machine.
+Seven members, two servers, 200 reads/s and 2 edits/s in an open loop, six runs of 20 s. The 32-core machine was
+overloaded (load average 94 to 222), so these runs say little about a dedicated machine.
 
 | Measure | Range over the runs | Target |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Assumptions about libraries, checked
 
-An engineer who wrote none of the code read the ledger, orchestrator, worker, agent, transport, accounting and API
+A separate review checked the ledger, orchestrator, worker, agent, transport, accounting and API
 against the guarantees and the libraries' behavior. Versions: Python 3.11.7, etcd 3.4.23, PyTorch 2.13 (CPU build),
 uvicorn 0.59.1, uvloop 0.24, msgspec 0.23. The reading found no way to lose a committed step, bypass a veto or
 miscalculate a settlement. It found the following.
@@ -28,8 +28,8 @@ miscalculate a settlement. It found the following.
 | A failed fsync is never retried on the same pages | Reading: the next write replaces the file from memory. |
 | Retention keeps what verification needs | Within `keep_latest` it keeps all versions back to a checkpoint (property test). Older versions are models only, as documented. |
 
-aiohttp's timeouts, uvloop's flow control and etcd's log format were read only against the reviewer's knowledge of
-them. etcd 3.5 was not run.
+aiohttp's timeouts, uvloop's flow control and etcd's log format were not checked against their source or
+documentation. etcd 3.5 was not run.
 
 ## Other faults fixed
 

@@ -19,8 +19,8 @@ The alternatives were rejected by reasoning, not built.
 
 ## Measurements
 
-Longest commit gap on one 32-core machine, 8 members, 2 workers, while other jobs kept the load average at 92 to
-124. Without a fault the longest gap was 0.64 s.
+Longest commit gap on one overloaded 32-core machine (load average 92 to 124), with 8 members and 2 workers.
+Without a fault the longest gap was 0.64 s.
 
 | Fault | SIGSTOP | SIGKILL |
 | --- | --- | --- |
