@@ -2,7 +2,7 @@
 
 import os
 from pathlib import Path
-from typing import Annotated, TypeVar
+from typing import Annotated, Self, TypeVar
 
 import msgspec
 
@@ -54,6 +54,11 @@ class Topology(Settings, frozen=True, kw_only=True):
     def failure_timeout_seconds(self) -> float:
         """Time without a heartbeat after which a service process counts as failed."""
         return 1.0 + 4 * self.round_trip_seconds
+
+    def exclude_replica(self, name: str) -> Self:
+        """Return the topology in which the replica called name reads from its peers."""
+        peers = tuple(replica for replica in self.replicas if replica.name != name)
+        return msgspec.structs.replace(self, replicas=peers)
 
 
 class ServiceConfig(Settings, frozen=True, kw_only=True):

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 
 import uvloop
-from msgspec.structs import replace
 
 from guildhall.cluster.ports import allocate_ports
 from guildhall.config import LedgerConfig, ReplicaEndpoint, Topology
@@ -162,7 +161,6 @@ class ReplicaSet:
             data_directory=self.directory / name,
             **self._config_fields,
         )
-        others = tuple(replica for replica in self.topology.replicas if replica.name != name)
-        async with ReplicaClient(replace(self.topology, replicas=others), tls) as peers:
+        async with ReplicaClient(self.topology.exclude_replica(name), tls) as peers:
             server = ReplicaServer(config, self.metadata, peers, lambda: None)
             await server.run(self.topology.replicas[REPLICA_NAMES.index(name)].port)

@@ -6,8 +6,6 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from guildhall.config import Endpoint, LedgerConfig, OrchestratorConfig, ReplicaEndpoint, TlsConfig, Topology
 from guildhall.ledger import keys
 from guildhall.ledger.leadership import Leader, decode_leader
@@ -152,8 +150,7 @@ class SimulatedCluster:
             name=name, tls=_TLS, topology=topology, data_directory=directory, min_free_bytes=1
         )
         _, metadata, _ = self.connect_ledger(process)
-        others = tuple(replica for replica in topology.replicas if replica.name != name)
-        peers = ReplicaClient(replace(topology, replicas=others), _TLS)
+        peers = ReplicaClient(topology.exclude_replica(name), _TLS)
         await ReplicaServer(config, metadata, peers, lambda: None).run(_PORT)
 
     async def _run_client(self, process: Process) -> None:
