@@ -2,23 +2,20 @@
 
 import copy
 import functools
-import itertools
 import math
 import threading
 
-import msgspec
 import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.nn import functional
 
 from guildhall.accounting.manifest import ModelSpec, ReferenceOutput
-from guildhall.accounting.records import compute_sha256
 from guildhall.accounting.weights import Vector
 from guildhall.data.batch import Batch, IntArray, count_labels
 from guildhall.data.synthetic import create_validation_set
-from guildhall.data.tokenizer import load_tokenizer
 from guildhall.models.split import SplitModel
+from guildhall.models.tensors import compute_model_digest, list_trainable_parameters
 
 # A forward pass replaces the parameters and mode of a shared module, and seeds PyTorch's global generator.
 _FORWARD_LOCK = threading.Lock()
@@ -43,7 +40,7 @@ class FlatModel:
         self._float32_parts = _create_parts(module)
         # "encoder." sorts before "trunk.", so the encoder's parameters are a prefix of the flat vector.
         self.encoder_parameter_count = self._float32_parts[0].prefix_length
-        self.digest = _compute_digest(module, spec)
+        self.digest = compute_model_digest(module, spec)
 
         label_counts = count_labels(spec)
         self._label_offsets = np.cumsum(label_counts) - label_counts
@@ -121,34 +118,8 @@ def create_inputs(batch: Batch) -> tuple[Tensor, Tensor | None]:
     return torch.from_numpy(batch.tokens.astype(np.int64)), None if mask.all() else torch.from_numpy(mask)
 
 
-def list_trainable_parameters(module: nn.Module) -> dict[str, nn.Parameter]:
-    """Return the parameters of the flat vector in its order, each tied parameter once."""
-    return {
-        name: parameter for name, parameter in sorted(module.named_parameters()) if parameter.requires_grad
-    }
-
-
-def list_tensors(module: nn.Module) -> dict[str, Tensor]:
-    """Return all parameters and buffers in name order."""
-    return dict(sorted(itertools.chain(module.named_parameters(), module.named_buffers())))
-
-
-def hash_tensor(tensor: Tensor) -> str:
-    return compute_sha256(tensor.detach().numpy().tobytes())
-
-
 def _create_parts(module: SplitModel) -> tuple[_Part, _Part]:
     return _Part(module, module.encoder), _Part(module, module.trunk)
-
-
-def _compute_digest(module: SplitModel, spec: ModelSpec) -> str:
-    # The tokenizer's content replaces its name, which may be a different directory on each machine.
-    portable_spec = msgspec.structs.replace(spec, tokenizer=load_tokenizer(spec).digest)
-    tensors = {
-        name: (tuple(tensor.shape), None if tensor.requires_grad else hash_tensor(tensor))
-        for name, tensor in list_tensors(module).items()
-    }
-    return compute_sha256(msgspec.json.encode([portable_spec, tensors], order="sorted"))
 
 
 def _compute_reference_output(model: FlatModel) -> ReferenceOutput:

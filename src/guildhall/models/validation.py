@@ -13,8 +13,9 @@ from guildhall.accounting.manifest import ModelSpec
 from guildhall.data.batch import Batch, count_labels
 from guildhall.data.synthetic import create_validation_set
 from guildhall.errors import InvalidInputError
-from guildhall.models.flat import create_inputs, hash_tensor, list_tensors, list_trainable_parameters
+from guildhall.models.flat import create_inputs
 from guildhall.models.split import SplitModel
+from guildhall.models.tensors import hash_tensor, list_tensors, list_trainable_parameters
 
 
 def validate_module(module: SplitModel, spec: ModelSpec) -> None:
