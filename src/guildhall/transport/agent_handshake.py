@@ -19,13 +19,13 @@ from guildhall.transport.tls import create_tls_context
 
 CONNECT_TIMEOUT_SECONDS = 10.0
 
-_CHANNEL = Channel(msgspec.msgpack.Decoder(MessageToAgent), AGENT_IDLE_TIMEOUT_SECONDS)
+AGENT_CHANNEL = Channel(msgspec.msgpack.Decoder(MessageToAgent), AGENT_IDLE_TIMEOUT_SECONDS)
 
 
 async def connect_to_worker(endpoint: Endpoint, tls: TlsConfig, hello: Hello) -> Connection:
     """Send hello on a new connection. The files of tls are reloaded, so a renewal needs no restart."""
     context = create_tls_context(tls, is_server=False)
-    connection = await open_connection(endpoint, context, "worker", _CHANNEL, CONNECT_TIMEOUT_SECONDS)
+    connection = await open_connection(endpoint, context, "worker", AGENT_CHANNEL, CONNECT_TIMEOUT_SECONDS)
     connection.send_message(hello)
     return connection
 

@@ -3,18 +3,16 @@
 import ssl
 from collections.abc import Sequence
 
-import msgspec
 import numpy as np
 
 from guildhall.agent.connector import Connector
 from guildhall.config import Endpoint
-from guildhall.errors import PermissionDeniedError
 from guildhall.testing.simulator import model
 from guildhall.transport import agent_messages as messages
-from guildhall.transport.connection import Channel, Connection, open_connection
+from guildhall.transport.agent_handshake import AGENT_CHANNEL, receive_request
+from guildhall.transport.connection import Connection, open_connection
 
 CONNECT_TIMEOUT_SECONDS = 5.0
-_CHANNEL = Channel(msgspec.msgpack.Decoder(messages.MessageToAgent), messages.AGENT_IDLE_TIMEOUT_SECONDS)
 
 
 class SimulatedAgent:
@@ -24,7 +22,7 @@ class SimulatedAgent:
 
     async def _serve_worker(self, endpoint: Endpoint) -> None:
         connection = await open_connection(
-            endpoint, self._context, "worker", _CHANNEL, CONNECT_TIMEOUT_SECONDS
+            endpoint, self._context, "worker", AGENT_CHANNEL, CONNECT_TIMEOUT_SECONDS
         )
         try:
             connection.send_message(
@@ -37,11 +35,9 @@ class SimulatedAgent:
     async def _answer_requests(self, endpoint: Endpoint, connection: Connection) -> None:
         features = np.zeros(0)
         while True:
-            match request := await connection.receive_message():
+            match request := await receive_request(connection):
                 case messages.Route(workers):
                     self.connector.set_route(endpoint, workers)
-                case messages.Rejection(reason):
-                    raise PermissionDeniedError(reason)
                 case messages.Ping(send_time):
                     connection.send_message(messages.Pong(send_time))
                 case messages.ForwardRequest(visit):
