@@ -77,7 +77,7 @@ def edit_last_entries(ledger):
     replace_last_record(ledger, entries=encode_entries(entries))
 
 
-def test_honest_ledger_passes(ledger, export_ledger):
+def test_valid_ledger_passes(ledger, export_ledger):
     report = audit_export(export_ledger())
     assert (report.head, report.fingerprinted_step_count, len(report.payouts)) == (ledger.head, 7, 1)
     assert report.entry_counts == {"applied": 18, "vetoed": 1, "skipped": 3}

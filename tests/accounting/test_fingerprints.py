@@ -43,7 +43,7 @@ def test_fingerprint_follows_its_documented_definition():
     st.sampled_from([0.0, 0.5, 0.99, 1.0]),
     st.integers(0, 2**32),
 )
-def test_honest_step_is_accepted_at_any_scale(member_count, weight_scale, update_scale, correlation, seed):
+def test_valid_step_is_accepted_at_any_scale(member_count, weight_scale, update_scale, correlation, seed):
     step = create_step(member_count, weight_scale, update_scale, correlation, seed)
     assert verify_fingerprints(FINGERPRINTER, *step) is None
 

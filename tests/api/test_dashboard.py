@@ -125,7 +125,7 @@ def test_revocation_and_sign_out_remove_all_data(cluster, clients, page):
     assert "member-000" not in page.content()
 
 
-def test_page_fits_a_phone(cluster, page):
+def test_page_fits_a_narrow_viewport(cluster, page):
     page.set_viewport_size({"width": 390, "height": 800})
     submit_token(page, cluster.admin.read_token("auditor"))
     expect(page.locator("#dashboard")).to_be_visible()

@@ -72,7 +72,7 @@ def test_unresponsive_replica_blocks_neither_writes_nor_reads(tmp_path, monkeypa
     run_with_replicas(tmp_path, run_scenario)
 
 
-def test_large_model_travels_in_bounded_frames(tmp_path, monkeypatch):
+def test_large_model_is_sent_in_bounded_frames(tmp_path, monkeypatch):
     frame_sizes = []
     send_frame = connection.Connection.send_frame
 

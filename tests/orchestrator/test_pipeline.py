@@ -152,7 +152,7 @@ def test_lost_worker_aborts_only_from_the_first_step_that_needs_it():
     assert not driver.pipeline.can_begin_step(driver.now + 10)
 
 
-def test_lost_worker_that_owes_no_result_aborts_nothing():
+def test_lost_worker_without_outstanding_results_aborts_nothing():
     driver = Driver()
     driver.send_scores(driver.send_updates(driver.start_step()), ["worker-0"])
 
@@ -188,7 +188,7 @@ def test_failed_or_inconsistent_result_aborts_the_step(name, create_message, exp
     assert expected_reason in driver.pipeline.abort_reason
 
 
-def test_step_embeds_and_obeys_events_that_were_read_before_it_began():
+def test_step_embeds_and_applies_events_that_were_read_before_it_began():
     driver = Driver()
     driver.pipeline.add_events(earlier := driver.create_events(MemberRemoved("member-2")))
     pinned, names = driver.create_events(ProfileEdited("member-0", 1, ())), WORKER_NAMES[:2]

@@ -21,6 +21,6 @@ def test_multiples_and_month_ends_are_kept():
     assert list(filter(retention.is_retained, range(50))) == [0, 20, 33, 40, 48, 49]
 
 
-def test_a_later_policy_does_not_revive_deleted_versions():
+def test_a_later_policy_does_not_restore_deleted_versions():
     periods = (RetentionPeriod(RetentionPolicy(keep_latest=1), 17), RetentionPeriod(RetentionPolicy(), 20))
     assert list(filter(Retention(periods).is_retained, range(21))) == [16, 17, 18, 19, 20]
