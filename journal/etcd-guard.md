@@ -1,0 +1,60 @@
+# Restarting etcd safely
+
+## Problem
+
+Raft assumes that a member remembers what it acknowledged. Suppose A and B acknowledge a write while C is down, A
+stops, and B returns from an older disk image. B and C then elect a leader without the write. Our commit point is
+an etcd write, so this loses a committed step. `test_rolled_back_replica_and_lagging_replica_wait_for_the_third`
+builds that state.
+
+All figures come from a shared 32-core machine with a load average of 50 to 200, and etcd 3.4.23 unless stated.
+
+## Options
+
+While the other members still commit, the answer is to discard the old member and add a new one. The options
+differ in what happens after a majority has stopped. The first two were rejected by analysis, not built.
+
+| Option | Outcome |
+| --- | --- |
+| Restart exactly a majority of the old members, the longest log included | Stuck for good if a replacement has left two voters and one of them loses its disk, although the other has all data. With five replicas, an unreachable member that still runs can form a majority without the longest log. |
+| `--force-new-cluster` on the longest log | Discards entries above the locally known commit index, and a follower's index trails acknowledged writes. The single member also accepts writes on one disk until the others join. |
+| **Write the new cluster's data directories ourselves** | Chosen. The seed's log is the longest log plus membership entries for all-new members, so it starts with a full quorum size, and a new cluster ID fences old members. |
+
+The choice gives one rule, that no member is started twice, and needs no learners. Its cost is about 370 lines that
+depend on etcd's log format. They pass the same tests on 3.4.23 and 3.5.16; other series are refused.
+
+Details that the safety argument needs:
+
+- **etcd's own join procedure is not used.** It takes the member ID from whichever peer answers first, and a lagging
+  peer would hand out the old ID. We write an empty log that names the ID.
+- **Promises are durable.** Otherwise a seed that never found a majority could later outrank the generation that
+  did commit.
+- **Reports are confirmed.** Without the second pass, reporters could rejoin the old generation one after another
+  while a paused coordinator collects their outdated reports.
+- **The removal claim never expires.** With a lease, a paused supervisor's delayed removal could leave three of five
+  members, and so a quorum of two. Others complete an abandoned claim instead.
+
+## What went wrong
+
+| Guess | Measurement | Change |
+| --- | --- | --- |
+| A snapshot every 5,000 entries keeps replay cheap. | The soak had recoveries of 31 and 48 s. Entries are cheap, but each replayed membership change is not: over 14 restarts of five replicas, etcd's CPU time per restart grew from 1.6 to 11 s. | A snapshot every 500 entries: a median of 1.6 s, without growth. |
+| Parsing the whole log in Python is fast enough. | 3.5 s for a full 64 MB segment, and the seed parses twice. | Skip records that the second-to-last snapshot covers: 0.49 s. |
+| A checksum in every value detects all database corruption. | Of 300 randomly damaged databases, 120 did not load, 53 failed a checksum, 125 were unaffected and **2 silently lacked keys**. | Among equally long logs, the seed is the one with the largest sum of key revisions. The remaining case is a documented limit. |
+| A rejoined member serves as soon as it has caught up. | Usually after 0.8 s, but at times 6 s later when it receives a snapshot. That equals etcd's timeout for publishing a member's attributes; the cause was not confirmed. | None: commits continue meanwhile. The guard allows a member 10 s. |
+| Hedging is cheap. | Found by reading, after stalls on an overloaded machine: each stalled transaction began at the shortest delay and opened about twenty TLS connections. | The delay grows with the whole client's stall. Its own gain was not isolated. |
+| A member that lags can always be replaced. | Found by reading: with one of three replicas down, it may still be the second vote. | It is stopped only while enough replicas for a recovery are reachable. |
+
+The simulation's first liveness failures were errors of its model, which kept dropping most messages after the
+faults had ended.
+
+## Evidence
+
+- 2,500 simulation seeds each for 3 and 5 replicas pass. The simulation fails, as it should, when a bare majority may
+  recover or when removals are not claimed; both are tests.
+- The soak completed 532 rounds, across these changes, on both etcd series with 3 and 5 replicas. Each round restarts
+  some replicas, three times in four with an empty, old or corrupt disk, and adds up to three faults during the
+  recovery. No acknowledged write was lost, and every round recovered unattended. In the 106 rounds after the snapshot
+  change, the first commit came a median of 4 to 7 s, and at most 12 s, after the last fault.
+- One further soak run was abandoned: it had killed the supervisor's `etcd --version` check instead of a member.
+- The soak has no partitions, which `tests/faults` covers, and it does not drop etcd's unsynchronized writes.
