@@ -29,7 +29,7 @@ function createSettlementPanel(settlement, payouts, cooperative) {
   const payoutsByMember = new Map(payouts.map((payout) => [payout.member_id, payout]));
   const rows = Object.entries(settlement.amounts).map(([memberId, cents]) => [
     memberId,
-    createPayoutBadge(payoutsByMember.get(memberId)),
+    cents > 0 || payoutsByMember.has(memberId) ? createPayoutBadge(payoutsByMember.get(memberId)) : "",
     formatAmount(cents, cooperative),
   ]);
   if (settlement.unallocated_cents > 0) {
