@@ -11,7 +11,7 @@ from guildhall.accounting.manifest import RetentionPolicy
 from guildhall.cluster.local import LocalCluster
 from guildhall.errors import ExpiredError, UnavailableError
 from guildhall.ledger.client import LedgerClient
-from guildhall.testing.preload import preload_history
+from guildhall.testing.workload.preload import preload_history
 from tests.support.cluster import create_test_spec, run_cluster, wait_for_status, wait_for_steps
 from tests.support.commands import run_guildhall
 from tests.support.replica_set import read_store_files

@@ -1,9 +1,9 @@
 """Wrong wall clocks neither stop training nor move a step to another month."""
 
 from guildhall.testing.checks.evidence import Evidence
-from guildhall.testing.driver import poll_until
-from guildhall.testing.run_directory import RunDirectory
-from guildhall.testing.workload import Fault
+from guildhall.testing.recording.driver import poll_until
+from guildhall.testing.recording.run_directory import RunDirectory
+from guildhall.testing.workload.spec import Fault
 from tests.support.scenarios import (
     ROLES,
     continue_through_faults,

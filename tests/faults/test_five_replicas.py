@@ -1,6 +1,6 @@
 """Five replicas tolerate two simultaneous faults."""
 
-from guildhall.testing.workload import Fault
+from guildhall.testing.workload.spec import Fault
 from tests.support.scenarios import (
     continue_through_faults,
     create_test_workload,

@@ -3,9 +3,9 @@
 import asyncio
 
 from guildhall.testing.checks.evidence import Evidence
-from guildhall.testing.history import read_clock
-from guildhall.testing.run_directory import RunDirectory
-from guildhall.testing.workload import Fault
+from guildhall.testing.recording.history import read_clock
+from guildhall.testing.recording.run_directory import RunDirectory
+from guildhall.testing.workload.spec import Fault
 from tests.support.scenarios import (
     MIN_FAULT_SECONDS,
     ROLES,

@@ -1,6 +1,6 @@
 """Training resumes unattended after every process of a role fails at once."""
 
-from guildhall.testing.workload import Fault
+from guildhall.testing.workload.spec import Fault
 from tests.support.scenarios import ROLES, create_test_workload, resume_after_faults, run_verified_scenario
 
 

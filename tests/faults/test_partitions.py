@@ -2,7 +2,7 @@
 
 import pytest
 
-from guildhall.testing.workload import Fault
+from guildhall.testing.workload.spec import Fault
 from tests.support.scenarios import (
     ROLES,
     continue_through_faults,

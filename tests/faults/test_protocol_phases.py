@@ -6,11 +6,11 @@ import pytest
 
 from guildhall.accounting.entries import Reason, Status
 from guildhall.testing.checks.evidence import Evidence
-from guildhall.testing.cooperative import create_members
-from guildhall.testing.driver import poll_until
 from guildhall.testing.faults.hooks import Breakpoint
-from guildhall.testing.run_directory import RunDirectory
-from guildhall.testing.workload import Cohort, Fault, Stragglers
+from guildhall.testing.recording.driver import poll_until
+from guildhall.testing.recording.run_directory import RunDirectory
+from guildhall.testing.workload.cooperative import create_members
+from guildhall.testing.workload.spec import Cohort, Fault, Stragglers
 from tests.support.scenarios import (
     MIN_FAULT_SECONDS,
     REVENUE_CENTS,

@@ -6,8 +6,8 @@ import contextlib
 import pytest
 
 from guildhall.testing.checks.evidence import Evidence
-from guildhall.testing.run_directory import RunDirectory
-from guildhall.testing.workload import Fault
+from guildhall.testing.recording.run_directory import RunDirectory
+from guildhall.testing.workload.spec import Fault
 from tests.support.scenarios import REVENUE_CENTS, create_test_workload, run_verified_scenario
 
 # Several times as long as the replicas need to restart and hold an election.

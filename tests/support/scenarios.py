@@ -4,13 +4,13 @@ import asyncio
 
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.schemas import Step
-from guildhall.testing.driver import poll_until
-from guildhall.testing.history import Request
-from guildhall.testing.report import print_report
-from guildhall.testing.run_directory import RunDirectory
-from guildhall.testing.runner import record_local_run
-from guildhall.testing.verification import verify_run
-from guildhall.testing.workload import Cohort, RuleMix, Service, Traffic, Workload
+from guildhall.testing.recording.driver import poll_until
+from guildhall.testing.recording.history import Request
+from guildhall.testing.recording.run_directory import RunDirectory
+from guildhall.testing.recording.runner import record_local_run
+from guildhall.testing.results.report import print_report
+from guildhall.testing.results.verification import verify_run
+from guildhall.testing.workload.spec import Cohort, RuleMix, Service, Traffic, Workload
 
 # Above 2**53, so that floating-point arithmetic anywhere in a settlement gives a wrong sum.
 REVENUE_CENTS = 2**53 + 12_345

@@ -22,7 +22,7 @@ from guildhall.testing.checks.evidence import Evidence
 from guildhall.testing.checks.ledger import ExportedLedger
 from guildhall.testing.checks.recomputation import create_step_inputs, list_recorded_entries, recompute_steps
 from guildhall.testing.checks.reference_entries import compute_update
-from guildhall.testing.verification import find_violations
+from guildhall.testing.results.verification import find_violations
 
 
 class TamperedRun:

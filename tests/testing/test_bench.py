@@ -11,7 +11,7 @@ import pytest
 
 from guildhall.cluster.local import LocalCluster
 from guildhall.config import write_config
-from guildhall.testing.workload import Cohort, MonthClose, Service, Stragglers
+from guildhall.testing.workload.spec import Cohort, MonthClose, Service, Stragglers
 from tests.support.commands import GUILDHALL_COMMAND, run_guildhall
 from tests.support.scenarios import create_test_workload
 

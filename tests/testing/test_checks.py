@@ -12,11 +12,11 @@ from guildhall.accounting.weights import Checkpoint, decode_checkpoint, encode_c
 from guildhall.schemas import ProfileReceipt
 from guildhall.testing.checks.evidence import Evidence
 from guildhall.testing.checks.progress import Participation, find_learning_shortfalls
-from guildhall.testing.history import FaultRecord, Request
-from guildhall.testing.run_directory import RunDirectory
-from guildhall.testing.runner import record_local_run
-from guildhall.testing.verification import HISTORY_CHECKS
-from guildhall.testing.workload import RuleMix, Stragglers, Traffic
+from guildhall.testing.recording.history import FaultRecord, Request
+from guildhall.testing.recording.run_directory import RunDirectory
+from guildhall.testing.recording.runner import record_local_run
+from guildhall.testing.results.verification import HISTORY_CHECKS
+from guildhall.testing.workload.spec import RuleMix, Stragglers, Traffic
 from tests.support.scenarios import REVENUE_CENTS, create_test_workload
 from tests.support.tampering import TamperedRun
 

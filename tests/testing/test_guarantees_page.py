@@ -1,7 +1,7 @@
 import re
 from pathlib import Path
 
-from guildhall.testing.verification import HISTORY_CHECKS
+from guildhall.testing.results.verification import HISTORY_CHECKS
 
 TEST_DIRECTORY = Path(__file__).parents[1]
 

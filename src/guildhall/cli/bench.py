@@ -19,11 +19,11 @@ from guildhall.cluster.layout import create_output_directory
 from guildhall.cluster.local import LocalCluster
 from guildhall.config import load_config, write_config
 from guildhall.errors import InvalidInputError
-from guildhall.testing.cooperative import create_cluster_spec
-from guildhall.testing.launch import start_workload_processes
-from guildhall.testing.run_directory import RunDirectory
-from guildhall.testing.runner import record_deployment_run, record_local_run
-from guildhall.testing.workload import WORKLOAD_FILE, Workload
+from guildhall.testing.recording.run_directory import RunDirectory
+from guildhall.testing.recording.runner import record_deployment_run, record_local_run
+from guildhall.testing.workload.cooperative import create_cluster_spec
+from guildhall.testing.workload.launch import start_workload_processes
+from guildhall.testing.workload.spec import WORKLOAD_FILE, Workload
 
 app = typer.Typer(add_completion=False)
 
@@ -108,8 +108,8 @@ def start_host(host_directory: Path) -> None:
 def verify_recorded_run(output_directory: Path) -> None:
     """Verify a recorded run again, for example after adding externally injected faults to faults.jsonl."""
     # Imported here, so that the other commands start without PyTorch.
-    from guildhall.testing.report import print_report
-    from guildhall.testing.verification import verify_run
+    from guildhall.testing.results.report import print_report
+    from guildhall.testing.results.verification import verify_run
 
     report = verify_run(RunDirectory(output_directory))
     print_report(report)

@@ -15,9 +15,9 @@ from guildhall.accounting.export_format import read_export
 from guildhall.accounting.settlement import Settlement
 from guildhall.config import load_config
 from guildhall.testing.checks.ledger import ExportedLedger
-from guildhall.testing.history import FaultRecord, Operation, OperationKind, read_json_lines
-from guildhall.testing.run_directory import RunDirectory, TimedInterval
-from guildhall.testing.workload import Workload
+from guildhall.testing.recording.history import FaultRecord, Operation, OperationKind, read_json_lines
+from guildhall.testing.recording.run_directory import RunDirectory, TimedInterval
+from guildhall.testing.workload.spec import Workload
 
 T = TypeVar("T")
 Times = NDArray[np.float64]

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.events import MemberAdmitted
 from guildhall.testing.checks.evidence import Evidence
-from guildhall.testing.stragglers import StragglerSchedule
+from guildhall.testing.workload.stragglers import StragglerSchedule
 
 HEALTHY_AFTER_SECONDS = 5.0
 MIN_MEMBER_FRACTION = 0.99

@@ -31,7 +31,7 @@ from guildhall.testing.checks.reference_entries import (
     recompute_entries,
 )
 from guildhall.testing.checks.reference_model import Vector64, get_reference_model
-from guildhall.testing.cooperative import create_members
+from guildhall.testing.workload.cooperative import create_members
 
 ENTRIES_PER_CHUNK = 6
 FLOAT32_UNIT_ROUNDOFF = 2.0**-24

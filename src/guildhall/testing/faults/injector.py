@@ -19,12 +19,12 @@ from guildhall.schemas import ClusterStatus
 from guildhall.testing.faults import disks, processes
 from guildhall.testing.faults.hooks import Breakpoint, SyncJournal, open_hook_state
 from guildhall.testing.faults.network import Partition, ProxyNetwork
-from guildhall.testing.history import FaultRecord, read_clock, sleep_until
-from guildhall.testing.launch import start_workload_processes
-from guildhall.testing.resources import list_processes_by_role
-from guildhall.testing.session import RECOVERY_TIMEOUT_SECONDS, RecordingSession
-from guildhall.testing.traffic import STATUS_REQUEST
-from guildhall.testing.workload import Fault
+from guildhall.testing.recording.history import FaultRecord, read_clock, sleep_until
+from guildhall.testing.recording.resources import list_processes_by_role
+from guildhall.testing.recording.session import RECOVERY_TIMEOUT_SECONDS, RecordingSession
+from guildhall.testing.recording.traffic import STATUS_REQUEST
+from guildhall.testing.workload.launch import start_workload_processes
+from guildhall.testing.workload.spec import Fault
 
 Effects = dict[str, int]
 

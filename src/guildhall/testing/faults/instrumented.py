@@ -18,7 +18,7 @@ from guildhall.testing.faults.hooks import (
     install_clock_hook,
     register_process,
 )
-from guildhall.testing.launch import get_host_directory
+from guildhall.testing.workload.launch import get_host_directory
 
 
 def add_breakpoints(

@@ -12,9 +12,9 @@ from guildhall.testing.checks import profiles, reads, settlements, steps
 from guildhall.testing.checks.evidence import Evidence
 from guildhall.testing.checks.progress import Participation, find_learning_shortfalls
 from guildhall.testing.checks.recomputation import RecomputationResult, choose_steps, recompute_steps
-from guildhall.testing.measurements import measure_run
-from guildhall.testing.report import Findings, Report
-from guildhall.testing.run_directory import RunDirectory
+from guildhall.testing.recording.run_directory import RunDirectory
+from guildhall.testing.results.measurements import measure_run
+from guildhall.testing.results.report import Findings, Report
 
 HISTORY_CHECKS = (*steps.CHECKS, *reads.CHECKS, *profiles.CHECKS, *settlements.CHECKS)
 

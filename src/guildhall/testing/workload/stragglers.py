@@ -6,7 +6,7 @@ Agents on any host and the checker evaluate it separately and agree, with no com
 import functools
 import math
 
-from guildhall.testing.workload import Workload
+from guildhall.testing.workload.spec import Workload
 
 ABSENT = math.inf
 

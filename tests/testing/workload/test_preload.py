@@ -7,7 +7,7 @@ from guildhall.ledger.maintenance.initialize import initialize_replica
 from guildhall.ledger.replica.payloads import PayloadVerifier
 from guildhall.ledger.store.state import advance_state
 from guildhall.ledger.store.step_store import StepStore
-from guildhall.testing.preload import preload_history
+from guildhall.testing.workload.preload import preload_history
 from tests.support.replica_chain import VALIDATION_SET, Chain
 from tests.support.replica_set import read_store_files
 

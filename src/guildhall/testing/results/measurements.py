@@ -10,7 +10,7 @@ from guildhall.schemas import ProfileReceipt
 from guildhall.testing.checks.evidence import Evidence, Times
 from guildhall.testing.checks.profiles import find_last_step_below_version
 from guildhall.testing.checks.progress import HEALTHY_AFTER_SECONDS
-from guildhall.testing.history import FaultRecord, Operation
+from guildhall.testing.recording.history import FaultRecord, Operation
 
 
 class FaultImpact(Struct, frozen=True, kw_only=True):

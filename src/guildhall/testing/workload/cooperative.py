@@ -8,7 +8,7 @@ from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxUpdateNorm, 
 from guildhall.cluster.spec import ClusterSpec, MemberSpec, SkillSpec, SyntheticProbe, SyntheticValidation
 from guildhall.config import SyntheticSource
 from guildhall.data.synthetic import SYNTHETIC_TASKS
-from guildhall.testing.workload import Cohort, RuleMix, RuleType, Workload
+from guildhall.testing.workload.spec import Cohort, RuleMix, RuleType, Workload
 
 
 def create_cluster_spec(workload: Workload) -> ClusterSpec:

@@ -9,9 +9,9 @@ from rich.console import Console
 from rich.table import Table
 
 from guildhall.testing.checks.recomputation import RecomputationResult
-from guildhall.testing.measurements import Measurements
-from guildhall.testing.resources import ResourceUsage
-from guildhall.testing.workload import Workload
+from guildhall.testing.recording.resources import ResourceUsage
+from guildhall.testing.results.measurements import Measurements
+from guildhall.testing.workload.spec import Workload
 
 # Descriptions by the name of the check that produced them.
 Findings = dict[str, list[str]]

@@ -9,10 +9,10 @@ from msgspec.structs import replace
 from guildhall.agent.main import run_agent
 from guildhall.config import AgentConfig, load_config
 from guildhall.testing.faults.hooks import Breakpoint, HookState, install_clock_hook, register_process
-from guildhall.testing.history import read_clock
-from guildhall.testing.launch import get_host_directory
-from guildhall.testing.stragglers import ABSENT, StragglerSchedule
-from guildhall.testing.workload import WORKLOAD_FILE, Workload
+from guildhall.testing.recording.history import read_clock
+from guildhall.testing.workload.launch import get_host_directory
+from guildhall.testing.workload.spec import WORKLOAD_FILE, Workload
+from guildhall.testing.workload.stragglers import ABSENT, StragglerSchedule
 from guildhall.transport.agent_messages import BackwardReply
 from guildhall.transport.step_messages import Message
 

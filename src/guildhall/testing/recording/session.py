@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from guildhall.accounting.records import compute_sha256
 from guildhall.cluster.admin import AdminDirectory
 from guildhall.errors import UnavailableError
-from guildhall.testing.history import NULL, Operation, OperationKind, Request, read_clock
+from guildhall.testing.recording.history import NULL, Operation, OperationKind, Request, read_clock
 
 T = TypeVar("T")
 

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from guildhall.cluster.host import Host
 from guildhall.config import load_config
-from guildhall.testing.workload import WORKLOAD_FILE, Workload
+from guildhall.testing.workload.spec import WORKLOAD_FILE, Workload
 
 HOST_DIRECTORY_VARIABLE = "GUILDHALL_BENCH_HOST_DIRECTORY"
 
@@ -17,7 +17,7 @@ def start_workload_processes(host: Host, names: Iterable[str] | None = None) -> 
     os.environ[HOST_DIRECTORY_VARIABLE] = str(host.directory)
     return host.start_processes(
         names,
-        run_agent="guildhall.testing.workload_agent:run_workload_agent",
+        run_agent="guildhall.testing.workload.agent:run_workload_agent",
         main_module="guildhall.testing.faults.instrumented" if workload.faults else "guildhall",
     )
 

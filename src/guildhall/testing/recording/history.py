@@ -11,7 +11,7 @@ import msgspec
 from msgspec import Raw, Struct
 
 from guildhall.errors import InvalidInputError
-from guildhall.testing.workload import ReadKind
+from guildhall.testing.workload.spec import ReadKind
 
 T = TypeVar("T")
 OperationKind = (

@@ -14,15 +14,15 @@ from guildhall.cluster.local import LocalCluster
 from guildhall.config import write_config
 from guildhall.exception_groups import raise_first_error
 from guildhall.schemas import BalanceTable
-from guildhall.testing.cooperative import create_cluster_spec
-from guildhall.testing.driver import Driver, Scenario, run_schedule
 from guildhall.testing.faults.injector import FaultInjector
 from guildhall.testing.faults.network import ProxyNetwork, move_listeners
-from guildhall.testing.history import Request, write_json_lines
-from guildhall.testing.preload import preload_history
-from guildhall.testing.run_directory import RunDirectory
-from guildhall.testing.session import RecordingSession
-from guildhall.testing.workload import WORKLOAD_FILE, Workload
+from guildhall.testing.recording.driver import Driver, Scenario, run_schedule
+from guildhall.testing.recording.history import Request, write_json_lines
+from guildhall.testing.recording.run_directory import RunDirectory
+from guildhall.testing.recording.session import RecordingSession
+from guildhall.testing.workload.cooperative import create_cluster_spec
+from guildhall.testing.workload.preload import preload_history
+from guildhall.testing.workload.spec import WORKLOAD_FILE, Workload
 
 logger = logging.getLogger(__name__)
 

@@ -8,10 +8,10 @@ from collections.abc import Callable, Coroutine, Iterator
 from guildhall import schemas
 from guildhall.accounting.profiles import MaxUpdateNorm, Profile
 from guildhall.accounting.settlement import Settlement
-from guildhall.testing.cooperative import draw_rules
-from guildhall.testing.history import Request, encode_body, read_clock, sleep_until
-from guildhall.testing.session import ENTRY_PAGE_SIZE, RecordingSession
-from guildhall.testing.workload import Cohort, ReadKind, Workload
+from guildhall.testing.recording.history import Request, encode_body, read_clock, sleep_until
+from guildhall.testing.recording.session import ENTRY_PAGE_SIZE, RecordingSession
+from guildhall.testing.workload.cooperative import draw_rules
+from guildhall.testing.workload.spec import Cohort, ReadKind, Workload
 
 STATUS_REQUEST = Request("status", "auditor")
 STATUS_INTERVAL_SECONDS = 0.05

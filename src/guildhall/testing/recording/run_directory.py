@@ -5,8 +5,8 @@ from typing import Literal
 
 from msgspec import Struct
 
-from guildhall.testing.resources import ResourceUsage
-from guildhall.testing.workload import WORKLOAD_FILE
+from guildhall.testing.recording.resources import ResourceUsage
+from guildhall.testing.workload.spec import WORKLOAD_FILE
 
 
 class TimedInterval(Struct, frozen=True, kw_only=True):

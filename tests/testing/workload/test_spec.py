@@ -1,17 +1,17 @@
 """Workload files, the cooperative that they describe, and the straggler schedule."""
 
 from collections import Counter
-from pathlib import Path
 
 import pytest
 
 from guildhall.config import load_config, write_config
 from guildhall.errors import InvalidInputError
-from guildhall.testing.cooperative import create_cluster_spec
-from guildhall.testing.stragglers import ABSENT, StragglerSchedule
-from guildhall.testing.workload import Workload
+from guildhall.testing.workload.cooperative import create_cluster_spec
+from guildhall.testing.workload.spec import Workload
+from guildhall.testing.workload.stragglers import ABSENT, StragglerSchedule
+from tests.support.docs import REPOSITORY_DIRECTORY
 
-WORKLOAD_FILES = sorted((Path(__file__).parents[2] / "workloads").glob("*.toml"))
+WORKLOAD_FILES = sorted((REPOSITORY_DIRECTORY / "workloads").glob("*.toml"))
 
 
 def test_defaults_are_the_reference_workload():

@@ -8,12 +8,12 @@ from typing import TypeVar
 from guildhall import schemas
 from guildhall.errors import UnavailableError
 from guildhall.testing.faults.injector import FaultInjector
-from guildhall.testing.history import Request, read_clock, sleep_until
-from guildhall.testing.resources import ResourceMeter, ResourceUsage
-from guildhall.testing.run_directory import TimedInterval
-from guildhall.testing.session import RECOVERY_TIMEOUT_SECONDS, RecordingSession
-from guildhall.testing.traffic import STATUS_REQUEST, TrafficGenerator
-from guildhall.testing.workload import Cohort, Workload
+from guildhall.testing.recording.history import Request, read_clock, sleep_until
+from guildhall.testing.recording.resources import ResourceMeter, ResourceUsage
+from guildhall.testing.recording.run_directory import TimedInterval
+from guildhall.testing.recording.session import RECOVERY_TIMEOUT_SECONDS, RecordingSession
+from guildhall.testing.recording.traffic import STATUS_REQUEST, TrafficGenerator
+from guildhall.testing.workload.spec import Cohort, Workload
 
 T = TypeVar("T")
 Scenario = Callable[["Driver"], Coroutine[None, None, None]]

@@ -1,0 +1,1 @@
+"""Runs a workload's clients against a cluster, and records what they observe."""

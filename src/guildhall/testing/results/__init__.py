@@ -1,0 +1,1 @@
+"""Turns a recorded run into measurements, violations and a report, offline."""

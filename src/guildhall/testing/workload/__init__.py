@@ -1,0 +1,1 @@
+"""A workload file, and the cooperative, agents and processes that it describes."""
