@@ -2,8 +2,6 @@
 
 import asyncio
 
-from msgspec.structs import replace
-
 from guildhall.config import LedgerConfig
 from guildhall.errors import InvalidInputError
 from guildhall.exception_groups import raise_first_error
@@ -29,8 +27,7 @@ def run_ledger(config: LedgerConfig) -> None:
 
 async def _serve_ledger(config: LedgerConfig, port: int) -> None:
     supervisor = EtcdSupervisor(config)
-    others = tuple(replica for replica in config.topology.replicas if replica.name != config.name)
-    peers = ReplicaClient(replace(config.topology, replicas=others), config.tls)
+    peers = ReplicaClient(config.topology.exclude_replica(config.name), config.tls)
     async with LedgerClient(config.topology, config.tls) as ledger, peers:
         server = ReplicaServer(config, ledger.metadata, peers, lambda: supervisor.pause_reason)
         with raise_first_error():

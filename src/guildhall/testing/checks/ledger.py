@@ -66,9 +66,8 @@ class ExportedLedger:
 
     def get_policy(self, step: int) -> TrainingPolicy:
         changes = self.select_changes(events.PolicyChanged)
-        return [self.creation.policy, *(change.policy for pinned, change in changes if pinned.step <= step)][
-            -1
-        ]
+        policies = [change.policy for pinned, change in changes if pinned.step <= step]
+        return policies[-1] if policies else self.creation.policy
 
     def get_month(self, step: int) -> str:
         return [month.month for month in self.months if month.start_step <= step][-1]

@@ -17,7 +17,7 @@ def discard_unsynced_writes(
     synced_sizes is by inode. etcd's files are exempt, because its fsync calls are not recorded.
     """
     lost_byte_count = 0
-    for path in _list_files(directory):
+    for path in list_files(directory):
         status = path.stat()
         synced_size = synced_sizes.get(status.st_ino, 0)
         is_etcd_file = path.relative_to(directory).as_posix().startswith("etcd/member-")
@@ -31,7 +31,7 @@ def discard_unsynced_writes(
 def corrupt_files(directory: Path, generator: random.Random) -> int:
     """Invert random bytes of every file, outside its preallocated tail, and return the number of bytes."""
     corrupted_byte_count = 0
-    for path in _list_files(directory):
+    for path in list_files(directory):
         with path.open("r+b") as file:
             content = file.read().rstrip(b"\0")
             for offset in generator.sample(range(len(content)), min(len(content), CORRUPTED_BYTES_PER_FILE)):
@@ -42,12 +42,12 @@ def corrupt_files(directory: Path, generator: random.Random) -> int:
 def replace_directory(directory: Path, replacement: Path) -> int:
     """Move replacement to directory, and return the number of files that only directory had."""
     lost_paths = [
-        path for path in _list_files(directory) if not (replacement / path.relative_to(directory)).exists()
+        path for path in list_files(directory) if not (replacement / path.relative_to(directory)).exists()
     ]
     shutil.rmtree(directory)
     replacement.rename(directory)
     return len(lost_paths)
 
 
-def _list_files(directory: Path) -> list[Path]:
+def list_files(directory: Path) -> list[Path]:
     return sorted(path for path in directory.rglob("*") if path.is_file())

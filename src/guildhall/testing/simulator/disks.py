@@ -7,6 +7,7 @@ from pathlib import Path
 from guildhall.accounting.records import StepPayload, compute_sha256, decode_record
 from guildhall.ledger.store.layout import get_segment_index, get_segment_versions, list_blob_kinds
 from guildhall.ledger.store.step_store import StepStore
+from guildhall.testing.faults.disks import list_files
 
 
 class Disk:
@@ -34,7 +35,7 @@ class Disk:
         )
 
     def save_backup(self) -> None:
-        self._backup = {path: path.read_bytes() for path in self._list_files()}
+        self._backup = {path: path.read_bytes() for path in list_files(self.directory)}
 
     def restore_backup(self) -> None:
         self.erase_files()
@@ -48,11 +49,8 @@ class Disk:
 
     def corrupt_files(self, generator: random.Random) -> None:
         """Flip a bit in, or truncate, about a third of the files."""
-        for path in self._list_files():
+        for path in list_files(self.directory):
             if (data := bytearray(path.read_bytes())) and generator.random() < 1 / 3:
                 offset = generator.randrange(len(data))
                 data[offset] ^= 1
                 path.write_bytes(generator.choice((data, data[:offset])))
-
-    def _list_files(self) -> list[Path]:
-        return sorted(path for path in self.directory.rglob("*") if path.is_file())
