@@ -21,12 +21,13 @@ from guildhall.ledger.etcd.generations import split_cluster_id
 from guildhall.ledger.etcd.supervisor import EtcdSupervisor
 from guildhall.ledger.transactions import Get, Put, ValueCondition
 from guildhall.runtime import configure_process, exit_with_parent, run_until_signal
+from guildhall.testing.faults.processes import send_signal
 from guildhall.transport.tls import create_tls_context
 from tests.support.certificates import CertificateFactory
+from tests.support.docs import REPOSITORY_DIRECTORY
 from tests.support.waiting import wait_until, wait_until_async
 
 COUNTER_KEY = "counter"
-REPOSITORY_ROOT = Path(__file__).parents[2]
 
 
 def create_replica_endpoint(name):
@@ -88,15 +89,13 @@ class EtcdCluster:
             with config_path.with_suffix(".log").open("ab") as log:
                 self._log_offsets[index] = log.tell()
                 command = [sys.executable, "-m", __name__, config_path]
-                self.processes[index] = psutil.Popen(command, stderr=log, cwd=REPOSITORY_ROOT)
+                self.processes[index] = psutil.Popen(command, stderr=log, cwd=REPOSITORY_DIRECTORY)
 
     def signal_replica(self, index, signal_number):
         """Signal the supervisor and its etcd process, and return them."""
         self.processes[index].suspend()
         processes = [*self.processes[index].children(), self.processes[index]]
-        for process in processes:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                process.send_signal(signal_number)
+        send_signal(processes, signal_number)
         return processes
 
     def kill_replicas(self, *indexes):

@@ -13,7 +13,7 @@ import google_crc32c
 import msgspec
 
 from guildhall.config import ReplicaEndpoint
-from guildhall.durable_files import create_directory, write_file_atomically
+from guildhall.durable_files import PRIVATE_FILE_MODE, create_directory, write_file_atomically
 from guildhall.errors import IntegrityError
 from guildhall.ledger.etcd.bootstrap import Bootstrap
 from guildhall.ledger.etcd.checksums import append_checksum
@@ -119,7 +119,9 @@ def write_log(member_directory: Path, log: RaftLog) -> None:
     for directory in (*reversed(SNAPSHOT_PATH.parents), SNAPSHOT_PATH):
         create_directory(member_directory / directory, 0o700)
     for path in log.snapshot_files:
-        write_file_atomically(member_directory / SNAPSHOT_PATH / path.name, path.read_bytes(), 0o600)
+        write_file_atomically(
+            member_directory / SNAPSHOT_PATH / path.name, path.read_bytes(), PRIVATE_FILE_MODE
+        )
     write_records(member_directory / WAL_PATH, _encode_records(log))
 
 
