@@ -16,7 +16,7 @@ from guildhall.cli.options import JsonOption, print_json
 from guildhall.cli.roles import create_role_app
 from guildhall.config import LedgerConfig, TlsConfig, Topology, load_config
 from guildhall.ledger.client import LedgerClient
-from guildhall.ledger.data_directory import move_data_aside
+from guildhall.ledger.data_directory import archive_ledger_data
 from guildhall.ledger.maintenance.backup import create_backup
 from guildhall.ledger.maintenance.restore import restore_replica
 from guildhall.ledger.replica_client import ReplicaClient
@@ -55,7 +55,7 @@ def show_status(config_file: AccessConfigOption, as_json: JsonOption = False) ->
 def replace_replica(config_file: ReplicaConfigOption) -> None:
     """Move a stopped replica's data aside, so that its next start copies everything from the others."""
     config = load_config(config_file, LedgerConfig)
-    if destination := move_data_aside(config.data_directory):
+    if destination := archive_ledger_data(config.data_directory):
         typer.echo(f"Moved the old data to {destination}. Delete it once the replica has caught up.")
     typer.echo(f"{config.name} is empty. Start it with: guildhall ledger run --config {config_file}")
 

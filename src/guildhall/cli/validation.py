@@ -10,7 +10,7 @@ from guildhall.cli.options import YesOption
 from guildhall.client import Client
 from guildhall.data.batch import decode_batch
 from guildhall.data.examples import read_examples
-from guildhall.durable_files import write_file_atomically
+from guildhall.durable_files import PRIVATE_FILE_MODE, write_file_atomically
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, help="Replace or download the validation set.")
 
@@ -42,5 +42,5 @@ def download_validation_set(
 ) -> None:
     """Write the current validation set, tokenized, as a safetensors file."""
     data = client.download_validation_set()
-    write_file_atomically(output_file, data, mode=0o600)
+    write_file_atomically(output_file, data, PRIVATE_FILE_MODE)
     print(f"Wrote {len(decode_batch(data)):,} samples to {output_file}.")

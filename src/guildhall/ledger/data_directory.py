@@ -38,7 +38,7 @@ def check_no_ledger_data(data_directory: Path) -> None:
         )
 
 
-def move_data_aside(data_directory: Path) -> Path | None:
+def archive_ledger_data(data_directory: Path) -> Path | None:
     """Move the stopped replica's data to a new subdirectory, and return that; None if there is no data.
 
     The destination is inside data_directory, which may be a mount point.
