@@ -30,7 +30,6 @@ ROLES = {"agent", "api", "ledger.replica", "orchestrator", "worker"}
 EXEMPT_IMPORTS = {
     # The launcher loads the model before it forks the agents.
     ("cluster.launcher", "agent.main.preload_agent"),
-    ("member.enrollment", "cluster.layout.create_output_directory"),
 }
 
 

@@ -52,6 +52,10 @@ def configure_process(name: str) -> None:
     logging.basicConfig(level=logging.WARNING, handlers=[handler], force=True)
     logging.getLogger("guildhall").setLevel(logging.INFO)
     logging.captureWarnings(True)
+    raise_descriptor_limit()
+
+
+def raise_descriptor_limit() -> None:
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 

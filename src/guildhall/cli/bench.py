@@ -15,10 +15,10 @@ from guildhall.accounting.manifest import ScoringMethod
 from guildhall.cluster.admin import ADMIN_DIRECTORY, AdminDirectory
 from guildhall.cluster.host import Host
 from guildhall.cluster.inventory import Inventory
-from guildhall.cluster.layout import create_output_directory
 from guildhall.cluster.local import LocalCluster
 from guildhall.config import load_config, write_config
 from guildhall.errors import InvalidInputError
+from guildhall.output_directory import create_output_directory
 from guildhall.testing.recording.run_directory import RunDirectory
 from guildhall.testing.recording.runner import record_deployment_run, record_local_run
 from guildhall.testing.workload.cooperative import create_cluster_spec

@@ -11,12 +11,13 @@ from guildhall.cluster.credentials import DeploymentCredentials, create_credenti
 from guildhall.cluster.genesis import create_genesis
 from guildhall.cluster.host_writer import HostWriter
 from guildhall.cluster.inventory import Inventory
-from guildhall.cluster.layout import Role, create_output_directory
+from guildhall.cluster.layout import Role
 from guildhall.cluster.placement import Placement, place_processes
 from guildhall.cluster.seeding import Genesis
 from guildhall.cluster.spec import CooperativeSpec
 from guildhall.config import ServiceConfig, TlsConfig, write_config
 from guildhall.errors import InvalidInputError
+from guildhall.output_directory import create_output_directory
 from guildhall.transport.certificates import Authority, write_secret
 
 

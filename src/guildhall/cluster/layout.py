@@ -1,13 +1,10 @@
 """The files of a host directory. Paths inside it are relative, so it can be copied or moved."""
 
-import contextlib
-import shutil
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Literal
 
 from guildhall.config import Settings, load_config
-from guildhall.errors import ConflictError, NotFoundError
+from guildhall.errors import NotFoundError
 
 Role = Literal["ledger", "orchestrator", "worker", "api", "agent"]
 
@@ -58,20 +55,3 @@ class HostLayout:
 
     def get_pid_path(self, name: str) -> Path:
         return self.run_directory / f"{name}.pid"
-
-
-@contextlib.contextmanager
-def create_output_directory(directory: Path) -> Iterator[None]:
-    """Create directory, which must be absent or empty, and empty it again if the block raises."""
-    directory.mkdir(parents=True, exist_ok=True)
-    if any(directory.iterdir()):
-        raise ConflictError(f"directory={directory} is not empty")
-    try:
-        yield
-    except BaseException:
-        for path in directory.iterdir():
-            if path.is_dir():
-                shutil.rmtree(path)
-            else:
-                path.unlink()
-        raise

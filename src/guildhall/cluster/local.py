@@ -13,12 +13,13 @@ from guildhall.client import Client
 from guildhall.cluster.admin import ADMIN_DIRECTORY, AdminDirectory
 from guildhall.cluster.host import DEFAULT_AGENT_ENTRY_POINT, Host, ProcessStatus
 from guildhall.cluster.inventory import HostSpec, Inventory
-from guildhall.cluster.layout import Role, create_output_directory
+from guildhall.cluster.layout import Role
 from guildhall.cluster.placement import count_ports, place_processes
 from guildhall.cluster.ports import allocate_ports
 from guildhall.cluster.spec import ClusterSpec
 from guildhall.config import ServiceConfig
 from guildhall.errors import GuildhallError, UnavailableError
+from guildhall.output_directory import create_output_directory
 
 LOOPBACK_ADDRESS = "127.0.0.1"
 MAX_STORAGE_BYTES = 10**10

@@ -5,7 +5,6 @@ from pathlib import Path
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.client import Client
-from guildhall.cluster.layout import create_output_directory
 from guildhall.config import AgentConfig, FileSource, TlsConfig, load_config, write_config
 from guildhall.durable_files import PRIVATE_FILE_MODE, write_file_atomically
 from guildhall.errors import InvalidInputError, PermissionDeniedError
@@ -15,6 +14,7 @@ from guildhall.member.credentials import (
     replace_credentials,
     require_writable_credentials,
 )
+from guildhall.output_directory import create_output_directory
 from guildhall.transport.certificates import create_key_and_request
 
 CONFIG_FILE = Path("agent.toml")

@@ -6,7 +6,6 @@ A partition holds bytes until it heals, as TCP retransmission does, so peers see
 import asyncio
 import contextlib
 import functools
-import resource
 import time
 from collections.abc import AsyncIterator, Iterator, Sequence
 from dataclasses import dataclass, field
@@ -17,6 +16,7 @@ from msgspec.structs import replace
 from guildhall.cluster.local import LOOPBACK_ADDRESS, LocalCluster
 from guildhall.cluster.placement import PORT_NAMES
 from guildhall.cluster.spec import ClusterSpec
+from guildhall.runtime import raise_descriptor_limit
 from guildhall.testing.faults.sockets import find_socket_inode, list_socket_inodes
 
 LISTEN_ADDRESS = "127.0.0.2"
@@ -75,8 +75,7 @@ class ProxyNetwork:
 
     @contextlib.asynccontextmanager
     async def serve_proxies(self) -> AsyncIterator[None]:
-        _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
-        resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
+        raise_descriptor_limit()
         with contextlib.ExitStack() as servers:
             for name, port in self._list_ports():
                 relay = functools.partial(self._relay_connection, name, port)
