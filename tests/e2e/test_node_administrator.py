@@ -14,6 +14,7 @@ from guildhall.member.enrollment import enroll_node
 from guildhall.member.preflight import run_preflight
 from guildhall.transport import connection
 from guildhall.transport.certificates import Authority, create_key_and_request
+from tests.support.certificates import save_tls_config
 from tests.support.cluster import run_cluster, wait_for_status, wait_for_steps
 from tests.support.members import (
     create_member_runner,
@@ -135,7 +136,7 @@ def test_agent_with_another_members_identity_is_refused(cluster, tmp_path, is_au
     credentials = authority.issue_agent_certificate("member-000", RUNNING_NODE)
     config = replace(
         config,
-        tls=credentials.save_tls_config(tmp_path, "node", config.tls.ca_file),
+        tls=save_tls_config(credentials, tmp_path, "node", config.tls.ca_file),
         data=write_risk_examples(tmp_path / "data.csv", 50),
         data_directory=tmp_path / "index",
     )

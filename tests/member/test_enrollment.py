@@ -10,6 +10,7 @@ from guildhall.member.enrollment import enroll_node, renew_node
 from guildhall.schemas import TokenInfo
 from guildhall.transport.certificates import Authority
 from guildhall.transport.tls import create_tls_context
+from tests.support.certificates import save_tls_config
 
 
 def test_private_key_stays_on_the_node(client, config):
@@ -62,7 +63,7 @@ def test_failed_renewal_preserves_the_credentials(client, config):
 
 def test_renewal_replaces_separate_key_and_certificate_files(client, config, tmp_path):
     credentials = Authority.create("agents").issue_agent_certificate("clinic", "first")
-    tls = credentials.save_tls_config(tmp_path, "first", config.tls.ca_file)
+    tls = save_tls_config(credentials, tmp_path, "first", config.tls.ca_file)
     renewed = renew_node(client, replace(config, tls=tls))
     assert read_identity(tls.certificate_file).serial == renewed.serial != credentials.serial
     assert "PRIVATE KEY" not in tls.certificate_file.read_text()

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from guildhall.config import TlsConfig
-from guildhall.transport.certificates import Authority
+from guildhall.transport.certificates import Authority, Credentials
 
 
 class CertificateFactory:
@@ -26,9 +26,16 @@ class CertificateFactory:
     def create_service_tls(self, name: str, role: str) -> TlsConfig:
         credentials = self.service_authority.issue_service_certificate(name, role, ["127.0.0.1", "localhost"])
         ca_file = self.worker_ca_file if role == "worker" else self.ca_file
-        return credentials.save_tls_config(self.directory, name, ca_file)
+        return save_tls_config(credentials, self.directory, name, ca_file)
 
     def create_agent_tls(self, member_id: str, node_id: str) -> tuple[TlsConfig, str]:
         """Return the agent's TLS configuration and its certificate serial."""
         credentials = self.agent_authority.issue_agent_certificate(member_id, node_id)
-        return credentials.save_tls_config(self.directory, node_id, self.ca_file), credentials.serial
+        return save_tls_config(credentials, self.directory, node_id, self.ca_file), credentials.serial
+
+
+def save_tls_config(credentials: Credentials, directory: Path, name: str, ca_file: Path) -> TlsConfig:
+    """Write name.crt and name.key in directory, and return the configuration that loads them."""
+    certificate_file, key_file = directory / f"{name}.crt", directory / f"{name}.key"
+    credentials.save(certificate_file, key_file)
+    return TlsConfig(ca_file=ca_file, certificate_file=certificate_file, key_file=key_file)

@@ -14,7 +14,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from guildhall.config import TlsConfig
+from guildhall.durable_files import PRIVATE_FILE_MODE
 from guildhall.errors import InvalidInputError
 from guildhall.transport.tls import format_serial
 
@@ -34,12 +34,6 @@ class Credentials:
     def save(self, certificate_file: Path, key_file: Path) -> None:
         certificate_file.write_text(self.certificate_pem)
         write_secret(key_file, self.key_pem)
-
-    def save_tls_config(self, directory: Path, name: str, ca_file: Path) -> TlsConfig:
-        """Write name.crt and name.key in directory, and return the configuration that loads them."""
-        certificate_file, key_file = directory / f"{name}.crt", directory / f"{name}.key"
-        self.save(certificate_file, key_file)
-        return TlsConfig(ca_file=ca_file, certificate_file=certificate_file, key_file=key_file)
 
 
 @dataclass(frozen=True)
@@ -153,7 +147,7 @@ def create_key_and_request() -> tuple[str, str]:
 
 def write_secret(path: Path, text: str) -> None:
     """Create path with mode 0600."""
-    with open(path, "w", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+    with open(path, "w", opener=lambda name, flags: os.open(name, flags, PRIVATE_FILE_MODE)) as file:
         file.write(text)
 
 
