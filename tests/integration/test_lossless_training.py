@@ -12,7 +12,7 @@ from tests.support.training import create_training_spec, wait_for_members
 
 @pytest.mark.parametrize("cut", ["pooled", "token"])
 def test_each_of_fifty_steps_follows_an_independent_centralized_run(tmp_path, cut):
-    policy = TrainingPolicy(target_batch_size=64, clip_factor=1e12, learning_rate=0.0005)
+    policy = TrainingPolicy(target_batch_size=64, clip_factor=1e12, learning_rate=0.0005, decay_start_step=30)
     spec = create_training_spec(4, nodes_per_member=2, model=create_small_spec(cut=cut), policy=policy)
     spec.overrides["agent"] = {"allow_token_activations": cut == "token"}
     with run_cluster(tmp_path, spec) as cluster:
@@ -25,8 +25,8 @@ def test_each_of_fifty_steps_follows_an_independent_centralized_run(tmp_path, cu
     for step in filter(list_applied_entries, run.steps):
         batch = run.read_samples(list_applied_entries(step))
         gradient = run.reference.sum_gradients(weights, batch)
-        update = optimizer.compute_update(gradient, len(batch), policy.target_batch_size)
-        optimizer.record_step(update, len(batch) / policy.target_batch_size)
+        update = optimizer.compute_update(step.step, gradient, len(batch), policy.target_batch_size)
+        optimizer.record_step(step.step, update, len(batch) / policy.target_batch_size)
         weights = weights + update
         change = run.weights[step.step + 1] - run.weights[step.step]
         assert compute_relative_error(change, update) < STEP_TOLERANCE, f"step={step.step}"

@@ -6,7 +6,13 @@ from guildhall.accounting.entries import Status, create_entries
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.weights import Checkpoint
 from guildhall.errors import InvalidInputError
-from guildhall.learning.update import advance_checkpoint, build_update, compute_scale, create_second_moment
+from guildhall.learning.update import (
+    advance_checkpoint,
+    build_update,
+    compute_scale,
+    create_second_moment,
+    get_learning_rate,
+)
 from tests.support.centralized import CentralizedOptimizer
 
 POLICY = TrainingPolicy()
@@ -14,8 +20,9 @@ VALIDATION_GRADIENT, GRADIENT, WEIGHTS = np.random.default_rng(0).standard_norma
 CHECKPOINT = Checkpoint(create_second_moment(VALIDATION_GRADIENT), np.zeros(0, np.int64))
 
 
-def build_test_update(gradient):
-    return build_update(gradient, compute_scale(POLICY, CHECKPOINT.second_moment), POLICY, 0.003, 8, 64)
+def build_test_update(gradient, step=0):
+    scale = compute_scale(POLICY, CHECKPOINT.second_moment)
+    return build_update(gradient, scale, POLICY, get_learning_rate(POLICY, step), 8, 64)
 
 
 def advance_second_moment(next_weights, statuses):
@@ -24,12 +31,29 @@ def advance_second_moment(next_weights, statuses):
     return advance_checkpoint(CHECKPOINT, POLICY, WEIGHTS, next_weights, entries, 0.003, 64).second_moment
 
 
+@pytest.mark.parametrize(
+    ("step", "expected"), [(0, 0.003), (120, 0.003), (180, 0.002), (300, 0.0012), (10**6, 0.0012)]
+)
+def test_learning_rate_decays_to_its_final_value(step, expected):
+    assert get_learning_rate(POLICY, step) == pytest.approx(expected)
+    assert get_learning_rate(TrainingPolicy(final_learning_rate_ratio=1), step) == 0.003
+
+
+def test_norm_limit_does_not_decay_with_the_learning_rate():
+    assert build_test_update(GRADIENT * 1e6, step=10**6) == pytest.approx(
+        build_test_update(GRADIENT * 1e6), 1e-5
+    )
+
+
+@pytest.mark.parametrize("step", [0, 200, 10**6])
 @pytest.mark.parametrize("magnitude", [1e-6, 1, 1e3, 1e18])
-def test_update_matches_the_reference_with_and_without_clipping(magnitude):
-    update = build_test_update(GRADIENT * magnitude)
+def test_update_matches_the_reference_with_and_without_clipping(magnitude, step):
+    update = build_test_update(GRADIENT * magnitude, step)
     optimizer = CentralizedOptimizer(POLICY, np.float64(VALIDATION_GRADIENT))
     assert update.dtype == np.float32
-    assert update == pytest.approx(optimizer.compute_update(np.float64(GRADIENT) * magnitude, 8, 64), 1e-5)
+    assert update == pytest.approx(
+        optimizer.compute_update(step, np.float64(GRADIENT) * magnitude, 8, 64), 1e-5
+    )
 
 
 @pytest.mark.filterwarnings("error")
@@ -42,7 +66,7 @@ def test_gradient_that_is_not_finite_or_overflows_is_refused(value):
 def test_second_moment_decays_by_the_applied_samples_only():
     update = build_test_update(GRADIENT * 100)
     optimizer = CentralizedOptimizer(POLICY, np.float64(VALIDATION_GRADIENT))
-    optimizer.record_step(update, applied_fraction=8 / 64)
+    optimizer.record_step(0, update, applied_fraction=8 / 64)
     second_moment = advance_second_moment(WEIGHTS + update, [Status.APPLIED, Status.VETOED])
     assert second_moment.dtype == np.float32
     assert second_moment == pytest.approx(optimizer.second_moment, 1e-5)

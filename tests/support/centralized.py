@@ -46,16 +46,21 @@ class CentralizedOptimizer:
         self._policy = policy
         self.second_moment = validation_gradient**2 + np.mean(validation_gradient**2)
 
-    def compute_update(self, gradient, sample_count, batch_size):
+    def compute_update(self, step, gradient, sample_count, batch_size):
         policy = self._policy
-        update = -policy.learning_rate * gradient / batch_size / (self.second_moment**0.5 + policy.epsilon)
+        update = -self._compute_step_sizes(step) * gradient / batch_size
         limit = policy.clip_factor * policy.learning_rate * (len(update) * sample_count / batch_size) ** 0.5
         return update * min(1, limit / np.linalg.norm(update))
 
-    def record_step(self, total_update, applied_fraction):
-        policy, rate = self._policy, self._policy.second_moment_rate
-        gradient = total_update * (self.second_moment**0.5 + policy.epsilon) / policy.learning_rate
+    def record_step(self, step, total_update, applied_fraction):
+        rate = self._policy.second_moment_rate
+        gradient = total_update / self._compute_step_sizes(step)
         self.second_moment = (1 - rate * applied_fraction) * self.second_moment + rate * gradient**2
+
+    def _compute_step_sizes(self, step):
+        policy = self._policy
+        divisor = np.clip(step / policy.decay_start_step, 1, 1 / policy.final_learning_rate_ratio)
+        return policy.learning_rate / divisor / (self.second_moment**0.5 + policy.epsilon)
 
 
 def find_rejecting_rule(reference, weights, update, rules, probes):

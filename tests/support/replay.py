@@ -76,7 +76,9 @@ class RecordedRun:
                 assert not change.any()
                 continue
             assert compute_relative_error(change, expected_change) < STEP_TOLERANCE, f"step={step.step}"
-            optimizer.record_step(change, len(self.read_samples(applied_entries)) / step.batch_size)
+            optimizer.record_step(
+                step.step, change, len(self.read_samples(applied_entries)) / step.batch_size
+            )
 
     def _verify_paths(self):
         """Each node's recorded sample ranges must be consecutive, so that none is used twice or omitted."""
@@ -92,7 +94,7 @@ class RecordedRun:
             return 0
         reference, weights, batch = self.reference, self.weights[step.step], self.read_samples([entry])
         update = optimizer.compute_update(
-            reference.sum_gradients(weights, batch), len(batch), step.batch_size
+            step.step, reference.sum_gradients(weights, batch), len(batch), step.batch_size
         )
         rules = self._rules[entry.member_id, entry.profile_version]
         rule_index = find_rejecting_rule(reference, weights, update, rules, self._probes)

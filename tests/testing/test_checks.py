@@ -71,6 +71,11 @@ def apply_update_twice_with_matching_fingerprint(run):
     run.entries["fingerprint"][run.list_applied_indexes()[0]] *= 2
 
 
+@expect_detection("check_learning_rates_follow_the_pinned_policy")
+def record_another_learning_rate(run):
+    run.record = replace(run.record, learning_rate=2 * run.record.learning_rate)
+
+
 @expect_detection("check_samples_are_used_once")
 def repeat_samples_of_an_earlier_step(run):
     run.entries["sample_start"] = 0

@@ -63,6 +63,11 @@ class TrainingPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     max_quota: Annotated[int, Meta(ge=1, le=65535)] = 32
     # The optimizer divides by learning_rate and epsilon in float32, so neither may round to zero.
     learning_rate: Annotated[float, Meta(ge=1e-12, le=10)] = 0.003
+    # From this step on, the learning rate falls as 1 / step until it is final_learning_rate_ratio times
+    # learning_rate. A ratio of 1 keeps it constant. See journal/incentives.md.
+    decay_start_step: Annotated[int, Meta(ge=1, le=1 << 48)] = 120
+    final_learning_rate_ratio: Annotated[float, Meta(ge=0.001, le=1)] = 0.4
+    # The norm limit is proportional to this and to learning_rate, and does not decay.
     clip_factor: Annotated[float, Meta(gt=0, le=1e12)] = 0.5
     second_moment_rate: Annotated[float, Meta(gt=0, lt=1)] = 0.05
     epsilon: Annotated[float, Meta(ge=1e-12, le=1)] = 1e-5

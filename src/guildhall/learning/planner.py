@@ -21,12 +21,12 @@ def compute_quotas(control: ControlState) -> dict[str, int]:
     [min_quota, max_quota], and sum to target_batch_size whenever those bounds allow it.
     """
     sample_counts = {member.member_id: member.sample_count for member in control.list_enrolled_members()}
-    quotas = iter(_apportion_batch(tuple(filter(None, sample_counts.values())), control.policy))
+    quotas = iter(apportion_batch(tuple(filter(None, sample_counts.values())), control.policy))
     return {member_id: next(quotas) if count else 0 for member_id, count in sample_counts.items()}
 
 
 @functools.lru_cache(maxsize=4)
-def _apportion_batch(sample_counts: tuple[int, ...], policy: TrainingPolicy) -> tuple[int, ...]:
+def apportion_batch(sample_counts: tuple[int, ...], policy: TrainingPolicy) -> tuple[int, ...]:
     """Apply Webster's divisor method with bounds. Ties go to the lowest index."""
     sizes = np.array(sample_counts, np.float64)
 

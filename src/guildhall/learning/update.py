@@ -16,8 +16,9 @@ MAX_SECOND_MOMENT = np.float32(1e24)
 
 
 def get_learning_rate(policy: TrainingPolicy, step: int) -> float:
-    """Return the learning rate of step. The schedule is constant."""
-    return policy.learning_rate
+    """Return the learning rate of step: constant, then inversely proportional to step, then constant."""
+    ratio = policy.decay_start_step / max(step, policy.decay_start_step)
+    return policy.learning_rate * max(ratio, policy.final_learning_rate_ratio)
 
 
 def create_second_moment(validation_gradient: Vector) -> Vector:
@@ -48,7 +49,10 @@ def build_update(
         norm = math.sqrt(np.square(update).sum())
     if not math.isfinite(norm):
         raise InvalidInputError(f"gradient is not finite or overflows float32: the update has norm={norm}")
-    max_norm = policy.clip_factor * learning_rate * math.sqrt(len(update) * int(sample_count) / batch_size)
+    # max_norm does not decay with learning_rate, so clipping becomes rare. Clipping most updates makes the
+    # model overconfident, and random labels then lower the validation loss; see journal/incentives.md.
+    sample_share = int(sample_count) / batch_size
+    max_norm = policy.clip_factor * policy.learning_rate * math.sqrt(len(update) * sample_share)
     if norm > max_norm:
         update *= np.float32(max_norm / norm)
     return update

@@ -91,7 +91,7 @@ def compute_update(inputs: StepInputs, entry: RecordedEntry) -> Vector64:
     scale = 1 / (np.sqrt(inputs.second_moment) + inputs.policy.epsilon)
     update: Vector64 = -record.learning_rate * scale * gradient / record.batch_size
     sample_share = len(batch) / record.batch_size
-    max_norm = inputs.policy.clip_factor * record.learning_rate * math.sqrt(len(update) * sample_share)
+    max_norm = inputs.policy.clip_factor * inputs.policy.learning_rate * math.sqrt(len(update) * sample_share)
     return update * (max_norm / max(max_norm, float(np.linalg.norm(update))))
 
 

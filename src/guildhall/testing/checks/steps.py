@@ -1,5 +1,6 @@
 """Checks of the committed steps themselves."""
 
+import math
 from collections.abc import Iterator
 from itertools import pairwise
 
@@ -85,6 +86,17 @@ def check_steps_use_the_pinned_validation_set(evidence: Evidence) -> Iterator[st
             yield f"step={record.step} has validation_set={record.validation_set}; expected {expected}"
 
 
+def check_learning_rates_follow_the_pinned_policy(evidence: Evidence) -> Iterator[str]:
+    policy = evidence.ledger.creation.policy
+    for record in evidence.ledger.steps:
+        for event in record.events:
+            if isinstance(event.change, events.PolicyChanged):
+                policy = event.change.policy
+        divisor = min(max(1, record.step / policy.decay_start_step), 1 / policy.final_learning_rate_ratio)
+        if not math.isclose(record.learning_rate, expected := policy.learning_rate / divisor):
+            yield f"step={record.step} has learning_rate={record.learning_rate}; expected {expected}"
+
+
 CHECKS: tuple[Check, ...] = (
     check_steps_form_one_chain,
     check_each_enrolled_member_has_one_entry,
@@ -93,4 +105,5 @@ CHECKS: tuple[Check, ...] = (
     check_samples_are_used_once,
     check_empty_steps_keep_the_weights,
     check_steps_use_the_pinned_validation_set,
+    check_learning_rates_follow_the_pinned_policy,
 )

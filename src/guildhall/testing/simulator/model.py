@@ -52,7 +52,7 @@ def create_genesis(node_ids_by_member: Mapping[str, Sequence[str]]) -> StepPaylo
         seed=SEED,
         first_month=FIRST_MONTH,
     )
-    policy = TrainingPolicy(target_batch_size=12, learning_rate=0.02)
+    policy = TrainingPolicy(target_batch_size=12, learning_rate=0.02, decay_start_step=20)
     changes: list[events.Change] = [
         events.CooperativeCreated(manifest, policy, compute_sha256(VALIDATION_ASSET))
     ]

@@ -127,7 +127,9 @@ class ReferenceModel:
         return update * max_norm / max(max_norm, math.hypot(*update))
 
     def _get_step_sizes(self) -> Floats:
-        return self._policy.learning_rate / (np.sqrt(self._second_moment) + self._policy.epsilon)
+        policy, step = self._policy, len(self.scores)
+        divisor = min(max(1, step / policy.decay_start_step), 1 / policy.final_learning_rate_ratio)
+        return policy.learning_rate / divisor / (np.sqrt(self._second_moment) + policy.epsilon)
 
     def _advance_optimizer(self, weights: Floats, participation: float) -> None:
         gradient, rate = (weights - self._weights) / self._get_step_sizes(), self._policy.second_moment_rate

@@ -29,6 +29,7 @@ from guildhall.accounting.records import CHECKPOINT_INTERVAL, Head, compute_sha2
 from guildhall.accounting.weights import Checkpoint, decode_checkpoint, encode_checkpoint
 from guildhall.errors import ConflictError, InvalidInputError
 from guildhall.learning.planner import advance_cursors, compute_quotas
+from guildhall.learning.update import get_learning_rate
 from guildhall.ledger import keys
 from guildhall.ledger.etcd.bootstrap import write_bootstrap
 from guildhall.ledger.store.layout import STEPS_PER_SEGMENT, get_segment_index
@@ -120,6 +121,7 @@ class _HistoryGenerator:
             events=events,
             timestamp=time.time(),
             batch_size=self._batch_size,
+            learning_rate=get_learning_rate(parent.control.policy, step),
             checkpoint_sha256=self._genesis.record.checkpoint_sha256 if has_checkpoint else None,
             workers=("preload",),
             entries=encoded_entries,
