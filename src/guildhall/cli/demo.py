@@ -23,7 +23,7 @@ def start_demo(
     ] = 60,
 ) -> None:
     """Train on a small real cluster, edit a profile, kill the leader, settle a month and audit."""
-    for signal_number in (signal.SIGINT, signal.SIGTERM):
+    for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
         signal.signal(signal_number, signal.default_int_handler)
     with tempfile.TemporaryDirectory(prefix="guildhall-demo-") as temporary_directory:
         run_demo(directory or Path(temporary_directory), step_count, Console(highlight=False, markup=False))

@@ -1,0 +1,95 @@
+# Fault campaign on separate machines
+
+## Problem
+
+The fault tests run on one machine, where partitions and power loss are emulated and all processes share a
+kernel. They cannot show what happens when a replica, an etcd member, the leader and an API server fail together,
+or when a real file system drops etcd's unsynchronized writes.
+
+## Set-up
+
+- Commit 3d0681c, before any speed work. The one replacement host ran a revision about ten minutes newer.
+- 10 virtual machines with 64 AMD EPYC cores in all, connected by user-space tunnels (2 ms round trip). Their
+  speeds vary.
+- 3 **core** hosts with 4 cores: a replica each, orchestrators on the first two, API servers on the first and third.
+- 6 **compute** hosts with 8 cores: 2 workers and about 333 agents each. One client host, which had no faults.
+- The reference workload (400 members, 2,000 agents, stragglers, 200 reads/s, 2 edits/s) with five month closes,
+  seed 2642521417.
+
+```sh
+guildhall bench init deployment --inventory inventory.toml --workload campaign.toml
+guildhall host init HOST_DIRECTORY && guildhall bench up HOST_DIRECTORY   # on each host
+guildhall bench --cluster deployment --duration-seconds 1900 --output-directory run
+```
+
+Faults hit whole hosts from outside and were listed in `run/faults.jsonl`. 72 were drawn at random, one at a time,
+7 to 24 s apart. Four were scripted: a destroyed and replaced replica host, power loss of all replicas 8 s after
+the replacement started, a three-way partition, and all replicas' disks full. Killed hosts restarted after 6 s, or
+1 to 2 s when all replicas lost power; other faults lasted 8 s. A compute host's fault counted as ended once its
+agents were forked. Clocks were moved 359 days ahead or 40 days back.
+
+## Result
+
+**No violation.** The history checker compared 452,518 operations with 935 steps, the audit passed, and 12 steps
+were recomputed in float64 (4,800 verdicts; largest score error 2.4e-8). All 380,988 reads and 3,789 edits were
+answered, retries included. Recovery needed nothing but starting the killed processes. The validation loss fell
+from 1.39 to 0.074.
+
+**The commit gap target of 3 s for one machine was missed.** The median gap over the whole run was already 1.9 s.
+Figures are median / maximum over the faults of a row, each measured until 5 s after the fault ended.
+
+| Host | Fault | Count | Commit gap, s | Read p99, ms | Edit p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| core, with the leader | kill | 4 | 5.6 / 5.9 | 633 / 879 | 539 / 995 |
+| | power loss | 4 | 5.0 / 5.1 | 399 / 604 | 104 / 691 |
+| | pause | 3 | 4.5 / 4.6 | 50 / 416 | 97 / 341 |
+| | partition | 2 | 4.8 / 5.3 | 503 / 944 | 637 / 1,052 |
+| | one-way partition | 1 | 6.3 | 926 | 1,082 |
+| core, other | kill | 5 | 2.2 / 2.5 | 79 / 947 | 171 / 783 |
+| | power loss | 4 | 2.1 / 2.6 | 182 / 508 | 110 / 465 |
+| | pause | 6 | 2.2 / 4.9 | 280 / 764 | 316 / 823 |
+| | partition | 3 | 1.9 / 2.0 | 280 / 280 | 304 / 318 |
+| | one-way partition | 6 | 2.2 / 8.3 (a) | 279 / 906 | 300 / 309 |
+| | full disk | 3 | 2.1 / 2.1 | 44 / 48 | 82 / 112 |
+| | clock skew | 3 | 2.2 / 2.6 | 64 / 78 | 85 / 95 |
+| | destroyed, replaced after 73 s | 1 | 2.1 | 85 | 190 |
+| compute | kill | 5 | 5.0 / 8.3 | 56 / 422 | 103 / 140 |
+| | power loss | 3 | 5.4 / 5.6 | 36 / 42 | 68 / 84 |
+| | pause | 4 | 5.6 / 6.5 | 49 / 72 | 102 / 173 |
+| | partition | 8 | 4.2 / 5.5 | 39 / 62 | 70 / 116 |
+| | one-way partition | 4 | 3.3 / 3.6 | 41 / 78 | 77 / 137 |
+| | clock skew | 1 | 2.2 | 34 | 70 |
+| all core hosts | power loss | 4 | 10.6 / 11.7 | 7,626 / 7,868 | 7,226 / 7,686 |
+| | three-way partition | 1 | 11.7 | 9,022 | 9,002 |
+| | full disks | 1 | 10.0 | 50 | 92 |
+
+(a) This is the gap of the preceding compute host restart, which ended 0.6 s after this fault began.
+
+A separate 40 s run without faults gave 0.575 steps/s, a read p99 of 48 ms and an edit p99 of 136 ms.
+
+## Where the gaps come from
+
+- **Recomputation, more than detection.** A standby led 1 to 2.2 s after the fault, and a silent worker was dropped
+  after 1 s. The rest of a gap is the aborted work since the last commit, plus about 3 s for the first step to pass
+  through an empty pipeline. Both should shrink with the step time.
+- **A host that returns can cost more than one that leaves.** The largest gaps for one host, 8.3 and 6.5 s, began
+  about 7 s after a compute host was restarted. Its workers receive members while its agents are still starting, and
+  such a host had no idle CPU. The likely cause, not confirmed, is that the agents starve the low-priority scorers.
+  Real members' agents do not run on worker hosts.
+- **One needless takeover.** Pausing the core host that has no orchestrator once made the standby depose a healthy
+  leader, for a gap of 4.9 s. That host probably led etcd, whose election then delayed the leader's heartbeat.
+
+## Failures and wrong guesses
+
+- The first attempt was stopped after 4 minutes and 11 faults, unverified, to take a fix to the load generator,
+  which could enter a storm of TLS handshakes after an outage. It had recovered from each completed fault.
+- One list of 13 kinds of fault drew no power loss of all replicas and no killed compute host in 9 minutes. Each
+  9-minute part of the final run therefore drew from its own 8 kinds.
+- Forking does not share what is imported lazily. The first backward pass imported 484 modules in each agent, for
+  65 MB of private memory, and 2,000 agents exhausted a 125 GB machine. Without that import an agent took about 22 MB.
+- Verification took 7 minutes on the client's 4 cores, mostly in the float64 recomputation.
+
+## Not covered
+
+Five replicas, old or corrupt disks, independent faults at the same time, and skew of a majority of clocks. The
+ledger was exported from the running cluster, 77 s after the last power loss of all replicas, not after a final restart.
