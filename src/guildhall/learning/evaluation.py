@@ -1,12 +1,14 @@
-"""The mean loss of the whole model on a validation set or probe, in evaluation mode."""
+"""The loss of the whole model on a validation set or probe, in evaluation mode."""
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor
+from torch.nn import functional
 
 from guildhall.accounting.weights import Vector
-from guildhall.data.batch import Batch, validate_batch
+from guildhall.data.batch import Batch, count_labels, validate_batch
+from guildhall.errors import InvalidInputError
 from guildhall.models.flat import FlatModel
 
 # Bounds memory, and keeps a small model's intermediate tensors in the CPU cache.
@@ -15,20 +17,34 @@ FloatVector = NDArray[np.floating]
 
 
 class LossEvaluator:
-    """The loss is always computed from the logits in float64; the method selects the model's precision."""
+    """The loss is the mean over the samples of batch, or their sum weighted by sample_weights.
 
-    def __init__(self, model: FlatModel, batch: Batch) -> None:
+    It is always computed from the logits in float64; the method selects the model's precision.
+    """
+
+    def __init__(self, model: FlatModel, batch: Batch, sample_weights: FloatVector | None = None) -> None:
         validate_batch(model.spec, batch)
+        if sample_weights is None:
+            sample_weights = np.full(len(batch), 1 / len(batch))
+        if sample_weights.shape != (len(batch),):
+            raise InvalidInputError(f"sample_weights has shape={sample_weights.shape}; expected {len(batch)}")
         self.model = model
         self.batch = batch
+        self._sample_weights = sample_weights.astype(np.float64)
+        label_counts = count_labels(model.spec)
+        self._targets = (np.cumsum(label_counts) - label_counts)[batch.tasks] + batch.labels
         chunk_size = max(1, TOKENS_PER_CHUNK // model.spec.sequence_length)
-        self._chunks = [batch[start : start + chunk_size] for start in range(0, len(batch), chunk_size)]
+        self._chunks = [slice(start, start + chunk_size) for start in range(0, len(batch), chunk_size)]
 
     def compute_loss(self, weights: Vector) -> float:
-        return self._compute_loss(torch.tensor(weights, dtype=torch.float32))
+        return float(self._sample_weights @ self.compute_sample_losses(weights))
+
+    def compute_sample_losses(self, weights: Vector) -> NDArray[np.float64]:
+        """Return the unweighted cross-entropy of each sample."""
+        return self._compute_losses(torch.tensor(weights, dtype=torch.float32))
 
     def compute_loss_float64(self, weights: FloatVector) -> float:
-        return self._compute_loss(torch.tensor(weights, dtype=torch.float64))
+        return float(self._sample_weights @ self._compute_losses(torch.tensor(weights, dtype=torch.float64)))
 
     def compute_gradient(self, weights: Vector) -> tuple[float, Vector]:
         """Return the loss and its gradient."""
@@ -39,21 +55,20 @@ class LossEvaluator:
         loss, gradient = self._compute_gradient(torch.tensor(weights, dtype=torch.float64))
         return loss, gradient.numpy()
 
-    def _compute_loss(self, weights: Tensor) -> float:
+    def _compute_losses(self, weights: Tensor) -> NDArray[np.float64]:
         with torch.no_grad():
-            return sum(self._sum_losses(weights, chunk).item() for chunk in self._chunks) / len(self.batch)
+            return torch.cat([self._compute_chunk_losses(weights, chunk) for chunk in self._chunks]).numpy()
 
     def _compute_gradient(self, weights: Tensor) -> tuple[float, Tensor]:
         total_loss, gradient = 0.0, torch.zeros_like(weights)
         weights.requires_grad_()
         for chunk in self._chunks:
-            loss = self._sum_losses(weights, chunk)
+            loss = self._compute_chunk_losses(weights, chunk) @ torch.from_numpy(self._sample_weights[chunk])
             total_loss += loss.item()
             gradient += torch.autograd.grad(loss, weights)[0]
-        return total_loss / len(self.batch), gradient / len(self.batch)
+        return total_loss, gradient
 
-    def _sum_losses(self, weights: Tensor, chunk: Batch) -> Tensor:
-        return self.model.sum_losses(self._compute_logits(weights, chunk), chunk.tasks, chunk.labels)
-
-    def _compute_logits(self, weights: Tensor, chunk: Batch) -> Tensor:
-        return self.model.run_trunk(weights, self.model.run_encoder(weights, chunk), chunk.tasks)
+    def _compute_chunk_losses(self, weights: Tensor, chunk: slice) -> Tensor:
+        samples = self.batch[chunk]
+        logits = self.model.run_trunk(weights, self.model.run_encoder(weights, samples), samples.tasks)
+        return functional.cross_entropy(logits, torch.from_numpy(self._targets[chunk]), reduction="none")
