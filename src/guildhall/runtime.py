@@ -15,6 +15,7 @@ from typing import Any
 import uvloop
 
 _PR_SET_PDEATHSIG = 1
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 _LIBC = ctypes.CDLL(None, use_errno=True)
 
 
@@ -46,13 +47,21 @@ def limit_thread_counts() -> None:
 
 
 def configure_process(name: str) -> None:
-    """Log JSON lines to standard error as name, and raise the file descriptor limit to its hard limit."""
+    """Log JSON lines to standard error as name, raise the descriptor limit and tune the allocator."""
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter(name))
     logging.basicConfig(level=logging.WARNING, handlers=[handler], force=True)
     logging.getLogger("guildhall").setLevel(logging.INFO)
     logging.captureWarnings(True)
     raise_descriptor_limit()
+    configure_allocator()
+
+
+def configure_allocator() -> None:
+    """Make glibc reuse freed tensors. By default it unmaps them, and each reuse faults in every page."""
+    _LIBC.mallopt(_M_MMAP_THRESHOLD, 32 << 20)
+    _LIBC.mallopt(_M_TRIM_THRESHOLD, 256 << 20)
+    _LIBC.mallopt(_M_ARENA_MAX, 1)
 
 
 def raise_descriptor_limit() -> None:

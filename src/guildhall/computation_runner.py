@@ -1,0 +1,41 @@
+"""Runs a process's tensor computations one at a time, without delaying its heartbeats."""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable, Hashable
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any, TypeVar
+
+T = TypeVar("T")
+MAX_INLINE_SECONDS = 0.03
+PEAK_DECAY = 0.8
+
+
+class ComputationRunner:
+    """Long computations run on a thread. Short ones run on the event loop, which saves the hand-off."""
+
+    def __init__(self) -> None:
+        self._executor = ThreadPoolExecutor(1, "computation")
+        # Outlives a cancelled caller, whose computation still occupies the thread.
+        self._thread_result: Future[Any] | None = None
+        self._lock = asyncio.Lock()
+        self._cpu_seconds: dict[Hashable, float] = {}
+
+    async def run_computation(self, kind: Hashable, compute: Callable[[], T]) -> T:
+        """Return compute(). The recent computations of the same kind predict its duration."""
+        async with self._lock:
+            is_thread_busy = self._thread_result is not None and not self._thread_result.done()
+            if is_thread_busy or self._cpu_seconds.get(kind, math.inf) > MAX_INLINE_SECONDS:
+                self._thread_result = result = self._executor.submit(self._measure_computation, kind, compute)
+                return await asyncio.wrap_future(result)
+            # Sockets and timers are served between any two computations.
+            await asyncio.sleep(0)
+            return self._measure_computation(kind, compute)
+
+    def _measure_computation(self, kind: Hashable, compute: Callable[[], T]) -> T:
+        start_time = time.thread_time()
+        result = compute()
+        decayed_seconds = PEAK_DECAY * self._cpu_seconds.get(kind, 0.0)
+        self._cpu_seconds[kind] = max(time.thread_time() - start_time, decayed_seconds)
+        return result
