@@ -1,0 +1,135 @@
+"""Recording of the ATen operators that a function runs.
+
+This uses the dispatcher hook on which make_fx is built. make_fx itself imports TorchDynamo, which takes
+longer than a whole compilation.
+"""
+
+from collections.abc import Callable, Collection, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import torch
+from torch import Tensor
+from torch._decomp import decomposition_table
+from torch.overrides import TorchFunctionMode
+from torch.utils._python_dispatch import TorchDispatchMode
+from torch.utils._pytree import tree_leaves
+
+from guildhall.models.compilation.decompositions import DECOMPOSITIONS
+from guildhall.models.compilation.elementwise import ELEMENTWISE_OPERATORS
+from guildhall.models.compilation.ir import Buffer, Kernel, Source, UnsupportedModelError
+from guildhall.models.compilation.lowering import LOWERINGS, KernelRecorder
+
+TensorFunction = Callable[..., Sequence[Tensor]]
+_COMPOSITE_KEY = torch.DispatchKey.CompositeImplicitAutograd
+# Operators that read no element of their arguments, in addition to those that PyTorch marks as views.
+_METADATA_OPERATORS = {"_unsafe_view", "unsafe_split"} | {
+    name for kind in ("empty", "zeros", "ones", "full") for name in (f"new_{kind}", f"{kind}_like")
+}
+# Integers are stored as float32, which other operators could take beyond its exact range.
+_INTEGER_OPERATORS = {"add", "sub", "rsub", "sum", "clone", "cat", "where", "masked_fill", "clamp"}
+_CONVERSIONS = {"_to_copy", "copy"}
+
+
+@dataclass(frozen=True)
+class Graph:
+    kernels: list[Kernel]
+    weights: Buffer
+    samples: list[Buffer]
+    output_shapes: dict[Buffer, tuple[int, ...]]
+
+
+def capture_graph(
+    function: TensorFunction, weights: Tensor, samples: Sequence[Tensor], summed_outputs: Collection[int]
+) -> Graph:
+    """Run function(weights, *samples) once. Operators that depend on neither argument become constants."""
+    recorder = KernelRecorder()
+    weights, *samples = (_copy_contiguous(tensor) for tensor in (weights, *samples))
+    weight_buffer = recorder.create_buffer(weights, Source.WEIGHTS)
+    sample_buffers = [recorder.create_buffer(tensor, Source.SAMPLES) for tensor in samples]
+    try:
+        with _ConversionGuard(), _RecordingMode(recorder):
+            outputs = function(weights, *samples)
+    except Exception as error:
+        # function is the user's code, and an unknown overload of a known operator raises TypeError.
+        raise UnsupportedModelError(f"capture failed: {error}") from error
+    output_shapes = {
+        recorder.record_output(output, index in summed_outputs): tuple(output.shape)
+        for index, output in enumerate(outputs)
+    }
+    return Graph(recorder.kernels, weight_buffer, sample_buffers, output_shapes)
+
+
+def _copy_contiguous(tensor: Tensor) -> Tensor:
+    copy = tensor.detach().clone(memory_format=torch.contiguous_format)
+    return copy.requires_grad_(tensor.requires_grad)
+
+
+class _ConversionGuard(TorchFunctionMode):
+    """Rejects reads that bypass the dispatcher. Any such mode also disables nn.Transformer's fused path."""
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if func in (Tensor.numpy, Tensor.tolist, Tensor.__array__):
+            raise UnsupportedModelError(f"Tensor.{func.__name__} is not supported")
+        return func(*args, **(kwargs or {}))
+
+
+class _RecordingMode(TorchDispatchMode):  # type: ignore[no-untyped-call]
+    def __init__(self, recorder: KernelRecorder) -> None:
+        super().__init__()  # type: ignore[no-untyped-call]
+        self._recorder = recorder
+
+    @classmethod
+    def _should_skip_dynamo(cls) -> bool:
+        """Disable the base class's wrapper, which imports TorchDynamo."""
+        return False
+
+    def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        name, kwargs = func.overloadpacket.__name__, kwargs or {}
+        if torch.Tag.nondeterministic_seeded in func.tags and name not in DECOMPOSITIONS:
+            raise UnsupportedModelError(f"operator={func} is random")
+        if self._is_constant(func, tree_leaves((args, kwargs))):
+            return func(*args, **kwargs)
+        if torch._C._dispatch_has_kernel_for_dispatch_key(func.name(), _COMPOSITE_KEY):
+            with self:
+                return func._op_dk(_COMPOSITE_KEY, *args, **kwargs)
+        if func.is_view or torch.Tag.inplace_view in func.tags or name in _METADATA_OPERATORS:
+            return func(*args, **kwargs)
+        if func._schema.is_mutable:
+            return self._record_mutation(name, args, kwargs)
+        if name in ELEMENTWISE_OPERATORS or name in LOWERINGS:
+            return self._record_primitive(name, func(*args, **kwargs), args, kwargs)
+        decomposition = DECOMPOSITIONS.get(name) or decomposition_table.get(func)
+        if decomposition is None:
+            raise UnsupportedModelError(f"operator={func} is not supported")
+        with self:
+            return decomposition(*args, **kwargs)
+
+    def _is_constant(self, operator: Any, arguments: Sequence[Any]) -> bool:
+        """A mutation of a constant that a kernel reads is recorded, because that kernel runs later."""
+        buffers = [self._recorder.get_buffer(x) for x in arguments if isinstance(x, Tensor)]
+        return not any(buffer.constant is None or operator._schema.is_mutable for buffer in buffers if buffer)
+
+    def _record_mutation(self, name: str, arguments: Sequence[Any], options: dict[str, Any]) -> Any:
+        if not name.endswith("_"):
+            raise UnsupportedModelError(f"operator={name} with an output argument is not supported")
+        with self:
+            result = getattr(torch.ops.aten, name.removesuffix("_"))(*arguments, **options)
+        self._recorder.record_mutation(arguments[0], result)
+        return arguments[0]
+
+    def _record_primitive(
+        self, name: str, result: Tensor, arguments: Sequence[Any], options: dict[str, Any]
+    ) -> Tensor:
+        tensors = [x for x in (result, *arguments) if isinstance(x, Tensor)]
+        is_integer = not any(x.is_floating_point() or x.is_complex() for x in tensors)
+        is_exact_integer = is_integer and name in _INTEGER_OPERATORS | _CONVERSIONS
+        if result.dtype not in (torch.float32, torch.bool) and not is_exact_integer:
+            raise UnsupportedModelError(f"operator={name} with dtype={result.dtype} is not supported")
+        if not all(x.numel() for x in tensors):
+            raise UnsupportedModelError(f"operator={name} with an empty tensor is not supported")
+        if name in LOWERINGS:
+            LOWERINGS[name](self._recorder, result, *arguments, **options)
+        else:
+            self._recorder.lower_elementwise(name, result, *arguments, **options)
+        return result

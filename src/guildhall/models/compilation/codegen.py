@@ -1,0 +1,204 @@
+"""Generation of the LLVM assembly of one kernel."""
+
+import itertools
+import math
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+
+import numpy as np
+
+from guildhall.models.compilation.ir import (
+    Access,
+    Axis,
+    Buffer,
+    Constant,
+    Expression,
+    Kernel,
+    Operation,
+    Reduction,
+)
+from guildhall.models.compilation.tiling import choose_tile, order_loops
+
+_PREDICATES = {"eq": "oeq", "ne": "une", "lt": "olt", "le": "ole", "gt": "ogt", "ge": "oge"}
+# {0}, {1} and {2} are the operands, and {last} is the result of the previous instruction.
+INSTRUCTIONS = {
+    **{name: [f"f{name} contract nsz {{floats}} {{0}}, {{1}}"] for name in ("add", "sub", "mul", "div")},
+    **{
+        name: [f"fcmp {predicate} {{floats}} {{0}}, {{1}}", "uitofp {flags} {last} to {floats}"]
+        for name, predicate in _PREDICATES.items()
+    },
+    "maximum": ["call nsz {floats} @llvm.maximum({floats} {0}, {floats} {1})"],
+    "minimum": ["call nsz {floats} @llvm.minimum({floats} {0}, {floats} {1})"],
+    "abs": ["call {floats} @llvm.fabs({floats} {0})"],
+    "sqrt": ["call {floats} @llvm.sqrt({floats} {0})"],
+    "log": ["call {floats} @llvm.log({floats} {0})"],
+    "clamp_min": ["fcmp olt {floats} {0}, {1}", "select {flags} {last}, {floats} {1}, {floats} {0}"],
+    "clamp_max": ["fcmp ogt {floats} {0}, {1}", "select {flags} {last}, {floats} {1}, {floats} {0}"],
+    "where": ["fcmp une {floats} {0}, zeroinitializer", "select {flags} {last}, {floats} {1}, {floats} {2}"],
+    "shift_to_exponent": [
+        "bitcast {floats} {0} to {integers}",
+        "shl {integers} {last}, splat (i32 23)",
+        "bitcast {integers} {last} to {floats}",
+    ],
+}
+_LOAD_VECTOR = ["load {floats}, ptr {0}, align 4"]
+_BROADCAST = [
+    "load <1 x float>, ptr {0}, align 4",
+    "shufflevector <1 x float> {last}, <1 x float> poison, {integers} zeroinitializer",
+]
+_GATHER = [
+    "fptosi {floats} {1} to {integers}",
+    "mul {integers} {last}, splat (i32 {2})",
+    "getelementptr float, ptr {0}, {integers} {last}",
+    "call {floats} @llvm.masked.gather({pointers} align 4 {last}, {flags} splat (i1 true), {floats} poison)",
+]
+# Adds the lanes of {1} that hold a sample to the float {0}.
+_SUM_LANES = [
+    "select {flags} %is_sample, {floats} {1}, {floats} zeroinitializer",
+    "call reassoc float @llvm.vector.reduce.fadd(float {0}, {floats} {last})",
+]
+_IDENTITIES = {"add": 0.0, "maximum": -math.inf}
+# An index within the register tile for each unrolled axis.
+Point = tuple[tuple[Axis, int], ...]
+
+
+def list_arguments(kernel: Kernel) -> list[Buffer]:
+    return list(dict.fromkeys(access.buffer for access in (kernel.output, *kernel.loads)))
+
+
+def generate_kernel(kernel: Kernel, lane_count: int, register_count: int) -> str:
+    """Return a function's parameters and body. It takes a lane mask, then the buffers of list_arguments."""
+    return _KernelWriter(kernel, lane_count, register_count).write_function()
+
+
+def _format_constant(value: float) -> str:
+    with np.errstate(over="ignore"):
+        return f"splat (float 0x{np.float64(np.float32(value)).view(np.uint64):016X})"
+
+
+class _KernelWriter:
+    def __init__(self, kernel: Kernel, lane_count: int, register_count: int) -> None:
+        self._kernel = kernel
+        self._lane_count = lane_count
+        self._tile = choose_tile(kernel, register_count)
+        elements = {"floats": "float", "integers": "i32", "flags": "i1", "pointers": "ptr"}
+        self._types = {name: f"<{lane_count} x {element}>" for name, element in elements.items()}
+        self._names = (f"%v{index}" for index in itertools.count())
+        self._pointers = {buffer: next(self._names) for buffer in list_arguments(kernel)}
+        self._lines = ["entry:"]
+        self._block = "%entry"
+        self._counters: dict[Axis, str] = {}
+        # The values and addresses that dominate the current instruction.
+        self._values: dict[tuple[Expression, Point], str] = {}
+        self._addresses: dict[Access, str] = {}
+
+    def write_function(self) -> str:
+        output, value = self._kernel.output, self._kernel.value
+        with ExitStack() as loops:
+            for axis in order_loops(self._kernel):
+                loops.enter_context(self._write_loop(axis))
+            points = self._list_points(output)
+            for point in points:
+                self._write_store(output, point, self._get_value(value, point))
+        parameters = "".join(f", ptr noalias {pointer}" for pointer in self._pointers.values())
+        body = "\n".join(self._lines)
+        return f"({self._types['flags']} %is_sample{parameters}) nounwind {{\n{body}\nret void\n}}"
+
+    def _write_instructions(self, templates: Sequence[str], *operands: object) -> str:
+        last = ""
+        for template in templates:
+            instruction, last = template.format(*operands, last=last, **self._types), next(self._names)
+            self._lines.append(f"{last} = {instruction}")
+        return last
+
+    def _start_block(self, label: str) -> None:
+        self._lines.append(f"{label.removeprefix('%')}:")
+        self._block = label
+
+    @contextmanager
+    def _write_loop(self, axis: Axis) -> Iterator[list[tuple[str, str, str]]]:
+        """Yield a list to which the body appends (name, initial value, next value) of each accumulator."""
+        header, end, counter = itertools.islice(self._names, 3)
+        predecessor, outer_scope = self._block, (self._counters, self._values, self._addresses)
+        self._counters = self._counters | {axis: counter}
+        self._values, self._addresses = dict(self._values), dict(self._addresses)
+        self._lines.append(f"br label {header}")
+        self._start_block(header)
+        header_index = len(self._lines)
+        accumulators: list[tuple[str, str, str]] = []
+        yield accumulators
+        next_counter = self._write_instructions(
+            ["add nuw nsw i64 {0}, {1}"], counter, self._tile.get(axis, 1)
+        )
+        is_running = self._write_instructions(["icmp ult i64 {0}, {1}"], next_counter, axis.size)
+        variables = [
+            ("i64", counter, "0", next_counter),
+            *((self._types["floats"], *x) for x in accumulators),
+        ]
+        self._lines[header_index:header_index] = [
+            f"{name} = phi {type_name} [{initial}, {predecessor}], [{following}, {self._block}]"
+            for type_name, name, initial, following in variables
+        ]
+        self._lines.append(f"br i1 {is_running}, label {header}, label {end}")
+        self._start_block(end)
+        self._counters, self._values, self._addresses = outer_scope
+
+    def _list_points(self, node: Expression) -> list[Point]:
+        ranges = [[(axis, i) for i in range(size)] for axis, size in self._tile.items() if axis in node.axes]
+        return list(itertools.product(*ranges))
+
+    def _get_value(self, node: Expression, point: Point) -> str:
+        indexes = dict(point)
+        key = (node, tuple((axis, indexes[axis]) for axis in self._tile if axis in node.axes))
+        if key not in self._values:
+            match node:
+                case Constant(value):
+                    self._values[key] = _format_constant(value)
+                case Access():
+                    self._values[key] = self._write_load(node, point)
+                case Operation(operator, operands):
+                    values = [self._get_value(operand, point) for operand in operands]
+                    self._values[key] = self._write_instructions(INSTRUCTIONS[operator], *values)
+                case Reduction():
+                    self._write_reduction(node)
+        return self._values[key]
+
+    def _write_reduction(self, node: Reduction) -> None:
+        """Compute node at every point of the tile in one loop, so that the points share their loads."""
+        totals = {}
+        with self._write_loop(node.axis) as accumulators:
+            for point in self._list_points(node):
+                total = accumulator = next(self._names)
+                for index in range(self._tile.get(node.axis, 1)):
+                    term = self._get_value(node.body, (*point, (node.axis, index)))
+                    total = self._write_instructions(INSTRUCTIONS[node.operator], total, term)
+                accumulators.append((accumulator, _format_constant(_IDENTITIES[node.operator]), total))
+                totals[node, point] = total
+        self._values.update(totals.items())
+
+    def _write_address(self, access: Access, point: Point) -> str:
+        element = self._types["floats"] if access.buffer.is_per_sample else "float"
+        if access not in self._addresses:
+            address = self._pointers[access.buffer]
+            for axis, stride in access.strides:
+                templates = ["mul nuw nsw i64 {2}, {3}", "getelementptr {0}, ptr {1}, i64 {last}"]
+                address = self._write_instructions(templates, element, address, self._counters[axis], stride)
+            self._addresses[access] = address
+        offset = access.offset + sum(dict(point).get(axis, 0) * stride for axis, stride in access.strides)
+        templates = ["getelementptr {0}, ptr {1}, i64 {2}"]
+        return self._write_instructions(templates, element, self._addresses[access], offset)
+
+    def _write_load(self, load: Access, point: Point) -> str:
+        address = self._write_address(load, point)
+        if load.row is not None:
+            return self._write_instructions(
+                _GATHER, address, self._get_value(load.row, point), load.row_stride
+            )
+        return self._write_instructions(_LOAD_VECTOR if load.buffer.is_per_sample else _BROADCAST, address)
+
+    def _write_store(self, output: Access, point: Point, value: str) -> None:
+        address, type_name = self._write_address(output, point), self._types["floats"]
+        if self._lane_count > 1 and not output.buffer.is_per_sample:
+            total = self._write_instructions(["load float, ptr {0}"], address)
+            type_name, value = "float", self._write_instructions(_SUM_LANES, total, value)
+        self._lines.append(f"store {type_name} {value}, ptr {address}, align 4")

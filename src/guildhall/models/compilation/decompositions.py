@@ -1,0 +1,112 @@
+"""Composite ATen operators in terms of simpler ones. Each function has the signature of its operator.
+
+These take precedence over PyTorch's decompositions, which import SymPy and divide once per element.
+"""
+
+import math
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import torch
+from torch import Tensor
+
+_FLOAT32 = torch.finfo(torch.float32)
+
+
+def _compute_mean(x: Tensor, dim: Sequence[int] | None = None, keepdim: bool = False) -> Tensor:
+    total = x.sum(dim, keepdim)
+    return total / (x.numel() // total.numel())
+
+
+def _apply_affine(x: Tensor, weight: Tensor | None, bias: Tensor | None) -> Tensor:
+    x = x if weight is None else x * weight
+    return x if bias is None else x + bias
+
+
+def _normalize_layer(
+    x: Tensor, shape: Sequence[int], weight: Tensor | None, bias: Tensor | None, epsilon: float
+) -> tuple[Tensor, Tensor, Tensor]:
+    dimensions = tuple(range(-len(shape), 0))
+    mean = x.mean(dimensions, keepdim=True)
+    # x - mean appears twice so that each use is fused; a shared result would be stored.
+    scale = ((x - mean).square().mean(dimensions, keepdim=True) + epsilon).rsqrt()
+    return _apply_affine((x - mean) * scale, weight, bias).contiguous(), mean, scale
+
+
+def _compute_softmax(x: Tensor, dim: int, half_to_float: bool) -> Tensor:
+    numerators = (x - x.amax(dim, keepdim=True)).exp()
+    return (numerators * numerators.sum(dim, keepdim=True).reciprocal()).contiguous()
+
+
+def compute_attention_scores(
+    query: Tensor, key: Tensor, is_causal: bool, attn_mask: Tensor | None, scale: float | None
+) -> Tensor:
+    scores = query @ key.mT * (query.shape[-1] ** -0.5 if scale is None else scale)
+    if is_causal:
+        scores = scores + torch.full(scores.shape[-2:], -math.inf).triu(1)
+    return scores if attn_mask is None else scores + attn_mask
+
+
+def _compute_attention(
+    query: Tensor,
+    key: Tensor,
+    value: Tensor,
+    dropout_p: float = 0.0,
+    is_causal: bool = False,
+    attn_mask: Tensor | None = None,
+    scale: float | None = None,
+) -> tuple[Tensor, Tensor]:
+    """PyTorch selects this operator only if dropout_p is 0. A query with every key masked yields zeros."""
+    scores = compute_attention_scores(query, key, is_causal, attn_mask, scale)
+    maximum = scores.amax(-1, keepdim=True).clamp_min(_FLOAT32.min)
+    numerators = (scores - maximum).exp()
+    total = numerators.sum(-1, keepdim=True).clamp_min(_FLOAT32.tiny)
+    output = torch.empty_like(query).copy_(numerators @ value * total.reciprocal())
+    return output, (maximum + total.log()).squeeze(-1)
+
+
+def _pad_constant(x: Tensor, padding: Sequence[int], value: float = 0) -> Tensor:
+    for index, widths in enumerate(zip(padding[::2], padding[1::2], strict=True)):
+        dim = x.ndim - 1 - index
+        before, after = (torch.full((*x.shape[:dim], n, *x.shape[dim + 1 :]), value) for n in widths)
+        x = torch.cat([before.to(x.dtype), x, after.to(x.dtype)], dim) if any(widths) else x.clone()
+    return x
+
+
+def _convolve_sequence(
+    x: Tensor,
+    weight: Tensor,
+    bias: Tensor | None,
+    stride: Sequence[int],
+    padding: Sequence[int],
+    dilation: Sequence[int],
+    transposed: bool,
+    output_padding: Sequence[int],
+    groups: int,
+) -> Tensor:
+    if transposed or x.ndim != 3:
+        raise NotImplementedError(f"convolution with transposed={transposed} and shape={tuple(x.shape)}")
+    window_size = (weight.shape[2] - 1) * dilation[0] + 1
+    windows = _pad_constant(x, [padding[0]] * 2).unfold(2, window_size, stride[0])[..., :: dilation[0]]
+    taps = zip(weight.unflatten(0, (groups, -1)).unbind(-1), windows.unbind(-1), strict=True)
+    products = [matrix @ inputs.unflatten(1, (groups, -1)) for matrix, inputs in taps]
+    output = sum(products[1:], products[0]).flatten(1, 2)
+    return output if bias is None else output + bias[:, None]
+
+
+def _add_product(bias: Tensor, left: Tensor, right: Tensor, beta: float = 1, alpha: float = 1) -> Tensor:
+    product = left @ right * alpha
+    return product + bias * beta if beta else product
+
+
+DECOMPOSITIONS: dict[str, Callable[..., Any]] = {
+    "mean": _compute_mean,
+    "native_layer_norm": _normalize_layer,
+    "_softmax": _compute_softmax,
+    "_scaled_dot_product_flash_attention_for_cpu": _compute_attention,
+    "constant_pad_nd": _pad_constant,
+    "convolution": _convolve_sequence,
+    "addmm": _add_product,
+    "baddbmm": _add_product,
+    "glu": lambda x, dim=-1: x.chunk(2, dim)[0] * x.chunk(2, dim)[1].sigmoid(),
+}

@@ -1,0 +1,138 @@
+"""Translation of primitive ATen operators to kernels.
+
+A tensor's storage identifies its buffer and its strides give the access, so views need no translation.
+"""
+
+from collections.abc import Callable, Sequence
+from dataclasses import replace
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from guildhall.models.compilation.elementwise import ELEMENTWISE_OPERATORS, clamp_value
+from guildhall.models.compilation.ir import (
+    Access,
+    Axis,
+    Buffer,
+    Constant,
+    Expression,
+    Kernel,
+    Reduction,
+    Source,
+    apply_operator,
+    find_sources,
+)
+
+
+class KernelRecorder:
+    """Each lower_* method takes the result of an operator, followed by that operator's arguments."""
+
+    def __init__(self) -> None:
+        self.kernels: list[Kernel] = []
+        self._buffers: dict[torch.UntypedStorage, Buffer] = {}
+
+    def get_buffer(self, tensor: Tensor) -> Buffer | None:
+        return self._buffers.get(tensor.untyped_storage())
+
+    def create_buffer(self, tensor: Tensor, sources: Source) -> Buffer:
+        buffer = self._buffers[tensor.untyped_storage()] = Buffer(len(_view_storage(tensor)), sources)
+        return buffer
+
+    def record_output(self, tensor: Tensor, is_summed: bool) -> Buffer:
+        """Return a new buffer that holds tensor in row-major order."""
+        output, axes = torch.empty(tensor.shape), _create_axes(tensor)
+        buffer = self.create_buffer(output, Source.WEIGHTS if is_summed else Source.WEIGHTS | Source.SAMPLES)
+        self.kernels.append(Kernel(self._access_tensor(output, axes), self._access_tensor(tensor, axes)))
+        return buffer
+
+    def record_mutation(self, target: Tensor, source: Tensor) -> None:
+        """Give the storage of target a new buffer, in which source replaces the elements of target."""
+        storage = _view_storage(target)
+        retained = [(storage, storage)] if target.numel() < len(storage) else []
+        self._copy_parts([*retained, (target, source)])
+
+    def lower_elementwise(self, name: str, result: Tensor, *arguments: Any, **options: Any) -> None:
+        axes = _create_axes(result)
+
+        def convert_argument(argument: Any) -> Any:
+            if isinstance(argument, Tensor):
+                return self._access_tensor(argument, axes)
+            return Constant(argument) if isinstance(argument, int | float) else argument
+
+        value = ELEMENTWISE_OPERATORS[name](*map(convert_argument, arguments), **options)
+        if result.dtype == torch.bool:
+            value = apply_operator("ne", value, 0)
+        self._assign_value(result, axes, value)
+
+    def lower_reduction(
+        self, operator: str, result: Tensor, x: Tensor, dim: Sequence[int] = (), keepdim: bool = False
+    ) -> None:
+        axes = _create_axes(x)
+        reduced_axes = [axes[index] for index in dim] if dim else axes
+        value: Expression = self._access_tensor(x, axes)
+        for axis in reversed(reduced_axes):
+            value = _reduce_axis(operator, axis, value)
+        self._assign_value(result, [axis for axis in axes if keepdim or axis not in reduced_axes], value)
+
+    def lower_product(self, result: Tensor, left: Tensor, right: Tensor) -> None:
+        *batch, row, column = axes = _create_axes(result)
+        inner = Axis(left.shape[-1])
+        left_element = self._access_tensor(left, [*batch, row, inner])
+        right_element = self._access_tensor(right, [*batch, inner, column])
+        self._assign_value(result, axes, _reduce_axis("add", inner, left_element * right_element))
+
+    def lower_embedding(self, result: Tensor, table: Tensor, indexes: Tensor, *_: Any) -> None:
+        axes = _create_axes(result)
+        row = clamp_value(self._access_tensor(indexes, axes[:-1]), 0, len(table) - 1)
+        value = replace(self._access_tensor(table[0], axes), row=row, row_stride=table.stride(0))
+        self._assign_value(result, axes, value)
+
+    def lower_concatenation(self, result: Tensor, parts: Sequence[Tensor], dim: int = 0) -> None:
+        parts = [part for part in parts if part.numel()]
+        targets = torch.split(result, [part.shape[dim] for part in parts], dim)
+        self._copy_parts(list(zip(targets, parts, strict=True)))
+
+    def _copy_parts(self, pairs: Sequence[tuple[Tensor, Tensor]]) -> None:
+        """Copy each (target, source) pair, in order. All targets are views of one storage."""
+        part_axes = [_create_axes(target) for target, _ in pairs]
+        values = [self._access_tensor(x, axes) for (_, x), axes in zip(pairs, part_axes, strict=True)]
+        self.create_buffer(pairs[0][0], find_sources(*values))
+        for (target, _), axes, value in zip(pairs, part_axes, values, strict=True):
+            self.kernels.append(Kernel(self._access_tensor(target, axes), value))
+
+    def _assign_value(self, result: Tensor, axes: Sequence[Axis], value: Expression) -> None:
+        self.create_buffer(result, find_sources(value))
+        self.kernels.append(Kernel(self._access_tensor(result, axes), value))
+
+    def _access_tensor(self, tensor: Tensor, axes: Sequence[Axis]) -> Access:
+        """Return the element of tensor, broadcast to axes. A tensor without a buffer is a constant."""
+        buffer = self.get_buffer(tensor)
+        if buffer is None:
+            values = _view_storage(tensor).float().numpy()
+            buffer = self._buffers[tensor.untyped_storage()] = Buffer(len(values), Source.NONE, values)
+        dimensions = zip(axes[len(axes) - tensor.ndim :], tensor.shape, tensor.stride(), strict=True)
+        strides = tuple((axis, stride) for axis, size, stride in dimensions if size > 1 and stride)
+        return Access(buffer, int(tensor.storage_offset()), strides)
+
+
+LOWERINGS: dict[str, Callable[..., None]] = {
+    "mm": KernelRecorder.lower_product,
+    "bmm": KernelRecorder.lower_product,
+    "embedding": KernelRecorder.lower_embedding,
+    "cat": KernelRecorder.lower_concatenation,
+    "sum": lambda recorder, *arguments, dtype=None: recorder.lower_reduction("add", *arguments),
+    "amax": lambda recorder, *arguments: recorder.lower_reduction("maximum", *arguments),
+}
+
+
+def _create_axes(tensor: Tensor) -> list[Axis]:
+    return [Axis(size) for size in tensor.shape]
+
+
+def _reduce_axis(operator: str, axis: Axis, body: Expression) -> Expression:
+    return Reduction(operator, axis, body) if axis.size > 1 else body
+
+
+def _view_storage(tensor: Tensor) -> Tensor:
+    return tensor.detach().as_strided([tensor.untyped_storage().nbytes() // tensor.element_size()], [1], 0)

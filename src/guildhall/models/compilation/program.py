@@ -1,0 +1,88 @@
+"""The compiler's interface: a function of one sample, compiled once and run on any number of samples."""
+
+from collections.abc import Collection, Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+from torch import Tensor
+
+from guildhall.errors import InvalidInputError
+from guildhall.models.compilation.capture import Graph, TensorFunction, capture_graph
+from guildhall.models.compilation.ir import Buffer
+from guildhall.models.compilation.native import FloatArray, NativeFunction, Target, allocate_aligned
+from guildhall.models.compilation.stages import split_stages
+
+
+def compile_function(
+    function: TensorFunction,
+    weights: Tensor,
+    samples: Sequence[Tensor],
+    summed_outputs: Collection[int] = (),
+    lane_count: int | None = None,
+) -> "Program":
+    """Compile function(weights, *samples), or raise UnsupportedModelError.
+
+    Each of samples is an example with a first dimension of 1, as is each output of function, except those
+    whose index is in summed_outputs: these have any shape and are summed over the samples.
+    """
+    return Program(capture_graph(function, weights, samples, summed_outputs), Target(lane_count))
+
+
+class Program:
+    """Thread-safe, and usable in forked processes."""
+
+    def __init__(self, graph: Graph, target: Target) -> None:
+        stages = split_stages(graph)
+        self.lane_count = target.lane_count
+        self.weights, self.samples, self.output_shapes = graph.weights, graph.samples, graph.output_shapes
+        self.cached_buffers = stages.cached_buffers
+        inputs = [*graph.samples, *stages.cached_buffers]
+        self.prefix = NativeFunction(stages.prefix, inputs, target)
+        self.main = NativeFunction(stages.main, [graph.weights, *inputs, *graph.output_shapes], target)
+
+    def bind(self, *samples: NDArray[Any]) -> "BoundProgram":
+        """Compute what depends only on samples, whose first dimension is the sample count."""
+        return BoundProgram(self, samples)
+
+
+class BoundProgram:
+    def __init__(self, program: Program, samples: Sequence[NDArray[Any]]) -> None:
+        self._program = program
+        self._sample_count = len(samples[0])
+        self._block_count = -(-self._sample_count // program.lane_count)
+        self._inputs = {buffer: self._allocate_array(buffer) for buffer in program.cached_buffers}
+        for buffer, values in zip(program.samples, samples, strict=True):
+            self._inputs[buffer] = self._interleave_samples(buffer, values)
+        program.prefix.run(self._inputs, self._sample_count)
+
+    def run(self, weights: FloatArray) -> list[FloatArray]:
+        program = self._program
+        if weights.size != program.weights.size:
+            raise InvalidInputError(f"weights has size={weights.size}; expected {program.weights.size}")
+        outputs = {buffer: self._allocate_array(buffer) for buffer in program.output_shapes}
+        arrays = {program.weights: np.ascontiguousarray(weights, np.float32), **self._inputs, **outputs}
+        program.main.run(arrays, self._sample_count)
+        return [
+            outputs[buffer].swapaxes(1, 2).reshape(-1, *shape[1:])[: self._sample_count]
+            if buffer.is_per_sample
+            else outputs[buffer].reshape(shape)
+            for buffer, shape in program.output_shapes.items()
+        ]
+
+    def _allocate_array(self, buffer: Buffer) -> FloatArray:
+        if not buffer.is_per_sample:
+            return np.zeros(buffer.size, np.float32)
+        array = allocate_aligned(self._block_count * buffer.size * self._program.lane_count)
+        return array.reshape(self._block_count, buffer.size, -1)
+
+    def _interleave_samples(self, buffer: Buffer, values: NDArray[Any]) -> FloatArray:
+        """Return values as [block_count, buffer.size, lane_count]. Unused lanes repeat the last sample."""
+        if len(values) != self._sample_count or values[:1].size != buffer.size:
+            raise InvalidInputError(
+                f"samples have shape={values.shape}; expected {self._sample_count} of size {buffer.size}"
+            )
+        indexes = np.arange(self._block_count * self._program.lane_count).reshape(self._block_count, -1)
+        array = self._allocate_array(buffer)
+        array[:] = values.reshape(len(values), -1).take(indexes, axis=0, mode="clip").swapaxes(1, 2)
+        return array

@@ -1,0 +1,39 @@
+"""Division of a graph into the part that runs once per batch and the part that runs per weight vector."""
+
+from dataclasses import dataclass
+
+from guildhall.models.compilation.capture import Graph
+from guildhall.models.compilation.ir import Access, Buffer, Kernel, Operation, Reduction, Source
+from guildhall.models.compilation.rewrites import optimize_kernels, remove_dead_kernels
+
+# Bounds the memory of a bound batch at 64 KiB per sample. A larger prefix is recomputed in each run.
+MAX_CACHED_ELEMENTS = 16384
+
+
+@dataclass(frozen=True)
+class Stages:
+    """prefix does not depend on the weights, and computes cached_buffers for main."""
+
+    prefix: list[Kernel]
+    cached_buffers: list[Buffer]
+    main: list[Kernel]
+
+
+def split_stages(graph: Graph) -> Stages:
+    kernels = remove_dead_kernels(graph.kernels, graph.output_shapes)
+    prefix = remove_dead_kernels(kernels, [kernel.output.buffer for kernel in kernels if _is_cached(kernel)])
+    prefix_buffers = dict.fromkeys(kernel.output.buffer for kernel in prefix)
+    main = [kernel for kernel in kernels if kernel.output.buffer not in prefix_buffers]
+    main_inputs = {load.buffer for kernel in main for load in kernel.loads}
+    cached = [buffer for buffer in prefix_buffers if buffer in main_inputs]
+    if sum(buffer.size for buffer in cached) > MAX_CACHED_ELEMENTS:
+        prefix, cached, main = [], [], kernels
+    return Stages(optimize_kernels(prefix, cached), cached, optimize_kernels(main, graph.output_shapes))
+
+
+def _is_cached(kernel: Kernel) -> bool:
+    """Only lookups and matrix products cost more than reading their result from memory."""
+    match kernel.value:
+        case Access(row=Operation()) | Reduction(body=Operation()):
+            return kernel.output.buffer.sources == Source.SAMPLES
+    return False

@@ -1,0 +1,69 @@
+"""The choice of a kernel's register tile and loop order."""
+
+import itertools
+import math
+
+from guildhall.models.compilation.ir import (
+    Axis,
+    Kernel,
+    Reduction,
+    count_iterations,
+    iterate_nodes,
+    list_loads,
+)
+
+# The unroll factor of each unrolled axis.
+Tile = dict[Axis, int]
+# Independent accumulators that saturate two FMA units with a latency of four cycles.
+_PIPELINE_DEPTH = 8
+# The cost of broadcasting a scalar, relative to loading a vector, which occupies a whole cache line.
+_BROADCAST_COST = 0.4
+
+
+def choose_tile(kernel: Kernel, register_count: int) -> Tile:
+    """Return the tile that minimizes the loads per iteration of the kernel's most expensive reduction."""
+    reductions = [node for node in iterate_nodes(kernel.value) if isinstance(node, Reduction)]
+    if not reductions:
+        return {}
+    reduction = max(reductions, key=lambda node: count_iterations(node.body.axes))
+    loads = list_loads(reduction)
+    all_axes = dict.fromkeys([*dict(kernel.output.strides), *(node.axis for node in reductions)])
+    axes = [axis for axis in all_axes if axis in reduction.axes]
+    streams = [load for load in loads if reduction.axis in load.axes]
+
+    def estimate_cost(tile: Tile) -> tuple[float, int]:
+        size = math.prod(tile.values())
+        load_cost = sum(
+            (1 if load.buffer.is_per_sample else _BROADCAST_COST)
+            / math.prod(factor for axis, factor in tile.items() if axis not in load.axes)
+            for load in streams
+        )
+        return load_cost + max(1, _PIPELINE_DEPTH / size), size
+
+    return min(_list_tiles(axes, register_count), key=estimate_cost)
+
+
+def _list_tiles(axes: list[Axis], register_count: int) -> list[Tile]:
+    """Return the tiles of at most two axes whose accumulators and operands fit in the registers."""
+    limit = register_count * 3 // 4
+    divisors = {axis: [n for n in range(1, limit + 1) if axis.size % n == 0] for axis in axes}
+    return [
+        dict(zip(pair, factors, strict=True))
+        for pair in itertools.combinations(axes, min(2, len(axes)))
+        for factors in itertools.product(*(divisors[axis] for axis in pair))
+        if math.prod(factors) <= limit
+    ]
+
+
+def order_loops(kernel: Kernel) -> list[Axis]:
+    """Return the output's axes, outermost first, so that inner loops reuse the vectors of a reduction."""
+    vector_axes = {
+        axis
+        for node in iterate_nodes(kernel.value)
+        if isinstance(node, Reduction)
+        for load in list_loads(node)
+        if load.buffer.is_per_sample
+        for axis in load.axes
+    }
+    strides = dict(kernel.output.strides)
+    return sorted(strides, key=lambda axis: (axis not in vector_axes, -strides[axis]))
