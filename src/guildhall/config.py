@@ -45,6 +45,8 @@ class Topology(Settings, frozen=True, kw_only=True):
     workers: tuple[Endpoint, ...]
     # The longest round trip between two service hosts. All failure detection timeouts derive from it.
     round_trip_seconds: Seconds = 0.0
+    # Children per node of the tree that carries models and sums; 0 connects all workers to the orchestrator.
+    relay_fan_out: Annotated[int, msgspec.Meta(ge=0)] = 3
 
     @property
     def quorum_size(self) -> int:

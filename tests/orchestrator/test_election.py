@@ -50,6 +50,21 @@ def test_slow_reads_do_not_count_as_missing_heartbeats():
     assert not election.observe_leader(OTHER_LEADER, 5.5, 20.0, has_workers=True)
 
 
+def test_leader_has_time_to_send_a_heartbeat_after_an_etcd_election():
+    election = Election("self", 1)
+    reads = [(0.0, 0.0), (0.1, 0.1), (0.2, 1.0), (1.1, 1.1), (1.4, 1.4), (1.5, 1.5)]
+
+    decisions = [election.observe_leader(OTHER_LEADER, *read, has_workers=True) for read in reads]
+
+    assert decisions == [False] * 5 + [True]
+
+
+def test_persistently_slow_reads_do_not_prevent_a_takeover():
+    election = Election("self", 1)
+
+    assert any(election.observe_leader(OTHER_LEADER, now, now + 0.9, has_workers=True) for now in range(4))
+
+
 def test_outage_is_measured_from_the_last_contact():
     timer = OutageTimer("any worker", 2, now=0)
     timer.observe_reachability(True, 5)

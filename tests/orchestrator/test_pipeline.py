@@ -36,27 +36,34 @@ class Driver:
         snapshot = Snapshot(Head(0, compute_sha256(genesis.record), control.sequence), state)
         pool, router = WorkerPool(1), Router(Endpoint(name=name, host=name, port=1) for name in WORKER_NAMES)
         pacer = Pacer(OrchestratorConfig(name="leader", tls=None, topology=None, **settings))
-        self.pipeline = Pipeline(snapshot, Membership(EPOCH, control, pool, router), pacer, lambda *_: None)
-        self.now = 10.0
+        self.pipeline = Pipeline(
+            snapshot, Membership(EPOCH, control, pool, router, {}), pacer, lambda *_: None
+        )
+        self.now, self.sent_messages = 10.0, []
         for index, name in enumerate(WORKER_NAMES):
             pool.add_connection(name, 0)
             self.send_message(name, messages.WorkerStatus(EPOCH, 1, frozenset([f"member-{index}"]), ()))
 
     def send_message(self, name, message):
-        return self.pipeline.handle_message(name, message, self.now)
+        sends = list(self.pipeline.handle_message(name, message, self.now))
+        self.sent_messages += [send.message for send in sends]
+        return sends
 
     def create_events(self, change):
         return (Event(self.pipeline.membership.control.sequence + 1, change),)
 
     def start_step(self, events=()):
-        sends = self.pipeline.start_step(1, events, self.now, 0.0)
+        sends = list(self.pipeline.record_begin(1, events, self.now, 0.0))
+        self.sent_messages += [send.message for send in sends]
         return next(
             (send.message.key for send in sends if isinstance(send.message, messages.StartStep)), None
         )
 
     def send_updates(self, key, names=WORKER_NAMES, status=Status.APPLIED):
         for name in names:
-            for send in self.send_message(name, create_update(key, name, status)):
+            update_sum = np.full(PARAMETER_COUNT, UPDATES[name], np.float32)
+            self.send_message(name, messages.SumChunk(key, 0, update_sum.data))
+            for send in self.send_message(name, create_update(key, name, status))[-1:]:
                 self.send_message(*send.worker_names, messages.ModelLoss(key, 0.5))
         return key
 
@@ -71,6 +78,15 @@ class Driver:
             keys.append(self.send_updates(self.start_step()))
         return keys
 
+    def commit_steps(self, step_seconds, step_count=20):
+        for _ in range(step_count):
+            self.now += step_seconds
+            self.send_scores(self.send_updates(self.start_step()))
+            self.pipeline.record_commit(self.pipeline.get_commit_group())
+
+    def get_last_message(self, message_type):
+        return [message for message in self.sent_messages if isinstance(message, message_type)][-1]
+
     def get_records(self):
         return [decode_record(step.payload.record) for step in self.pipeline.get_commit_group()]
 
@@ -79,9 +95,7 @@ def create_update(key, name, status=Status.APPLIED):
     entries = create_entries(1)
     entries["member_index"] = entries["node_index"] = WORKER_NAMES.index(name)
     entries["status"], entries["sample_count"] = status, 4
-    return messages.ShardUpdate(
-        key, entries.tobytes(), np.full(PARAMETER_COUNT, UPDATES[name], np.float32).data
-    )
+    return messages.ShardUpdate(key, entries.tobytes())
 
 
 def test_payload_is_independent_of_arrival_order_and_duplicates():
@@ -120,12 +134,44 @@ def test_steps_commit_in_order_and_in_groups_of_bounded_size(monkeypatch):
 )
 def test_depth_follows_the_step_time_within_the_configured_bounds(settings, step_seconds, expected_depth):
     driver = Driver(**settings)
-    for _ in range(20):
-        driver.now += step_seconds
-        driver.send_scores(driver.send_updates(driver.start_step()))
-        driver.pipeline.record_commit(driver.pipeline.get_commit_group())
+    driver.commit_steps(step_seconds)
 
     assert len(driver.fill_pipeline()) == expected_depth
+
+
+@pytest.mark.parametrize(("step_seconds", "is_expected"), [(0.1, True), (5, False)])
+def test_only_short_steps_begin_during_the_traversal_of_their_parent(step_seconds, is_expected):
+    driver = Driver()
+    driver.commit_steps(step_seconds)
+
+    driver.start_step()
+
+    assert driver.pipeline.can_begin_step(driver.now) == is_expected
+
+
+def test_step_that_began_early_starts_with_its_own_pin_when_its_parent_is_reduced():
+    driver = Driver()
+    driver.commit_steps(0.1)
+    parent_key, events = driver.start_step(), driver.create_events(ProfileEdited("member-0", 1, ()))
+    assert driver.start_step(events) is None
+    assert not driver.pipeline.can_begin_step(driver.now)
+    assert not driver.pipeline.can_add_events
+
+    driver.send_scores(driver.send_updates(parent_key))
+    driver.send_scores(driver.send_updates(driver.get_last_message(messages.StartStep).key))
+
+    assert [record.events for record in driver.get_records()] == [(), events]
+
+
+def test_second_moment_is_broadcast_only_if_a_worker_may_lack_the_previous_one():
+    driver, has_transitions = Driver(), []
+    for is_reconnected in (False, False, True, False):
+        if is_reconnected:
+            driver.pipeline.fail_worker("worker-0", "disconnected", driver.now)
+        driver.commit_steps(1, step_count=1)
+        has_transitions.append(driver.get_last_message(messages.StartBroadcast).transition is not None)
+
+    assert has_transitions == [False, True, False, True]
 
 
 def test_step_without_an_applied_update_delays_the_next_one():
@@ -174,6 +220,8 @@ def test_results_of_another_attempt_are_discarded(change):
     ("name", "create_message", "expected_reason"),
     [
         ("worker-0", lambda key: messages.ShardFailed(key, "out of memory"), "out of memory"),
+        ("worker-0", lambda key: messages.ShardFailed(key, "lost", "worker-2"), "worker=worker-2 failed"),
+        ("worker-1", lambda key: messages.SumChunk(key, 0, memoryview(b"")), "a chunk has 0 bytes"),
         ("worker-0", lambda key: messages.ShardScores(key, {1: 5}), "scores cover the members [1]"),
         ("worker-1", lambda key: messages.ShardScores(key, {1: 5}), "before ShardUpdate"),
         ("worker-1", lambda key: replace(create_update(key, "worker-1"), entries=b""), "bytes; expected"),

@@ -1,7 +1,7 @@
 from collections import Counter
 
 from guildhall.config import Endpoint
-from guildhall.orchestrator.assignment import assign_members
+from guildhall.orchestrator.assignment import assign_members, list_candidates
 from guildhall.transport.routes import Router
 
 WORKERS = [Endpoint(name=f"worker-{index}", host=f"host-{index // 2}", port=1) for index in range(8)]
@@ -12,6 +12,10 @@ ALL_READY = dict.fromkeys(HOSTS, frozenset(MEMBER_IDS))
 
 def compute_routes(readiness):
     return Router(WORKERS).compute_routes(MEMBER_IDS, readiness)
+
+
+def assign_equal_members(routes, readiness, warming_names=frozenset()):
+    return assign_members(list_candidates(routes, readiness, warming_names), dict.fromkeys(routes, 1), {})
 
 
 def test_routes_span_two_hosts_and_use_all_workers():
@@ -44,11 +48,11 @@ def test_route_retains_the_only_worker_at_which_the_member_is_ready():
     routes = compute_routes(readiness)
 
     assert all("worker-5" in route for route in routes.values())
-    assert assign_members(routes, readiness) == {"worker-5": MEMBER_IDS}
+    assert assign_equal_members(routes, readiness) == {"worker-5": MEMBER_IDS}
 
 
 def test_assignment_is_balanced_and_in_member_order():
-    shards = assign_members(compute_routes(ALL_READY), ALL_READY)
+    shards = assign_equal_members(compute_routes(ALL_READY), ALL_READY)
 
     assert sorted(member_id for shard in shards.values() for member_id in shard) == MEMBER_IDS
     assert all(shard == sorted(shard) and 48 <= len(shard) <= 52 for shard in shards.values())
@@ -57,4 +61,4 @@ def test_assignment_is_balanced_and_in_member_order():
 def test_members_that_are_ready_nowhere_are_assigned():
     readiness = {"worker-0": frozenset()}
 
-    assert assign_members(compute_routes(readiness), readiness) == {"worker-0": MEMBER_IDS}
+    assert assign_equal_members(compute_routes(readiness), readiness) == {"worker-0": MEMBER_IDS}

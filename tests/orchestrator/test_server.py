@@ -143,7 +143,7 @@ def test_each_reported_data_change_is_appended_once(cluster):
 
 def test_every_stage_is_timed(cluster):
     def count_observations():
-        stages = ("begin", "traversal", "reduce", "scoring_wait", "store", "commit")
+        stages = ("begin", "parent_wait", "traversal", "reduce", "scoring_wait", "store", "commit")
         return [
             REGISTRY.get_sample_value("guildhall_step_stage_seconds_count", {"stage": stage})
             for stage in stages

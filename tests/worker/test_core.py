@@ -68,9 +68,13 @@ class WorkerHarness:
         plans = tuple(MemberPlan(member_id, 3, (10, 20)) for member_id in MEMBER_IDS)
         vector = np.ones(4, np.float32).data
         key = StepKey(self.epoch, step, "parent")
-        self.send_from_leader(
-            step_messages.StartStep(key, self.control.sequence, 0.1, 6, plans, vector, vector), link
-        )
+        for message in (
+            step_messages.StartBroadcast(key, (), None),
+            step_messages.ModelChunk(key, 0, vector),
+            step_messages.StartStep(key, self.control.sequence, 0.1, 6, plans),
+            step_messages.ModelChunk(key, 1, vector),
+        ):
+            self.send_from_leader(message, link)
 
     def advance_time(self, seconds):
         for _ in range(round(seconds / 0.05)):
@@ -85,6 +89,7 @@ class WorkerHarness:
         return np.frombuffer(send.message.entries, ENTRY_DTYPE)
 
     def perform_actions(self, actions):
+        actions = list(actions)
         self.actions += actions
         vector = np.ones(4, np.float32)
         for action in actions:
@@ -128,8 +133,9 @@ def worker():
 def test_duplicate_replies_count_once(worker):
     worker.reply_count = 3
     worker.start_step(1)
-    (update,), (scores,) = worker.list_actions(ShardUpdate), worker.list_actions(ShardScores)
-    assert np.frombuffer(update.message.update_sum, np.float32).tolist() == [2.0] * 4
+    (chunk,), (scores,) = worker.list_actions(step_messages.SumChunk), worker.list_actions(ShardScores)
+    assert len(worker.get_entries()) == 2
+    assert np.frombuffer(chunk.message.data, np.float32).tolist() == [2.0] * 4
     assert scores.message.scores == {0: 250_000_000, 1: 250_000_000}
     assert not worker.core.steps
 

@@ -8,6 +8,8 @@ import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
 
+from guildhall.accounting.manifest import TrainingPolicy
+
 # Trainable parameters, or a gradient or update of them, concatenated in sorted name order.
 Vector = NDArray[np.float32]
 
@@ -19,6 +21,16 @@ class Checkpoint:
     second_moment: Vector
     # Samples consumed so far, by node index. Nodes beyond the end of the array have consumed none.
     cursors: NDArray[np.int64]
+
+
+@dataclass(frozen=True)
+class MomentTransition:
+    """With the weights before and after a step, this determines the step's change of the second moment."""
+
+    policy: TrainingPolicy
+    learning_rate: float
+    applied_sample_count: int
+    batch_size: int
 
 
 def encode_weights(weights: Vector, parameter_shapes: Mapping[str, tuple[int, ...]]) -> bytes:

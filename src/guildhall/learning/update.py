@@ -6,7 +6,7 @@ import numpy as np
 
 from guildhall.accounting.entries import Entries, Status
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.weights import Checkpoint, Vector
+from guildhall.accounting.weights import Checkpoint, MomentTransition, Vector
 from guildhall.errors import InvalidInputError
 from guildhall.learning.planner import advance_cursors
 
@@ -67,16 +67,26 @@ def advance_checkpoint(
     learning_rate: float,
     batch_size: int,
 ) -> Checkpoint:
-    """Return the checkpoint after the step that turned weights into next_weights.
-
-    Every input is in the ledger and every operation is elementwise and correctly rounded, so a replay on
-    any machine gives the same bits.
-    """
-    second_moment = checkpoint.second_moment
-    if applied_sample_count := int(entries["sample_count"][entries["status"] == Status.APPLIED].sum()):
-        step_sizes = np.float32(learning_rate) * compute_scale(policy, second_moment)
-        squared_gradient = np.square((next_weights - weights) / step_sizes)
-        decay = np.float32(1 - policy.second_moment_rate * applied_sample_count / batch_size)
-        second_moment = decay * second_moment + np.float32(policy.second_moment_rate) * squared_gradient
-        np.minimum(second_moment, MAX_SECOND_MOMENT, out=second_moment)
+    """Return the checkpoint after the step that turned weights into next_weights."""
+    transition = MomentTransition(policy, learning_rate, count_applied_samples(entries), batch_size)
+    second_moment = advance_second_moment(checkpoint.second_moment, weights, next_weights, transition)
     return Checkpoint(second_moment, advance_cursors(checkpoint.cursors, entries))
+
+
+def count_applied_samples(entries: Entries) -> int:
+    return int(entries["sample_count"][entries["status"] == Status.APPLIED].sum())
+
+
+def advance_second_moment(
+    second_moment: Vector, weights: Vector, next_weights: Vector, transition: MomentTransition
+) -> Vector:
+    """Every operation is elementwise and correctly rounded, so every machine computes the same bits."""
+    if not transition.applied_sample_count:
+        return second_moment
+    rate = transition.policy.second_moment_rate
+    step_sizes = np.float32(transition.learning_rate) * compute_scale(transition.policy, second_moment)
+    squared_gradient = np.square((next_weights - weights) / step_sizes)
+    decay = np.float32(1 - rate * transition.applied_sample_count / transition.batch_size)
+    next_moment: Vector = decay * second_moment + np.float32(rate) * squared_gradient
+    np.minimum(next_moment, MAX_SECOND_MOMENT, out=next_moment)
+    return next_moment

@@ -1,30 +1,115 @@
 """Which worker of a member's route serves the member in a step. No I/O."""
 
-from collections import Counter
-from collections.abc import Mapping
+from collections import defaultdict
+from collections.abc import Mapping, Sequence, Set
+from statistics import median
 
+import numpy as np
+
+from guildhall.accounting.control import ControlState
+from guildhall.accounting.entries import Entries, Status
 from guildhall.transport.routes import Readiness, Route
 
+# Costs are in units of one visit; see journal/member-assignment.md.
+RULE_COST = 0.3
+SCORING_COSTS = {"direct": 3.0, "sampled": 0.5}
+# The weight of the latest step in the moving averages.
+SMOOTHING = 0.05
+# A measured speed counts as within this factor of the median, so a slow worker is still measured.
+MAX_SPEED_RATIO = 2.0
+IMPROVEMENT_PASS_COUNT = 3
 
-def assign_members(routes: Mapping[str, Route], readiness: Readiness) -> dict[str, list[str]]:
-    """Return the nonempty shards by worker name, in name order, each with its members in the order of routes.
+Shards = dict[str, list[str]]
 
-    A member that is ready nowhere adds no load. It is assigned all the same, because it needs an entry.
+
+class LoadModel:
+    """Moving averages of each member's pass rate and each worker's speed. Outlives epochs."""
+
+    def __init__(self) -> None:
+        # By member index.
+        self._pass_rates = np.ones(0)
+        self._seconds_per_cost: dict[str, float] = {}
+        self._finish_times: dict[str, float] = {}
+        # By step, its start time and the costs of its unscored shards. A repeated step replaces its item.
+        self._running_steps: dict[int, tuple[float, dict[str, float]]] = {}
+
+    def record_entries(self, entries: Entries) -> None:
+        """entries must belong to members that an earlier call of estimate_costs covered."""
+        indexes, is_applied = entries["member_index"], entries["status"] == Status.APPLIED
+        self._pass_rates[indexes] += SMOOTHING * (is_applied - self._pass_rates[indexes])
+
+    def start_shards(self, step: int, costs: Mapping[str, float], now: float) -> None:
+        self._running_steps[step] = now, dict(costs)
+
+    def finish_shard(self, name: str, step: int, now: float) -> None:
+        """Note that the worker has scored its shard. Time spent on its earlier shards does not count."""
+        start_time, costs = self._running_steps.get(step, (now, {}))
+        if (cost := costs.pop(name, None)) is None:
+            return
+        if not costs:
+            del self._running_steps[step]
+        busy_seconds = now - max(start_time, self._finish_times.get(name, start_time))
+        self._finish_times[name] = now
+        average = self._seconds_per_cost.get(name, busy_seconds / cost)
+        self._seconds_per_cost[name] = average + SMOOTHING * (busy_seconds / cost - average)
+
+    def estimate_costs(self, control: ControlState) -> dict[str, float]:
+        """Return the expected cost of visiting, filtering and scoring each member."""
+        new_rates = np.ones(max(0, len(control.members) - len(self._pass_rates)))
+        self._pass_rates = np.concatenate([self._pass_rates, new_rates])
+        scoring_costs = (SCORING_COSTS[control.policy.scoring] * self._pass_rates).tolist()
+        return {
+            member_id: 1 + RULE_COST * len(member.profile.rules) + scoring_costs[member.index]
+            for member_id, member in control.members.items()
+        }
+
+    def estimate_slowdowns(self) -> dict[str, float]:
+        """Return each measured worker's time per unit of cost, relative to the median worker's."""
+        typical = median(self._seconds_per_cost.values() or [0.0])
+        return {
+            name: min(max(seconds / typical, 1 / MAX_SPEED_RATIO), MAX_SPEED_RATIO)
+            for name, seconds in self._seconds_per_cost.items()
+            if typical
+        }
+
+
+def list_candidates(
+    routes: Mapping[str, Route], readiness: Readiness, warming_names: Set[str]
+) -> dict[str, Sequence[str]]:
+    """Return the workers that may serve each member. One in warming_names does so only if no other can.
+
+    A member that is ready nowhere has a candidate all the same, because it needs an entry.
     """
-    choices = {
-        member_id: [name for name in route if member_id in readiness[name]]
-        for member_id, route in routes.items()
-    }
-    # An unassigned member counts toward each of its choices in equal parts.
-    loads: Counter[str] = Counter()
-    for names in choices.values():
+    candidates: dict[str, Sequence[str]] = {}
+    for member_id, route in routes.items():
+        names = [name for name in route if member_id in readiness[name]] or route
+        candidates[member_id] = [name for name in names if name not in warming_names] or names
+    return candidates
+
+
+def assign_members(
+    candidates: Mapping[str, Sequence[str]], costs: Mapping[str, float], slowdowns: Mapping[str, float]
+) -> Shards:
+    """Return the nonempty shards in name order, each with its members in the order of candidates.
+
+    Coordinate descent on the sum of slowdown * load ** 2, which is least when all workers take equally long.
+    """
+    # An unassigned member counts toward each of its candidates in equal parts.
+    assigned = dict(candidates)
+    loads: defaultdict[str, float] = defaultdict(float)
+    for member_id, names in candidates.items():
         for name in names:
-            loads[name] += 2 // len(names)
-    shards: dict[str, list[str]] = {}
-    for member_id, names in choices.items():
-        chosen, *others = sorted(names, key=loads.__getitem__) or routes[member_id][:1]
-        for other in others:
-            loads[chosen] += 1
-            loads[other] -= 1
-        shards.setdefault(chosen, []).append(member_id)
+            loads[name] += costs[member_id] / len(names)
+    for member_id in IMPROVEMENT_PASS_COUNT * sorted(candidates, key=costs.__getitem__, reverse=True):
+        cost = costs[member_id]
+        for name in assigned[member_id]:
+            loads[name] -= cost / len(assigned[member_id])
+        _, chosen = min(
+            [((loads[name] + cost / 2) * slowdowns.get(name, 1), name) for name in candidates[member_id]]
+        )
+        loads[chosen] += cost
+        assigned[member_id] = (chosen,)
+    shards: Shards = {}
+    for member_id, (name,) in assigned.items():
+        shards.setdefault(name, []).append(member_id)
     return dict(sorted(shards.items()))

@@ -8,7 +8,7 @@ from typing import Protocol
 import msgspec
 
 from guildhall.config import Endpoint, OrchestratorConfig
-from guildhall.orchestrator.membership import Send
+from guildhall.orchestrator.broadcast import Send
 from guildhall.orchestrator.metrics import CONNECTED_WORKERS
 from guildhall.orchestrator.workers import WorkerPool
 from guildhall.transport.connection import (

@@ -10,6 +10,9 @@ from guildhall.ledger.leadership import Leader
 # An orchestrator that has yielded or reaches no worker waits this many failure timeouts before it takes
 # over, so that a better connected one is first.
 IMPAIRED_TIMEOUT_FACTOR = 3
+# An etcd election delays heartbeats as it does reads. After it, the leader has up to this many failure
+# timeouts to find a responsive etcd member.
+GRACE_TIMEOUT_FACTOR = 0.5
 
 logger = logging.getLogger(__name__)
 
@@ -22,6 +25,10 @@ class Election:
         self._failure_timeout_seconds = failure_timeout_seconds
         self._observed: Leader | None = None
         self._first_observation_time = 0.0
+        self._response_time = 0.0
+        # The longest time between two responses that returned _observed.
+        self._longest_gap_seconds = 0.0
+        self._grace_deadline = 0.0
         self._yielded_epoch: int | None = None
 
     def observe_leader(
@@ -30,14 +37,28 @@ class Election:
         """Return whether to acquire the next epoch, given a read of leader between the two times."""
         if leader != self._observed:
             self._observed, self._first_observation_time = leader, response_time
+            self._response_time, self._longest_gap_seconds = response_time, 0.0
+        self._record_response(response_time)
         is_impaired = not has_workers or leader.epoch == self._yielded_epoch
         if leader.name is None or (leader.name == self._name and not is_impaired):
             return True
         timeout_seconds = self._failure_timeout_seconds * (IMPAIRED_TIMEOUT_FACTOR if is_impaired else 1)
-        return request_time - self._first_observation_time >= timeout_seconds
+        return request_time >= max(self._first_observation_time + timeout_seconds, self._grace_deadline)
+
+    def is_takeover_likely(self, now: float) -> bool:
+        return now - self._first_observation_time >= self._failure_timeout_seconds / 2
 
     def record_yield(self, epoch: int) -> None:
         self._yielded_epoch = epoch
+
+    def _record_response(self, now: float) -> None:
+        """Only a gap of twice the longest earlier one counts, so a slow etcd cannot prevent a takeover."""
+        gap_seconds, self._response_time = now - self._response_time, now
+        if gap_seconds > 2 * self._longest_gap_seconds:
+            self._longest_gap_seconds = gap_seconds
+            self._grace_deadline = now + min(
+                gap_seconds, GRACE_TIMEOUT_FACTOR * self._failure_timeout_seconds
+            )
 
 
 class IsolatedError(Exception):

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.events import NodeDataChanged
+from guildhall.config import Endpoint
 from guildhall.errors import ConflictError, GuildhallError, IntegrityError, UnavailableError
 from guildhall.ledger.leadership import Leadership
 from guildhall.ledger.metadata import MetadataStore
@@ -36,6 +37,7 @@ class Components:
     writer: LedgerWriter
     connections: WorkerConnections
     router: Router
+    relay_parents: dict[str, Endpoint]
     pacer: Pacer
 
 
@@ -45,9 +47,13 @@ class EpochRunner:
         self._connections = components.connections
         self._timer = StageTimer()
         self.membership = Membership(
-            epoch, committed.state.control, self._connections.pool, components.router
+            epoch,
+            committed.state.control,
+            self._connections.pool,
+            components.router,
+            components.relay_parents,
         )
-        self._pipeline = Pipeline(committed, self.membership, components.pacer, self._timer.end_stage)
+        self._pipeline = Pipeline(committed, self.membership, components.pacer, self._end_stage)
         self._get_time = asyncio.get_running_loop().time
         self._may_begin = asyncio.Event()
         self._may_commit = asyncio.Event()
@@ -79,10 +85,15 @@ class EpochRunner:
 
     def handle_message(self, name: str, message: WorkerMessage) -> None:
         self._connections.send_messages(self._pipeline.handle_message(name, message, self._get_time()))
-        self._wake_tasks()
+        if self._pipeline.abort_reason or not self._pipeline.steps_in_flight:
+            self._wake_tasks()
 
     def handle_disconnect(self, name: str, reason: str) -> None:
         self._pipeline.fail_worker(name, reason, self._get_time())
+        self._wake_tasks()
+
+    def _end_stage(self, step: int, stage: str) -> None:
+        self._timer.end_stage(step, stage)
         self._wake_tasks()
 
     def _wake_tasks(self) -> None:
@@ -101,7 +112,7 @@ class EpochRunner:
             if self._pipeline.can_begin_step(now):
                 await self._begin_step()
                 read_time = self._get_time()
-            elif now - read_time >= CONTROL_INTERVAL_SECONDS:
+            elif now - read_time >= CONTROL_INTERVAL_SECONDS and self._pipeline.can_add_events:
                 await self._follow_control_log(is_broadcast=True)
                 read_time = self._get_time()
             else:
@@ -124,7 +135,8 @@ class EpochRunner:
         except UnavailableError:
             await asyncio.sleep(RETRY_DELAY_SECONDS)
             return
-        sends = self._pipeline.start_step(revision, events, self._get_time(), time.time())
+        self._timer.end_stage(step, "begin")
+        sends = self._pipeline.record_begin(revision, events, self._get_time(), time.time())
         self._connections.send_messages(sends)
         self._wake_tasks()
 

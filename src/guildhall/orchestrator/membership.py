@@ -1,7 +1,7 @@
 """Keeps the workers' control state and routes current during one epoch. No I/O."""
 
-from collections.abc import Sequence
-from dataclasses import dataclass
+import math
+from collections.abc import Mapping, Sequence
 
 from guildhall.accounting.control import ControlState, apply_events
 from guildhall.accounting.events import (
@@ -12,31 +12,38 @@ from guildhall.accounting.events import (
     NodeEnrolled,
     PolicyChanged,
 )
+from guildhall.config import Endpoint
 from guildhall.learning.planner import compute_quotas
-from guildhall.orchestrator.assignment import assign_members
+from guildhall.orchestrator.assignment import Shards, assign_members, list_candidates
+from guildhall.orchestrator.broadcast import Send, build_relay_trees
 from guildhall.orchestrator.workers import WorkerPool
 from guildhall.transport.routes import Readiness, Route, Router
-from guildhall.transport.step_messages import OrchestratorMessage, StartEpoch, UpdateControl, UpdateRoutes
+from guildhall.transport.step_messages import RelayNode, StartEpoch, UpdateControl, UpdateRoutes
 
 _QUOTA_CHANGES = (MemberAdmitted, MemberRemoved, NodeEnrolled, NodeDataChanged, PolicyChanged)
-
-
-@dataclass(frozen=True)
-class Send:
-    """The driver must send each worker its messages in the order in which they were returned."""
-
-    worker_names: tuple[str, ...]
-    message: OrchestratorMessage
+REBALANCE_INTERVAL_SECONDS = 0.5
 
 
 class Membership:
     """control includes every event read so far, whether or not a step has pinned it."""
 
-    def __init__(self, epoch: int, control: ControlState, pool: WorkerPool, router: Router) -> None:
+    def __init__(
+        self,
+        epoch: int,
+        control: ControlState,
+        pool: WorkerPool,
+        router: Router,
+        relay_parents: Mapping[str, Endpoint],
+    ) -> None:
         self.epoch = epoch
         self.control = control
         self.pool = pool
         self.quotas = compute_quotas(control)
+        # Each worker's members, and their estimated cost. Valid after update_routes if can_start_step.
+        self.shards: Shards = {}
+        self.shard_costs: dict[str, float] = {}
+        self._rebalance_time = -math.inf
+        self._relay_parents = relay_parents
         self._router = router
         self._routes: dict[str, Route] = {}
         # The input from which _routes was computed.
@@ -58,16 +65,20 @@ class Membership:
     def update_routes(self, now: float) -> list[Send]:
         readiness = {} if self.pool.is_discovering(now) else self.pool.get_readiness(now)
         previous_readiness, self._readiness = self._readiness, readiness
-        if not readiness or readiness == previous_readiness:
+        if not readiness:
             return []
-        previous_routes, self._routes = self._routes, self._router.compute_routes(self.quotas, readiness)
-        if self._routes == previous_routes:
+        previous_routes = self._routes
+        if readiness != previous_readiness:
+            self._routes, self._rebalance_time = self._router.compute_routes(self.quotas, readiness), now
+        if now >= self._rebalance_time:
+            self._assign_shards(now)
+        if self._routes is previous_routes or self._routes == previous_routes:
             return []
         return [Send(tuple(self.pool.connected_names), UpdateRoutes(self._routes))]
 
-    def assign_shards(self) -> dict[str, list[str]]:
-        """Return each worker's members. Call directly after update_routes, and only if can_start_step."""
-        return assign_members(self._routes, self._readiness)
+    def build_trees(self) -> tuple[RelayNode, ...]:
+        peer_names = {name: self.pool.statuses[name].peer_names for name in self.shards}
+        return build_relay_trees(self._relay_parents, peer_names)
 
     def can_start_step(self, now: float) -> bool:
         return not self.pool.is_discovering(now) and self.get_pause_reason(now) is None
@@ -83,3 +94,10 @@ class Membership:
         ):
             return "no member has a connected agent with data"
         return None
+
+    def _assign_shards(self, now: float) -> None:
+        costs = self.pool.load_model.estimate_costs(self.control)
+        candidates = list_candidates(self._routes, self._readiness, self.pool.list_warming_workers(now))
+        self.shards = assign_members(candidates, costs, self.pool.load_model.estimate_slowdowns())
+        self.shard_costs = {name: sum(map(costs.__getitem__, shard)) for name, shard in self.shards.items()}
+        self._rebalance_time = now + REBALANCE_INTERVAL_SECONDS

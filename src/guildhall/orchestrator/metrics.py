@@ -6,7 +6,7 @@ from prometheus_client import Counter, Gauge, Histogram
 
 STAGE_SECONDS = Histogram(
     "guildhall_step_stage_seconds",
-    "Duration of each stage of a step: begin, traversal, reduce, scoring_wait, store and commit",
+    "Duration of each stage of a step: begin, parent_wait, traversal, reduce, scoring_wait, store and commit",
     ["stage"],
 )
 COMMITTED_STEPS = Counter("guildhall_committed_steps", "Steps that this orchestrator committed")

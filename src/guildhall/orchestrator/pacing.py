@@ -29,10 +29,11 @@ class Pacer:
         self._completion_times: deque[float] = deque(maxlen=RATE_WINDOW_SIZE)
 
     def record_begin(self, now: float) -> None:
-        self._begin_time, self._is_productive = now, False
+        self._begin_time = now
 
-    def record_reduction(self, applied_count: int) -> None:
-        self._is_productive = applied_count > 0
+    def record_outcome(self, *, is_productive: bool) -> None:
+        """Note that a step applied an update, or else that it applied none or was aborted."""
+        self._is_productive = is_productive
 
     def record_completion(self, now: float) -> None:
         self._completion_times.append(now)
@@ -49,6 +50,10 @@ class Pacer:
         """Return how many steps may be in flight, of which scored_count only wait to be committed."""
         depth = max(self._get_latency_depth(), MIN_UNSCORED_STEPS + min(scored_count, MAX_COMMITTING_STEPS))
         return min(max(depth, self._config.min_steps_in_flight), self._config.max_steps_in_flight)
+
+    def can_begin_early(self, steps_in_flight: int) -> bool:
+        """Return whether a step may begin during its parent's traversal, which delays edits by that long."""
+        return steps_in_flight < self._get_latency_depth()
 
     def _get_latency_depth(self) -> int:
         """Apply Little's law: depth is latency times the rate at which steps complete."""

@@ -1,19 +1,23 @@
 """The steps in flight during one epoch. No I/O: each handler returns the messages to send.
 
-A step is traversed, reduced, scored and committed. Only the newest step is being traversed, because the next
-one needs its result. An epoch begins each step at most once, so when a step cannot be completed, it and all
-later steps are dropped, the earlier ones are committed, and the driver continues in a new epoch.
+A step is begun, traversed, reduced, scored and committed. One step is traversed at a time, because the next
+needs its result; that next step may already be begun. An epoch begins each step at most once, so when a step
+cannot be completed, it and all later steps are dropped, the earlier ones are committed, and the driver
+continues in a new epoch.
 """
 
 import logging
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
+from itertools import chain
 
 from guildhall.accounting.events import Event
 from guildhall.accounting.records import Head, StepPayload, compute_sha256
+from guildhall.accounting.weights import MomentTransition
 from guildhall.errors import IntegrityError
-from guildhall.orchestrator.membership import Membership, Send
+from guildhall.orchestrator.broadcast import Send
+from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.pacing import Pacer
 from guildhall.orchestrator.step import PendingStep, Pin, TrainingState
 from guildhall.transport.step_messages import (
@@ -22,6 +26,7 @@ from guildhall.transport.step_messages import (
     ShardScores,
     ShardUpdate,
     StepKey,
+    SumChunk,
     WorkerMessage,
     WorkerStatus,
 )
@@ -66,6 +71,11 @@ class Pipeline:
         # The steps in flight, in order: _scored, then _pending.
         self._scored: deque[ScoredStep] = deque()
         self._pending: deque[PendingStep] = deque()
+        # Set from the begin of next_step until its parent is reduced.
+        self._next_pin: Pin | None = None
+        # The transition of the latest reduced step, and the workers that hold that step's optimizer state.
+        self._transition: MomentTransition | None = None
+        self._synchronized_workers: set[str] = set()
         # When each worker last delivered a result or received work with none outstanding.
         self._progress_times: dict[str, float] = {}
 
@@ -81,11 +91,17 @@ class Pipeline:
     def is_finished(self) -> bool:
         return self.abort_reason is not None and not self.steps_in_flight
 
+    @property
+    def can_add_events(self) -> bool:
+        """Workers must still have the control state that a step pinned when they receive that step."""
+        return self._next_pin is None or self.abort_reason is not None
+
     def can_begin_step(self, now: float) -> bool:
-        """Return whether the driver should run the begin transaction of next_step, then call start_step."""
+        """Return whether the driver should run the begin transaction of next_step, then record_begin."""
         return (
             self.abort_reason is None
-            and self._get_latest_state() is not None
+            and self._next_pin is None
+            and (self._get_latest_state() is not None or self._pacer.can_begin_early(self.steps_in_flight))
             and now >= self._pacer.get_next_begin_time()
             and self.steps_in_flight < self._pacer.get_depth_limit(len(self._scored))
             and self.membership.can_start_step(now)
@@ -96,29 +112,21 @@ class Pipeline:
         self._unpinned_events += events
         return self.membership.add_events(events)
 
-    def start_step(
+    def record_begin(
         self, revision: int, events: tuple[Event, ...], now: float, unix_time: float
-    ) -> list[Send]:
-        """Start the step whose begin transaction returned revision and events."""
-        membership, parent = self.membership, self._get_latest_state()
-        sends = self.add_events(events) + membership.update_routes(now)
-        self._pacer.record_begin(now)
-        if self.abort_reason or parent is None or not membership.can_start_step(now):
-            self.abort_steps(self.next_step, membership.get_pause_reason(now) or "the workers have changed")
-            return sends
-        key = StepKey(membership.epoch, self.next_step, parent.weights_sha256)
-        pin = Pin(revision, tuple(self._unpinned_events), membership.control, unix_time)
+    ) -> Iterable[Send]:
+        """Pin next_step, whose begin transaction returned revision and events, and start it if possible."""
+        sends = self.add_events(events)
+        control = self.membership.control
+        self._next_pin = Pin(revision, tuple(self._unpinned_events), control, unix_time)
         self._unpinned_events.clear()
-        step = PendingStep(key, pin, parent, membership.quotas, membership.assign_shards())
-        self._progress_times |= dict.fromkeys(step.awaited_workers - self._get_awaited_workers(), now)
-        self._pending.append(step)
-        self._on_stage_end(key.step, "begin")
-        return sends + [Send((name,), request) for name, request in step.build_requests()]
+        self._pacer.record_begin(now)
+        return chain(sends, self._start_step(now))
 
-    def handle_message(self, name: str, message: WorkerMessage, now: float) -> list[Send]:
+    def handle_message(self, name: str, message: WorkerMessage, now: float) -> Iterable[Send]:
         if isinstance(message, WorkerStatus):
             if message.epoch == self.membership.epoch:
-                self._pool.statuses[name] = message
+                self._pool.record_status(name, message, now)
             return []
         step = next((step for step in self._pending if step.key == message.key), None)
         if step is None:
@@ -128,23 +136,27 @@ class Pipeline:
             match message:
                 case ShardUpdate():
                     step.record_update(name, message)
-                    return self._reduce_step(step, name) if step.can_reduce else []
+                case SumChunk():
+                    step.record_sum_chunk(name, message)
                 case ShardScores():
                     step.record_scores(name, message)
+                    self._pool.load_model.finish_shard(name, step.key.step, now)
                 case ModelLoss():
                     step.record_loss(name, message)
                 case ShardFailed():
-                    self.fail_worker(name, message.reason, now)
+                    self.fail_worker(message.child_name or name, message.reason, now)
         except IntegrityError as error:
             self.fail_worker(name, str(error), now)
         self._collect_scored_steps(now)
-        return []
+        return self._reduce_step(step, now) if step.can_reduce else []
 
     def fail_worker(self, name: str, reason: str, now: float) -> None:
         """Abort the steps that need a result from the worker, if there are any."""
+        self._synchronized_workers.discard(name)
         if step := next((step for step in self._pending if name in step.awaited_workers), None):
             self._pool.record_failure(name, now)
-            self.abort_steps(step.key.step, f"worker={name} failed: {reason}")
+            self._pool.failure_reasons.append(description := f"worker={name} failed: {reason}")
+            self.abort_steps(step.key.step, description)
 
     def find_stalled_workers(self, now: float) -> list[str]:
         """Return the workers whose connections the driver must close because their results are overdue."""
@@ -163,6 +175,7 @@ class Pipeline:
             "epoch=%d aborts the steps from step=%d: %s", self.membership.epoch, first_step, reason
         )
         self.abort_reason = self.abort_reason or reason
+        self._pacer.record_outcome(is_productive=False)
         while self.next_step > first_step:
             (self._pending or self._scored).pop()
 
@@ -178,6 +191,7 @@ class Pipeline:
         return group
 
     def record_commit(self, group: Sequence[ScoredStep]) -> None:
+        self._pool.failure_reasons.clear()
         for _ in group:
             self.committed = self._scored.popleft().snapshot
 
@@ -191,13 +205,34 @@ class Pipeline:
     def _get_awaited_workers(self) -> set[str]:
         return {name for step in self._pending for name in step.awaited_workers}
 
-    def _reduce_step(self, step: PendingStep, sender: str) -> list[Send]:
-        """sender delivered the last shard, so it is known to be live and evaluates the model."""
+    def _start_step(self, now: float) -> Iterable[Send]:
+        """Start the traversal of next_step if it is begun and its parent is reduced."""
+        membership, parent, pin = self.membership, self._get_latest_state(), self._next_pin
+        if self.abort_reason or parent is None or pin is None:
+            return []
+        sends, self._next_pin = membership.update_routes(now), None
+        if not membership.can_start_step(now):
+            self.abort_steps(self.next_step, membership.get_pause_reason(now) or "the workers have changed")
+            return sends
+        key = StepKey(membership.epoch, self.next_step, parent.weights_sha256)
+        step = PendingStep(key, pin, parent, membership.quotas, membership.shards, membership.build_trees())
+        transition = self._transition if step.awaited_workers <= self._synchronized_workers else None
+        self._synchronized_workers = step.awaited_workers
+        self._progress_times |= dict.fromkeys(step.awaited_workers - self._get_awaited_workers(), now)
+        self._pool.load_model.start_shards(key.step, membership.shard_costs, now)
+        self._pending.append(step)
+        self._on_stage_end(key.step, "parent_wait")
+        return chain(sends, step.build_requests(transition))
+
+    def _reduce_step(self, step: PendingStep, now: float) -> Iterable[Send]:
+        """The workers take turns to evaluate the model, which is sent after the next step's requests."""
         self._on_stage_end(step.key.step, "traversal")
-        request = step.reduce_shards(sender)
-        self._pacer.record_reduction(step.applied_count)
+        names = sorted(step.awaited_workers)
+        evaluating_worker = names[step.key.step % len(names)]
+        request, self._transition = step.reduce_shards(evaluating_worker)
+        self._pacer.record_outcome(is_productive=self._transition.applied_sample_count > 0)
         self._on_stage_end(step.key.step, "reduce")
-        return [Send((sender,), request)]
+        return chain(self._start_step(now), [Send((evaluating_worker,), request)])
 
     def _collect_scored_steps(self, now: float) -> None:
         """Build payloads in step order, since each record contains its parent's hash."""
@@ -207,4 +242,5 @@ class Pipeline:
             head = Head(step.key.step + 1, compute_sha256(payload.record), state.control.sequence)
             self._scored.append(ScoredStep(payload, Snapshot(head, state)))
             self._pacer.record_completion(now)
+            self._pool.load_model.record_entries(step.merge_entries())
             self._on_stage_end(step.key.step, "scoring_wait")

@@ -6,7 +6,7 @@ import logging
 
 from guildhall.accounting.records import Head
 from guildhall.config import OrchestratorConfig
-from guildhall.errors import ExpiredError, FencedError, UnavailableError
+from guildhall.errors import ExpiredError, FencedError, GuildhallError, UnavailableError
 from guildhall.ledger.leadership import Leadership, LeaderStatus
 from guildhall.ledger.metadata import MetadataStore
 from guildhall.ledger.replica_client import ReplicaClient
@@ -17,6 +17,7 @@ from guildhall.orchestrator.epoch import Components, EpochRunner
 from guildhall.orchestrator.metrics import EPOCHS, IS_LEADER
 from guildhall.orchestrator.pacing import Pacer
 from guildhall.orchestrator.storage import LedgerWriter
+from guildhall.transport.relay import compute_relay_parents
 from guildhall.transport.routes import Router
 
 HEARTBEATS_PER_TIMEOUT = 5
@@ -43,6 +44,7 @@ class Orchestrator:
             writer=LedgerWriter(config.topology, self._leadership, replicas),
             connections=WorkerConnections(config),
             router=Router(config.topology.workers),
+            relay_parents=compute_relay_parents(config.topology),
             pacer=Pacer(config),
         )
         self._pool = self._components.connections.pool
@@ -62,14 +64,29 @@ class Orchestrator:
 
     async def _acquire_epoch(self) -> tuple[int, Head]:
         loop = asyncio.get_running_loop()
+        prefetch = asyncio.create_task(self._prefetch_snapshots())
+        try:
+            while True:
+                with contextlib.suppress(UnavailableError, FencedError):
+                    request_time = loop.time()
+                    leader = await self._leadership.read_leader()
+                    has_workers = bool(self._pool.connected_names)
+                    if self._election.observe_leader(
+                        leader, request_time, loop.time(), has_workers=has_workers
+                    ):
+                        return await self._leadership.acquire_epoch(leader)
+                await asyncio.sleep(self._timeout_seconds / LEADER_READS_PER_TIMEOUT)
+        finally:
+            prefetch.cancel()
+
+    async def _prefetch_snapshots(self) -> None:
+        """Load the committed state while the leader's heartbeat is overdue, instead of after the takeover."""
         while True:
-            with contextlib.suppress(UnavailableError, FencedError):
-                request_time = loop.time()
-                leader = await self._leadership.read_leader()
-                has_workers = bool(self._pool.connected_names)
-                if self._election.observe_leader(leader, request_time, loop.time(), has_workers=has_workers):
-                    return await self._leadership.acquire_epoch(leader)
             await asyncio.sleep(self._timeout_seconds / LEADER_READS_PER_TIMEOUT)
+            if self._election.is_takeover_likely(asyncio.get_running_loop().time()):
+                with contextlib.suppress(GuildhallError, IsolatedError):
+                    _, head = await self._components.metadata.read_head()
+                    await self._components.writer.load_snapshot(head)
 
     async def _lead_epoch(self, epoch: int, head: Head) -> None:
         try:
@@ -102,5 +119,7 @@ class Orchestrator:
         return LeaderStatus(
             live_workers=tuple(sorted(self._pool.connected_names)),
             agent_count=self._pool.count_agents(),
-            pause_reason=self._components.writer.pause_reason or pause_reason,
+            pause_reason=self._components.writer.pause_reason
+            or pause_reason
+            or self._pool.get_repeated_failure(),
         )

@@ -16,17 +16,27 @@ from guildhall.accounting.records import (
     compute_sha256,
     encode_record,
 )
-from guildhall.accounting.weights import Checkpoint, Vector, encode_checkpoint, encode_weights
+from guildhall.accounting.weights import (
+    Checkpoint,
+    MomentTransition,
+    Vector,
+    encode_checkpoint,
+    encode_weights,
+)
 from guildhall.errors import IntegrityError
-from guildhall.learning.update import advance_checkpoint, compute_scale, get_learning_rate
+from guildhall.learning.update import advance_checkpoint, count_applied_samples, get_learning_rate
+from guildhall.orchestrator.broadcast import Send, broadcast_model
+from guildhall.transport.relay import ChunkedSum
 from guildhall.transport.step_messages import (
     EvaluateModel,
     MemberPlan,
     ModelLoss,
+    RelayNode,
     ShardScores,
     ShardUpdate,
     StartStep,
     StepKey,
+    SumChunk,
 )
 
 
@@ -62,11 +72,11 @@ class PendingStep:
         parent: TrainingState,
         quotas: Mapping[str, int],
         shards: Mapping[str, Sequence[str]],
+        trees: Sequence[RelayNode],
     ) -> None:
         self.key = key
         # The speculative model; None until reduce_shards.
         self.result: TrainingState | None = None
-        self.applied_count = 0
         self._pin = pin
         self._parent = parent
         self._quotas = quotas
@@ -74,23 +84,28 @@ class PendingStep:
         self._batch_size = sum(quotas.values())
         self._learning_rate = get_learning_rate(pin.control.policy, key.step)
         self._entries: dict[str, Entries] = {}
-        self._update_sums: dict[str, Vector] = {}
+        self._trees = trees
+        self._sum = ChunkedSum([tree.name for tree in trees], len(parent.weights))
         self._unscored_workers = set(shards)
         self._evaluating_workers: set[str] = set()
         self._validation_loss = math.nan
 
     @property
     def can_reduce(self) -> bool:
-        return len(self._update_sums) == len(self._shards)
+        return not self.result and self._sum.is_complete and len(self._entries) == len(self._shards)
 
     @property
     def awaited_workers(self) -> set[str]:
         """The workers with an outstanding result. Empty once the step is ready to commit."""
-        return self._unscored_workers | self._evaluating_workers
+        # Until the reduction, any worker may still have to relay a sum.
+        return self._unscored_workers | self._evaluating_workers if self.result else set(self._shards)
 
-    def build_requests(self) -> Iterator[tuple[str, StartStep]]:
+    def build_requests(self, transition: MomentTransition | None) -> Iterator[Send]:
+        """Yield the model first, so that it passes through the tree while the plans are built and sent."""
         control, checkpoint = self._pin.control, self._parent.checkpoint
-        scale = compute_scale(control.policy, checkpoint.second_moment)
+        yield from broadcast_model(
+            self.key, self._trees, self._parent.weights, checkpoint.second_moment, transition
+        )
         cursors = checkpoint.cursors.tolist() + [0] * (control.node_count - len(checkpoint.cursors))
 
         def build_plan(member_id: str) -> MemberPlan:
@@ -106,32 +121,26 @@ class PendingStep:
                 learning_rate=self._learning_rate,
                 batch_size=self._batch_size,
                 plans=tuple(map(build_plan, member_ids)),
-                weights=self._parent.weights.data,
-                scale=scale.data,
             )
-            yield name, request
+            yield Send((name,), request)
 
     def record_update(self, name: str, message: ShardUpdate) -> None:
         if name not in self._shards or name in self._entries:
             return
-        sizes = len(message.entries), message.update_sum.nbytes
-        expected_sizes = len(self._shards[name]) * ENTRY_DTYPE.itemsize, self._parent.weights.nbytes
-        if sizes != expected_sizes:
-            raise IntegrityError(f"entries and update_sum have {sizes} bytes; expected {expected_sizes}")
+        if len(message.entries) != (expected_size := len(self._shards[name]) * ENTRY_DTYPE.itemsize):
+            raise IntegrityError(f"entries have {len(message.entries)} bytes; expected {expected_size}")
         self._entries[name] = np.frombuffer(message.entries, ENTRY_DTYPE).copy()
         self._entries[name]["worker_index"] = list(self._shards).index(name)
-        self._update_sums[name] = np.frombuffer(message.update_sum, np.float32)
 
-    def reduce_shards(self, evaluating_worker: str) -> EvaluateModel:
-        """Compute result. Return the request for its validation loss, to be sent to evaluating_worker."""
-        parent, control, entries = self._parent, self._pin.control, self._merge_entries()
-        self.applied_count = int(np.count_nonzero(entries["status"] == Status.APPLIED))
-        # Summing in shard order makes the model independent of the order in which the shards arrived.
-        update = np.zeros_like(parent.weights)
-        for name in self._shards:
-            update += self._update_sums.pop(name)
+    def record_sum_chunk(self, name: str, message: SumChunk) -> None:
+        self._sum.add_chunk(name, message.index, message.data)
+
+    def reduce_shards(self, evaluating_worker: str) -> tuple[EvaluateModel, MomentTransition]:
+        """Compute result. Return evaluating_worker's request for its loss, and the step's transition."""
+        parent, control, entries = self._parent, self._pin.control, self.merge_entries()
+        sample_count = count_applied_samples(entries)
         # Adding zero would turn a weight of -0.0 into 0.0, and so change the hash of an unchanged model.
-        weights = parent.weights + update if self.applied_count else parent.weights
+        weights = parent.weights + self._sum.total if sample_count else parent.weights
         checkpoint = advance_checkpoint(
             parent.checkpoint,
             control.policy,
@@ -143,7 +152,8 @@ class PendingStep:
         )
         self.result = TrainingState(weights, checkpoint, control)
         self._evaluating_workers.add(evaluating_worker)
-        return EvaluateModel(self.key, control.validation_set, weights.data)
+        transition = MomentTransition(control.policy, self._learning_rate, sample_count, self._batch_size)
+        return EvaluateModel(self.key, control.validation_set, weights.data), transition
 
     def record_scores(self, name: str, message: ShardScores) -> None:
         if name not in self._unscored_workers:
@@ -184,10 +194,11 @@ class PendingStep:
             weights_sha256=result.weights_sha256,
             checkpoint_sha256=compute_sha256(checkpoint) if checkpoint else None,
             workers=tuple(self._shards),
-            entries=encode_entries(self._merge_entries()),
+            entries=encode_entries(self.merge_entries()),
         )
         return StepPayload(encode_record(record), result.encoded_weights, checkpoint)
 
-    def _merge_entries(self) -> Entries:
-        entries = np.concatenate(list(self._entries.values()))
-        return entries[np.argsort(entries["member_index"])]
+    def merge_entries(self) -> Entries:
+        # np.concatenate compares the fields of every pair of arrays, which takes longer than the copy.
+        entries = np.frombuffer(b"".join(shard.tobytes() for shard in self._entries.values()), ENTRY_DTYPE)
+        return entries.take(np.argsort(entries["member_index"]))

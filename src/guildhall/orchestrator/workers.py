@@ -1,15 +1,20 @@
 """The orchestrator's view of the workers: which are connected, which may receive work. No I/O."""
 
 import math
-from collections import defaultdict
+from collections import defaultdict, deque
 from dataclasses import dataclass
 
+from guildhall.orchestrator.assignment import LoadModel
 from guildhall.transport.step_messages import WorkerStatus
 
 # After its n-th consecutive failure, a worker must stay connected this long before it receives work again.
 BACKOFF_SECONDS = (0.0, 2.0, 4.0, 8.0, 16.0, 32.0, 60.0)
 # Failures that are further apart are not consecutive.
 FAILURE_WINDOW_SECONDS = 120.0
+# A restarted host is overloaded while its agents start. A worker that reconnects is therefore avoided until
+# no additional agent has connected to it for WARM_UP_SECONDS, but for at most MAX_WARM_UP_SECONDS.
+WARM_UP_SECONDS = 5.0
+MAX_WARM_UP_SECONDS = 60.0
 
 
 @dataclass
@@ -17,6 +22,14 @@ class _FailureHistory:
     count: int = 0
     last_failure_time: float = -math.inf
     connect_time: float = -math.inf
+    is_reconnected: bool = False
+    # The largest agent count since connect_time, and when it was first reported.
+    peak_agent_count: int = 0
+    peak_time: float = -math.inf
+
+    def is_warming_up(self, now: float) -> bool:
+        end_time = min(self.peak_time + WARM_UP_SECONDS, self.connect_time + MAX_WARM_UP_SECONDS)
+        return self.is_reconnected and now < end_time
 
     def is_in_backoff(self, now: float) -> bool:
         index = min(self.count, len(BACKOFF_SECONDS)) - 1
@@ -29,10 +42,13 @@ class WorkerPool:
     def __init__(self, failure_timeout_seconds: float) -> None:
         self.connected_names: list[str] = []
         self.statuses: dict[str, WorkerStatus] = {}
+        self.load_model = LoadModel()
+        # The reasons of the last two aborts since a step was committed.
+        self.failure_reasons: deque[str] = deque(maxlen=2)
         self._failure_timeout_seconds = failure_timeout_seconds
         self._histories: defaultdict[str, _FailureHistory] = defaultdict(_FailureHistory)
         self._reconnect_deadline = -math.inf
-        # Workers that were connected when the epoch started. One that joins later delays nothing.
+        # Workers that were warmed up when the epoch started. One that joins later delays nothing.
         self._initial_names: set[str] = set()
         self._status_deadline = -math.inf
 
@@ -40,16 +56,25 @@ class WorkerPool:
         if not self.connected_names:
             self._reconnect_deadline = now + self._failure_timeout_seconds / 4
         self.connected_names.append(name)
-        self._histories[name].connect_time = now
+        history = self._histories[name]
+        history.connect_time, history.peak_time, history.peak_agent_count = now, now, 0
+
+    def record_status(self, name: str, status: WorkerStatus, now: float) -> None:
+        self.statuses[name], history = status, self._histories[name]
+        if status.agent_count > history.peak_agent_count:
+            history.peak_agent_count, history.peak_time = status.agent_count, now
 
     def remove_connection(self, name: str) -> None:
         self.connected_names.remove(name)
         self.statuses.pop(name, None)
         self._initial_names.discard(name)
+        self._histories[name].is_reconnected = True
 
     def start_epoch(self, now: float) -> None:
         self.statuses.clear()
-        self._initial_names = set(self.connected_names)
+        self._initial_names = set(self.connected_names) - self.list_warming_workers(now) or set(
+            self.connected_names
+        )
         self._status_deadline = now + self._failure_timeout_seconds / 2
 
     def record_failure(self, name: str, now: float) -> None:
@@ -67,6 +92,12 @@ class WorkerPool:
         """Return the ready members of the live workers that are not in backoff, or of all if all are."""
         names = [name for name in self.statuses if not self._histories[name].is_in_backoff(now)]
         return {name: self.statuses[name].ready_member_ids for name in names or self.statuses}
+
+    def list_warming_workers(self, now: float) -> set[str]:
+        return {name for name in self.connected_names if self._histories[name].is_warming_up(now)}
+
+    def get_repeated_failure(self) -> str | None:
+        return self.failure_reasons[-1] if len(self.failure_reasons) > 1 else None
 
     def count_agents(self) -> int:
         """Estimate the number of connected agents, each of which keeps a connection to two workers."""

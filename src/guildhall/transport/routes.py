@@ -1,6 +1,6 @@
 """Which workers a member's agents stay connected to."""
 
-from collections.abc import Iterable, Mapping, Sequence, Set
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 
 from guildhall.config import Endpoint
 from guildhall.data.hashing import derive_seed
@@ -22,13 +22,19 @@ class Router:
         return {member_id: self._compute_route(member_id, readiness) for member_id in member_ids}
 
     def _compute_route(self, member_id: str, readiness: Readiness) -> Route:
-        first, *others = (name for name in self._rank_workers(member_id) if name in readiness)
-        if not others:
+        ranking = self._rank_workers(member_id)
+        first = next(name for name in ranking if name in readiness)
+        if len(readiness) == 1:
             return (first,)
-        second = next((name for name in others if self._hosts[name] != self._hosts[first]), others[0])
+
+        def iterate_others() -> Iterator[str]:
+            return (name for name in ranking if name in readiness and name != first)
+
+        other_hosts = (name for name in iterate_others() if self._hosts[name] != self._hosts[first])
+        second = next(other_hosts, None) or next(iterate_others())
         if member_id not in readiness[first] and member_id not in readiness[second]:
             # Retain an existing connection until the agents have connected to first.
-            second = next((name for name in others if member_id in readiness[name]), second)
+            second = next((name for name in iterate_others() if member_id in readiness[name]), second)
         return first, second
 
     def _rank_workers(self, member_id: str) -> Sequence[str]:

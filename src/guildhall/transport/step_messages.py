@@ -2,12 +2,15 @@
 
 A worker serves only the connection that delivered the highest StartEpoch. When that connection closes, the
 worker discards its steps, so the orchestrator continues with a new epoch if the worker had any.
+
+The model and the sums pass through a tree of workers in chunks; all other messages are sent directly.
 """
 
 from msgspec import Struct
 
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.events import Event, NodeDataChanged
+from guildhall.accounting.weights import MomentTransition
 
 
 class StepKey(Struct, frozen=True, array_like=True):
@@ -25,6 +28,13 @@ class MemberPlan(Struct, frozen=True, array_like=True):
     quota: int
     # The cursor of each of the member's nodes, in the order of Member.nodes.
     cursors: tuple[int, ...]
+
+
+class RelayNode(Struct, frozen=True, array_like=True):
+    """A worker, and the subtrees to which it forwards the model and whose sums it adds."""
+
+    name: str
+    children: tuple["RelayNode", ...]
 
 
 class Message(Struct, frozen=True, tag=True):
@@ -49,7 +59,7 @@ class UpdateRoutes(Message, frozen=True):
 
 
 class StartStep(Message, frozen=True):
-    """Answered by ShardUpdate and then ShardScores, also when plans is empty."""
+    """Takes effect once the model of key has arrived. Answered by ShardUpdate and then ShardScores."""
 
     key: StepKey
     # Must equal the sequence of the worker's control state, which the step then pins.
@@ -57,8 +67,29 @@ class StartStep(Message, frozen=True):
     learning_rate: float
     batch_size: int
     plans: tuple[MemberPlan, ...]
-    weights: memoryview
-    scale: memoryview
+
+
+class StartBroadcast(Message, frozen=True):
+    """Precedes the ModelChunks of key. Answered on the same connection by SumChunks."""
+
+    key: StepKey
+    children: tuple[RelayNode, ...]
+    # The transition of the previous step. If None, the chunks of the second moment follow the weights.
+    transition: MomentTransition | None
+
+
+class ModelChunk(Message, frozen=True):
+    key: StepKey
+    index: int
+    data: memoryview
+
+
+class SumChunk(Message, frozen=True):
+    """Part of the sum of the applied updates of the sender's subtree."""
+
+    key: StepKey
+    index: int
+    data: memoryview
 
 
 class EvaluateModel(Message, frozen=True):
@@ -78,13 +109,14 @@ class WorkerStatus(Message, frozen=True):
     ready_member_ids: frozenset[str]
     # Connected nodes whose data differs from the control state. The orchestrator appends these changes.
     data_changes: tuple[NodeDataChanged, ...]
+    # The workers to which this one has a relay connection.
+    peer_names: frozenset[str] = frozenset()
 
 
 class ShardUpdate(Message, frozen=True):
     key: StepKey
     # ENTRY_DTYPE rows in plan order, uncompressed, with score and worker_index left at 0.
     entries: bytes
-    update_sum: memoryview
 
 
 class ShardScores(Message, frozen=True):
@@ -103,7 +135,12 @@ class ShardFailed(Message, frozen=True):
 
     key: StepKey
     reason: str
+    # Set if the cause is the lost connection to this child.
+    child_name: str | None = None
 
 
-OrchestratorMessage = StartEpoch | UpdateControl | UpdateRoutes | StartStep | EvaluateModel
-WorkerMessage = WorkerStatus | ShardUpdate | ShardScores | ModelLoss | ShardFailed
+OrchestratorMessage = (
+    StartEpoch | UpdateControl | UpdateRoutes | StartBroadcast | ModelChunk | StartStep | EvaluateModel
+)
+WorkerMessage = WorkerStatus | SumChunk | ShardUpdate | ShardScores | ModelLoss | ShardFailed
+PeerMessage = StartBroadcast | ModelChunk | SumChunk

@@ -54,7 +54,7 @@ class Reject:
 
 @dataclass(frozen=True)
 class Close:
-    """Close the connection of an orchestrator that another StartEpoch supersedes."""
+    """Close the superseded connection of an orchestrator or a relay peer."""
 
     link: Link
 

@@ -4,6 +4,7 @@ import math
 from collections.abc import Iterable, Iterator
 
 import numpy as np
+from msgspec.structs import replace
 
 from guildhall.accounting.control import ControlState, apply_events
 from guildhall.accounting.entries import Reason
@@ -11,6 +12,7 @@ from guildhall.accounting.events import ProfileEdited
 from guildhall.accounting.manifest import ReferenceOutput, is_same_output
 from guildhall.config import Endpoint
 from guildhall.errors import IntegrityError
+from guildhall.learning.update import compute_scale
 from guildhall.transport import agent_messages, step_messages
 from guildhall.transport.step_messages import ShardFailed, StepKey
 from guildhall.transport.tls import PeerIdentity
@@ -29,6 +31,7 @@ from guildhall.worker.actions import (
     TrunkResult,
 )
 from guildhall.worker.latency import LatencyTracker
+from guildhall.worker.relay import Relay
 from guildhall.worker.sessions import AgentSession, SessionRegistry
 from guildhall.worker.shard import ShardStep
 from guildhall.worker.visits import MemberTraversal
@@ -55,6 +58,9 @@ class WorkerCore:
         self._encoder_parameter_count = encoder_parameter_count
         self._leader_link: Link | None = None
         self._epoch = 0
+        self._relay = Relay()
+        # Requests that wait for their model, each with its link and the control state that it pinned.
+        self._requests: dict[StepKey, tuple[Link, ControlState, step_messages.StartStep]] = {}
         self._control: ControlState | None = None
         self._routes: dict[str, tuple[str, ...]] = {}
         self._sent_status: step_messages.WorkerStatus | None = None
@@ -62,7 +68,7 @@ class WorkerCore:
 
     def handle_orchestrator_message(
         self, link: Link, message: step_messages.OrchestratorMessage, now: float
-    ) -> list[Action]:
+    ) -> Iterable[Action]:
         if isinstance(message, step_messages.StartEpoch):
             return self._start_epoch(link, message)
         if link != self._leader_link or self._control is None:
@@ -74,12 +80,42 @@ class WorkerCore:
                 return list(self._reject_unauthorized_agents()) if affects_nodes else []
             case step_messages.UpdateRoutes(routes):
                 return self._update_routes(routes)
-            case step_messages.StartStep():
-                return self._start_step(link, self._control, message, now)
+            case step_messages.StartBroadcast() | step_messages.ModelChunk():
+                return self.handle_relay_message(link, message, now)
+            case step_messages.StartStep(key):
+                self._requests[key] = (link, self._control, message)
+                return self._start_step(key, now)
             case step_messages.EvaluateModel(key, validation_set, weights):
                 job = LossJob(key, validation_set, np.frombuffer(weights, np.float32))
                 self._model_jobs.add(job)
                 return [job]
+
+    def handle_relay_message(
+        self, link: Link, message: step_messages.PeerMessage, now: float
+    ) -> Iterator[Action]:
+        """A generator, so that the driver forwards the last chunk before the step is started."""
+        if self._leader_link is None or message.key.epoch != self._epoch:
+            return
+        try:
+            yield from self._relay.handle_message(link, message)
+            yield from self._start_step(message.key, now)
+        except IntegrityError as error:
+            yield from self.handle_job_failure(message.key, str(error))
+
+    def handle_peer_connect(self, name: str, link: Link) -> list[Action]:
+        previous_link, self._relay.peers[name] = self._relay.peers.get(name), link
+        self.sessions.is_status_stale = True
+        return [] if previous_link is None else [Close(previous_link)]
+
+    def handle_peer_disconnect(self, name: str, link: Link) -> list[Action]:
+        if self._relay.peers.get(name) == link:
+            del self._relay.peers[name]
+            self.sessions.is_status_stale = True
+        reason = "its connection to its relay parent was lost"
+        return [
+            Send(self._leader_link, ShardFailed(key, reason, name))
+            for key in self._relay.list_dependent_steps(link)
+        ]
 
     def handle_agent_hello(self, link: Link, peer: PeerIdentity, hello: agent_messages.Hello) -> list[Action]:
         session = AgentSession(link, peer, hello)
@@ -170,27 +206,31 @@ class WorkerCore:
         closures = [] if self._leader_link in (None, link) else [Close(self._leader_link)]
         self._leader_link, self._epoch, self._control = link, message.epoch, message.control
         self._sent_status = None
+        self._relay.parameter_count = sum(map(math.prod, message.control.manifest.parameter_shapes.values()))
         return [*closures, *self._discard_steps(), *self._reject_unauthorized_agents(), *self._send_status()]
 
     def _discard_steps(self) -> list[Action]:
         self.steps.clear()
+        self._requests.clear()
+        self._relay.discard_steps()
         self._model_jobs.clear()
         return [CancelJobs()]
 
-    def _start_step(
-        self, link: Link, control: ControlState, message: step_messages.StartStep, now: float
-    ) -> list[Action]:
-        key = message.key
+    def _start_step(self, key: StepKey, now: float) -> list[Action]:
+        """Start the step if both its request and its model have arrived."""
+        if key not in self._requests or key not in self._relay.models:
+            return []
+        (link, control, message), model = self._requests.pop(key), self._relay.models.pop(key)
         if message.control_sequence != control.sequence:
             reason = f"control_sequence={message.control_sequence}; the worker has {control.sequence}"
             return self.handle_job_failure(key, reason)
-        weights, scale = np.frombuffer(message.weights, np.float32), np.frombuffer(message.scale, np.float32)
+        weights, scale = model.weights, compute_scale(control.policy, model.second_moment)
         context = StepContext(key, control, weights, scale, message.learning_rate, message.batch_size)
         encoder_weights = weights[: self._encoder_parameter_count].data
         traversals = [
             MemberTraversal(context, plan, self.sessions, encoder_weights) for plan in message.plans
         ]
-        self.steps[key] = ShardStep(context, link, traversals)
+        self.steps[key] = ShardStep(context, link, self._relay, traversals)
         self.sessions.latency.update_typical_latency()
         actions = (action for traversal in traversals for action in traversal.start_visit(now))
         return self._advance_step(key, actions)
@@ -221,6 +261,7 @@ class WorkerCore:
     def _send_status(self) -> Iterator[Send]:
         if self._leader_link is not None and self._control and self.sessions.is_status_stale:
             status = self.sessions.build_status(self._epoch, self._control)
+            status = replace(status, peer_names=frozenset(self._relay.peers))
             if status != self._sent_status:
                 self._sent_status = status
                 yield Send(self._leader_link, status)

@@ -34,6 +34,7 @@ from guildhall.worker.assets import AssetCache
 from guildhall.worker.computation import ShardComputation
 from guildhall.worker.core import WorkerCore
 from guildhall.worker.latency import LatencyTracker
+from guildhall.worker.peers import PeerConnections
 from guildhall.worker.scorer_pool import ScorerPool
 
 TICK_SECONDS = 0.01
@@ -66,6 +67,7 @@ class WorkerServer:
         self._computation = ShardComputation(model)
         self._scorers = ScorerPool(model, config.scorer_count, self._executor)
         self._job_tasks: set[asyncio.Task[None]] = set()
+        self._peers = PeerConnections(config.topology, self._core, self._perform_actions)
         self._agent_channel = Channel(
             msgspec.msgpack.Decoder(MessageFromAgent), AGENT_IDLE_TIMEOUT_SECONDS, max_frame_bytes=0
         )
@@ -77,6 +79,7 @@ class WorkerServer:
         config, topology = self._config, self._config.topology
         channels = {
             "agent": self._agent_channel,
+            "worker": self._peers.channel,
             "orchestrator": Channel(
                 msgspec.msgpack.Decoder(OrchestratorMessage), topology.failure_timeout_seconds
             ),
@@ -88,6 +91,9 @@ class WorkerServer:
             ),
             self._scorers.run(),
             self._run_ticks(),
+            self._peers.maintain_parent_connection(
+                config.name, create_tls_context(config.tls, is_server=False)
+            ),
         )
 
     async def _run_ticks(self) -> None:
@@ -96,6 +102,8 @@ class WorkerServer:
             self._perform_actions(self._core.handle_tick(time.monotonic()))
 
     async def _handle_connection(self, connection: Connection) -> None:
+        if connection.peer.role == "worker":
+            return await self._peers.serve_peer(connection)
         serve_peer = self._serve_agent if connection.peer.role == "agent" else self._serve_orchestrator
         is_protocol_error = False
         try:
@@ -153,7 +161,7 @@ class WorkerServer:
                     connection.send_message(Rejection(reason))
                     asyncio.get_running_loop().call_later(REJECTION_LINGER_SECONDS, connection.close)
                 case Close(Connection() as connection):
-                    connection.close("superseded by another StartEpoch")
+                    connection.close("superseded by another connection")
                 case CancelJobs():
                     for task in self._job_tasks:
                         task.cancel()

@@ -8,19 +8,21 @@ from guildhall.accounting.entries import create_entries
 from guildhall.learning.scoring import compute_score
 from guildhall.transport.step_messages import ShardScores, ShardUpdate
 from guildhall.worker.actions import Action, FilterResult, Link, LossJob, Send, StepContext
+from guildhall.worker.relay import Relay
 from guildhall.worker.visits import MemberTraversal
 
 
 class ShardStep:
-    """Sends exactly one ShardUpdate, and later exactly one ShardScores, to leader_link."""
+    """Sends its sum to relay and one ShardUpdate to leader_link, and later exactly one ShardScores."""
 
     def __init__(
-        self, context: StepContext, leader_link: Link, traversals: Sequence[MemberTraversal]
+        self, context: StepContext, leader_link: Link, relay: Relay, traversals: Sequence[MemberTraversal]
     ) -> None:
         self.context = context
         # Emptied when the ShardUpdate is sent, which releases the updates that are already scored.
         self.traversals = {traversal.member.member_id: traversal for traversal in traversals}
         self._leader_link = leader_link
+        self._relay = relay
         self._undecided = list(traversals)
         self._is_update_sent = False
         # Both use member indexes, and None for the loss without any update.
@@ -57,7 +59,7 @@ class ShardStep:
             self._undecided.pop()
         if not self._undecided and not self._is_update_sent:
             self._is_update_sent = True
-            yield Send(self._leader_link, self._build_shard_update())
+            yield from self._send_update()
             self.traversals = {}
         if self.is_complete:
             scores = {
@@ -67,7 +69,7 @@ class ShardStep:
             }
             yield Send(self._leader_link, ShardScores(self.context.key, scores))
 
-    def _build_shard_update(self) -> ShardUpdate:
+    def _send_update(self) -> Iterator[Send]:
         # Summing in plan order makes the result independent of the order in which replies arrived.
         update_sum = np.zeros_like(self.context.weights)
         entries = create_entries(len(self.traversals))
@@ -84,4 +86,5 @@ class ShardStep:
                 if result.update is not None:
                     entry["fingerprint"] = result.fingerprint
                     update_sum += result.update
-        return ShardUpdate(self.context.key, entries.tobytes(), update_sum.data)
+        yield from self._relay.add_own_sum(self.context.key, update_sum)
+        yield Send(self._leader_link, ShardUpdate(self.context.key, entries.tobytes()))

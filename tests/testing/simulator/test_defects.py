@@ -47,9 +47,9 @@ def remove_incarnation_fence(monkeypatch):
 
 
 def pin_stale_profiles(monkeypatch):
-    start_step = Pipeline.start_step
+    record_begin = Pipeline.record_begin
     monkeypatch.setattr(
-        Pipeline, "start_step", lambda self, revision, _, *times: start_step(self, revision, (), *times)
+        Pipeline, "record_begin", lambda self, revision, _, *times: record_begin(self, revision, (), *times)
     )
     # The replicas would refuse these steps.
     monkeypatch.setattr(payloads, "verify_successor", lambda *_: None)
@@ -78,14 +78,14 @@ def reset_cursors_on_failover(monkeypatch):
 
 
 def apply_updates_twice(monkeypatch):
-    record_update = PendingStep.record_update
+    record_sum_chunk = PendingStep.record_sum_chunk
 
-    def record_doubled_update(self, name, message):
-        record_update(
-            self, name, replace(message, update_sum=(2 * np.frombuffer(message.update_sum, np.float32)).data)
+    def record_doubled_chunk(self, name, message):
+        record_sum_chunk(
+            self, name, replace(message, data=(2 * np.frombuffer(message.data, np.float32)).data)
         )
 
-    monkeypatch.setattr(PendingStep, "record_update", record_doubled_update)
+    monkeypatch.setattr(PendingStep, "record_sum_chunk", record_doubled_chunk)
     # The replicas would refuse these steps.
     monkeypatch.setattr(payloads, "verify_fingerprints", lambda *_: None)
 

@@ -40,6 +40,7 @@ class ClusterShape:
     replica_count: int = 3
     orchestrator_count: int = 2
     worker_count: int = 2
+    relay_fan_out: int = 2
     client_count: int = 2
     member_count: int = 3
     nodes_per_member: int = 2
@@ -89,6 +90,7 @@ class SimulatedCluster:
                 for name in self.list_hosts("ledger")
             ),
             workers=tuple(Endpoint(name=name, host=name, port=_PORT) for name in self.list_hosts("worker")),
+            relay_fan_out=shape.relay_fan_out,
         )
         genesis = model.create_genesis(shape.get_node_ids())
         self.disks = {name: Disk(directory / name) for name in self.list_hosts("ledger")}

@@ -25,10 +25,12 @@ class Phase(enum.Enum):
     RECOVERY = "GetSnapshot"
     START_EPOCH = "StartEpoch"
     BEGIN = keys.NEXT_STEP
+    BROADCAST = "ModelChunk"
     START_STEP = "StartStep"
     FORWARD = "ForwardReply"
     BACKWARD = "BackwardReply"
-    REDUCE = "ShardUpdate"
+    REDUCE = "SumChunk"
+    ENTRIES = "ShardUpdate"
     SCORE = "ShardScores"
     STORE = "StorePayloads"
     COMMIT = keys.HEAD

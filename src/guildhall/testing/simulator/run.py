@@ -57,6 +57,7 @@ def _draw_shape(generator: random.Random) -> ClusterShape:
         replica_count=generator.choice((3, 3, 3, 5)),
         orchestrator_count=generator.choice((1, 2, 2, 3)),
         worker_count=generator.randint(1, 4),
+        relay_fan_out=generator.choice((0, 1, 1, 2)),
         member_count=generator.randint(2, 4),
         nodes_per_member=generator.randint(1, 2),
         min_steps_in_flight=generator.choice((1, 50)),

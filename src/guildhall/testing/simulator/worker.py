@@ -1,5 +1,6 @@
 """Drives the production WorkerCore, and computes its jobs for the simulated model in a random order."""
 
+import asyncio
 import ssl
 from collections.abc import Iterable
 
@@ -20,6 +21,7 @@ from guildhall.transport.step_messages import OrchestratorMessage
 from guildhall.worker import actions
 from guildhall.worker.core import WorkerCore
 from guildhall.worker.latency import LatencyTracker
+from guildhall.worker.peers import PeerConnections
 
 TICK_SECONDS = 0.05
 MAX_TRAVERSAL_JOB_SECONDS = 0.05
@@ -41,22 +43,29 @@ class SimulatedWorker:
         self._core = WorkerCore(
             topology.workers, model.MODEL_DIGEST, model.FEATURE_COUNT, LatencyTracker(1.0, 3.0)
         )
+        self._peers = PeerConnections(topology, self._core, self._perform_actions)
         self._fingerprinter = Fingerprinter(model.SEED, model.PARAMETER_COUNT)
 
     async def run(self, context: ssl.SSLContext) -> None:
         timeout_seconds = self._topology.failure_timeout_seconds
         channels = {
             "agent": Channel(msgspec.msgpack.Decoder(MessageFromAgent), AGENT_IDLE_TIMEOUT_SECONDS),
+            "worker": self._peers.channel,
             "orchestrator": Channel(msgspec.msgpack.Decoder(OrchestratorMessage), timeout_seconds),
         }
         self._handle_tick()
-        await serve_connections(self._process.name, 0, context, channels, self._handle_connection)
+        await asyncio.gather(
+            serve_connections(self._process.name, 0, context, channels, self._handle_connection),
+            self._peers.maintain_parent_connection(self._process.name, context),
+        )
 
     def _handle_tick(self) -> None:
         self._perform_actions(self._core.handle_tick(self._process.time()))
         self._process.call_later(TICK_SECONDS, self._handle_tick)
 
     async def _handle_connection(self, connection: Connection) -> None:
+        if connection.peer.role == "worker":
+            return await self._peers.serve_peer(connection)
         core = self._core
         try:
             while True:
