@@ -9,6 +9,7 @@ from torch.nn import functional
 from guildhall.accounting.weights import Vector
 from guildhall.data.batch import Batch, count_labels, validate_batch
 from guildhall.errors import InvalidInputError
+from guildhall.models.compilation.forward import bind_forward_program
 from guildhall.models.flat import FlatModel
 
 # Bounds memory, and keeps a small model's intermediate tensors in the CPU cache.
@@ -20,6 +21,7 @@ class LossEvaluator:
     """The loss is the mean over the samples of batch, or their sum weighted by sample_weights.
 
     It is always computed from the logits in float64; the method selects the model's precision.
+    The first evaluator of a model compiles it, unless preload_forward_programs has done so.
     """
 
     def __init__(self, model: FlatModel, batch: Batch, sample_weights: FloatVector | None = None) -> None:
@@ -32,7 +34,13 @@ class LossEvaluator:
         self.batch = batch
         self._sample_weights = sample_weights.astype(np.float64)
         label_counts = count_labels(model.spec)
-        self._targets = (np.cumsum(label_counts) - label_counts)[batch.tasks] + batch.labels
+        label_offsets = (np.cumsum(label_counts) - label_counts)[batch.tasks]
+        self._targets = label_offsets + batch.labels
+        # Both have the shape [max_label_count, sample_count].
+        label_indexes = np.arange(label_counts.max())[:, None]
+        self._is_task_label = label_indexes < label_counts[batch.tasks]
+        self._task_columns = label_offsets + label_indexes * self._is_task_label
+        self._program = bind_forward_program(model, batch)
         chunk_size = max(1, TOKENS_PER_CHUNK // model.spec.sequence_length)
         self._chunks = [slice(start, start + chunk_size) for start in range(0, len(batch), chunk_size)]
 
@@ -41,7 +49,15 @@ class LossEvaluator:
 
     def compute_sample_losses(self, weights: Vector) -> NDArray[np.float64]:
         """Return the unweighted cross-entropy of each sample."""
-        return self._compute_losses(torch.tensor(weights, dtype=torch.float32))
+        if self._program is None:
+            return self._compute_losses(torch.tensor(weights, dtype=torch.float32))
+        rows = np.arange(len(self.batch))
+        logits = self._program.run(weights)[0][rows, self._task_columns].astype(np.float64)
+        with np.errstate(invalid="ignore"):
+            logits -= logits.max(0)
+        totals = (np.exp(logits) * self._is_task_label).sum(0)
+        losses: NDArray[np.float64] = np.log(totals) - logits[self.batch.labels, rows]
+        return losses
 
     def compute_loss_float64(self, weights: FloatVector) -> float:
         return float(self._sample_weights @ self._compute_losses(torch.tensor(weights, dtype=torch.float64)))

@@ -13,7 +13,7 @@ from torch import Tensor
 _FLOAT32 = torch.finfo(torch.float32)
 
 
-def _compute_mean(x: Tensor, dim: Sequence[int] | None = None, keepdim: bool = False) -> Tensor:
+def _compute_mean(x: Tensor, dim: list[int] | None = None, keepdim: bool = False) -> Tensor:
     total = x.sum(dim, keepdim)
     return total / (x.numel() // total.numel())
 
@@ -88,8 +88,8 @@ def _convolve_sequence(
         raise NotImplementedError(f"convolution with transposed={transposed} and shape={tuple(x.shape)}")
     window_size = (weight.shape[2] - 1) * dilation[0] + 1
     windows = _pad_constant(x, [padding[0]] * 2).unfold(2, window_size, stride[0])[..., :: dilation[0]]
-    taps = zip(weight.unflatten(0, (groups, -1)).unbind(-1), windows.unbind(-1), strict=True)
-    products = [matrix @ inputs.unflatten(1, (groups, -1)) for matrix, inputs in taps]
+    taps = zip(torch.unflatten(weight, 0, (groups, -1)).unbind(-1), windows.unbind(-1), strict=True)
+    products = [matrix @ torch.unflatten(inputs, 1, (groups, -1)) for matrix, inputs in taps]
     output = sum(products[1:], products[0]).flatten(1, 2)
     return output if bias is None else output + bias[:, None]
 

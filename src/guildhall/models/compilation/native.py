@@ -1,4 +1,4 @@
-"""A kernel sequence as machine code for this CPU, which processes one block of lane_count samples at a time."""
+"""A kernel sequence as machine code, which processes one block of lane_count samples at a time."""
 
 import ctypes
 from collections.abc import Mapping, Sequence
