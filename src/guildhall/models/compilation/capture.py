@@ -48,7 +48,8 @@ def capture_graph(
     weight_buffer = recorder.create_buffer(weights, Source.WEIGHTS)
     sample_buffers = [recorder.create_buffer(tensor, Source.SAMPLES) for tensor in samples]
     try:
-        with _ConversionGuard(), _RecordingMode(recorder):
+        # While is_compiling() is true, nn.Transformer and Hugging Face models do not branch on the mask.
+        with torch.compiler._compile_session_context(), _ConversionGuard(), _RecordingMode(recorder):
             outputs = function(weights, *samples)
     except Exception as error:
         # function is the user's code, and an unknown overload of a known operator raises TypeError.
