@@ -99,6 +99,18 @@ def _add_product(bias: Tensor, left: Tensor, right: Tensor, beta: float = 1, alp
     return product + bias * beta if beta else product
 
 
+def _select_indexes(x: Tensor, indexes: Sequence[Tensor]) -> Tensor:
+    """Supports constant, evenly spaced indexes, with which Hugging Face models expand their mask."""
+    offsets = torch.tensor(x.storage_offset())
+    for index, size, stride in zip(indexes, x.shape, x.stride(), strict=True):
+        offsets = offsets + index % size * stride
+    start = int(offsets.flatten()[0])
+    strides = [int(offsets.diff(dim=dim).max()) if size > 1 else 0 for dim, size in enumerate(offsets.shape)]
+    if not offsets.equal(torch.arange(int(offsets.max()) + 1).as_strided(offsets.shape, strides, start)):
+        raise NotImplementedError("index with unevenly spaced indexes")
+    return x.as_strided(offsets.shape, strides, start).clone()
+
+
 DECOMPOSITIONS: dict[str, Callable[..., Any]] = {
     "mean": _compute_mean,
     "native_layer_norm": _normalize_layer,
@@ -106,6 +118,7 @@ DECOMPOSITIONS: dict[str, Callable[..., Any]] = {
     "_scaled_dot_product_flash_attention_for_cpu": _compute_attention,
     "constant_pad_nd": _pad_constant,
     "convolution": _convolve_sequence,
+    "index": _select_indexes,
     "addmm": _add_product,
     "baddbmm": _add_product,
     "glu": lambda x, dim=-1: x.chunk(2, dim)[0] * x.chunk(2, dim)[1].sigmoid(),

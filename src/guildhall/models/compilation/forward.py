@@ -45,7 +45,8 @@ def get_forward_program(model: FlatModel, is_padded: bool) -> Program | None:
 
 def _compile_verified_program(model: FlatModel, is_padded: bool) -> Program:
     def compute_logits(weights: Tensor, tokens: Tensor, mask: Tensor | None = None) -> list[Tensor]:
-        return [model.run_module(weights, tokens, mask)]
+        encoder, trunk = model._get_parts(weights.dtype)
+        return [trunk.run_forward(weights, (encoder.run_forward(weights, (tokens, mask), None),), None)]
 
     inputs = list_inputs(create_check_batch(model, is_padded))
     program = compile_function(compute_logits, torch.tensor(model.initial_weights), [x[:1] for x in inputs])

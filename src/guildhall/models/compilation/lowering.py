@@ -86,6 +86,8 @@ class KernelRecorder:
         axes = _create_axes(result)
         row = clamp_value(self._access_tensor(indexes, axes[:-1]), 0, len(table) - 1)
         value = replace(self._access_tensor(table[0], axes), row=row, row_stride=table.stride(0))
+        if value.buffer.is_per_sample:
+            raise NotImplementedError("embedding with a table that depends on the samples")
         self._assign_value(result, axes, value)
 
     def lower_concatenation(self, result: Tensor, parts: Sequence[Tensor], dim: int = 0) -> None:

@@ -20,13 +20,15 @@ from guildhall.models.compilation.ir import (
     transform_nodes,
 )
 
-# Bounds the code size of a fused kernel and the recursion depth of the passes.
-MAX_INLINED_NODES = 150
+# The rounding error of a sequential sum grows with its length, so longer sums are split into partial sums.
+MAX_SEQUENTIAL_TERMS = 64
+PARTIAL_SUM_TERMS = 32
 
 
 def optimize_kernels(kernels: Sequence[Kernel], outputs: Collection[Buffer]) -> list[Kernel]:
     fused = fuse_kernels(kernels, outputs)
-    return fuse_kernels([result for kernel in fused for result in _commute_sums(kernel)], outputs)
+    fused = fuse_kernels([result for kernel in fused for result in _commute_sums(kernel)], outputs)
+    return [Kernel(kernel.output, transform_nodes(kernel.value, _split_long_sum)) for kernel in fused]
 
 
 def remove_dead_kernels(kernels: Sequence[Kernel], outputs: Collection[Buffer]) -> list[Kernel]:
@@ -68,11 +70,7 @@ def _inline_producers(kernel: Kernel, producers: dict[Buffer, Kernel]) -> Kernel
 def _reindex_producer(producer: Kernel, load: Access) -> Expression | None:
     """Return the value of producer in terms of the axes of load, or None if that mapping is not affine."""
     indexes = solve_indexes(producer.output, load)
-    if indexes is None:
-        return None
-    return transform_nodes(
-        producer.value, lambda node: substitute_indexes(node, indexes) if isinstance(node, Access) else node
-    )
+    return None if indexes is None else substitute_indexes(producer.value, indexes)
 
 
 # A constant, and the coefficient of each axis.
@@ -95,7 +93,11 @@ def solve_indexes(store: Access, load: Access) -> dict[Axis, AffineIndex] | None
     return indexes
 
 
-def substitute_indexes(access: Access, indexes: dict[Axis, AffineIndex]) -> Access:
+def substitute_indexes(root: Expression, indexes: dict[Axis, AffineIndex]) -> Expression:
+    return transform_nodes(root, lambda x: _substitute_access(x, indexes) if isinstance(x, Access) else x)
+
+
+def _substitute_access(access: Access, indexes: dict[Axis, AffineIndex]) -> Access:
     offset, strides = access.offset, defaultdict[Axis, int](int)
     for axis, stride in access.strides:
         start, steps = indexes.get(axis, (0, {axis: 1}))
@@ -145,3 +147,15 @@ def _distribute_sum(
 def _materialize_value(value: Expression, axes: Sequence[Axis]) -> Kernel:
     strides = tuple((axis, count_iterations(axes[index + 1 :])) for index, axis in enumerate(axes))
     return Kernel(Access(Buffer(count_iterations(axes), find_sources(value)), 0, strides), value)
+
+
+def _split_long_sum(node: Expression) -> Expression:
+    if not isinstance(node, Reduction) or node.operator != "add" or node.axis.size <= MAX_SEQUENTIAL_TERMS:
+        return node
+    sizes = range(PARTIAL_SUM_TERMS, PARTIAL_SUM_TERMS // 4, -1)
+    inner_size = next((size for size in sizes if node.axis.size % size == 0), None)
+    if inner_size is None:
+        return node
+    outer, inner = Axis(node.axis.size // inner_size), Axis(inner_size)
+    body = substitute_indexes(node.body, {node.axis: (0, {outer: inner_size, inner: 1})})
+    return Reduction("add", outer, Reduction("add", inner, body))
