@@ -98,6 +98,8 @@ class OrchestratorConfig(ServiceConfig, frozen=True, kw_only=True):
 class WorkerConfig(ServiceConfig, frozen=True, kw_only=True):
     model: ModelSpec
     scorer_count: PositiveInt = 1
+    # Workers that share this directory compute each step's probe gradients once. Its files are disposable.
+    cache_directory: Path
     # A member's deadline follows its latency history within these bounds.
     min_deadline_seconds: Seconds = 1.0
     max_deadline_seconds: Seconds = 10.0

@@ -7,7 +7,7 @@ from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxSkillLoss, MaxUpdateNorm
 from guildhall.data.synthetic import create_probe, create_validation_set
 from guildhall.learning.evaluation import LossEvaluator
-from guildhall.learning.filter import UpdateFilter
+from guildhall.learning.filter import SkillBaseline, evaluate_rules
 from guildhall.learning.traversal import run_visit
 from guildhall.learning.verdict import PASSED, Verdict
 from guildhall.models.factory import build_model
@@ -22,8 +22,11 @@ class FilterFixture:
         self.probe = create_probe(self.model.spec, 0, 7, 32)
         self.reference = CentralizedModel(self.model)
         self.probe_gradient = self.reference.sum_gradients(self.weights, self.probe) / len(self.probe)
-        self.get_evaluator = functools.cache({"skill": LossEvaluator(self.model, self.probe)}.__getitem__)
-        self.evaluate_rules = UpdateFilter(self.weights, self.get_evaluator).evaluate_rules
+        evaluator = LossEvaluator(self.model, self.probe)
+        baselines = {
+            "skill": SkillBaseline(evaluator, self.weights, *evaluator.compute_gradient(self.weights))
+        }
+        self.evaluate_rules = functools.partial(evaluate_rules, get_baseline=baselines.__getitem__)
 
     def create_update(self, seed):
         batch = create_validation_set(self.model.spec, seed, 8)
@@ -40,7 +43,7 @@ def fixture():
     return FilterFixture()
 
 
-def test_verdicts_match_the_reference_and_share_one_baseline(fixture):
+def test_verdicts_match_the_reference(fixture):
     rules = [MaxSkillGain("skill"), MaxSkillLoss("skill", 3e-4), MaxUpdateNorm(0.033)]
     reasons = set()
     for seed in range(60):
@@ -52,7 +55,6 @@ def test_verdicts_match_the_reference_and_share_one_baseline(fixture):
         assert verdict == PASSED or verdict.measurement > rules[verdict.rule_index].limit
         reasons.add(verdict.reason)
     assert reasons == {Reason.NONE, Reason.MAX_SKILL_GAIN, Reason.MAX_SKILL_LOSS, Reason.MAX_UPDATE_NORM}
-    assert fixture.get_evaluator.cache_info().hits == 0
 
 
 @pytest.mark.parametrize("seed", range(12))

@@ -2,8 +2,9 @@ import msgspec
 import numpy as np
 import pytest
 
+from guildhall.accounting.records import ScoringSubset
 from guildhall.data.synthetic import create_validation_set
-from guildhall.learning.sampling import ScoringSubset, choose_subset, compute_baseline_loss
+from guildhall.learning.sampling import choose_subset, compute_correction_weights, estimate_loss
 from guildhall.learning.traversal import run_visit
 from guildhall.models.factory import build_model
 from tests.support.centralized import CentralizedModel
@@ -28,10 +29,10 @@ class SampledUpdate:
         self.direct_score = (self.losses - self.updated_losses).mean()
 
     def estimate_score(self, step, subset_size):
-        factors = expand_subset(choose_subset(0, step, self.losses, TASKS, subset_size))
-        gradient_difference = (factors - 1 / SAMPLE_COUNT) @ self.gradients
-        baseline_loss = compute_baseline_loss(factors @ self.losses, gradient_difference, self.update)
-        return baseline_loss - factors @ self.updated_losses
+        subset = choose_subset(0, step, self.losses, TASKS, subset_size)
+        factors = expand_subset(subset)
+        gradient = compute_correction_weights(subset, SAMPLE_COUNT) @ self.gradients
+        return factors @ self.losses - estimate_loss(factors @ self.updated_losses, gradient, self.update)
 
 
 @pytest.fixture(scope="module")

@@ -71,7 +71,11 @@ class TrainingPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     clip_factor: Annotated[float, Meta(gt=0, le=1e12)] = 0.5
     second_moment_rate: Annotated[float, Meta(gt=0, lt=1)] = 0.05
     epsilon: Annotated[float, Meta(ge=1e-12, le=1)] = 1e-5
+    # "sampled" evaluates scoring_subset_size validation samples per update instead of all, which multiplies
+    # the step rate. It is off because each score is then an unbiased estimate and not the exact value. Turn
+    # it on when scoring limits the rate and the members accept that; see journal/sampled-scoring.md.
     scoring: ScoringMethod = "direct"
+    scoring_subset_size: Annotated[int, Meta(ge=1, le=1024)] = 48
 
     def __post_init__(self) -> None:
         if self.min_quota > self.max_quota:

@@ -16,6 +16,15 @@ GENESIS_STEP = -1
 CHECKPOINT_INTERVAL = 8
 
 
+class ScoringSubset(Struct, frozen=True, array_like=True):
+    """The subset loss is sum(sample_weights * losses[indexes]), whose expectation is the validation loss."""
+
+    # Distinct rows of the validation set, in ascending order.
+    indexes: tuple[int, ...]
+    # 1 / (validation sample count * probability of inclusion).
+    sample_weights: tuple[float, ...]
+
+
 class StepRecord(Struct, frozen=True, kw_only=True):
     """The permanent record of one step. The step's hash is the SHA-256 of its encoding."""
 
@@ -34,6 +43,8 @@ class StepRecord(Struct, frozen=True, kw_only=True):
     learning_rate: float
     scoring: ScoringMethod
     validation_set: str
+    # None means the whole validation set, on which sampled scoring equals direct scoring.
+    scoring_subset: ScoringSubset | None = None
     # The loss and SHA-256 digests of model version step + 1.
     validation_loss: float
     weights_sha256: str

@@ -116,7 +116,12 @@ class HostWriter:
             case "worker":
                 core_share = math.ceil(self._host.cores / self._host.roles.count("worker"))
                 scorer_count = max(MIN_SCORER_COUNT, core_share)
-                return WorkerConfig(**common_fields, model=self._spec.model, scorer_count=scorer_count)
+                return WorkerConfig(
+                    **common_fields,
+                    model=self._spec.model,
+                    scorer_count=scorer_count,
+                    cache_directory=Path("..", layout.CACHE_DIRECTORY),
+                )
             case "api":
                 return ApiConfig(
                     **common_fields,

@@ -10,6 +10,7 @@ Role = Literal["ledger", "orchestrator", "worker", "api", "agent"]
 
 HOST_FILE = "host.toml"
 GENESIS_FILE = "genesis.msgpack"
+CACHE_DIRECTORY = "cache"
 CONFIG_DIRECTORY = "config"
 CREDENTIALS_DIRECTORY = "credentials"
 DEFAULT_DATA_DIRECTORY = Path("data")

@@ -25,57 +25,51 @@ logger = logging.getLogger(__name__)
 # A float32 result this close to the limit is evaluated again in float64; see journal/veto-precision.md.
 # The first is relative to max(1, probe loss), the second to the product of the gradient and update norms.
 MEASURED_GAIN_MARGIN = 4e-6
-DIRECTIONAL_GAIN_MARGIN = 1e-4
+DIRECTIONAL_GAIN_MARGIN = 1e-5
+_SMALLEST_FLOAT32 = float(np.finfo(np.float32).tiny)
 
 
-class UpdateFilter:
-    """Filters the updates of one step. Each skill's loss and gradient at weights are computed once."""
-
-    def __init__(self, weights: Vector, get_evaluator: Callable[[str], LossEvaluator]) -> None:
-        self._weights = weights
-        self._get_evaluator = get_evaluator
-        self._baselines: dict[str, _SkillBaseline] = {}
-
-    def evaluate_rules(self, update: Vector, rules: Sequence[Rule]) -> Verdict:
-        """Return the verdict of the first rule that rejects update or cannot be evaluated, or PASSED."""
-        for rule_index, rule in enumerate(rules):
-            try:
-                measurement = self._find_violation(update, rule)
-            except Exception as error:
-                # The model is user code that may raise anything, and no failure may let an update pass.
-                logger.warning("rule_index=%d cannot be evaluated: %r", rule_index, error)
-                return Verdict(Status.SKIPPED, Reason.RULE_ERROR, rule_index)
-            if measurement is not None:
-                return Verdict(Status.VETOED, VETO_REASONS[type(rule)], rule_index, measurement)
-        return PASSED
-
-    def _find_violation(self, update: Vector, rule: Rule) -> float | None:
-        """Return the measurement that exceeds the limit of rule, or None if update passes."""
-        match rule:
-            case DenyAll():
-                return 0.0
-            case MaxUpdateNorm(limit):
-                norm = _compute_norm(update)
-                return norm if _exceeds_limit(norm, limit) else None
-            case MaxSkillGain(skill, limit):
-                return self._get_baseline(skill).find_violation(update, 1, limit)
-            case MaxSkillLoss(skill, limit):
-                return self._get_baseline(skill).find_violation(update, -1, limit)
-
-    def _get_baseline(self, skill: str) -> "_SkillBaseline":
-        if skill not in self._baselines:
-            self._baselines[skill] = _SkillBaseline(self._get_evaluator(skill), self._weights)
-        return self._baselines[skill]
+def evaluate_rules(
+    update: Vector, rules: Sequence[Rule], get_baseline: Callable[[str], "SkillBaseline"]
+) -> Verdict:
+    """Return the verdict of the first rule that rejects update or cannot be evaluated, or PASSED."""
+    for rule_index, rule in enumerate(rules):
+        try:
+            measurement = _find_violation(update, rule, get_baseline)
+        except Exception as error:
+            # The model is user code that may raise anything, and no failure may let an update pass.
+            logger.warning("rule_index=%d cannot be evaluated: %r", rule_index, error)
+            return Verdict(Status.SKIPPED, Reason.RULE_ERROR, rule_index)
+        if measurement is not None:
+            return Verdict(Status.VETOED, VETO_REASONS[type(rule)], rule_index, measurement)
+    return PASSED
 
 
-class _SkillBaseline:
-    """A probe's loss and gradient at the parent model. sign is 1 to measure a gain and -1 for a loss."""
+def _find_violation(
+    update: Vector, rule: Rule, get_baseline: Callable[[str], "SkillBaseline"]
+) -> float | None:
+    """Return the measurement that exceeds the limit of rule, or None if update passes."""
+    match rule:
+        case DenyAll():
+            return 0.0
+        case MaxUpdateNorm(limit):
+            norm = math.sqrt(np.square(update, dtype=np.float64).sum())
+            return norm if _exceeds_limit(norm, limit) else None
+        case MaxSkillGain(skill, limit):
+            return get_baseline(skill).find_violation(update, 1, limit)
+        case MaxSkillLoss(skill, limit):
+            return get_baseline(skill).find_violation(update, -1, limit)
 
-    def __init__(self, evaluator: LossEvaluator, weights: Vector) -> None:
+
+class SkillBaseline:
+    """A probe's loss and gradient at the parent weights. sign is 1 to measure a gain and -1 for a loss."""
+
+    def __init__(self, evaluator: LossEvaluator, weights: Vector, loss: float, gradient: Vector) -> None:
         self._evaluator = evaluator
         self._weights = weights
-        self._loss, self._gradient = evaluator.compute_gradient(weights)
-        self._gradient_norm = _compute_norm(self._gradient)
+        self._loss = loss
+        self._gradient = gradient
+        self._gradient_norm = _compute_norm(gradient)
 
     def find_violation(self, update: Vector, sign: int, limit: float) -> float | None:
         # The directional change costs one dot product, and the measured change a pass over the probe.
@@ -115,9 +109,10 @@ def _exceeds_limit(measurement: float, limit: float) -> bool:
 
 
 def _compute_dot_product(first: FloatVector, second: FloatVector) -> float:
-    """Accumulate in float64, without the thread pool that BLAS would use."""
-    return float(np.einsum("i,i", first, second, dtype=np.float64))
+    with np.errstate(all="ignore"):
+        return float(first @ second)
 
 
 def _compute_norm(vector: FloatVector) -> float:
-    return math.sqrt(_compute_dot_product(vector, vector))
+    """Return an upper estimate, since the squares of tiny elements underflow."""
+    return math.sqrt(_compute_dot_product(vector, vector) + len(vector) * _SMALLEST_FLOAT32)

@@ -5,9 +5,9 @@ on one weighted subset per step. See journal/sampled-scoring.md.
 """
 
 import numpy as np
-from msgspec import Struct
 from numpy.typing import NDArray
 
+from guildhall.accounting.records import ScoringSubset
 from guildhall.accounting.weights import Vector
 from guildhall.data.batch import IntArray
 from guildhall.data.hashing import derive_seed
@@ -21,15 +21,6 @@ LOGIT_CURVATURE_WEIGHT = 0.25
 IMPORTANCE_OFFSET = 0.02
 # Keeps importances positive when every loss rounds to 0.
 MIN_ERROR_PROBABILITY = 1e-12
-
-
-class ScoringSubset(Struct, frozen=True, array_like=True):
-    """The subset loss is sum(sample_weights * losses[indexes]), whose expectation is the validation loss."""
-
-    # Distinct rows of the validation set, in ascending order.
-    indexes: tuple[int, ...]
-    # 1 / (validation sample count * probability of inclusion).
-    sample_weights: tuple[float, ...]
 
 
 def choose_subset(seed: int, step: int, losses: Floats, tasks: IntArray, subset_size: int) -> ScoringSubset:
@@ -59,13 +50,20 @@ def draw_subset(
     return ScoringSubset(tuple(indexes.tolist()), tuple(sample_weights.tolist()))
 
 
-def compute_baseline_loss(subset_loss: float, gradient_difference: Vector, update: Vector) -> float:
-    """Return the baseline_loss for compute_score, whose loss is then the subset loss at weights + update.
+def compute_correction_weights(subset: ScoringSubset, sample_count: int) -> Floats:
+    """Return the sample weights under which the loss is the validation loss minus the subset loss."""
+    sample_weights = np.full(sample_count, 1 / sample_count)
+    sample_weights[list(subset.indexes)] -= subset.sample_weights
+    return sample_weights
 
-    subset_loss is at the parent weights, and gradient_difference is the gradient of the subset loss minus
-    that of the validation loss, also at the parent weights.
+
+def estimate_loss(subset_loss: float, correction_gradient: Vector, update: Vector) -> float:
+    """Return the loss for compute_score, whose baseline_loss is the subset loss at the parent weights.
+
+    subset_loss is at the parent weights plus update. correction_gradient is the gradient, at the parent
+    weights, of the validation loss minus the subset loss.
     """
-    return subset_loss + float(np.einsum("i,i", gradient_difference, update, dtype=np.float64))
+    return subset_loss + float(correction_gradient @ update)
 
 
 def _compute_inclusion_probabilities(importances: Floats, subset_size: int) -> Floats:

@@ -12,7 +12,7 @@ from guildhall.data.batch import Batch, decode_batch
 from guildhall.data.sources import Dataset, DatasetChangedError
 from guildhall.errors import InvalidInputError
 from guildhall.learning.evaluation import LossEvaluator
-from guildhall.learning.filter import UpdateFilter
+from guildhall.learning.filter import SkillBaseline, evaluate_rules
 from guildhall.learning.planner import derive_visit_seed, get_sample_indexes
 from guildhall.learning.traversal import run_visit
 from guildhall.learning.update import build_update, compute_scale
@@ -56,7 +56,12 @@ class UpdateRecomputer:
     def evaluate_rules(self, state: StepState, update: Vector, rules: Sequence[Rule]) -> Verdict:
         # Downloaded first, because the filter would report a network failure as a rule error.
         evaluators = {skill: self._get_evaluator(skill) for skill in get_skill_names(rules)}
-        return UpdateFilter(state.parent_weights, evaluators.__getitem__).evaluate_rules(update, rules)
+
+        def get_baseline(skill: str) -> SkillBaseline:
+            evaluator, weights = evaluators[skill], state.parent_weights
+            return SkillBaseline(evaluator, weights, *evaluator.compute_gradient(weights))
+
+        return evaluate_rules(update, rules, get_baseline)
 
     def _read_samples(self, step: int, visit: schemas.Visit, node: schemas.NodeInfo) -> Batch:
         dataset = self._get_dataset(node.node_id)

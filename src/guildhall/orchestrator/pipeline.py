@@ -20,6 +20,7 @@ from guildhall.orchestrator.broadcast import Send
 from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.pacing import Pacer
 from guildhall.orchestrator.step import PendingStep, Pin, TrainingState
+from guildhall.orchestrator.subsets import SubsetQueue
 from guildhall.transport.step_messages import (
     ModelLoss,
     ShardFailed,
@@ -67,6 +68,7 @@ class Pipeline:
         self._pool = membership.pool
         self._pacer = pacer
         self._on_stage_end = on_stage_end
+        self._subsets = SubsetQueue()
         self._unpinned_events: list[Event] = []
         # The steps in flight, in order: _scored, then _pending.
         self._scored: deque[ScoredStep] = deque()
@@ -118,7 +120,8 @@ class Pipeline:
         """Pin next_step, whose begin transaction returned revision and events, and start it if possible."""
         sends = self.add_events(events)
         control = self.membership.control
-        self._next_pin = Pin(revision, tuple(self._unpinned_events), control, unix_time)
+        subset = self._subsets.take_subset(control)
+        self._next_pin = Pin(revision, tuple(self._unpinned_events), control, unix_time, subset)
         self._unpinned_events.clear()
         self._pacer.record_begin(now)
         return chain(sends, self._start_step(now))
@@ -143,6 +146,7 @@ class Pipeline:
                     self._pool.load_model.finish_shard(name, step.key.step, now)
                 case ModelLoss():
                     step.record_loss(name, message)
+                    self._subsets.add_subset(step.validation_set, message.next_subset)
                 case ShardFailed():
                     self.fail_worker(message.child_name or name, message.reason, now)
         except IntegrityError as error:

@@ -11,6 +11,7 @@ from guildhall.accounting.entries import ENTRY_DTYPE, Entries, Status, encode_en
 from guildhall.accounting.events import Event
 from guildhall.accounting.records import (
     CHECKPOINT_INTERVAL,
+    ScoringSubset,
     StepPayload,
     StepRecord,
     compute_sha256,
@@ -60,6 +61,7 @@ class Pin:
     events: tuple[Event, ...]
     control: ControlState
     unix_time: float
+    scoring_subset: ScoringSubset | None
 
 
 class PendingStep:
@@ -77,6 +79,7 @@ class PendingStep:
         self.key = key
         # The speculative model; None until reduce_shards.
         self.result: TrainingState | None = None
+        self.validation_set = pin.control.validation_set
         self._pin = pin
         self._parent = parent
         self._quotas = quotas
@@ -121,6 +124,7 @@ class PendingStep:
                 learning_rate=self._learning_rate,
                 batch_size=self._batch_size,
                 plans=tuple(map(build_plan, member_ids)),
+                scoring_subset=self._pin.scoring_subset,
             )
             yield Send((name,), request)
 
@@ -190,6 +194,7 @@ class PendingStep:
             learning_rate=self._learning_rate,
             scoring=control.policy.scoring,
             validation_set=control.validation_set,
+            scoring_subset=self._pin.scoring_subset,
             validation_loss=self._validation_loss,
             weights_sha256=result.weights_sha256,
             checkpoint_sha256=compute_sha256(checkpoint) if checkpoint else None,

@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.events import Event, NodeDataChanged
+from guildhall.accounting.records import ScoringSubset
 from guildhall.accounting.weights import MomentTransition
 
 
@@ -67,6 +68,7 @@ class StartStep(Message, frozen=True):
     learning_rate: float
     batch_size: int
     plans: tuple[MemberPlan, ...]
+    scoring_subset: ScoringSubset | None = None
 
 
 class StartBroadcast(Message, frozen=True):
@@ -128,6 +130,8 @@ class ShardScores(Message, frozen=True):
 class ModelLoss(Message, frozen=True):
     key: StepKey
     validation_loss: float
+    # Under sampled scoring: a subset for a later step, drawn according to this model's per-sample losses.
+    next_subset: ScoringSubset | None = None
 
 
 class ShardFailed(Message, frozen=True):

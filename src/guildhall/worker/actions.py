@@ -4,6 +4,7 @@ from collections.abc import Hashable
 from dataclasses import dataclass
 
 from guildhall.accounting.control import ControlState, Member
+from guildhall.accounting.records import ScoringSubset
 from guildhall.accounting.weights import Vector
 from guildhall.learning.verdict import Verdict
 from guildhall.transport.agent_messages import ForwardReply
@@ -23,6 +24,7 @@ class StepContext:
     scale: Vector
     learning_rate: float
     batch_size: int
+    scoring_subset: ScoringSubset | None
 
 
 @dataclass(frozen=True, eq=False)
@@ -100,6 +102,23 @@ class LossJob:
     validation_set: str
     weights: Vector
     update: Vector | None = None
+    # When set, the loss is an estimate whose difference from the loss without an update is unbiased.
+    subset: ScoringSubset | None = None
+
+
+@dataclass(frozen=True, eq=False, kw_only=True)
+class ModelLossJob(LossJob):
+    """A LossJob for the model that step key produced. It also draws a subset if control samples scores."""
+
+    control: ControlState
+
+
+@dataclass(frozen=True)
+class PrepareSkills:
+    """The step's filter jobs will need these skills."""
+
+    step: StepContext
+    skills: frozenset[str]
 
 
 @dataclass(frozen=True)
@@ -107,4 +126,4 @@ class CancelJobs:
     """The results of all earlier jobs would be discarded."""
 
 
-Action = Send | Reject | Close | TrunkJob | FilterJob | LossJob | CancelJobs
+Action = Send | Reject | Close | TrunkJob | FilterJob | LossJob | PrepareSkills | CancelJobs

@@ -1,23 +1,20 @@
 """A bounded cache of validation sets and skill probes, loaded from the ledger replicas."""
 
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable
 
 from async_lru import alru_cache
 
-from guildhall.accounting.control import ControlState
-from guildhall.accounting.profiles import Rule, get_skill_names
+from guildhall.data.batch import Batch, decode_batch
 
 MAX_CACHED_ASSETS = 1024
 
+# Takes the asset's SHA-256 digest.
+AssetLoader = Callable[[str], Awaitable[Batch]]
 
-class AssetCache:
-    def __init__(self, get_asset: Callable[[str], Awaitable[bytes]]) -> None:
-        @alru_cache(MAX_CACHED_ASSETS)
-        async def load_asset(sha256: str) -> bytes:
-            return await get_asset(sha256)
 
-        self.load_asset = load_asset
+def create_asset_loader(get_asset: Callable[[str], Awaitable[bytes]]) -> AssetLoader:
+    @alru_cache(MAX_CACHED_ASSETS)
+    async def load_asset(sha256: str) -> Batch:
+        return decode_batch(await get_asset(sha256))
 
-    async def load_probes(self, control: ControlState, rules: Iterable[Rule]) -> dict[str, bytes]:
-        """Return the encoded probe of each skill that rules name."""
-        return {name: await self.load_asset(control.skills[name].probe) for name in get_skill_names(rules)}
+    return load_asset

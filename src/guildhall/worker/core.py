@@ -10,6 +10,8 @@ from guildhall.accounting.control import ControlState, apply_events
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.events import ProfileEdited
 from guildhall.accounting.manifest import ReferenceOutput, is_same_output
+from guildhall.accounting.profiles import get_skill_names
+from guildhall.accounting.records import ScoringSubset
 from guildhall.config import Endpoint
 from guildhall.errors import IntegrityError
 from guildhall.learning.update import compute_scale
@@ -24,6 +26,8 @@ from guildhall.worker.actions import (
     FilterResult,
     Link,
     LossJob,
+    ModelLossJob,
+    PrepareSkills,
     Reject,
     Send,
     StepContext,
@@ -86,7 +90,9 @@ class WorkerCore:
                 self._requests[key] = (link, self._control, message)
                 return self._start_step(key, now)
             case step_messages.EvaluateModel(key, validation_set, weights):
-                job = LossJob(key, validation_set, np.frombuffer(weights, np.float32))
+                job = ModelLossJob(
+                    key, validation_set, np.frombuffer(weights, np.float32), control=self._control
+                )
                 self._model_jobs.add(job)
                 return [job]
 
@@ -167,12 +173,14 @@ class WorkerCore:
             return []
         return self._advance_step(key, self.steps[key].record_filter_result(traversal, result))
 
-    def handle_loss(self, job: LossJob, loss: float) -> list[Action]:
+    def handle_loss(
+        self, job: LossJob, loss: float, next_subset: ScoringSubset | None = None
+    ) -> list[Action]:
         if not math.isfinite(loss):
             return self.handle_job_failure(job.key, f"validation loss={loss} is not finite")
         if job in self._model_jobs:
             self._model_jobs.remove(job)
-            return [Send(self._leader_link, step_messages.ModelLoss(job.key, loss))]
+            return [Send(self._leader_link, step_messages.ModelLoss(job.key, loss, next_subset))]
         if job.key not in self.steps:
             return []
         self.steps[job.key].record_loss(job, loss)
@@ -225,15 +233,18 @@ class WorkerCore:
             reason = f"control_sequence={message.control_sequence}; the worker has {control.sequence}"
             return self.handle_job_failure(key, reason)
         weights, scale = model.weights, compute_scale(control.policy, model.second_moment)
-        context = StepContext(key, control, weights, scale, message.learning_rate, message.batch_size)
+        context = StepContext(
+            key, control, weights, scale, message.learning_rate, message.batch_size, message.scoring_subset
+        )
         encoder_weights = weights[: self._encoder_parameter_count].data
         traversals = [
             MemberTraversal(context, plan, self.sessions, encoder_weights) for plan in message.plans
         ]
         self.steps[key] = ShardStep(context, link, self._relay, traversals)
         self.sessions.latency.update_typical_latency()
-        actions = (action for traversal in traversals for action in traversal.start_visit(now))
-        return self._advance_step(key, actions)
+        requests = [action for traversal in traversals for action in traversal.start_visit(now)]
+        skills = get_skill_names(rule for traversal in traversals for rule in traversal.member.profile.rules)
+        return self._advance_step(key, [*requests, PrepareSkills(context, frozenset(skills))])
 
     def _find_traversal(self, key: StepKey, member_id: str) -> MemberTraversal | None:
         return self.steps[key].traversals.get(member_id) if key in self.steps else None

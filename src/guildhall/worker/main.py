@@ -5,7 +5,7 @@ from guildhall.ledger.replica_client import ReplicaClient
 from guildhall.metrics import start_metrics_server
 from guildhall.models.factory import build_model
 from guildhall.runtime import configure_process, run_until_signal
-from guildhall.worker.assets import AssetCache
+from guildhall.worker.assets import create_asset_loader
 from guildhall.worker.server import WorkerServer
 
 
@@ -16,6 +16,6 @@ def run_worker(config: WorkerConfig) -> None:
 
     async def serve_worker() -> None:
         async with ReplicaClient(config.topology, config.tls) as replicas:
-            await WorkerServer(config, model, AssetCache(replicas.get_asset)).run()
+            await WorkerServer(config, model, create_asset_loader(replicas.get_asset)).run()
 
     run_until_signal(serve_worker())

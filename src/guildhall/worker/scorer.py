@@ -1,34 +1,64 @@
 """The scorer process: evaluates the validation loss of weight vectors in shared memory, at low priority."""
 
+import functools
 import gc
 import os
 import signal
 import socket
 import struct
 
+import msgspec
+import numpy as np
+
 from guildhall.accounting.weights import Vector
-from guildhall.data.batch import decode_batch
+from guildhall.data.batch import Batch, decode_batch
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.models.flat import FlatModel
 from guildhall.runtime import exit_with_parent
 
-SCORER_NICENESS = 19
-# A slot index, and the size of the validation set that follows; size 0 keeps the previous set.
-REQUEST_HEADER = struct.Struct("<II")
-REPLY = struct.Struct("<d")
+# The size of the ScorerRequest that follows.
+REQUEST_HEADER = struct.Struct("<I")
+
+
+class ScorerRequest(msgspec.Struct, array_like=True):
+    """Answered with float64 values: each sample's loss, or else the weighted loss of gradient_weights."""
+
+    slot_index: int
+    # None keeps the previous request's validation set.
+    validation_set: bytes | None
+    # The rows to evaluate; None for all.
+    rows: tuple[int, ...] | None
+    # A float64 weight per row. When set, the gradient of the weighted loss replaces the weights in the slot.
+    gradient_weights: bytes | None
 
 
 def run_scorer(model: FlatModel, slots: Vector, connection: socket.socket, parent_pid: int) -> None:
-    """Answer each request on connection, in order, with the loss at the weights in that row of slots."""
+    """Answer each request on connection, in order, for the weights in that row of slots."""
     exit_with_parent(parent_pid)
     _detach_from_worker(connection.fileno())
-    os.nice(SCORER_NICENESS)
+    # Unlike a high niceness, this policy yields the core as soon as a traversal needs it.
+    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+
+    @functools.lru_cache(maxsize=4)
+    def get_evaluator(batch: Batch, rows: tuple[int, ...] | None) -> LossEvaluator:
+        return LossEvaluator(model, batch if rows is None else batch[np.array(rows)])
+
     with connection.makefile("rb") as requests:
         while header := requests.read(REQUEST_HEADER.size):
-            slot_index, validation_size = REQUEST_HEADER.unpack(header)
-            if validation_size:
-                evaluator = LossEvaluator(model, decode_batch(requests.read(validation_size)))
-            connection.sendall(REPLY.pack(evaluator.compute_loss(slots[slot_index])))
+            request = msgspec.msgpack.decode(
+                requests.read(*REQUEST_HEADER.unpack(header)), type=ScorerRequest
+            )
+            weights = slots[request.slot_index]
+            if request.validation_set:
+                batch = decode_batch(request.validation_set)
+            if request.gradient_weights:
+                evaluator = LossEvaluator(model, batch, np.frombuffer(request.gradient_weights))
+                loss, weights[:] = evaluator.compute_gradient(weights)
+                connection.sendall(np.float64(loss).tobytes())
+            else:
+                connection.sendall(
+                    get_evaluator(batch, request.rows).compute_sample_losses(weights).tobytes()
+                )
 
 
 def _detach_from_worker(retained_descriptor: int) -> None:

@@ -13,15 +13,17 @@ import os
 import socket
 import time
 from collections import deque
-from concurrent.futures import Executor
 from dataclasses import dataclass
 
+import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from guildhall.accounting.weights import Vector
+from guildhall.computation_runner import ComputationRunner
+from guildhall.data.batch import Batch, encode_batch
 from guildhall.models.flat import FlatModel
-from guildhall.worker.actions import LossJob
-from guildhall.worker.scorer import REPLY, REQUEST_HEADER, run_scorer
+from guildhall.worker.scorer import REQUEST_HEADER, ScorerRequest, run_scorer
 
 # The second slot keeps a scorer busy while the worker handles its previous reply.
 SLOT_COUNT = 2
@@ -34,19 +36,37 @@ logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
+class ScorerTask:
+    """An evaluation at weights + update. ScorerRequest describes rows and gradient_weights."""
+
+    validation_set: Batch
+    weights: Vector
+    update: Vector | None = None
+    rows: tuple[int, ...] | None = None
+    gradient_weights: bytes | None = None
+
+    @property
+    def loss_count(self) -> int:
+        return 1 if self.gradient_weights else len(self.rows or self.validation_set)
+
+
+# The losses, and the gradient, which is empty unless it was requested.
+ScorerResult = tuple[NDArray[np.float64], Vector]
+
+
+@dataclass(frozen=True)
 class _Request:
-    job: LossJob
-    validation_set: bytes
-    result: asyncio.Future[float]
+    task: ScorerTask
+    result: asyncio.Future[ScorerResult]
 
 
 class ScorerPool:
-    """fork_executor must be the only thread that runs PyTorch, so that no PyTorch lock is held at a fork."""
+    """runner must run all of the worker's computations, so that none of them holds a lock at a fork."""
 
-    def __init__(self, model: FlatModel, scorer_count: int, fork_executor: Executor) -> None:
+    def __init__(self, model: FlatModel, scorer_count: int, runner: ComputationRunner) -> None:
         self._model = model
         self._scorer_count = scorer_count
-        self._fork_executor = fork_executor
+        self._runner = runner
         # Bounded by the orchestrator's max_steps_in_flight times the shard size.
         self._queue: deque[_Request] = deque()
         self._has_requests = asyncio.Event()
@@ -56,14 +76,13 @@ class ScorerPool:
     async def run(self) -> None:
         await asyncio.gather(*(self._supervise_scorer() for _ in range(self._scorer_count)))
 
-    async def compute_loss(self, job: LossJob, validation_set: bytes) -> float:
-        request = _Request(job, validation_set, asyncio.get_running_loop().create_future())
-        self._queue.append(request)
+    async def run_task(self, task: ScorerTask, *, is_urgent: bool = False) -> ScorerResult:
+        request = _Request(task, asyncio.get_running_loop().create_future())
+        self._queue.insert(0 if is_urgent else len(self._queue), request)
         self._has_requests.set()
         return await request.result
 
     async def _supervise_scorer(self) -> None:
-        loop = asyncio.get_running_loop()
         while True:
             memory = mmap.mmap(-1, SLOT_COUNT * self._model.initial_weights.nbytes)
             slots = np.frombuffer(memory, np.float32).reshape(SLOT_COUNT, -1)
@@ -72,7 +91,7 @@ class ScorerPool:
                 target=run_scorer, args=(self._model, slots, child_socket, os.getpid()), daemon=True
             )
             with child_socket:
-                await loop.run_in_executor(self._fork_executor, process.start)
+                await self._runner.run_computation("fork", process.start)
             reader, writer = await asyncio.open_unix_connection(sock=parent_socket)
             sent: deque[_Request] = deque()
             try:
@@ -88,24 +107,32 @@ class ScorerPool:
     async def _feed_scorer(
         self, slots: Vector, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, sent: deque[_Request]
     ) -> None:
-        slot_index, validation_sha256 = 0, ""
+        request_count, validation_set = 0, None
         while True:
             while len(sent) < SLOT_COUNT and (request := self._take_request(is_idle=not sent)):
-                job = request.job
-                np.add(job.weights, 0 if job.update is None else job.update, out=slots[slot_index])
-                body = b"" if job.validation_set == validation_sha256 else request.validation_set
+                task, slot_index = request.task, request_count % SLOT_COUNT
+                np.add(task.weights, 0 if task.update is None else task.update, out=slots[slot_index])
+                encoded_set = (
+                    None if task.validation_set is validation_set else encode_batch(task.validation_set)
+                )
+                body = msgspec.msgpack.encode(
+                    ScorerRequest(slot_index, encoded_set, task.rows, task.gradient_weights)
+                )
                 sent.append(request)
                 if writer.is_closing():
                     raise EOFError("the scorer closed its socket")
-                writer.write(REQUEST_HEADER.pack(slot_index, len(body)) + body)
-                slot_index, validation_sha256 = (slot_index + 1) % SLOT_COUNT, job.validation_set
+                writer.write(REQUEST_HEADER.pack(len(body)) + body)
+                request_count, validation_set = request_count + 1, task.validation_set
             if not sent:
                 self._has_requests.clear()
                 await self._has_requests.wait()
                 continue
-            loss = await self._receive_loss(reader, sent)
-            if not (result := sent.popleft().result).done():
-                result.set_result(loss)
+            losses = await self._receive_losses(reader, sent)
+            slot = slots[(request_count - len(sent)) % SLOT_COUNT]
+            if not (request := sent.popleft()).result.done():
+                request.result.set_result(
+                    (losses, (slot if request.task.gradient_weights else slot[:0]).copy())
+                )
 
     def _take_request(self, *, is_idle: bool) -> _Request | None:
         """Return the oldest request. A busy scorer leaves one request for each of the others."""
@@ -115,13 +142,15 @@ class ScorerPool:
                 return request
         return None
 
-    async def _receive_loss(self, reader: asyncio.StreamReader, sent: deque[_Request]) -> float:
+    async def _receive_losses(
+        self, reader: asyncio.StreamReader, sent: deque[_Request]
+    ) -> NDArray[np.float64]:
         start_time = time.monotonic()
         hedge_seconds = max(MIN_HEDGE_SECONDS, HEDGE_FACTOR * min(self._durations))
         hedge_timer = asyncio.get_running_loop().call_later(hedge_seconds, self._requeue_requests, sent)
         try:
             async with asyncio.timeout(self._reply_timeout_seconds):
-                reply = await reader.readexactly(REPLY.size)
+                reply = await reader.readexactly(sent[0].task.loss_count * np.float64().itemsize)
         except TimeoutError:
             # A large model may need longer than the timeout for a single evaluation.
             self._reply_timeout_seconds *= 2
@@ -129,7 +158,7 @@ class ScorerPool:
         finally:
             hedge_timer.cancel()
         self._durations.append(time.monotonic() - start_time)
-        return float(REPLY.unpack(reply)[0])
+        return np.frombuffer(reply)
 
     def _requeue_requests(self, requests: deque[_Request]) -> None:
         self._queue.extendleft(reversed(requests))

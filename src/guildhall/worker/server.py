@@ -5,15 +5,13 @@ import logging
 import math
 import time
 from collections.abc import Iterable
-from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 from prometheus_client import Counter, Gauge
 
-from guildhall.accounting.entries import Reason, Status
+from guildhall.computation_runner import ComputationRunner
 from guildhall.config import WorkerConfig
 from guildhall.errors import GuildhallError
-from guildhall.learning.verdict import Verdict
 from guildhall.models.flat import FlatModel
 from guildhall.transport.agent_messages import AGENT_IDLE_TIMEOUT_SECONDS, Hello, MessageFromAgent, Rejection
 from guildhall.transport.connection import Channel, Connection, ProtocolError, serve_connections
@@ -24,18 +22,22 @@ from guildhall.worker.actions import (
     CancelJobs,
     Close,
     FilterJob,
-    FilterResult,
     LossJob,
+    ModelLossJob,
+    PrepareSkills,
     Reject,
     Send,
     TrunkJob,
 )
-from guildhall.worker.assets import AssetCache
+from guildhall.worker.assets import AssetLoader
 from guildhall.worker.computation import ShardComputation
 from guildhall.worker.core import WorkerCore
+from guildhall.worker.host_cache import HostCache
 from guildhall.worker.latency import LatencyTracker
 from guildhall.worker.peers import PeerConnections
 from guildhall.worker.scorer_pool import ScorerPool
+from guildhall.worker.skills import SkillBaselines
+from guildhall.worker.validation import ValidationLosses
 
 TICK_SECONDS = 0.01
 HELLO_TIMEOUT_SECONDS = 30.0
@@ -50,10 +52,9 @@ COMPLETED_JOBS = Counter("guildhall_worker_jobs", "Completed jobs", ["kind"])
 
 
 class WorkerServer:
-    def __init__(self, config: WorkerConfig, model: FlatModel, assets: AssetCache) -> None:
+    def __init__(self, config: WorkerConfig, model: FlatModel, load_asset: AssetLoader) -> None:
         self._config = config
         self._model = model
-        self._assets = assets
         latency = LatencyTracker(config.min_deadline_seconds, config.max_deadline_seconds)
         self._core = WorkerCore(
             config.topology.workers,
@@ -62,10 +63,12 @@ class WorkerServer:
             latency,
             model.reference_output,
         )
-        # PyTorch runs on its own thread so that heartbeats continue during computation.
-        self._executor = ThreadPoolExecutor(1, "computation")
+        self._runner = ComputationRunner()
         self._computation = ShardComputation(model)
-        self._scorers = ScorerPool(model, config.scorer_count, self._executor)
+        self._scorers = ScorerPool(model, config.scorer_count, self._runner)
+        cache = HostCache(config.cache_directory)
+        self._skills = SkillBaselines(model, load_asset, self._runner, cache)
+        self._losses = ValidationLosses(load_asset, self._scorers, cache)
         self._job_tasks: set[asyncio.Task[None]] = set()
         self._peers = PeerConnections(config.topology, self._core, self._perform_actions)
         self._agent_channel = Channel(
@@ -162,6 +165,8 @@ class WorkerServer:
                     asyncio.get_running_loop().call_later(REJECTION_LINGER_SECONDS, connection.close)
                 case Close(Connection() as connection):
                     connection.close("superseded by another connection")
+                case PrepareSkills(step, skills):
+                    self._skills.prepare_baselines(step, skills)
                 case CancelJobs():
                     for task in self._job_tasks:
                         task.cancel()
@@ -184,23 +189,19 @@ class WorkerServer:
         self._perform_actions(actions)
 
     async def _execute_job(self, job: TrunkJob | FilterJob | LossJob) -> list[Action]:
+        run_computation = self._runner.run_computation
         match job:
             case TrunkJob():
-                result = await asyncio.wrap_future(
-                    self._executor.submit(self._computation.run_trunk_job, job)
-                )
+                result = await run_computation("trunk", lambda: self._computation.run_trunk_job(job))
                 return self._core.handle_trunk_result(job, result, time.monotonic())
-            case FilterJob():
-                return self._core.handle_filter_result(job, await self._filter_update(job))
+            case FilterJob(visit):
+                baselines = await self._skills.load_baselines(visit.step, visit.member.profile.rules)
+                kind = "filter", sum(visit.step.control.skills[name].sample_count for name in baselines)
+                filtered = await run_computation(
+                    kind, lambda: self._computation.run_filter_job(job, baselines)
+                )
+                return self._core.handle_filter_result(job, filtered)
+            case ModelLossJob():
+                return self._core.handle_loss(job, *await self._losses.evaluate_model(job))
             case LossJob():
-                validation_set = await self._assets.load_asset(job.validation_set)
-                return self._core.handle_loss(job, await self._scorers.compute_loss(job, validation_set))
-
-    async def _filter_update(self, job: FilterJob) -> FilterResult:
-        member = job.visit.member
-        try:
-            probes = await self._assets.load_probes(job.visit.step.control, member.profile.rules)
-        except GuildhallError as error:
-            logger.warning("cannot load the probes of member_id=%s: %s", member.member_id, error)
-            return FilterResult(Verdict(Status.SKIPPED, Reason.RULE_ERROR))
-        return await asyncio.wrap_future(self._executor.submit(self._computation.run_filter_job, job, probes))
+                return self._core.handle_loss(job, await self._losses.compute_loss(job))

@@ -1,6 +1,7 @@
 """One step on one worker: collects the members' results, then their scores. No I/O."""
 
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
 
 import numpy as np
 
@@ -37,15 +38,12 @@ class ShardStep:
         traversal.result = result
         if result.update is None:
             return
-        key, validation_set, weights = (
-            self.context.key,
-            self.context.control.validation_set,
-            self.context.weights,
+        step = self.context
+        baseline_job = LossJob(
+            step.key, step.control.validation_set, step.weights, subset=step.scoring_subset
         )
-        jobs: dict[LossJob, int | None] = {}
-        if not self._pending_jobs and not self._losses:
-            jobs[LossJob(key, validation_set, weights)] = None
-        jobs[LossJob(key, validation_set, weights, result.update)] = traversal.member.index
+        jobs: dict[LossJob, int | None] = {} if self._pending_jobs or self._losses else {baseline_job: None}
+        jobs[replace(baseline_job, update=result.update)] = traversal.member.index
         self._pending_jobs |= jobs
         yield from jobs
 
