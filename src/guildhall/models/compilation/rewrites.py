@@ -21,8 +21,9 @@ from guildhall.models.compilation.ir import (
 )
 
 # The rounding error of a sequential sum grows with its length, so longer sums are split into partial sums.
-MAX_SEQUENTIAL_TERMS = 64
-PARTIAL_SUM_TERMS = 32
+# Pooling averages the errors of a matrix over its tokens; those of a vector reach the loss directly.
+MAX_TERMS_IN_MATRIX = 64
+MAX_TERMS_IN_VECTOR = 8
 
 
 def optimize_kernels(kernels: Sequence[Kernel], outputs: Collection[Buffer]) -> list[Kernel]:
@@ -150,9 +151,12 @@ def _materialize_value(value: Expression, axes: Sequence[Axis]) -> Kernel:
 
 
 def _split_long_sum(node: Expression) -> Expression:
-    if not isinstance(node, Reduction) or node.operator != "add" or node.axis.size <= MAX_SEQUENTIAL_TERMS:
+    if not isinstance(node, Reduction) or node.operator != "add":
         return node
-    sizes = range(PARTIAL_SUM_TERMS, PARTIAL_SUM_TERMS // 4, -1)
+    term_count = MAX_TERMS_IN_MATRIX if len(node.axes) > 1 else MAX_TERMS_IN_VECTOR
+    if node.axis.size <= term_count:
+        return node
+    sizes = range(term_count, term_count // 4, -1)
     inner_size = next((size for size in sizes if node.axis.size % size == 0), None)
     if inner_size is None:
         return node

@@ -40,7 +40,9 @@ def choose_tile(kernel: Kernel, register_count: int) -> Tile:
         )
         return load_cost + max(1, _PIPELINE_DEPTH / size), size
 
-    return min(_list_tiles(axes, register_count), key=estimate_cost)
+    tile = min(_list_tiles(axes, register_count), key=estimate_cost)
+    # The operands along the last axis stay in registers, so that axis has the smaller factor.
+    return dict(sorted(tile.items(), key=lambda item: -item[1]))
 
 
 def _list_tiles(axes: list[Axis], register_count: int) -> list[Tile]:
