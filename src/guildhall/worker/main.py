@@ -3,6 +3,7 @@
 from guildhall.config import WorkerConfig
 from guildhall.ledger.replica_client import ReplicaClient
 from guildhall.metrics import start_metrics_server
+from guildhall.models.compilation.forward import preload_forward_programs
 from guildhall.models.factory import build_model
 from guildhall.runtime import configure_process, run_until_signal
 from guildhall.worker.assets import create_asset_loader
@@ -12,6 +13,7 @@ from guildhall.worker.server import WorkerServer
 def run_worker(config: WorkerConfig) -> None:
     configure_process(config.name)
     model = build_model(config.model)
+    preload_forward_programs(model)
     start_metrics_server(config)
 
     async def serve_worker() -> None:
