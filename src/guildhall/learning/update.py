@@ -45,16 +45,14 @@ def build_update(
     """
     with np.errstate(over="ignore", invalid="ignore"):
         update = gradient * scale
-        update *= np.float32(-learning_rate / batch_size)
-        norm = math.sqrt(np.square(update).sum())
+        norm = learning_rate / batch_size * math.sqrt(update @ update)
     if not math.isfinite(norm):
         raise InvalidInputError(f"gradient is not finite or overflows float32: the update has norm={norm}")
     # max_norm does not decay with learning_rate, so clipping becomes rare. Clipping most updates makes the
     # model overconfident, and random labels then lower the validation loss; see journal/incentives.md.
     sample_share = int(sample_count) / batch_size
     max_norm = policy.clip_factor * policy.learning_rate * math.sqrt(len(update) * sample_share)
-    if norm > max_norm:
-        update *= np.float32(max_norm / norm)
+    update *= np.float32(-learning_rate / batch_size * max_norm / max(norm, max_norm))
     return update
 
 

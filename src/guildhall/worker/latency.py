@@ -4,8 +4,13 @@ from collections import defaultdict, deque
 from statistics import median_low
 
 HISTORY_LENGTH = 9
-HEDGE_FACTOR = 2.0
-HEDGE_MARGIN_SECONDS = 0.1
+# A request is hedged once it is clearly slower than both its member's median and this quantile of the
+# worker's latest exchanges. The quantile covers the queueing that every step's burst of requests causes.
+RECENT_EXCHANGE_COUNT = 256
+HEDGE_QUANTILE = 0.95
+HEDGE_FACTOR = 1.25
+HEDGE_MARGIN_SECONDS = 0.005
+INITIAL_HEDGE_QUANTILE_SECONDS = 0.1
 DEADLINE_FACTOR = 4.0
 # A member's history counts up to this much above the typical member's, which bounds how far one member can
 # delay the others.
@@ -21,19 +26,24 @@ class LatencyTracker:
         self._histories: defaultdict[str, deque[float]] = defaultdict(lambda: deque(maxlen=HISTORY_LENGTH))
         self._medians: dict[str, float] = {}
         self._typical_seconds: float | None = None
+        self._recent_latencies: deque[float] = deque(maxlen=RECENT_EXCHANGE_COUNT)
+        self._quantile_seconds = INITIAL_HEDGE_QUANTILE_SECONDS
 
     def record_latency(self, member_id: str, latency_seconds: float) -> None:
         history = self._histories[member_id]
         history.append(latency_seconds)
+        self._recent_latencies.append(latency_seconds)
         self._medians[member_id] = median_low(history)
 
     def update_typical_latency(self) -> None:
         if self._medians:
             self._typical_seconds = median_low(self._medians.values())
+            latencies = sorted(self._recent_latencies)
+            self._quantile_seconds = latencies[int(HEDGE_QUANTILE * (len(latencies) - 1))]
 
     def get_hedge_delay(self, member_id: str) -> float:
         """Return the seconds after which an unanswered request is repeated on a sibling node."""
-        expected_seconds = max(self._medians.get(member_id, 0.0), self._typical_seconds or 0.0)
+        expected_seconds = max(self._medians.get(member_id, 0.0), self._quantile_seconds)
         return min(HEDGE_FACTOR * expected_seconds + HEDGE_MARGIN_SECONDS, self.get_deadline(member_id))
 
     def get_deadline(self, member_id: str) -> float:
