@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ctypes
+import gc
 import json
 import logging
 import os
@@ -79,6 +80,8 @@ def run_until_signal(coroutine: Coroutine[Any, Any, object]) -> None:
         with contextlib.suppress(asyncio.CancelledError):
             await task
 
+    # A full collection of the imported modules' objects would stall the event loop for 100 ms or more.
+    gc.freeze()
     uvloop.run(supervise_task())
 
 

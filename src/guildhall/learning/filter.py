@@ -18,6 +18,7 @@ from guildhall.accounting.profiles import (
 )
 from guildhall.accounting.weights import Vector
 from guildhall.learning.evaluation import FloatVector, LossEvaluator
+from guildhall.learning.vectors import compute_dot_product, compute_norm
 from guildhall.learning.verdict import PASSED, Verdict
 
 logger = logging.getLogger(__name__)
@@ -26,7 +27,6 @@ logger = logging.getLogger(__name__)
 # The first is relative to max(1, probe loss), the second to the product of the gradient and update norms.
 MEASURED_GAIN_MARGIN = 4e-6
 DIRECTIONAL_GAIN_MARGIN = 1e-5
-_SMALLEST_FLOAT32 = float(np.finfo(np.float32).tiny)
 
 
 def evaluate_rules(
@@ -53,7 +53,7 @@ def _find_violation(
         case DenyAll():
             return 0.0
         case MaxUpdateNorm(limit):
-            norm = math.sqrt(np.square(update, dtype=np.float64).sum())
+            norm = compute_norm(update.astype(np.float64))
             return norm if _exceeds_limit(norm, limit) else None
         case MaxSkillGain(skill, limit):
             return get_baseline(skill).find_violation(update, 1, limit)
@@ -69,7 +69,7 @@ class SkillBaseline:
         self._weights = weights
         self._loss = loss
         self._gradient = gradient
-        self._gradient_norm = _compute_norm(gradient)
+        self._gradient_norm = compute_norm(gradient)
 
     def find_violation(self, update: Vector, sign: int, limit: float) -> float | None:
         # The directional change costs one dot product, and the measured change a pass over the probe.
@@ -80,9 +80,9 @@ class SkillBaseline:
         return None
 
     def _compute_directional_change(self, update: Vector, sign: int, limit: float) -> float:
-        change = -sign * _compute_dot_product(self._gradient, update)
-        if abs(change - limit) <= DIRECTIONAL_GAIN_MARGIN * self._gradient_norm * _compute_norm(update):
-            return -sign * _compute_dot_product(self._float64_gradient, update)
+        change = -sign * compute_dot_product(self._gradient, update)
+        if abs(change - limit) <= DIRECTIONAL_GAIN_MARGIN * self._gradient_norm * compute_norm(update):
+            return -sign * compute_dot_product(self._float64_gradient, update)
         return change
 
     def _compute_measured_change(self, update: Vector, sign: int, limit: float) -> float:
@@ -106,13 +106,3 @@ def _exceeds_limit(measurement: float, limit: float) -> bool:
     if not math.isfinite(measurement - limit):
         raise FloatingPointError(f"measurement={measurement} cannot be compared with limit={limit}")
     return measurement > limit
-
-
-def _compute_dot_product(first: FloatVector, second: FloatVector) -> float:
-    with np.errstate(all="ignore"):
-        return float(first @ second)
-
-
-def _compute_norm(vector: FloatVector) -> float:
-    """Return an upper estimate, since the squares of tiny elements underflow."""
-    return math.sqrt(_compute_dot_product(vector, vector) + len(vector) * _SMALLEST_FLOAT32)

@@ -11,6 +11,7 @@ from guildhall.accounting.records import ScoringSubset
 from guildhall.accounting.weights import Vector
 from guildhall.data.batch import IntArray
 from guildhall.data.hashing import derive_seed
+from guildhall.learning.vectors import compute_dot_product
 
 Floats = NDArray[np.float64]
 
@@ -63,7 +64,7 @@ def estimate_loss(subset_loss: float, correction_gradient: Vector, update: Vecto
     subset_loss is at the parent weights plus update. correction_gradient is the gradient, at the parent
     weights, of the validation loss minus the subset loss.
     """
-    return subset_loss + float(correction_gradient @ update)
+    return subset_loss + compute_dot_product(correction_gradient, update)
 
 
 def _compute_inclusion_probabilities(importances: Floats, subset_size: int) -> Floats:

@@ -9,6 +9,7 @@ from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.weights import Checkpoint, MomentTransition, Vector
 from guildhall.errors import InvalidInputError
 from guildhall.learning.planner import advance_cursors
+from guildhall.learning.vectors import compute_norm
 
 # One member's finite gradients can multiply an element in every step. At infinity it would become NaN, which
 # makes every later update of every member invalid.
@@ -45,7 +46,7 @@ def build_update(
     """
     with np.errstate(over="ignore", invalid="ignore"):
         update = gradient * scale
-        norm = learning_rate / batch_size * math.sqrt(update @ update)
+    norm = learning_rate / batch_size * compute_norm(update)
     if not math.isfinite(norm):
         raise InvalidInputError(f"gradient is not finite or overflows float32: the update has norm={norm}")
     # max_norm does not decay with learning_rate, so clipping becomes rare. Clipping most updates makes the

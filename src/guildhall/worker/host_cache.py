@@ -52,9 +52,12 @@ class HostCache:
                         return result
                     if _try_lock(file, fcntl.LOCK_EX):
                         result = await compute()
-                        _write_result(file, key_digest, result)
+                        with contextlib.suppress(OSError):
+                            _write_result(file, key_digest, result)
                         return result
                 await asyncio.sleep(max(POLL_INTERVAL_SECONDS, elapsed_seconds / 10))
+            # The holder may be paused. Later steps use a new file, so that they do not wait for its lock.
+            (self._directory / file_name).unlink()
         return await compute()
 
 
@@ -74,7 +77,7 @@ def _try_lock(file: io.FileIO, mode: int) -> bool:
 def _read_result(file: io.FileIO, key_digest: bytes) -> Evaluation | None:
     header = os.pread(file.fileno(), _HEADER.size, 0)
     stored_digest, body_size, checksum = _HEADER.unpack(header.ljust(_HEADER.size))
-    if stored_digest != key_digest:
+    if stored_digest != key_digest or body_size > os.fstat(file.fileno()).st_size:
         return None
     body = os.pread(file.fileno(), body_size, _HEADER.size)
     if google_crc32c.value(body) != checksum:
