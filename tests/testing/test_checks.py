@@ -8,6 +8,7 @@ from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.events import Event, ProfileEdited
 from guildhall.accounting.months import Month, get_next_month
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxUpdateNorm
+from guildhall.accounting.records import ScoringSubset
 from guildhall.accounting.weights import Checkpoint, decode_checkpoint, encode_checkpoint
 from guildhall.schemas import ProfileReceipt
 from guildhall.testing.checks.evidence import Evidence
@@ -74,6 +75,16 @@ def apply_update_twice_with_matching_fingerprint(run):
 @expect_detection("check_learning_rates_follow_the_pinned_policy")
 def record_another_learning_rate(run):
     run.record = replace(run.record, learning_rate=2 * run.record.learning_rate)
+
+
+@expect_detection("check_scoring_follows_the_pinned_policy")
+def record_another_scoring_method(run):
+    run.record = replace(run.record, scoring="sampled")
+
+
+@expect_detection("check_scoring_follows_the_pinned_policy", "recomputation")
+def record_subset_under_direct_scoring(run):
+    run.record = replace(run.record, scoring_subset=ScoringSubset((0, 1), (0.5, 0.5)))
 
 
 @expect_detection("check_samples_are_used_once")
@@ -290,6 +301,18 @@ def test_skipping_a_member_is_a_shortfall_only_while_it_is_healthy(run_directory
     participation = Participation(evidence)
     assert len(participation.counted_steps)
     assert not any("member-000" in shortfall for shortfall in participation.find_shortfalls())
+
+
+@pytest.mark.parametrize(("age_seconds", "is_healthy"), [(0, False), (5.1, True)])
+def test_member_is_healthy_five_seconds_after_its_admission(run_directory, age_seconds, is_healthy):
+    evidence = Evidence.load(run_directory)
+    step = Participation(evidence).counted_steps[-1]
+    evidence.ledger.entries["status"][step, 0] = Status.SKIPPED
+    admission_time = evidence.earliest_begin_times[step] - age_seconds
+    times = {"invocation_time": admission_time, "response_time": admission_time}
+    request = Request("admit", "operator", "member-000")
+    evidence.operations.append(replace(evidence.operations[0], request=request, **times))
+    assert (step not in Participation(evidence).counted_steps) == is_healthy
 
 
 def test_rising_loss_is_a_shortfall(run_directory):

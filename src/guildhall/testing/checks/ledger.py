@@ -57,17 +57,14 @@ class ExportedLedger:
         for pinned, edit in self.select_changes(events.ProfileEdited):
             profile = Profile(edit.version, edit.rules, pinned.event.effective_step)
             self.profiles[edit.member_id][edit.version] = profile
+        # By step.
+        self.policies = list(self._replay_policies())
         self._create_tables()
 
     def select_changes(self, change_type: type[ChangeType]) -> Iterator[tuple[PinnedEvent, ChangeType]]:
         for pinned in self.events:
             if isinstance(pinned.event.change, change_type):
                 yield pinned, pinned.event.change
-
-    def get_policy(self, step: int) -> TrainingPolicy:
-        changes = self.select_changes(events.PolicyChanged)
-        policies = [change.policy for pinned, change in changes if pinned.step <= step]
-        return policies[-1] if policies else self.creation.policy
 
     def get_month(self, step: int) -> str:
         return [month.month for month in self.months if month.start_step <= step][-1]
@@ -86,6 +83,14 @@ class ExportedLedger:
                 self.assets[frame.sha256] = frame.data
             case SettlementFrame():
                 self.settlements.append(frame)
+
+    def _replay_policies(self) -> Iterator[TrainingPolicy]:
+        policy = self.creation.policy
+        for record in self.steps:
+            for event in record.events:
+                if isinstance(event.change, events.PolicyChanged):
+                    policy = event.change.policy
+            yield policy
 
     def _create_tables(self) -> None:
         """Columns are members. Rows are model versions in credit and penalty, and steps elsewhere."""

@@ -6,7 +6,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.accounting.entries import Reason, Status
-from guildhall.accounting.events import MemberAdmitted
 from guildhall.testing.checks.evidence import Evidence
 from guildhall.testing.workload.stragglers import StragglerSchedule
 
@@ -71,12 +70,10 @@ class Participation:
                 schedule = StragglerSchedule(self._evidence.workload, node_id)
                 for row in np.flatnonzero(~member_health & ~self._select_injected(node_id)):
                     member_health[row] = not schedule.has_fault(self._start_times[row], self._end_times[row])
-        for pinned, admission in ledger.select_changes(MemberAdmitted):
-            # Workers refuse a member's agents until it joins, which counts as a fault.
-            if pinned.step >= 0:
-                join_time = self._evidence.commit_times[pinned.step]
-                is_joining = self._select_overlapping(join_time, join_time)
-                is_healthy[is_joining, ledger.member_indexes[admission.member_id]] = False
+        for admission in self._evidence.select_operations("admit"):
+            # Workers refuse a member's agents until it is admitted, which counts as a fault of the workload.
+            is_joining = self._select_overlapping(admission.invocation_time, admission.response_time)
+            is_healthy[is_joining, ledger.member_indexes[admission.request.member_id]] = False
         return is_healthy
 
     def _select_injected(self, node_id: str) -> Mask:

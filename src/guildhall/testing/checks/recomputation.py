@@ -1,7 +1,6 @@
 """Replays the optimizer over the whole export, and the recorded paths of chosen steps, in float64."""
 
 import functools
-import math
 import multiprocessing
 import os
 import signal
@@ -22,10 +21,12 @@ from guildhall.accounting.weights import decode_checkpoint, decode_weights
 from guildhall.config import SyntheticSource
 from guildhall.data.batch import decode_batch
 from guildhall.errors import InvalidInputError
+from guildhall.runtime import configure_allocator
 from guildhall.testing.checks.evidence import Evidence
 from guildhall.testing.checks.ledger import ExportedLedger
 from guildhall.testing.checks.reference_entries import (
     ChunkResult,
+    LossBaseline,
     RecordedEntry,
     StepInputs,
     recompute_entries,
@@ -33,7 +34,7 @@ from guildhall.testing.checks.reference_entries import (
 from guildhall.testing.checks.reference_model import Vector64, get_reference_model
 from guildhall.testing.workload.cooperative import create_members
 
-ENTRIES_PER_CHUNK = 6
+MIN_ENTRIES_PER_PROCESS = 6
 FLOAT32_UNIT_ROUNDOFF = 2.0**-24
 UPDATE_RELATIVE_TOLERANCE = 1e-4
 SECOND_MOMENT_RELATIVE_TOLERANCE = 1e-4
@@ -63,15 +64,9 @@ def choose_steps(evidence: Evidence, candidates: Sequence[int]) -> set[int]:
 def recompute_steps(
     evidence: Evidence, frames: Iterable[Frame], steps: Collection[int]
 ) -> RecomputationResult:
-    chunk_count = math.ceil(len(evidence.ledger.member_ids) / ENTRIES_PER_CHUNK)
     context = multiprocessing.get_context("forkserver")
     context.set_forkserver_preload([recompute_entries.__module__])
-    with ProcessPoolExecutor(
-        min(chunk_count, len(os.sched_getaffinity(0))),
-        context,
-        signal.signal,
-        (signal.SIGINT, signal.SIG_IGN),
-    ) as executor:
+    with ProcessPoolExecutor(_count_processes(evidence.ledger), context, _initialize_process) as executor:
         recomputation = Recomputation(evidence, executor)
         recomputation.replay_frames(frames, steps)
     return recomputation.result
@@ -109,11 +104,11 @@ class Recomputation:
 
     def _create_second_moment(self, weights: Vector64) -> Vector64:
         batch = decode_batch(self._ledger.assets[self._ledger.creation.validation_set])
-        squares = (self._model.compute_summed_gradient(weights, batch, None) / len(batch)) ** 2
+        squares = self._model.compute_gradient(weights, batch, 1 / len(batch)) ** 2
         return np.asarray(squares + squares.mean())
 
     def _advance_second_moment(self, step: int, second_moment: Vector64, change: Vector64) -> Vector64:
-        ledger, record, policy = self._ledger, self._ledger.steps[step], self._ledger.get_policy(step)
+        ledger, record, policy = self._ledger, self._ledger.steps[step], self._ledger.policies[step]
         sample_count = ledger.entries["sample_count"][step, ledger.is_applied[step]].sum()
         decay = 1 - policy.second_moment_rate * sample_count / max(1, record.batch_size)
         gradient = change * (np.sqrt(second_moment) + policy.epsilon) / record.learning_rate
@@ -132,10 +127,10 @@ class Recomputation:
 
     def _recompute_step(self, inputs: StepInputs, next_weights: Vector64) -> None:
         step, result = inputs.record.step, self.result
-        entries = list_recorded_entries(self._evidence, step)
-        chunks = (
-            entries[start : start + ENTRIES_PER_CHUNK] for start in range(0, len(entries), ENTRIES_PER_CHUNK)
-        )
+        # Scores cost the most, so each process receives an equal number of applied entries.
+        entries = sorted(list_recorded_entries(self._evidence, step), key=lambda entry: entry.row["status"])
+        process_count = _count_processes(self._ledger)
+        chunks = (entries[index::process_count] for index in range(process_count))
         chunk_results = list(self._executor.map(functools.partial(recompute_entries, inputs), chunks))
         result.steps.append(step)
         result.verdict_count += len(entries)
@@ -144,13 +139,9 @@ class Recomputation:
             result.score_count += len(chunk.score_errors)
             result.max_score_error = max([result.max_score_error, *chunk.score_errors])
         self._compare_model(inputs, chunk_results, next_weights)
-        if (
-            not abs((recorded_loss := self._ledger.records[step].validation_loss) - inputs.validation_loss)
-            <= LOSS_TOLERANCE
-        ):
-            result.violations.append(
-                f"version={step} has validation_loss={recorded_loss}; float64 gives {inputs.validation_loss}"
-            )
+        actual, expected = self._ledger.records[step].validation_loss, inputs.validation.loss
+        if not abs(actual - expected) <= LOSS_TOLERANCE:
+            result.violations.append(f"version={step} has validation_loss={actual}; float64 gives {expected}")
 
     def _compare_model(
         self, inputs: StepInputs, chunks: Sequence[ChunkResult], next_weights: Vector64
@@ -172,18 +163,23 @@ class Recomputation:
 def create_step_inputs(
     ledger: ExportedLedger, step: int, weights: Vector64, second_moment: Vector64
 ) -> StepInputs:
-    manifest = ledger.creation.manifest
+    manifest, subset = ledger.creation.manifest, ledger.steps[step].scoring_subset
+    create_baseline = functools.partial(LossBaseline, manifest.model, weights)
     validation_set = decode_batch(ledger.assets[ledger.steps[step].validation_set])
     skills = (skill for _, skill in ledger.select_changes(events.SkillRegistered))
     return StepInputs(
         manifest=manifest,
-        policy=ledger.get_policy(step),
+        policy=ledger.policies[step],
         record=ledger.steps[step],
         weights=weights,
         second_moment=second_moment,
-        validation_set=validation_set,
-        validation_loss=get_reference_model(manifest.model).compute_mean_loss(weights, validation_set),
-        probes={skill.name: decode_batch(ledger.assets[skill.probe]) for skill in skills},
+        validation=create_baseline(validation_set),
+        scoring_subset=(
+            create_baseline(validation_set[np.array(subset.indexes)], subset.sample_weights)
+            if subset
+            else None
+        ),
+        probes={skill.name: create_baseline(decode_batch(ledger.assets[skill.probe])) for skill in skills},
     )
 
 
@@ -198,6 +194,15 @@ def list_recorded_entries(evidence: Evidence, step: int) -> list[RecordedEntry]:
         source = cast(SyntheticSource, members[member_id].get_node_sources()[node_id])
         entries.append(RecordedEntry(ledger.describe_entry(step, row["member_index"]), row, rules, source))
     return entries
+
+
+def _initialize_process() -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    configure_allocator()
+
+
+def _count_processes(ledger: ExportedLedger) -> int:
+    return min(max(1, len(ledger.member_ids) // MIN_ENTRIES_PER_PROCESS), len(os.sched_getaffinity(0)))
 
 
 def _load_weights(frame: StepFrame) -> Vector64:

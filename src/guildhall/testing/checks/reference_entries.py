@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS, Status
-from guildhall.accounting.manifest import Manifest, TrainingPolicy
+from guildhall.accounting.manifest import Manifest, ModelSpec, TrainingPolicy
 from guildhall.accounting.profiles import MaxSkillGain, MaxSkillLoss, MaxUpdateNorm, Rule
 from guildhall.accounting.records import StepRecord
 from guildhall.config import SyntheticSource
@@ -24,6 +24,26 @@ VERDICT_RELATIVE_TOLERANCE = 1e-5
 VERDICT_ABSOLUTE_TOLERANCE = 1e-12
 
 
+class LossBaseline:
+    """The weighted loss of batch, and its gradient, at the parent weights. The default is the mean loss."""
+
+    def __init__(
+        self, spec: ModelSpec, weights: Vector64, batch: Batch, sample_weights: Sequence[float] = ()
+    ) -> None:
+        self._spec = spec
+        self._batch = batch
+        self._sample_weights = np.array(sample_weights or 1 / len(batch))
+        self.loss = self._compute_loss(weights)
+        self.gradient = get_reference_model(spec).compute_gradient(weights, batch, self._sample_weights)
+
+    def measure_gain(self, updated_weights: Vector64) -> float:
+        return self.loss - self._compute_loss(updated_weights)
+
+    def _compute_loss(self, weights: Vector64) -> float:
+        losses = get_reference_model(self._spec).compute_losses(weights, self._batch)
+        return float((losses * self._sample_weights).sum())
+
+
 @dataclass(frozen=True)
 class StepInputs:
     manifest: Manifest
@@ -31,9 +51,10 @@ class StepInputs:
     record: StepRecord
     weights: Vector64
     second_moment: Vector64
-    validation_set: Batch
-    validation_loss: float
-    probes: dict[str, Batch]
+    validation: LossBaseline
+    # None if the step is scored directly.
+    scoring_subset: LossBaseline | None
+    probes: dict[str, LossBaseline]
 
 
 @dataclass(frozen=True)
@@ -54,7 +75,6 @@ class ChunkResult:
 
 def recompute_entries(inputs: StepInputs, entries: Sequence[RecordedEntry]) -> ChunkResult:
     result = ChunkResult(np.zeros_like(inputs.weights))
-    model = get_reference_model(inputs.manifest.model)
     for entry in entries:
         update = compute_update(inputs, entry)
         result.violations += _check_verdict(inputs, entry, update)
@@ -62,9 +82,7 @@ def recompute_entries(inputs: StepInputs, entries: Sequence[RecordedEntry]) -> C
             continue
         result.applied_sum += update
         result.applied_norms.append(float(np.linalg.norm(update)))
-        expected = inputs.validation_loss - model.compute_mean_loss(
-            inputs.weights + update, inputs.validation_set
-        )
+        expected = _compute_score(inputs, update)
         actual = int(entry.row["score"]) / SCORE_UNITS_PER_LOSS
         result.score_errors.append(abs(actual - expected))
         if not abs(actual - expected) <= SCORE_TOLERANCE:
@@ -85,14 +103,20 @@ def compute_update(inputs: StepInputs, entry: RecordedEntry) -> Vector64:
     )
     batch = SyntheticDataset(entry.source, manifest.model).read_batch(indexes)
     dropout_seed = derive_visit_seed(manifest.seed, record.step, int(row["member_index"]))
-    gradient = get_reference_model(manifest.model).compute_summed_gradient(
-        inputs.weights, batch, dropout_seed
-    )
+    gradient = get_reference_model(manifest.model).compute_gradient(inputs.weights, batch, 1.0, dropout_seed)
     scale = 1 / (np.sqrt(inputs.second_moment) + inputs.policy.epsilon)
     update: Vector64 = -record.learning_rate * scale * gradient / record.batch_size
     sample_share = len(batch) / record.batch_size
     max_norm = inputs.policy.clip_factor * inputs.policy.learning_rate * math.sqrt(len(update) * sample_share)
     return update * (max_norm / max(max_norm, float(np.linalg.norm(update))))
+
+
+def _compute_score(inputs: StepInputs, update: Vector64) -> float:
+    subset, updated_weights = inputs.scoring_subset, inputs.weights + update
+    if subset is None:
+        return inputs.validation.measure_gain(updated_weights)
+    remainder = subset.measure_gain(updated_weights) + subset.gradient @ update
+    return float(remainder - inputs.validation.gradient @ update)
 
 
 def _check_verdict(inputs: StepInputs, entry: RecordedEntry, update: Vector64) -> Iterator[str]:
@@ -114,11 +138,8 @@ def _measure_excess(inputs: StepInputs, rule: Rule, update: Vector64) -> tuple[f
         return norm - rule.limit, norm
     if not isinstance(rule, MaxSkillGain | MaxSkillLoss):
         return math.inf, 0.0
-    model, probe = get_reference_model(inputs.manifest.model), inputs.probes[rule.skill]
-    terms = -model.compute_summed_gradient(inputs.weights, probe, None) / len(probe) * update
-    losses = [
-        model.compute_mean_loss(weights, probe) for weights in (inputs.weights, inputs.weights + update)
-    ]
-    gains = np.array([terms.sum(), losses[0] - losses[1]])
+    probe = inputs.probes[rule.skill]
+    terms = -probe.gradient * update
+    gains = np.array([terms.sum(), probe.measure_gain(inputs.weights + update)])
     measurement = gains.max() if isinstance(rule, MaxSkillGain) else -gains.min()
     return float(measurement - rule.limit), float(np.abs(terms).sum())

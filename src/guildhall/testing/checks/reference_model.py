@@ -7,7 +7,6 @@ import msgspec
 import numpy as np
 import torch
 from numpy.typing import NDArray
-from torch.nn import functional
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.data.batch import Batch
@@ -31,27 +30,37 @@ class ReferenceModel:
             if named_parameters[name].requires_grad
         ]
         self._label_counts = [len(task.labels) for task in spec.tasks]
+        self._first_columns = torch.tensor([0, *self._label_counts]).cumsum(dim=0)
 
-    def compute_mean_loss(self, weights: Vector64, batch: Batch) -> float:
+    def compute_losses(self, weights: Vector64, batch: Batch) -> Vector64:
+        """Return each sample's loss in evaluation mode."""
         self._load_weights(weights)
         with torch.no_grad():
             starts = range(0, len(batch), EVALUATION_CHUNK_SIZE)
-            losses = (
-                self._sum_losses(batch[start : start + EVALUATION_CHUNK_SIZE], None) for start in starts
-            )
-            return sum(map(float, losses)) / len(batch)
+            chunks = (batch[start : start + EVALUATION_CHUNK_SIZE] for start in starts)
+            return torch.cat([self._run_forward(chunk, None) for chunk in chunks]).numpy()
 
-    def compute_summed_gradient(self, weights: Vector64, batch: Batch, dropout_seed: int | None) -> Vector64:
-        """dropout_seed seeds the encoder and, plus 1, the trunk. None selects evaluation mode."""
+    def compute_gradient(
+        self,
+        weights: Vector64,
+        batch: Batch,
+        sample_weights: Vector64 | float,
+        dropout_seed: int | None = None,
+    ) -> Vector64:
+        """Return the gradient of the sum of the samples' losses times sample_weights.
+
+        dropout_seed seeds the encoder and, plus 1, the trunk. None selects evaluation mode.
+        """
         self._load_weights(weights)
-        loss = self._sum_losses(batch, dropout_seed)
+        losses = self._run_forward(batch, dropout_seed)
+        loss = (losses * torch.tensor(sample_weights, dtype=torch.float64)).sum()
         gradients = torch.autograd.grad(loss, self._parameters, materialize_grads=True)
         return torch.cat([gradient.flatten() for gradient in gradients]).numpy()
 
     def _load_weights(self, weights: Vector64) -> None:
         torch.nn.utils.vector_to_parameters(torch.tensor(weights), self._parameters)
 
-    def _sum_losses(self, batch: Batch, dropout_seed: int | None) -> torch.Tensor:
+    def _run_forward(self, batch: Batch, dropout_seed: int | None) -> torch.Tensor:
         tokens, lengths, tasks, labels = (
             torch.tensor(column, dtype=torch.int64)
             for column in (batch.tokens, batch.lengths, batch.tasks, batch.labels)
@@ -62,11 +71,8 @@ class ReferenceModel:
         activations = self._module.encoder(tokens, None if mask.all() else mask)
         torch.default_generator.manual_seed((dropout_seed or 0) + 1)
         task_logits = self._module.trunk(activations).split(self._label_counts, dim=1)
-        losses = [
-            functional.cross_entropy(logits[tasks == task], labels[tasks == task], reduction="sum")
-            for task, logits in enumerate(task_logits)
-        ]
-        return torch.stack(losses).sum()
+        log_probabilities = torch.cat([logits.log_softmax(dim=1) for logits in task_logits], dim=1)
+        return -log_probabilities[torch.arange(len(batch)), self._first_columns[tasks] + labels]
 
 
 def get_reference_model(spec: ModelSpec) -> ReferenceModel:

@@ -87,14 +87,22 @@ def check_steps_use_the_pinned_validation_set(evidence: Evidence) -> Iterator[st
 
 
 def check_learning_rates_follow_the_pinned_policy(evidence: Evidence) -> Iterator[str]:
-    policy = evidence.ledger.creation.policy
-    for record in evidence.ledger.steps:
-        for event in record.events:
-            if isinstance(event.change, events.PolicyChanged):
-                policy = event.change.policy
+    for record, policy in zip(evidence.ledger.steps, evidence.ledger.policies, strict=True):
         divisor = min(max(1, record.step / policy.decay_start_step), 1 / policy.final_learning_rate_ratio)
         if not math.isclose(record.learning_rate, expected := policy.learning_rate / divisor):
             yield f"step={record.step} has learning_rate={record.learning_rate}; expected {expected}"
+
+
+def check_scoring_follows_the_pinned_policy(evidence: Evidence) -> Iterator[str]:
+    ledger = evidence.ledger
+    for record, policy in zip(ledger.steps, ledger.policies, strict=True):
+        subset = record.scoring_subset
+        if record.scoring != policy.scoring:
+            yield f"step={record.step} has scoring={record.scoring}; expected {policy.scoring}"
+        if subset and policy.scoring == "direct":
+            yield f"step={record.step} has a scoring_subset under scoring={policy.scoring}"
+        if subset and not 0 < len(set(subset.indexes)) == len(subset.sample_weights):
+            yield f"step={record.step} has an empty scoring_subset, or one with a repeated index"
 
 
 CHECKS: tuple[Check, ...] = (
@@ -106,4 +114,5 @@ CHECKS: tuple[Check, ...] = (
     check_empty_steps_keep_the_weights,
     check_steps_use_the_pinned_validation_set,
     check_learning_rates_follow_the_pinned_policy,
+    check_scoring_follows_the_pinned_policy,
 )

@@ -52,7 +52,8 @@ class TrafficGenerator:
     async def generate_load(self, stop: asyncio.Event) -> None:
         """Send reads and edits as Poisson processes until stop is set, then wait for their responses."""
         traffic = self._workload.traffic
-        streams = (traffic.reads_per_second, self._send_read), (traffic.edits_per_second, self._send_edit)
+        bursts_per_second = traffic.edits_per_second / traffic.edit_burst_size
+        streams = (traffic.reads_per_second, self._send_read), (bursts_per_second, self._send_edit_burst)
         async with asyncio.TaskGroup() as tasks:
             for rate, send_request in streams:
                 if rate:
@@ -110,6 +111,10 @@ class TrafficGenerator:
                 return Request(kind, member_id, member_id, number=max(0, version - ENTRY_PAGE_SIZE // 2))
             case _:
                 return Request(kind, member_id, member_id)
+
+    async def _send_edit_burst(self, scheduled_time: float) -> None:
+        edit_count = self._workload.traffic.edit_burst_size
+        await asyncio.gather(*(self._send_edit(scheduled_time) for _ in range(edit_count)))
 
     async def _send_edit(self, scheduled_time: float) -> None:
         """Replace a member's rules by as many new ones. Waiting for its previous edit counts as latency."""

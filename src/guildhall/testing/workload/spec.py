@@ -116,6 +116,8 @@ class RuleMix(Settings, frozen=True, kw_only=True):
 class Traffic(Settings, frozen=True, kw_only=True):
     reads_per_second: Rate = 200.0
     edits_per_second: Rate = 2.0
+    # Edits arrive this many at a time, at the same mean rate.
+    edit_burst_size: PositiveInt = 1
     zipf_exponent: Annotated[float, Meta(ge=0, le=10)] = 1.1
     read_weights: Annotated[dict[ReadKind, PositiveFloat], Meta(min_length=1)] = field(
         default_factory=DEFAULT_READ_WEIGHTS.copy

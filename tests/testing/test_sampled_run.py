@@ -1,0 +1,41 @@
+"""The float64 recomputation confirms sampled scores on their recorded subset, and on no other."""
+
+import pytest
+from msgspec.structs import replace
+
+from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.testing.recording.run_directory import RunDirectory
+from guildhall.testing.workload.spec import RuleMix
+from tests.support.scenarios import create_test_workload, run_verified_scenario
+from tests.support.tampering import TamperedRun
+
+SUBSET_DEFECTS = {
+    "omitted": lambda subset: None,
+    "other_indexes": lambda subset: replace(subset, indexes=tuple(index ^ 1 for index in subset.indexes)),
+    "other_weights": lambda subset: replace(subset, sample_weights=subset.sample_weights[::-1]),
+}
+
+
+@pytest.fixture(scope="module")
+def run_directory(tmp_path_factory):
+    workload = create_test_workload(
+        policy=TrainingPolicy(target_batch_size=48, scoring="sampled", scoring_subset_size=16),
+        rules=RuleMix(member_fraction=0.5, probe_sample_count=16),
+    )
+    directory = tmp_path_factory.mktemp("run")
+    run_verified_scenario(directory, workload, lambda driver: driver.wait_for_new_steps(20))
+    return RunDirectory(directory)
+
+
+def test_sampled_scores_match_float64_on_the_recorded_subset(run_directory):
+    run = TamperedRun(run_directory)
+    assert len(run.record.scoring_subset.indexes) == 16
+    assert len(run.list_applied_indexes())
+    assert run.find_violations() == {}
+
+
+@pytest.mark.parametrize("defect_name", SUBSET_DEFECTS)
+def test_wrong_subset_is_detected(run_directory, defect_name):
+    run = TamperedRun(run_directory)
+    run.record = replace(run.record, scoring_subset=SUBSET_DEFECTS[defect_name](run.record.scoring_subset))
+    assert "recomputation" in run.find_violations()
