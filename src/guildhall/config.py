@@ -10,6 +10,8 @@ from guildhall.accounting.manifest import ModelSpec
 from guildhall.errors import InvalidInputError
 
 T = TypeVar("T")
+# The operator's name for a group of nearby hosts; "" if there is none.
+Region = Annotated[str, msgspec.Meta(max_length=63)]
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 PositiveInt = Annotated[int, msgspec.Meta(ge=1)]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=86400)]
@@ -32,6 +34,7 @@ class Endpoint(Settings, frozen=True, kw_only=True):
     name: str
     host: str
     port: Port
+    region: Region = ""
 
 
 class ReplicaEndpoint(Endpoint, frozen=True, kw_only=True):
@@ -154,6 +157,8 @@ class AgentConfig(Settings, frozen=True, kw_only=True):
     model: ModelSpec
     data: SyntheticSource | FileSource
     data_directory: Path
+    # Workers of this region are preferred. All nodes of a member should name the same one.
+    region: Region = ""
     # Both disclose the text to the service; see docs/privacy.md. Enable them only for public data.
     allow_token_activations: bool = False
     allow_embedding_gradients: bool = False

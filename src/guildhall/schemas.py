@@ -211,6 +211,8 @@ class Step(Struct, frozen=True, kw_only=True):
     parent_hash: str
     month: str
     scoring: ScoringMethod
+    # Gradients were computed at model version step - staleness.
+    staleness: int
     epoch: int
     timestamp: float
     batch_size: int

@@ -207,7 +207,7 @@ def test_lost_worker_without_outstanding_results_aborts_nothing():
     assert driver.pipeline.abort_reason is None
 
 
-@pytest.mark.parametrize("change", [{"epoch": EPOCH - 1}, {"step": 1}, {"parent_sha256": "other"}])
+@pytest.mark.parametrize("change", [{"epoch": EPOCH - 1}, {"step": 1}, {"traversed_sha256": "other"}])
 def test_results_of_another_attempt_are_discarded(change):
     driver = Driver()
 

@@ -1,5 +1,7 @@
 from collections import Counter
 
+from msgspec.structs import replace
+
 from guildhall.config import Endpoint
 from guildhall.orchestrator.assignment import assign_members, list_candidates
 from guildhall.transport.routes import Router
@@ -24,6 +26,19 @@ def test_routes_span_two_hosts_and_use_all_workers():
     assert all(HOSTS[first] != HOSTS[second] for first, second in routes.values())
     counts = Counter(name for route in routes.values() for name in route)
     assert all(70 <= counts[name] <= 130 for name in HOSTS)
+
+
+def test_routes_stay_in_the_region_of_the_member_while_it_has_workers():
+    router = Router(
+        replace(worker, region="east" if index < 4 else "west") for index, worker in enumerate(WORKERS)
+    )
+    member_regions, names = dict.fromkeys(MEMBER_IDS, "east"), list(HOSTS)
+
+    for live_names, expected_names in (names, names[:4]), (names[4:], names[4:]):
+        routes = router.compute_routes(
+            MEMBER_IDS, {name: ALL_READY[name] for name in live_names}, member_regions
+        )
+        assert {name for route in routes.values() for name in route} == set(expected_names)
 
 
 def test_routes_do_not_depend_on_the_order_of_workers():

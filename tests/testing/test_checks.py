@@ -87,6 +87,11 @@ def record_subset_under_direct_scoring(run):
     run.record = replace(run.record, scoring_subset=ScoringSubset((0, 1), (0.5, 0.5)))
 
 
+@expect_detection("check_staleness_follows_the_pinned_policy", "recomputation")
+def record_staleness_under_lossless_traversal(run):
+    run.record = replace(run.record, staleness=1)
+
+
 @expect_detection("check_samples_are_used_once")
 def repeat_samples_of_an_earlier_step(run):
     run.entries["sample_start"] = 0

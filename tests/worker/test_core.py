@@ -69,12 +69,20 @@ class WorkerHarness:
         vector = np.ones(4, np.float32).data
         key = StepKey(self.epoch, step, "parent")
         for message in (
-            step_messages.StartBroadcast(key, (), None),
+            step_messages.StartBroadcast(key, (), None, "parent"),
             step_messages.ModelChunk(key, 0, vector),
             step_messages.StartStep(key, self.control.sequence, 0.1, 6, plans),
             step_messages.ModelChunk(key, 1, vector),
         ):
             self.send_from_leader(message, link)
+
+    def start_stale_step(self, step):
+        """Return the messages that deliver the parent model, whose weights are 5."""
+        key = StepKey(self.epoch, step, "parent", staleness=1)
+        plans = tuple(MemberPlan(member_id, 3, (13, 23)) for member_id in MEMBER_IDS)
+        self.send_from_leader(step_messages.StartStep(key, self.control.sequence, 0.1, 6, plans))
+        chunks = [step_messages.ModelChunk(key, index, np.full(4, 5, np.float32).data) for index in range(2)]
+        return [step_messages.StartBroadcast(key, (), None, "next parent"), *chunks]
 
     def advance_time(self, seconds):
         for _ in range(round(seconds / 0.05)):
@@ -138,6 +146,34 @@ def test_duplicate_replies_count_once(worker):
     assert np.frombuffer(chunk.message.data, np.float32).tolist() == [2.0] * 4
     assert scores.message.scores == {0: 250_000_000, 1: 250_000_000}
     assert not worker.core.steps
+
+
+def test_stale_step_is_traversed_at_once_but_filtered_and_scored_at_its_parent(worker):
+    worker.actions.clear()
+    parent_messages = worker.start_stale_step(1)
+    assert [job.visit.step.weights[0] for job in worker.list_actions(TrunkJob)] == [1, 1]
+    assert worker.list_actions((FilterJob, ShardUpdate)) == []
+
+    for message in parent_messages:
+        worker.send_from_leader(message)
+    models = [job.visit.step for job in worker.list_actions(FilterJob)] + worker.list_actions(LossJob)
+    assert {(model.weights[0], model.weights_sha256) for model in models} == {(5, "next parent")}
+    assert worker.get_entries()["status"].tolist() == [Status.APPLIED] * 2
+
+
+def test_stale_step_waits_for_a_node_that_serves_the_previous_step(worker):
+    worker.perform_actions(worker.core.handle_disconnect(("archive", "second")))
+    worker.silent_links = {link := ("archive", "first")}
+    worker.start_step(1)
+    worker.start_stale_step(2)
+    worker.advance_time(0.3)
+    (request,) = [send for send in worker.list_actions(ForwardRequest) if send.link == link]
+
+    worker.silent_links = set()
+    worker.answer_request(request)
+    worker.advance_time(0.05)
+    visits = [job.visit for job in worker.list_actions(TrunkJob) if job.visit.member.member_id == "archive"]
+    assert [visit.sample_start for visit in visits] == [10, 13]
 
 
 def test_slow_node_is_hedged_and_its_late_reply_is_discarded(worker):

@@ -9,6 +9,8 @@ Identifier = Annotated[str, Meta(pattern=r"^[a-z0-9][a-z0-9._-]{0,62}$(?!\n)")]
 Sha256 = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}$", max_length=64)]
 ScoringMethod = Literal["direct", "sampled"]
 
+MAX_STALENESS = 2
+
 # Unlike a digest, FlatModel.reference_output differs between CPU types by float32 rounding.
 ReferenceOutput = Annotated[tuple[float, ...], Meta(max_length=256)]
 REFERENCE_OUTPUT_TOLERANCE = 1e-3
@@ -61,6 +63,11 @@ class TrainingPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     target_batch_size: Annotated[int, Meta(ge=1, le=1 << 24)] = 4096
     min_quota: Annotated[int, Meta(ge=1, le=65535)] = 2
     max_quota: Annotated[int, Meta(ge=1, le=65535)] = 32
+    # 1 or 2 lets a step compute its gradients at a model that many versions before its parent, so that
+    # traversals overlap and the step rate rises. It is off because training is then not lossless and each
+    # step learns less. Turn it on when round trips, not processors, limit the rate; see
+    # journal/regions-and-staleness.md.
+    max_staleness: Annotated[int, Meta(ge=0, le=MAX_STALENESS)] = 0
     # The optimizer divides by learning_rate and epsilon in float32, so neither may round to zero.
     learning_rate: Annotated[float, Meta(ge=1e-12, le=10)] = 0.003
     # From this step on, the learning rate falls as 1 / step until it is final_learning_rate_ratio times

@@ -39,6 +39,8 @@ class StepRecord(Struct, frozen=True, kw_only=True):
     events: tuple[Event, ...]
     # Unix time on the orchestrator's clock, for display only.
     timestamp: float
+    # Gradients were computed at model version step - staleness. Filters and scores always use version step.
+    staleness: int = 0
     batch_size: int
     learning_rate: float
     scoring: ScoringMethod

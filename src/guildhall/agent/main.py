@@ -45,7 +45,9 @@ async def _serve_agent(
         while True:
             logger.info("serving sample_count=%d, dataset_digest=%s", dataset.sample_count, dataset.digest)
             try:
-                await AgentService(config, VisitRunner(model, dataset), executor, intercept_reply).run()
+                await AgentService(
+                    config, VisitRunner(model, dataset, config.region), executor, intercept_reply
+                ).run()
             except* DatasetChangedError as errors:
                 logger.warning("%s", errors.exceptions[0])
             dataset = await _reopen_dataset(config)

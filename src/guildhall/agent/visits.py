@@ -19,10 +19,12 @@ from guildhall.transport.tensors import decode_tensor
 
 
 class VisitRunner:
-    """Retains one forward pass: a node is visited once per step, so a new request supersedes the last."""
+    """A node is visited once per step, so a forward pass supersedes all but those of overlapping steps."""
 
-    def __init__(self, model: FlatModel, dataset: Dataset) -> None:
-        self.hello = Hello(model.digest, dataset.sample_count, dataset.digest, model.reference_output)
+    def __init__(self, model: FlatModel, dataset: Dataset, region: str) -> None:
+        self.hello = Hello(
+            model.digest, dataset.sample_count, dataset.digest, model.reference_output, region=region
+        )
         self._model = model
         self._dataset = dataset
         self._forward_passes: dict[VisitKey, EncoderPass] = {}
@@ -45,7 +47,11 @@ class VisitRunner:
         )
         batch = self._dataset.read_batch(indexes)
         forward_pass = EncoderPass(self._model, weights, batch, request.dropout_seed)
-        self._forward_passes = {request.visit: forward_pass}
+        self._forward_passes = {
+            visit: other_pass
+            for visit, other_pass in self._forward_passes.items()
+            if visit.step_key.overlaps_step(request.visit.step_key)
+        } | {request.visit: forward_pass}
         return ForwardReply(request.visit, forward_pass.activations.data, batch.tasks.data, batch.labels.data)
 
     def _run_backward(self, request: BackwardRequest) -> BackwardReply:

@@ -139,6 +139,7 @@ class HostWriter:
             workers=self._placement.topology.workers,
             model=self._spec.model,
             data=agent.data,
+            region=agent.host.region,
             data_directory=self._get_data_directory(agent.name),
         )
 

@@ -8,7 +8,7 @@ from msgspec import Meta
 
 from guildhall.accounting.manifest import Identifier
 from guildhall.cluster.layout import Role
-from guildhall.config import PositiveInt, Seconds, Settings
+from guildhall.config import PositiveInt, Region, Seconds, Settings
 
 Address = Annotated[str, Meta(pattern=r"^[A-Za-z0-9.-]{1,253}$(?!\n)")]
 BasePort = Annotated[int, Meta(ge=1, le=65000)]
@@ -18,6 +18,8 @@ class HostSpec(Settings, frozen=True, kw_only=True):
     name: Identifier
     # The DNS name or IPv4 address at which other hosts and clients reach this host.
     address: Address
+    # Members are served by the workers of their own region while it has any.
+    region: Region = ""
     # One process per item, so a role may repeat. "agent" gives the host a share of the generated agents.
     roles: Annotated[tuple[Role, ...], Meta(min_length=1, max_length=100)]
     # The workers of this host run this many scorers in total.

@@ -57,12 +57,16 @@ def place_processes(
     services = _place_services(inventory, ports)
     topology = Topology(
         replicas=tuple(
-            ReplicaEndpoint(name=service.name, host=service.host.address, **service.ports)
+            ReplicaEndpoint(
+                name=service.name, host=service.host.address, region=service.host.region, **service.ports
+            )
             for service in services
             if service.role == "ledger"
         ),
         workers=tuple(
-            Endpoint(name=service.name, host=service.host.address, **service.ports)
+            Endpoint(
+                name=service.name, host=service.host.address, region=service.host.region, **service.ports
+            )
             for service in services
             if service.role == "worker"
         ),
@@ -107,19 +111,25 @@ def _check_port_conflicts(services: Iterable[ServicePlacement]) -> None:
 def _place_agents(
     spec: CooperativeSpec, inventory: Inventory, topology: Topology, services: Iterable[ServicePlacement]
 ) -> list[AgentPlacement]:
-    """Alternate a member's agents between the two hosts of its route if both run agents; else use any."""
+    """Alternate a member's agents between the two hosts of its route if both run agents; else use any.
+
+    Members are distributed over the regions of those hosts, and all agents of a member share one region.
+    """
     agent_hosts = [host for host in inventory.hosts if "agent" in host.roles]
     service_hosts = {service.name: service.host.name for service in services}
+    regions = itertools.cycle(host.region for host in agent_hosts)
+    member_regions = {member.member_id: next(regions, "") for member in spec.members}
     routes = Router(topology.workers).compute_routes(
-        (member.member_id for member in spec.members), {worker.name: set() for worker in topology.workers}
+        member_regions, {worker.name: set() for worker in topology.workers}, member_regions
     )
     agents: list[AgentPlacement] = []
     for member in spec.members:
         if member.nodes and not agent_hosts:
             raise InvalidInputError(f"member_id={member.member_id!r} has nodes, but no host has role='agent'")
         route_host_names = {service_hosts[name] for name in routes[member.member_id]}
-        route_hosts = [host for host in agent_hosts if host.name in route_host_names]
-        hosts = route_hosts if len(route_hosts) > 1 else agent_hosts
+        region_hosts = [host for host in agent_hosts if host.region == member_regions[member.member_id]]
+        route_hosts = [host for host in region_hosts if host.name in route_host_names]
+        hosts = route_hosts if len(route_hosts) > 1 else region_hosts
         for node_id, source in member.get_node_sources().items():
             agents.append(AgentPlacement(node_id, member.member_id, hosts[len(agents) % len(hosts)], source))
     return agents

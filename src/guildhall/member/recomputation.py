@@ -49,7 +49,7 @@ class UpdateRecomputer:
         step, policy, member = state.step, state.inputs.policy, state.inputs.member
         batch = self._read_samples(entry.step, visit, member.nodes[visit.node_id])
         dropout_seed = derive_visit_seed(self.manifest.seed, entry.step, member.index)
-        gradient = run_visit(self._model, state.parent_weights, batch, dropout_seed)
+        gradient = run_visit(self._model, state.traversed_weights, batch, dropout_seed)
         scale = compute_scale(policy, state.second_moment)
         return build_update(gradient, scale, policy, step.learning_rate, len(batch), step.batch_size)
 

@@ -11,7 +11,7 @@ from guildhall.client import Client
 from guildhall.errors import IntegrityError
 from guildhall.schemas import Entry, Step, StepInputs
 
-# Each prefetched step holds two vectors of the model's size.
+# Each prefetched step holds up to three vectors of the model's size.
 PREFETCH_STEP_COUNT = 4
 
 
@@ -20,15 +20,20 @@ class StepState:
     step: Step
     inputs: StepInputs
     parent_weights: Vector
+    # The model at which the gradient was computed.
+    traversed_weights: Vector
     second_moment: Vector
 
 
 def download_step_state(client: Client, entry: Entry) -> StepState:
-    """Raises ExpiredError if the retention policy removed the parent model or its optimizer state."""
+    """Raises ExpiredError if the retention policy removed a model or optimizer state that the step used."""
+    step, parent_weights = client.get_step(entry.step), _download_weights(client, entry.step)
+    traversed_version = entry.step - step.staleness
     return StepState(
-        parent_weights=_download_weights(client, entry.step),
+        parent_weights=parent_weights,
+        traversed_weights=_download_weights(client, traversed_version) if step.staleness else parent_weights,
         second_moment=decode_checkpoint(client.download_optimizer_state(entry.step)).second_moment,
-        step=client.get_step(entry.step),
+        step=step,
         inputs=client.get_step_inputs(entry.member_id, entry.step),
     )
 

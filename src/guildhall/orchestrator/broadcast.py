@@ -47,12 +47,13 @@ def broadcast_model(
     key: StepKey,
     trees: Sequence[RelayNode],
     weights: Vector,
+    weights_sha256: str,
     second_moment: Vector,
     transition: MomentTransition | None,
 ) -> Iterator[Send]:
     """second_moment is sent only if there is no transition from which the workers can compute it."""
     for tree in trees:
-        yield Send((tree.name,), StartBroadcast(key, tree.children, transition))
+        yield Send((tree.name,), StartBroadcast(key, tree.children, transition, weights_sha256))
     names = tuple(tree.name for tree in trees)
     for index, chunk in enumerate(
         split_vector(weights) + ([] if transition else split_vector(second_moment))

@@ -69,7 +69,8 @@ class Membership:
             return []
         previous_routes = self._routes
         if readiness != previous_readiness:
-            self._routes, self._rebalance_time = self._router.compute_routes(self.quotas, readiness), now
+            self._routes = self._router.compute_routes(self.quotas, readiness, self.pool.member_regions)
+            self._rebalance_time = now
         if now >= self._rebalance_time:
             self._assign_shards(now)
         if self._routes is previous_routes or self._routes == previous_routes:

@@ -1,9 +1,9 @@
 """The steps in flight during one epoch. No I/O: each handler returns the messages to send.
 
-A step is begun, traversed, reduced, scored and committed. One step is traversed at a time, because the next
-needs its result; that next step may already be begun. An epoch begins each step at most once, so when a step
-cannot be completed, it and all later steps are dropped, the earlier ones are committed, and the driver
-continues in a new epoch.
+A step is begun, traversed, reduced, scored and committed. The next step may already be begun, but its
+traversal waits for the reduction, unless the policy's max_staleness lets it start from an earlier model. An
+epoch begins each step at most once, so when a step cannot be completed, it and all later steps are dropped,
+the earlier ones are committed, and the driver continues in a new epoch.
 """
 
 import logging
@@ -73,7 +73,7 @@ class Pipeline:
         # The steps in flight, in order: _scored, then _pending.
         self._scored: deque[ScoredStep] = deque()
         self._pending: deque[PendingStep] = deque()
-        # Set from the begin of next_step until its parent is reduced.
+        # Set from the begin of next_step until its traversal starts.
         self._next_pin: Pin | None = None
         # The transition of the latest reduced step, and the workers that hold that step's optimizer state.
         self._transition: MomentTransition | None = None
@@ -103,7 +103,10 @@ class Pipeline:
         return (
             self.abort_reason is None
             and self._next_pin is None
-            and (self._get_latest_state() is not None or self._pacer.can_begin_early(self.steps_in_flight))
+            and (
+                len(self._list_unreduced_steps()) <= self.membership.control.policy.max_staleness
+                or self._pacer.can_begin_early(self.steps_in_flight)
+            )
             and now >= self._pacer.get_next_begin_time()
             and self.steps_in_flight < self._pacer.get_depth_limit(len(self._scored))
             and self.membership.can_start_step(now)
@@ -202,31 +205,44 @@ class Pipeline:
     def _get_latest_snapshot(self) -> Snapshot:
         return self._scored[-1].snapshot if self._scored else self.committed
 
-    def _get_latest_state(self) -> TrainingState | None:
-        """Return the parent of next_step, or None during a traversal."""
-        return self._pending[-1].result if self._pending else self._get_latest_snapshot().state
+    def _get_latest_state(self) -> TrainingState:
+        """Return the result of the latest reduced step."""
+        results = (step.result for step in reversed(self._pending) if step.result)
+        return next(results, self._get_latest_snapshot().state)
+
+    def _list_unreduced_steps(self) -> list[PendingStep]:
+        return [step for step in self._pending if not step.result]
 
     def _get_awaited_workers(self) -> set[str]:
         return {name for step in self._pending for name in step.awaited_workers}
 
     def _start_step(self, now: float) -> Iterable[Send]:
-        """Start the traversal of next_step if it is begun and its parent is reduced."""
-        membership, parent, pin = self.membership, self._get_latest_state(), self._next_pin
-        if self.abort_reason or parent is None or pin is None:
+        """Start the traversal of next_step if it is begun and a recent enough model is reduced."""
+        membership, unreduced, pin = self.membership, self._list_unreduced_steps(), self._next_pin
+        if self.abort_reason or pin is None or len(unreduced) > pin.control.policy.max_staleness:
             return []
-        sends, self._next_pin = membership.update_routes(now), None
+        sends = membership.update_routes(now)
         if not membership.can_start_step(now):
             self.abort_steps(self.next_step, membership.get_pause_reason(now) or "the workers have changed")
             return sends
-        key = StepKey(membership.epoch, self.next_step, parent.weights_sha256)
-        step = PendingStep(key, pin, parent, membership.quotas, membership.shards, membership.build_trees())
-        transition = self._transition if step.awaited_workers <= self._synchronized_workers else None
-        self._synchronized_workers = step.awaited_workers
+        # Only the workers of the oldest unreduced step have received the latest model.
+        if unreduced and not membership.shards.keys() <= unreduced[0].awaited_workers:
+            return sends
+        state, trees, self._next_pin = self._get_latest_state(), membership.build_trees(), None
+        key = StepKey(membership.epoch, self.next_step, state.weights_sha256, len(unreduced))
+        cursors = unreduced[-1].compute_end_cursors() if unreduced else state.checkpoint.cursors.tolist()
+        step = PendingStep(key, pin, state, cursors, membership.quotas, membership.shards, trees)
         self._progress_times |= dict.fromkeys(step.awaited_workers - self._get_awaited_workers(), now)
         self._pool.load_model.start_shards(key.step, membership.shard_costs, now)
         self._pending.append(step)
         self._on_stage_end(key.step, "parent_wait")
-        return chain(sends, step.build_requests(transition))
+        # The model is first, so that it passes through the tree while the plans are built and sent.
+        return chain(sends, [] if unreduced else self._broadcast_parent(step), step.build_requests())
+
+    def _broadcast_parent(self, step: PendingStep) -> Iterable[Send]:
+        transition = self._transition if step.awaited_workers <= self._synchronized_workers else None
+        self._synchronized_workers = step.awaited_workers
+        return step.broadcast_parent(self._get_latest_state(), transition)
 
     def _reduce_step(self, step: PendingStep, now: float) -> Iterable[Send]:
         """The workers take turns to evaluate the model, which is sent after the next step's requests."""
@@ -236,7 +252,9 @@ class Pipeline:
         request, self._transition = step.reduce_shards(evaluating_worker)
         self._pacer.record_outcome(is_productive=self._transition.applied_sample_count > 0)
         self._on_stage_end(step.key.step, "reduce")
-        return chain(self._start_step(now), [Send((evaluating_worker,), request)])
+        stale_steps = self._list_unreduced_steps()
+        broadcast = self._broadcast_parent(stale_steps[0]) if stale_steps else []
+        return chain(broadcast, self._start_step(now), [Send((evaluating_worker,), request)])
 
     def _collect_scored_steps(self, now: float) -> None:
         """Build payloads in step order, since each record contains its parent's hash."""

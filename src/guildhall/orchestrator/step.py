@@ -71,7 +71,8 @@ class PendingStep:
         self,
         key: StepKey,
         pin: Pin,
-        parent: TrainingState,
+        traversed: TrainingState,
+        cursors: list[int],
         quotas: Mapping[str, int],
         shards: Mapping[str, Sequence[str]],
         trees: Sequence[RelayNode],
@@ -81,14 +82,16 @@ class PendingStep:
         self.result: TrainingState | None = None
         self.validation_set = pin.control.validation_set
         self._pin = pin
-        self._parent = parent
+        # Replaced by broadcast_parent, which precedes the reduction.
+        self._parent = traversed
+        self._cursors = cursors + [0] * (pin.control.node_count - len(cursors))
         self._quotas = quotas
         self._shards = shards
         self._batch_size = sum(quotas.values())
         self._learning_rate = get_learning_rate(pin.control.policy, key.step)
         self._entries: dict[str, Entries] = {}
         self._trees = trees
-        self._sum = ChunkedSum([tree.name for tree in trees], len(parent.weights))
+        self._sum = ChunkedSum([tree.name for tree in trees], len(traversed.weights))
         self._unscored_workers = set(shards)
         self._evaluating_workers: set[str] = set()
         self._validation_loss = math.nan
@@ -103,18 +106,28 @@ class PendingStep:
         # Until the reduction, any worker may still have to relay a sum.
         return self._unscored_workers | self._evaluating_workers if self.result else set(self._shards)
 
-    def build_requests(self, transition: MomentTransition | None) -> Iterator[Send]:
-        """Yield the model first, so that it passes through the tree while the plans are built and sent."""
-        control, checkpoint = self._pin.control, self._parent.checkpoint
-        yield from broadcast_model(
-            self.key, self._trees, self._parent.weights, checkpoint.second_moment, transition
+    def broadcast_parent(self, parent: TrainingState, transition: MomentTransition | None) -> Iterator[Send]:
+        """Return the messages with the model at which the updates are built, filtered and scored."""
+        self._parent, second_moment = parent, parent.checkpoint.second_moment
+        return broadcast_model(
+            self.key, self._trees, parent.weights, parent.weights_sha256, second_moment, transition
         )
-        cursors = checkpoint.cursors.tolist() + [0] * (control.node_count - len(checkpoint.cursors))
+
+    def compute_end_cursors(self) -> list[int]:
+        """Return cursors past every sample that this step may use, whichever nodes it visits."""
+        cursors = list(self._cursors)
+        for member_id, quota in self._quotas.items():
+            for node in self._pin.control.members[member_id].nodes.values():
+                cursors[node.index] += quota
+        return cursors
+
+    def build_requests(self) -> Iterator[Send]:
+        control = self._pin.control
 
         def build_plan(member_id: str) -> MemberPlan:
             nodes = control.members[member_id].nodes.values()
             return MemberPlan(
-                member_id, self._quotas[member_id], tuple(cursors[node.index] for node in nodes)
+                member_id, self._quotas[member_id], tuple(self._cursors[node.index] for node in nodes)
             )
 
         for name, member_ids in self._shards.items():
@@ -190,6 +203,7 @@ class PendingStep:
             control_sequence=control.sequence,
             events=self._pin.events,
             timestamp=self._pin.unix_time,
+            staleness=self.key.staleness,
             batch_size=self._batch_size,
             learning_rate=self._learning_rate,
             scoring=control.policy.scoring,

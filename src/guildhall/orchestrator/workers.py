@@ -42,6 +42,7 @@ class WorkerPool:
     def __init__(self, failure_timeout_seconds: float) -> None:
         self.connected_names: list[str] = []
         self.statuses: dict[str, WorkerStatus] = {}
+        self.member_regions: dict[str, str] = {}
         self.load_model = LoadModel()
         # The reasons of the last two aborts since a step was committed.
         self.failure_reasons: deque[str] = deque(maxlen=2)
@@ -61,6 +62,7 @@ class WorkerPool:
 
     def record_status(self, name: str, status: WorkerStatus, now: float) -> None:
         self.statuses[name], history = status, self._histories[name]
+        self.member_regions |= status.member_regions
         if status.agent_count > history.peak_agent_count:
             history.peak_agent_count, history.peak_time = status.agent_count, now
 

@@ -9,7 +9,7 @@ from msgspec import Meta, Struct
 
 from guildhall.accounting.events import SampleCount
 from guildhall.accounting.manifest import ReferenceOutput
-from guildhall.config import Endpoint
+from guildhall.config import Endpoint, Region
 from guildhall.transport.step_messages import Message, StepKey
 
 # Long, because thousands of connections carry heartbeats and visit timers detect failures sooner.
@@ -31,6 +31,7 @@ class Hello(Message, frozen=True):
     reference_output: ReferenceOutput = ()
     # Asks only for the answer: the worker opens no session, so a running agent keeps its own.
     is_preflight: bool = False
+    region: Region = ""
 
 
 class ForwardReply(Message, frozen=True):

@@ -14,15 +14,22 @@ class Router:
     """Rendezvous hashing: all leaders derive the same routes, and a lost worker changes only its own."""
 
     def __init__(self, workers: Iterable[Endpoint]) -> None:
-        self._hosts = {worker.name: worker.host for worker in workers}
+        self._workers = {worker.name: worker for worker in workers}
         self._rankings: dict[str, list[str]] = {}
 
-    def compute_routes(self, member_ids: Iterable[str], readiness: Readiness) -> dict[str, Route]:
+    def compute_routes(
+        self, member_ids: Iterable[str], readiness: Readiness, member_regions: Mapping[str, str] = {}
+    ) -> dict[str, Route]:
         """Return two workers per member, or one if readiness, which must not be empty, has only one."""
-        return {member_id: self._compute_route(member_id, readiness) for member_id in member_ids}
+        return {
+            member_id: self._compute_route(member_id, member_regions.get(member_id), readiness)
+            for member_id in member_ids
+        }
 
-    def _compute_route(self, member_id: str, readiness: Readiness) -> Route:
+    def _compute_route(self, member_id: str, region: str | None, readiness: Readiness) -> Route:
         ranking = self._rank_workers(member_id)
+        if region:
+            ranking = sorted(ranking, key=lambda name: self._workers[name].region != region)
         first = next(name for name in ranking if name in readiness)
         if len(readiness) == 1:
             return (first,)
@@ -30,7 +37,9 @@ class Router:
         def iterate_others() -> Iterator[str]:
             return (name for name in ranking if name in readiness and name != first)
 
-        other_hosts = (name for name in iterate_others() if self._hosts[name] != self._hosts[first])
+        other_hosts = (
+            name for name in iterate_others() if self._workers[name].host != self._workers[first].host
+        )
         second = next(other_hosts, None) or next(iterate_others())
         if member_id not in readiness[first] and member_id not in readiness[second]:
             # Retain an existing connection until the agents have connected to first.
@@ -40,6 +49,6 @@ class Router:
     def _rank_workers(self, member_id: str) -> Sequence[str]:
         if member_id not in self._rankings:
             self._rankings[member_id] = sorted(
-                self._hosts, key=lambda name: derive_seed("route", member_id, name)
+                self._workers, key=lambda name: derive_seed("route", member_id, name)
             )
         return self._rankings[member_id]

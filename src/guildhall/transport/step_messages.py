@@ -19,7 +19,14 @@ class StepKey(Struct, frozen=True, array_like=True):
 
     epoch: int
     step: int
-    parent_sha256: str
+    # Gradients are computed at model version step - staleness, which has this hash.
+    traversed_sha256: str
+    staleness: int = 0
+
+    def overlaps_step(self, other: "StepKey") -> bool:
+        """Return whether other is a different step that may be traversed at the same time."""
+        distance = abs(self.step - other.step)
+        return self.epoch == other.epoch and 0 < distance <= max(self.staleness, other.staleness)
 
 
 class MemberPlan(Struct, frozen=True, array_like=True):
@@ -60,7 +67,7 @@ class UpdateRoutes(Message, frozen=True):
 
 
 class StartStep(Message, frozen=True):
-    """Takes effect once the model of key has arrived. Answered by ShardUpdate and then ShardScores."""
+    """Takes effect once the traversed model has arrived. Answered by ShardUpdate and then ShardScores."""
 
     key: StepKey
     # Must equal the sequence of the worker's control state, which the step then pins.
@@ -72,12 +79,13 @@ class StartStep(Message, frozen=True):
 
 
 class StartBroadcast(Message, frozen=True):
-    """Precedes the ModelChunks of key. Answered on the same connection by SumChunks."""
+    """Precedes the ModelChunks of the parent of step key. Answered on the same connection by SumChunks."""
 
     key: StepKey
     children: tuple[RelayNode, ...]
     # The transition of the previous step. If None, the chunks of the second moment follow the weights.
     transition: MomentTransition | None
+    weights_sha256: str
 
 
 class ModelChunk(Message, frozen=True):
@@ -113,6 +121,8 @@ class WorkerStatus(Message, frozen=True):
     data_changes: tuple[NodeDataChanged, ...]
     # The workers to which this one has a relay connection.
     peer_names: frozenset[str] = frozenset()
+    # The region of each connected member whose agents name one.
+    member_regions: dict[str, str] = {}
 
 
 class ShardUpdate(Message, frozen=True):

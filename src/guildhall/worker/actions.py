@@ -16,11 +16,12 @@ Link = Hashable
 
 @dataclass(frozen=True, eq=False)
 class StepContext:
-    """Everything that a step pinned when it began."""
+    """Everything that a step pinned when it began, with its traversed model or with its parent model."""
 
     key: StepKey
     control: ControlState
     weights: Vector
+    weights_sha256: str
     scale: Vector
     learning_rate: float
     batch_size: int
@@ -104,6 +105,8 @@ class LossJob:
     update: Vector | None = None
     # When set, the loss is an estimate whose difference from the loss without an update is unbiased.
     subset: ScoringSubset | None = None
+    # Identifies weights in the host cache, which a ModelLossJob does not use.
+    weights_sha256: str = ""
 
 
 @dataclass(frozen=True, eq=False, kw_only=True)

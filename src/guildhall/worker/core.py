@@ -10,11 +10,9 @@ from guildhall.accounting.control import ControlState, apply_events
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.events import ProfileEdited
 from guildhall.accounting.manifest import ReferenceOutput, is_same_output
-from guildhall.accounting.profiles import get_skill_names
 from guildhall.accounting.records import ScoringSubset
 from guildhall.config import Endpoint
 from guildhall.errors import IntegrityError
-from guildhall.learning.update import compute_scale
 from guildhall.transport import agent_messages, step_messages
 from guildhall.transport.step_messages import ShardFailed, StepKey
 from guildhall.transport.tls import PeerIdentity
@@ -27,7 +25,6 @@ from guildhall.worker.actions import (
     Link,
     LossJob,
     ModelLossJob,
-    PrepareSkills,
     Reject,
     Send,
     StepContext,
@@ -37,7 +34,7 @@ from guildhall.worker.actions import (
 from guildhall.worker.latency import LatencyTracker
 from guildhall.worker.relay import Relay
 from guildhall.worker.sessions import AgentSession, SessionRegistry
-from guildhall.worker.shard import ShardStep
+from guildhall.worker.shard import ShardStep, StepRequest
 from guildhall.worker.visits import MemberTraversal
 
 _CODE_MISMATCH_REASON = "reference_output differs from the cooperative's: install the same model code"
@@ -63,8 +60,8 @@ class WorkerCore:
         self._leader_link: Link | None = None
         self._epoch = 0
         self._relay = Relay()
-        # Requests that wait for their model, each with its link and the control state that it pinned.
-        self._requests: dict[StepKey, tuple[Link, ControlState, step_messages.StartStep]] = {}
+        # Requests that wait for their parent model.
+        self._requests: dict[StepKey, StepRequest] = {}
         self._control: ControlState | None = None
         self._routes: dict[str, tuple[str, ...]] = {}
         self._sent_status: step_messages.WorkerStatus | None = None
@@ -87,8 +84,11 @@ class WorkerCore:
             case step_messages.StartBroadcast() | step_messages.ModelChunk():
                 return self.handle_relay_message(link, message, now)
             case step_messages.StartStep(key):
-                self._requests[key] = (link, self._control, message)
-                return self._start_step(key, now)
+                if (sequence := message.control_sequence) != self._control.sequence:
+                    reason = f"control_sequence={sequence}; the worker has {self._control.sequence}"
+                    return self.handle_job_failure(key, reason)
+                self._requests[key] = StepRequest(link, self._control, message)
+                return self._serve_requests(now)
             case step_messages.EvaluateModel(key, validation_set, weights):
                 job = ModelLossJob(
                     key, validation_set, np.frombuffer(weights, np.float32), control=self._control
@@ -104,7 +104,7 @@ class WorkerCore:
             return
         try:
             yield from self._relay.handle_message(link, message)
-            yield from self._start_step(message.key, now)
+            yield from self._serve_requests(now)
         except IntegrityError as error:
             yield from self.handle_job_failure(message.key, str(error))
 
@@ -190,6 +190,7 @@ class WorkerCore:
         if self._leader_link is None or key.epoch != self._epoch:
             return []
         self.steps.pop(key, None)
+        self._requests.pop(key, None)
         return [Send(self._leader_link, ShardFailed(key, reason))]
 
     def handle_tick(self, now: float) -> list[Action]:
@@ -224,27 +225,31 @@ class WorkerCore:
         self._model_jobs.clear()
         return [CancelJobs()]
 
-    def _start_step(self, key: StepKey, now: float) -> list[Action]:
-        """Start the step if both its request and its model have arrived."""
-        if key not in self._requests or key not in self._relay.models:
-            return []
-        (link, control, message), model = self._requests.pop(key), self._relay.models.pop(key)
-        if message.control_sequence != control.sequence:
-            reason = f"control_sequence={message.control_sequence}; the worker has {control.sequence}"
-            return self.handle_job_failure(key, reason)
-        weights, scale = model.weights, compute_scale(control.policy, model.second_moment)
-        context = StepContext(
-            key, control, weights, scale, message.learning_rate, message.batch_size, message.scoring_subset
-        )
-        encoder_weights = weights[: self._encoder_parameter_count].data
+    def _serve_requests(self, now: float) -> list[Action]:
+        """Start each step whose traversed model has arrived, and the filters of each whose parent has."""
+        actions: list[Action] = []
+        for key, request in list(self._requests.items()):
+            if key not in self.steps and (model := self._relay.models.get(key.step - key.staleness)):
+                actions += self._start_step(request, request.create_context(model), now)
+            if key in self.steps and (model := self._relay.models.get(key.step)):
+                del self._requests[key]
+                context = request.create_context(model) if key.staleness else self.steps[key].context
+                actions += self._advance_step(key, self.steps[key].set_parent(context))
+        return actions
+
+    def _start_step(self, request: StepRequest, context: StepContext, now: float) -> list[Action]:
+        encoder_weights = context.weights[: self._encoder_parameter_count].data
         traversals = [
-            MemberTraversal(context, plan, self.sessions, encoder_weights) for plan in message.plans
+            MemberTraversal(context, plan, self.sessions, encoder_weights, self._is_session_busy)
+            for plan in request.message.plans
         ]
-        self.steps[key] = ShardStep(context, link, self._relay, traversals)
+        self.steps[context.key] = ShardStep(context, request.link, self._relay, traversals)
         self.sessions.latency.update_typical_latency()
-        requests = [action for traversal in traversals for action in traversal.start_visit(now)]
-        skills = get_skill_names(rule for traversal in traversals for rule in traversal.member.profile.rules)
-        return self._advance_step(key, [*requests, PrepareSkills(context, frozenset(skills))])
+        return [action for traversal in traversals for action in traversal.start_visit(now)]
+
+    def _is_session_busy(self, session: AgentSession) -> bool:
+        traversals = (step.traversals.get(session.peer.member_id) for step in self.steps.values())
+        return any(traversal and traversal.is_visiting(session) for traversal in traversals)
 
     def _find_traversal(self, key: StepKey, member_id: str) -> MemberTraversal | None:
         return self.steps[key].traversals.get(member_id) if key in self.steps else None

@@ -4,7 +4,9 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 import numpy as np
+from msgspec.structs import replace
 
+from guildhall.accounting.manifest import MAX_STALENESS
 from guildhall.accounting.weights import Vector
 from guildhall.errors import IntegrityError
 from guildhall.learning.update import advance_second_moment
@@ -15,10 +17,8 @@ from guildhall.worker.actions import Link, Send
 
 @dataclass(frozen=True)
 class ParentModel:
-    """The model version at which step key is traversed."""
-
-    key: StepKey
     weights: Vector
+    weights_sha256: str
     second_moment: Vector
 
 
@@ -40,15 +40,13 @@ class Relay:
     def __init__(self) -> None:
         self.peers: dict[str, Link] = {}
         self.parameter_count = 0
-        # Completely received models. The caller removes each when it starts the step.
-        self.models: dict[StepKey, ParentModel] = {}
+        # By version, the completely received models that a step can still need.
+        self.models: dict[int, ParentModel] = {}
         self._transfers: dict[StepKey, _Transfer] = {}
-        self._latest_model: ParentModel | None = None
 
     def discard_steps(self) -> None:
         self.models.clear()
         self._transfers.clear()
-        self._latest_model = None
 
     def list_dependent_steps(self, link: Link) -> list[StepKey]:
         """Return the steps that cannot be reduced without more chunks from link."""
@@ -76,7 +74,7 @@ class Relay:
         links = [self.peers[child.name] for child in header.children]
         self._transfers[header.key] = _Transfer(header, parent, links, self.parameter_count)
         return [
-            Send(link, StartBroadcast(header.key, child.children, header.transition))
+            Send(link, replace(header, children=child.children))
             for link, child in zip(links, header.children, strict=True)
         ]
 
@@ -86,14 +84,18 @@ class Relay:
         yield from (Send(link, message) for link in transfer.children)
         chunk[:] = decode_chunk(message.data, chunk)
         if not transfer.missing_chunks:
-            model = ParentModel(message.key, transfer.vectors[0], self._compute_second_moment(transfer))
-            self.models[message.key] = self._latest_model = model
+            step, second_moment = message.key.step, self._compute_second_moment(transfer)
+            self.models[step] = ParentModel(
+                transfer.vectors[0], transfer.header.weights_sha256, second_moment
+            )
+            for version in [version for version in self.models if version < step - MAX_STALENESS]:
+                del self.models[version]
 
     def _compute_second_moment(self, transfer: _Transfer) -> Vector:
-        transition, previous, step = transfer.header.transition, self._latest_model, transfer.header.key.step
+        transition, step = transfer.header.transition, transfer.header.key.step
         if transition is None:
             return transfer.vectors[1]
-        if previous is None or previous.key.step != step - 1:
+        if (previous := self.models.get(step - 1)) is None:
             raise IntegrityError(f"the worker lacks the optimizer state of step={step - 1}")
         return advance_second_moment(
             previous.second_moment, previous.weights, transfer.vectors[0], transition

@@ -113,12 +113,17 @@ class SessionRegistry:
 
     def build_status(self, epoch: int, control: ControlState) -> WorkerStatus:
         self.is_status_stale = False
-        ready_member_ids, data_changes = set(), []
+        ready_member_ids, data_changes, regions = set(), [], dict[str, str]()
         for session in self.by_link.values():
             node, member_id, hello = session.find_node(control), session.peer.member_id, session.hello
+            if hello.region:
+                # The minimum makes workers agree on a member whose nodes name different regions.
+                regions[member_id] = min(hello.region, regions.get(member_id, hello.region))
             if node and not session.has_data_of(node):
                 change = NodeDataChanged(member_id, node.node_id, hello.sample_count, hello.dataset_digest)
                 data_changes.append(change)
             elif node and node.sample_count and math.isfinite(session.delay_seconds):
                 ready_member_ids.add(member_id)
-        return WorkerStatus(epoch, len(self.by_link), frozenset(ready_member_ids), tuple(data_changes))
+        return WorkerStatus(
+            epoch, len(self.by_link), frozenset(ready_member_ids), tuple(data_changes), member_regions=regions
+        )

@@ -1,16 +1,40 @@
 """One step on one worker: collects the members' results, then their scores. No I/O."""
 
 from collections.abc import Iterator, Sequence
-from dataclasses import replace
+from dataclasses import dataclass, replace
 
 import numpy as np
 
+from guildhall.accounting.control import ControlState
 from guildhall.accounting.entries import create_entries
+from guildhall.accounting.profiles import get_skill_names
 from guildhall.learning.scoring import compute_score
-from guildhall.transport.step_messages import ShardScores, ShardUpdate
-from guildhall.worker.actions import Action, FilterResult, Link, LossJob, Send, StepContext
-from guildhall.worker.relay import Relay
+from guildhall.learning.update import compute_scale
+from guildhall.transport.step_messages import ShardScores, ShardUpdate, StartStep
+from guildhall.worker.actions import Action, FilterResult, Link, LossJob, PrepareSkills, Send, StepContext
+from guildhall.worker.relay import ParentModel, Relay
 from guildhall.worker.visits import MemberTraversal
+
+
+@dataclass(frozen=True)
+class StepRequest:
+    """A StartStep message, with its link and the control state that it pinned."""
+
+    link: Link
+    control: ControlState
+    message: StartStep
+
+    def create_context(self, model: ParentModel) -> StepContext:
+        return StepContext(
+            key=self.message.key,
+            control=self.control,
+            weights=model.weights,
+            weights_sha256=model.weights_sha256,
+            scale=compute_scale(self.control.policy, model.second_moment),
+            learning_rate=self.message.learning_rate,
+            batch_size=self.message.batch_size,
+            scoring_subset=self.message.scoring_subset,
+        )
 
 
 class ShardStep:
@@ -20,6 +44,7 @@ class ShardStep:
         self, context: StepContext, leader_link: Link, relay: Relay, traversals: Sequence[MemberTraversal]
     ) -> None:
         self.context = context
+        self._has_parent = False
         # Emptied when the ShardUpdate is sent, which releases the updates that are already scored.
         self.traversals = {traversal.member.member_id: traversal for traversal in traversals}
         self._leader_link = leader_link
@@ -34,13 +59,26 @@ class ShardStep:
     def is_complete(self) -> bool:
         return self._is_update_sent and not self._pending_jobs
 
+    def set_parent(self, context: StepContext) -> Iterator[Action]:
+        """Allow filtering and scoring, at the parent model in context."""
+        self.context, self._has_parent = context, True
+        rules = (rule for traversal in self.traversals.values() for rule in traversal.member.profile.rules)
+        yield PrepareSkills(context, frozenset(get_skill_names(rules)))
+        for traversal in self.traversals.values():
+            yield from traversal.set_parent(context)
+
     def record_filter_result(self, traversal: MemberTraversal, result: FilterResult) -> Iterator[Action]:
         traversal.result = result
         if result.update is None:
             return
         step = self.context
         baseline_job = LossJob(
-            step.key, step.control.validation_set, step.weights, subset=step.scoring_subset
+            step.key,
+            step.control.validation_set,
+            step.weights,
+            None,
+            step.scoring_subset,
+            step.weights_sha256,
         )
         jobs: dict[LossJob, int | None] = {} if self._pending_jobs or self._losses else {baseline_job: None}
         jobs[replace(baseline_job, update=result.update)] = traversal.member.index
@@ -55,7 +93,7 @@ class ShardStep:
         """Yield the messages that have become ready. Call after every input, until is_complete."""
         while self._undecided and self._undecided[-1].result:
             self._undecided.pop()
-        if not self._undecided and not self._is_update_sent:
+        if self._has_parent and not self._undecided and not self._is_update_sent:
             self._is_update_sent = True
             yield from self._send_update()
             self.traversals = {}

@@ -56,7 +56,7 @@ class SkillBaselines:
             evaluator = self._get_evaluator(probe)
             evaluation = await self._cache.load_or_compute(
                 f"probe-{file_index}-{step.key.step % STEP_FILE_COUNT}",
-                f"{step.key.parent_sha256}:{probe_sha256}",
+                f"{step.weights_sha256}:{probe_sha256}",
                 compute_gradient,
                 self._claim_lock,
             )

@@ -67,5 +67,5 @@ class ValidationLosses:
             return float(losses.mean()), gradient
 
         file_name = f"validation-{job.key.step % CACHED_STEP_COUNT}"
-        key = f"{job.key.parent_sha256}:{job.validation_set}:{job.subset}"
+        key = f"{job.weights_sha256}:{job.validation_set}:{job.subset}"
         return await self._cache.load_or_compute(file_name, key, run_task, asyncio.Lock())

@@ -1,11 +1,12 @@
 """One member's part of one step: node choice, hedging, deadlines and duplicate suppression. No I/O.
 
 An attempt passes through ForwardRequest, ForwardReply, TrunkJob, BackwardRequest and BackwardReply. The first
-attempt to deliver its BackwardReply ends all others and becomes the member's only FilterJob.
+attempt to deliver its BackwardReply ends all others and becomes the member's only FilterJob. In a stale step,
+that job waits for the parent model, and an attempt waits while its node serves another step.
 """
 
-from collections.abc import Iterator
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, replace
 
 from guildhall.accounting.control import Node
 from guildhall.accounting.entries import Reason, Status
@@ -47,7 +48,12 @@ class MemberTraversal:
     """result is None until the member's entry is decided; completed_visit is the path of that entry."""
 
     def __init__(
-        self, step: StepContext, plan: MemberPlan, sessions: SessionRegistry, encoder_weights: memoryview
+        self,
+        step: StepContext,
+        plan: MemberPlan,
+        sessions: SessionRegistry,
+        encoder_weights: memoryview,
+        is_session_busy: Callable[[AgentSession], bool],
     ) -> None:
         self.member = step.control.members[plan.member_id]
         self.result: FilterResult | None = None
@@ -59,6 +65,18 @@ class MemberTraversal:
         self._untried_nodes = order_nodes(step.control.manifest.seed, step.key.step, self.member)
         self._attempts: dict[int, Attempt] = {}
         self._attempt_count = 0
+        self._is_session_busy = is_session_busy
+        self._is_waiting_for_node = False
+        self._parent_step: StepContext | None = None
+        self._waiting_job: FilterJob | None = None
+
+    def is_visiting(self, session: AgentSession) -> bool:
+        return any(attempt.session is session for attempt in self._attempts.values())
+
+    def set_parent(self, step: StepContext) -> Iterator[FilterJob]:
+        """step has the model to which the update will be applied."""
+        self._parent_step = step
+        return self._start_filter_job()
 
     def start_visit(self, now: float) -> Iterator[Action]:
         rules = self.member.profile.rules
@@ -88,7 +106,8 @@ class MemberTraversal:
             session.consecutive_timeout_count = 0
             self._attempts.clear()
             self.completed_visit = attempt.visit
-            yield FilterJob(attempt.visit, attempt.trunk_gradient, reply.encoder_gradient)
+            self._waiting_job = FilterJob(attempt.visit, attempt.trunk_gradient, reply.encoder_gradient)
+            yield from self._start_filter_job()
         else:
             yield from self._replace_attempt(attempt, Reason.NO_DATA, now)
 
@@ -108,6 +127,8 @@ class MemberTraversal:
     def check_attempts(self, now: float) -> Iterator[Action]:
         """Replace attempts whose node disconnected or missed its deadline, and hedge slow ones."""
         latency, member_id = self._sessions.latency, self.member.member_id
+        if self._is_waiting_for_node and not (self.result or self.completed_visit):
+            yield from self._start_attempt(Reason.LATE, now)
         for attempt in list(self._attempts.values()):
             session = attempt.session
             elapsed_seconds = now - session.request_time if session.pending_visit else 0.0
@@ -121,6 +142,12 @@ class MemberTraversal:
                 self._sessions.record_delay(session, elapsed_seconds)
                 yield from self._start_attempt(Reason.LATE, now)
 
+    def _start_filter_job(self) -> Iterator[FilterJob]:
+        if self._parent_step and (job := self._waiting_job):
+            self._waiting_job = None
+            self.completed_visit = replace(job.visit, step=self._parent_step)
+            yield replace(job, visit=self.completed_visit)
+
     def _replace_attempt(self, attempt: Attempt, reason: Reason, now: float) -> Iterator[Action]:
         del self._attempts[attempt.visit.attempt]
         if not attempt.is_hedged or not self._attempts:
@@ -129,6 +156,9 @@ class MemberTraversal:
     def _start_attempt(self, skip_reason: Reason, now: float) -> Iterator[Action]:
         """Visit the next node. With no node left and no attempt running, skip the member for skip_reason."""
         choice = self._choose_node()
+        self._is_waiting_for_node = choice is not None and self._is_session_busy(choice[1])
+        if self._is_waiting_for_node:
+            return
         if choice is None:
             if not self._attempts:
                 self.skip_member(skip_reason)
@@ -159,16 +189,18 @@ class MemberTraversal:
         yield _send_request(session, request, ForwardReply, now)
 
     def _choose_node(self) -> tuple[Node, AgentSession] | None:
-        """Return the first untried node that is not slow, or else the fastest that can meet the deadline."""
+        """Return the first untried node that is fast and idle, or else the fastest within the deadline."""
         latency, member_id = self._sessions.latency, self.member.member_id
-        slow_choices = []
+        other_choices = []
         for node in self._untried_nodes:
             if session := self._sessions.find_session(member_id, node):
-                if session.delay_seconds < latency.get_hedge_delay(member_id):
+                if session.delay_seconds < latency.get_hedge_delay(member_id) and not self._is_session_busy(
+                    session
+                ):
                     return node, session
                 if session.delay_seconds <= latency.get_deadline(member_id):
-                    slow_choices.append((node, session))
-        return min(slow_choices, key=lambda choice: choice[1].delay_seconds, default=None)
+                    other_choices.append((node, session))
+        return min(other_choices, key=lambda choice: choice[1].delay_seconds, default=None)
 
 
 def _send_request(

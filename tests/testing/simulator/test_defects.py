@@ -126,6 +126,14 @@ def test_defect_is_detected(monkeypatch, introduce_defect, expected_pattern):
     assert re.search(expected_pattern, next(violations, "no violation"))
 
 
+def test_overlapping_steps_that_share_samples_are_detected(monkeypatch):
+    monkeypatch.setattr(PendingStep, "compute_end_cursors", lambda self: self._cursors)
+
+    violations = filter(None, (run_seed(seed, max_staleness=1).violation for seed in range(MAX_SEED_COUNT)))
+
+    assert "the sample cursor" in next(violations, "no violation")
+
+
 def erase_disk_between_acknowledgement_and_commit():
     """Return the final model version. Random seeds rarely combine the three faults that this needs."""
     with simulate_cluster(scheduler := Scheduler(seed=0), ClusterShape()) as cluster:

@@ -23,6 +23,13 @@ def test_seeds_keep_every_guarantee_and_cover_every_phase_and_fault(first_seed):
     assert {fault for _, fault in coverage} == set(Fault)
 
 
+@pytest.mark.parametrize("max_staleness", [1, 2])
+def test_seeds_keep_every_guarantee_with_stale_gradients(max_staleness):
+    results = [run_seed(seed, max_staleness) for seed in range(20)]
+
+    assert {result.seed: result.violation for result in results if result.violation} == {}
+
+
 def test_results_are_equal_in_another_interpreter():
     script = "from guildhall.testing.simulator.run import run_seed; print([run_seed(n) for n in range(4)])"
     environment = os.environ | {"PYTHONHASHSEED": "random"}

@@ -73,6 +73,7 @@ async def get_step(context: RequestContext, step: PathNumber) -> schemas.Step:
         parent_hash=record.parent_hash,
         month=get_month_of_step(context.view.months, step).month,
         scoring=record.scoring,
+        staleness=record.staleness,
         epoch=record.epoch,
         timestamp=record.timestamp,
         batch_size=record.batch_size,

@@ -4,6 +4,7 @@ import functools
 import multiprocessing
 import os
 import signal
+from collections import deque
 from collections.abc import Collection, Iterable, Sequence
 from concurrent.futures import Executor, ProcessPoolExecutor
 from itertools import islice
@@ -15,6 +16,7 @@ from msgspec import Struct
 from guildhall.accounting import events
 from guildhall.accounting.entries import Status
 from guildhall.accounting.export_format import Frame, StepFrame
+from guildhall.accounting.manifest import MAX_STALENESS
 from guildhall.accounting.profiles import Profile
 from guildhall.accounting.records import CHECKPOINT_INTERVAL
 from guildhall.accounting.weights import decode_checkpoint, decode_weights
@@ -87,11 +89,13 @@ class Recomputation:
         first_version = preloaded_count - preloaded_count % CHECKPOINT_INTERVAL
         step_frames = islice((frame for frame in frames if isinstance(frame, StepFrame)), first_version, None)
         weights, second_moment = self._load_first_state(next(step_frames), first_version)
+        models: deque[Vector64] = deque(maxlen=MAX_STALENESS + 1)
         for step, frame in enumerate(step_frames, first_version):
+            models.append(weights)
             next_weights = _load_weights(frame)
             if step in steps:
                 self._recompute_step(
-                    create_step_inputs(self._ledger, step, weights, second_moment), next_weights
+                    create_step_inputs(self._ledger, step, models, second_moment), next_weights
                 )
             second_moment = self._advance_second_moment(step, second_moment, next_weights - weights)
             second_moment, weights = self._compare_checkpoint(frame, step + 1, second_moment), next_weights
@@ -161,17 +165,20 @@ class Recomputation:
 
 
 def create_step_inputs(
-    ledger: ExportedLedger, step: int, weights: Vector64, second_moment: Vector64
+    ledger: ExportedLedger, step: int, models: Sequence[Vector64], second_moment: Vector64
 ) -> StepInputs:
-    manifest, subset = ledger.creation.manifest, ledger.steps[step].scoring_subset
+    """models holds consecutive model versions, the last of which is the parent of step."""
+    manifest, record, weights = ledger.creation.manifest, ledger.steps[step], models[-1]
+    subset = record.scoring_subset
     create_baseline = functools.partial(LossBaseline, manifest.model, weights)
     validation_set = decode_batch(ledger.assets[ledger.steps[step].validation_set])
     skills = (skill for _, skill in ledger.select_changes(events.SkillRegistered))
     return StepInputs(
         manifest=manifest,
         policy=ledger.policies[step],
-        record=ledger.steps[step],
+        record=record,
         weights=weights,
+        traversed_weights=models[-1 - record.staleness],
         second_moment=second_moment,
         validation=create_baseline(validation_set),
         scoring_subset=(

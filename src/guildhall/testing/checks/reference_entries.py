@@ -50,6 +50,8 @@ class StepInputs:
     policy: TrainingPolicy
     record: StepRecord
     weights: Vector64
+    # The model at which gradients were computed.
+    traversed_weights: Vector64
     second_moment: Vector64
     validation: LossBaseline
     # None if the step is scored directly.
@@ -103,7 +105,8 @@ def compute_update(inputs: StepInputs, entry: RecordedEntry) -> Vector64:
     )
     batch = SyntheticDataset(entry.source, manifest.model).read_batch(indexes)
     dropout_seed = derive_visit_seed(manifest.seed, record.step, int(row["member_index"]))
-    gradient = get_reference_model(manifest.model).compute_gradient(inputs.weights, batch, 1.0, dropout_seed)
+    model = get_reference_model(manifest.model)
+    gradient = model.compute_gradient(inputs.traversed_weights, batch, 1.0, dropout_seed)
     scale = 1 / (np.sqrt(inputs.second_moment) + inputs.policy.epsilon)
     update: Vector64 = -record.learning_rate * scale * gradient / record.batch_size
     sample_share = len(batch) / record.batch_size

@@ -51,7 +51,10 @@ def check_skipped_entries_have_reasons(evidence: Evidence) -> Iterator[str]:
 
 
 def check_samples_are_used_once(evidence: Evidence) -> Iterator[str]:
-    """A node's paths must be consecutive: an overlap repeats an update, and a gap keeps an aborted cursor."""
+    """A node's paths must be consecutive: an overlap repeats an update, and a gap keeps an aborted cursor.
+
+    Only a stale step may leave a gap, for the samples that it reserved for the steps that it overlapped.
+    """
     ledger = evidence.ledger
     cursors = [0] * len(ledger.nodes)
     for step, entries in enumerate(ledger.entries):
@@ -61,7 +64,9 @@ def check_samples_are_used_once(evidence: Evidence) -> Iterator[str]:
         for member_index, node_index, start, count in paths.tolist():
             if ledger.nodes[node_index][0] != ledger.member_ids[member_index]:
                 yield f"{ledger.describe_entry(step, member_index)} uses another member's {node_index=}"
-            if start != cursors[node_index]:
+            if start < cursors[node_index] or (
+                start > cursors[node_index] and not ledger.steps[step].staleness
+            ):
                 yield (
                     f"{ledger.describe_entry(step, member_index)} has sample_start={start}; "
                     f"the node's previous path ended at {cursors[node_index]}"
@@ -105,6 +110,12 @@ def check_scoring_follows_the_pinned_policy(evidence: Evidence) -> Iterator[str]
             yield f"step={record.step} has an empty scoring_subset, or one with a repeated index"
 
 
+def check_staleness_follows_the_pinned_policy(evidence: Evidence) -> Iterator[str]:
+    for record, policy in zip(evidence.ledger.steps, evidence.ledger.policies, strict=True):
+        if not 0 <= record.staleness <= policy.max_staleness:
+            yield f"step={record.step} has staleness={record.staleness}; max_staleness={policy.max_staleness}"
+
+
 CHECKS: tuple[Check, ...] = (
     check_steps_form_one_chain,
     check_each_enrolled_member_has_one_entry,
@@ -115,4 +126,5 @@ CHECKS: tuple[Check, ...] = (
     check_steps_use_the_pinned_validation_set,
     check_learning_rates_follow_the_pinned_policy,
     check_scoring_follows_the_pinned_policy,
+    check_staleness_follows_the_pinned_policy,
 )

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from guildhall.accounting import events
+from guildhall.accounting.manifest import MAX_STALENESS
 from guildhall.accounting.profiles import DenyAll, MaxUpdateNorm, Rules
 from guildhall.errors import ConflictError, UnavailableError
 from guildhall.ledger.metadata import LedgerView, MetadataStore
@@ -91,6 +92,8 @@ class SimulatedClient:
             learning_rate=self._random.uniform(0.01, 0.03),
             second_moment_rate=self._random.uniform(0.02, 0.1),
             target_batch_size=self._random.randint(8, 16),
+            # A lossless run stays lossless.
+            max_staleness=view.control.policy.max_staleness and self._random.randint(0, MAX_STALENESS),
         )
         await self._append_change(events.PolicyChanged(policy))
 

@@ -45,6 +45,7 @@ class ClusterShape:
     member_count: int = 3
     nodes_per_member: int = 2
     min_steps_in_flight: int = 1
+    max_staleness: int = 0
     min_step_interval_seconds: float = 0.25
     max_latency_seconds: float = 0.004
     max_scoring_seconds: float = 0.2
@@ -92,7 +93,7 @@ class SimulatedCluster:
             workers=tuple(Endpoint(name=name, host=name, port=_PORT) for name in self.list_hosts("worker")),
             relay_fan_out=shape.relay_fan_out,
         )
-        genesis = model.create_genesis(shape.get_node_ids())
+        genesis = model.create_genesis(shape.get_node_ids(), shape.max_staleness)
         self.disks = {name: Disk(directory / name) for name in self.list_hosts("ledger")}
         for disk in self.disks.values():
             initialize_replica(disk.directory, genesis, [model.VALIDATION_ASSET])

@@ -42,7 +42,7 @@ def compute_validation_loss(weights: Floats) -> float:
     return float(errors @ errors) / (2 * len(errors))
 
 
-def create_genesis(node_ids_by_member: Mapping[str, Sequence[str]]) -> StepPayload:
+def create_genesis(node_ids_by_member: Mapping[str, Sequence[str]], max_staleness: int = 0) -> StepPayload:
     """Only each member's first node has data in the record, so the orchestrator must append the others'."""
     manifest = Manifest(
         name="simulated",
@@ -52,7 +52,9 @@ def create_genesis(node_ids_by_member: Mapping[str, Sequence[str]]) -> StepPaylo
         seed=SEED,
         first_month=FIRST_MONTH,
     )
-    policy = TrainingPolicy(target_batch_size=12, learning_rate=0.02, decay_start_step=20)
+    policy = TrainingPolicy(
+        target_batch_size=12, learning_rate=0.02, decay_start_step=20, max_staleness=max_staleness
+    )
     changes: list[events.Change] = [
         events.CooperativeCreated(manifest, policy, compute_sha256(VALIDATION_ASSET))
     ]

@@ -52,12 +52,16 @@ class ReferenceModel:
         self.members: dict[str, _Member] = {}
         self._policy = TrainingPolicy()
         self._weights = decode_weights(genesis.weights).astype(np.float64)
+        # By model version.
+        self._models = [self._weights]
         self._second_moment = decode_checkpoint(genesis.checkpoint or b"").second_moment.astype(np.float64)
         self._cursors: Counter[int] = Counter()
         self._apply_events(decode_record(genesis.record))
 
     def apply_step(self, record: StepRecord, payload: StepPayload) -> None:
         self._apply_events(record)
+        if not 0 <= record.staleness <= self._policy.max_staleness:
+            raise ViolationError(f"step={record.step} has staleness={record.staleness} under {self._policy}")
         entries = decode_entries(record.entries)
         enrolled = {member_id: member for member_id, member in self.members.items() if member.is_enrolled}
         indexes = [member.index for member in enrolled.values()]
@@ -96,8 +100,10 @@ class ReferenceModel:
         node_index, sample_count = int(entry["node_index"]), int(entry["sample_count"])
         update = np.zeros(model.PARAMETER_COUNT)
         if sample_count:
+            if record.staleness:
+                self._cursors[node_index] = max(self._cursors[node_index], int(entry["sample_start"]))
             check_equal(f"the sample cursor {subject}", entry["sample_start"], self._cursors[node_index])
-            update = self._compute_update(node_index, sample_count, record.batch_size)
+            update = self._compute_update(node_index, sample_count, record)
             self._cursors[node_index] += sample_count
         status, norm = Status(entry["status"]), math.hypot(*update)
         verdicts = {
@@ -116,14 +122,14 @@ class ReferenceModel:
         _check_close(f"the score {subject}", entry["score"], gain * 1e9, SCORE_TOLERANCE)
         return update
 
-    def _compute_update(self, node_index: int, sample_count: int, batch_size: int) -> Floats:
+    def _compute_update(self, node_index: int, sample_count: int, record: StepRecord) -> Floats:
         features, labels = model.get_samples(node_index, self._cursors[node_index], sample_count)
-        encoder, trunk = self._weights.reshape(2, -1)
+        encoder, trunk = self._models[record.step - record.staleness].reshape(2, -1)
         product_gradient = (features @ (encoder * trunk) - labels) @ features
         gradient = np.concatenate([product_gradient * trunk, product_gradient * encoder])
-        update: Floats = -self._get_step_sizes() * gradient / batch_size
+        update: Floats = -self._get_step_sizes() * gradient / record.batch_size
         max_norm = self._policy.clip_factor * self._policy.learning_rate
-        max_norm *= math.sqrt(model.PARAMETER_COUNT * sample_count / batch_size)
+        max_norm *= math.sqrt(model.PARAMETER_COUNT * sample_count / record.batch_size)
         return update * max_norm / max(max_norm, math.hypot(*update))
 
     def _get_step_sizes(self) -> Floats:
@@ -135,6 +141,7 @@ class ReferenceModel:
         gradient, rate = (weights - self._weights) / self._get_step_sizes(), self._policy.second_moment_rate
         self._second_moment = (1 - rate * participation) * self._second_moment + rate * gradient**2
         self._weights = weights
+        self._models.append(weights)
 
     def _check_checkpoint(self, step: int, encoded_checkpoint: bytes) -> None:
         checkpoint, expected = decode_checkpoint(encoded_checkpoint), self._second_moment

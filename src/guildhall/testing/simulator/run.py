@@ -3,7 +3,7 @@
 import logging
 import random
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from guildhall.testing.simulator.cluster import ClusterShape, SimulatedCluster, simulate_cluster
 from guildhall.testing.simulator.faults import Coverage, FaultInjector
@@ -30,9 +30,9 @@ class SeedResult:
     virtual_seconds: float
 
 
-def run_seed(seed: int) -> SeedResult:
+def run_seed(seed: int, max_staleness: int = 0) -> SeedResult:
     scheduler, violation = Scheduler(seed), None
-    shape = _draw_shape(scheduler.random)
+    shape = replace(_draw_shape(scheduler.random), max_staleness=max_staleness)
     with simulate_cluster(scheduler, shape) as cluster:
         logger.info("seed=%d runs %s", seed, shape)
         injector = FaultInjector(cluster)
