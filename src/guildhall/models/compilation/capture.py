@@ -27,7 +27,7 @@ _METADATA_OPERATORS = {"_unsafe_view", "unsafe_split"} | {
     name for kind in ("empty", "zeros", "ones", "full") for name in (f"new_{kind}", f"{kind}_like")
 }
 # Integers are stored as float32, which other operators could take beyond its exact range.
-_INTEGER_OPERATORS = {"add", "sub", "rsub", "sum", "clone", "cat", "where", "masked_fill", "clamp"}
+_INTEGER_OPERATORS = {"add", "sub", "rsub", "sum", "amax", "clone", "cat", "where", "masked_fill", "clamp"}
 _CONVERSIONS = {"_to_copy", "copy"}
 
 

@@ -73,6 +73,12 @@ def _pad_constant(x: Tensor, padding: Sequence[int], value: float = 0) -> Tensor
     return x
 
 
+def _view_windows(x: Tensor, size: int, stride: int, padding: int, dilation: int, fill: float) -> Tensor:
+    return _pad_constant(x, [padding] * 2, fill).unfold(-1, (size - 1) * dilation + 1, stride)[
+        ..., ::dilation
+    ]
+
+
 def _convolve_sequence(
     x: Tensor,
     weight: Tensor,
@@ -86,8 +92,7 @@ def _convolve_sequence(
 ) -> Tensor:
     if transposed or x.ndim != 3:
         raise NotImplementedError(f"convolution with transposed={transposed} and shape={tuple(x.shape)}")
-    window_size = (weight.shape[2] - 1) * dilation[0] + 1
-    windows = _pad_constant(x, [padding[0]] * 2).unfold(2, window_size, stride[0])[..., :: dilation[0]]
+    windows = _view_windows(x, weight.shape[2], stride[0], padding[0], dilation[0], 0)
     taps = zip(torch.unflatten(weight, 0, (groups, -1)).unbind(-1), windows.unbind(-1), strict=True)
     products = [matrix @ torch.unflatten(inputs, 1, (groups, -1)) for matrix, inputs in taps]
     output = sum(products[1:], products[0]).flatten(1, 2)
@@ -111,6 +116,64 @@ def _select_indexes(x: Tensor, indexes: Sequence[Tensor]) -> Tensor:
     return x.as_strided(offsets.shape, strides, start).clone()
 
 
+def _find_maximum(x: Tensor, dim: int, keepdim: bool = False) -> tuple[Tensor, Tensor]:
+    maximum, size = x.amax(dim, keepdim=True), x.shape[dim]
+    index = size - torch.where((x == maximum).movedim(dim, -1), size - torch.arange(size), 0).amax(-1)
+    return (maximum, index.unsqueeze(dim)) if keepdim else (maximum.squeeze(dim), index)
+
+
+def _pool_maximum(
+    x: Tensor,
+    size: Sequence[int],
+    stride: Sequence[int],
+    padding: Sequence[int] = (0, 0),
+    dilation: Sequence[int] = (1, 1),
+) -> tuple[Tensor, Tensor]:
+    """PyTorch implements the pooling of a sequence as that of an image of height 1."""
+    if x.shape[-2] != 1:
+        raise NotImplementedError(f"pooling with shape={tuple(x.shape)}")
+    windows = _view_windows(x, size[1], stride[1], padding[1], dilation[1], -math.inf)
+    maximum, index = _find_maximum(windows, -1)
+    starts = torch.arange(windows.shape[-2]) * stride[1] - padding[1]
+    return maximum, starts.add(index, alpha=dilation[1])
+
+
+def _pool_adaptive_maximum(x: Tensor, output_shape: Sequence[int]) -> tuple[Tensor, Tensor]:
+    size, remainder = divmod(x.shape[-1], output_shape[1])
+    if remainder:
+        raise NotImplementedError(f"pooling of shape={tuple(x.shape)} to output_shape={output_shape}")
+    return _pool_maximum(x, (1, size), (1, size))
+
+
+def _compute_variance(
+    x: Tensor, dim: list[int] | None = None, correction: float | None = None, keepdim: bool = False
+) -> Tensor:
+    total = (x - x.mean(dim, keepdim=True)).square().sum(dim, keepdim)
+    return total / (x.numel() // total.numel() - (1 if correction is None else correction))
+
+
+def _run_lstm_layer(
+    x: Tensor,
+    input_weight: Tensor,
+    hidden_weight: Tensor,
+    input_bias: Tensor,
+    hidden_bias: Tensor,
+    hidden: Tensor,
+    cell: Tensor,
+    is_reversed: bool,
+    *_: Any,
+) -> tuple[Tensor, Tensor, Tensor, Tensor]:
+    """x is [sequence_length, 1, width]. For a layer without biases, PyTorch passes matrices of zeros."""
+    projections = x @ input_weight.T + (input_bias + hidden_bias if input_bias.ndim == 1 else 0)
+    outputs, direction = [], -1 if is_reversed else 1
+    for projection in projections.unbind()[::direction]:
+        input_gate, forget_gate, candidate, output_gate = (projection + hidden @ hidden_weight.T).chunk(4, -1)
+        cell = forget_gate.sigmoid() * cell + input_gate.sigmoid() * candidate.tanh()
+        hidden = output_gate.sigmoid() * cell.tanh()
+        outputs.append(hidden)
+    return torch.stack(outputs[::direction]), hidden, cell, torch.empty(0, dtype=torch.uint8)
+
+
 DECOMPOSITIONS: dict[str, Callable[..., Any]] = {
     "mean": _compute_mean,
     "native_layer_norm": _normalize_layer,
@@ -119,6 +182,13 @@ DECOMPOSITIONS: dict[str, Callable[..., Any]] = {
     "constant_pad_nd": _pad_constant,
     "convolution": _convolve_sequence,
     "index": _select_indexes,
+    "max": _find_maximum,
+    "max_pool2d_with_indices": _pool_maximum,
+    "adaptive_max_pool2d": _pool_adaptive_maximum,
+    "var": _compute_variance,
+    "any": lambda x, dim=None, keepdim=False: (x != 0).sum(dim, keepdim) > 0,
+    "all": lambda x, dim=None, keepdim=False: (x == 0).sum(dim, keepdim) == 0,
+    "mkldnn_rnn_layer": _run_lstm_layer,
     "addmm": _add_product,
     "baddbmm": _add_product,
     "glu": lambda x, dim=-1: x.chunk(2, dim)[0] * x.chunk(2, dim)[1].sigmoid(),
