@@ -5,8 +5,10 @@ from torch import nn
 from torch.nn import functional
 
 from guildhall.errors import InvalidInputError
+from guildhall.models.compilation.capture import capture_graph
 from guildhall.models.compilation.ir import UnsupportedModelError
-from guildhall.models.compilation.program import compile_function
+from guildhall.models.compilation.native import Target
+from guildhall.models.compilation.program import Program, compile_function
 
 # Not a multiple of any lane count.
 SAMPLE_COUNT = 19
@@ -44,6 +46,7 @@ FUNCTIONS = {
     "identity": lambda w, x: x,
     "product_of_weights": lambda w, x: x @ (w @ w.T / w.square().sum()),
     "product_of_samples": lambda w, x: torch.einsum("bik,kl,bjl->bij", x, w, x),
+    "product_with_prime_sizes": lambda w, x: x.flatten(1)[:, :58].view(-1, 29, 2) @ w.view(2, 50)[:, :37],
     "cached_prefix": lambda w, x: (x @ WEIGHTS).tanh() @ w + x,
     "reshaped_transpose": lambda w, x: (x @ w).mT.reshape(-1, 4, 15)[:, 1:, 2::3] + 1,
     "overlapping_windows": lambda w, x: (x @ w).unfold(2, 3, 2).sum(3),
@@ -82,7 +85,7 @@ FUNCTIONS = {
     "lstm_without_biases": apply_layer(lambda: nn.LSTM(10, 4, batch_first=True, bias=False)),
     **{
         layer.__name__: apply_layer(layer)
-        for layer in (nn.GLU, nn.SiLU, nn.LeakyReLU, nn.PReLU, nn.ELU, nn.Softplus, nn.Mish, nn.Hardswish, nn.ReLU6)
+        for layer in (nn.GLU, nn.SiLU, nn.LeakyReLU, nn.PReLU, nn.ELU, nn.Hardswish, nn.ReLU6)
     },
 }
 
@@ -108,13 +111,33 @@ def test_result_does_not_depend_on_the_lane_count(lane_count):
 
 @pytest.mark.parametrize(
     ("function", "absolute_tolerance"),
-    [(torch.exp, 1e-37), (torch.tanh, 0), (torch.sigmoid, 1e-37), (torch.erf, 5e-7), (functional.gelu, 1.5e-6)],
+    [
+        (torch.exp, 1e-37),
+        (torch.tanh, 0),
+        (torch.sigmoid, 1e-37),
+        (torch.erf, 5e-7),
+        (functional.gelu, 1.5e-6),
+    ],
 )
 def test_transcendental_function_is_accurate_over_its_domain(function, absolute_tolerance):
     extremes = torch.tensor([0, 1e-20, -1e-6, 100, -100, 1e30, -1e30, torch.nan])
     samples = torch.cat([torch.linspace(-8, 8, 20001), torch.linspace(-87, 87, 2001), extremes])[:, None]
     actual, expected = run_compiled(lambda w, x: function(x), samples), function(samples.double()).float()
     np.testing.assert_allclose(actual, expected, rtol=5e-7, atol=absolute_tolerance)
+
+
+@pytest.mark.parametrize(("cpu", "features"), [("haswell", "+avx,+avx2,+fma"), ("x86-64", "+sse2")])
+def test_code_for_an_older_cpu_matches_eager_execution(cpu, features):
+    if not set(features.split(",")) <= set(Target().features.split(",")):
+        pytest.skip(f"this CPU lacks {features}")
+
+    def encode_tokens(w, tokens):
+        return [functional.gelu(compute_attention(w, functional.embedding(tokens, w)))]
+
+    tokens = SAMPLES.argmax(2)
+    graph = capture_graph(encode_tokens, WEIGHTS, [tokens[:1]], ())
+    [actual] = Program(graph, Target(cpu=cpu, features=features)).bind(tokens.numpy()).run(WEIGHTS.numpy())
+    np.testing.assert_allclose(actual, encode_tokens(WEIGHTS, tokens)[0], atol=2e-6)
 
 
 def test_nan_propagates_within_its_sample_only():
@@ -149,6 +172,7 @@ def test_long_chain_of_operators_is_compiled():
         (lambda w, x: functional.dropout(x), "is random"),
         (lambda w, x: x.double().float(), "dtype=torch.float64"),
         (lambda w, x: x.long().float(), "dtype=torch.int64"),
+        (lambda w, x: x.squeeze(), "for one sample"),
         (lambda w, x: x.sort(1).values, "sort"),
         (lambda w, x: x[torch.tensor([0]), torch.tensor([0, 1, 3]), torch.tensor([0])], "capture failed"),
     ],

@@ -54,6 +54,9 @@ def capture_graph(
     except Exception as error:
         # function is the user's code, and an unknown overload of a known operator raises TypeError.
         raise UnsupportedModelError(f"capture failed: {error}") from error
+    for index, output in enumerate(outputs):
+        if index not in summed_outputs and output.shape[:1] != (1,):
+            raise UnsupportedModelError(f"output {index} has shape={tuple(output.shape)} for one sample")
     output_shapes = {
         recorder.record_output(output, index in summed_outputs): tuple(output.shape)
         for index, output in enumerate(outputs)

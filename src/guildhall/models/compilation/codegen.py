@@ -126,10 +126,12 @@ class _KernelWriter:
         self._start_block(header)
         header_index = len(self._lines)
         accumulators: list[tuple[str, str, str]] = []
+        step = self._tile.get(axis, 1)
+        if axis.size % step:
+            templates = ["call i64 @llvm.umin(i64 {0}, i64 {1})"]
+            self._counters[axis] = self._write_instructions(templates, counter, axis.size - step)
         yield accumulators
-        next_counter = self._write_instructions(
-            ["add nuw nsw i64 {0}, {1}"], counter, self._tile.get(axis, 1)
-        )
+        next_counter = self._write_instructions(["add nuw nsw i64 {0}, {1}"], counter, step)
         is_running = self._write_instructions(["icmp ult i64 {0}, {1}"], next_counter, axis.size)
         variables = [
             ("i64", counter, "0", next_counter),

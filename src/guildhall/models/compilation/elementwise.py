@@ -66,12 +66,14 @@ def _compute_sigmoid(x: Expression) -> Expression:
 def _compute_gelu(x: Expression, approximate: str = "none") -> Expression:
     if approximate == "tanh":
         return x * _compute_sigmoid(x * (x * x * 0.044715 + 1) * math.sqrt(8 / math.pi))
-    return x * (_compute_centered_cdf(x) + 0.5)
+    return clamp_value(x, -_CDF_LIMIT) * (_compute_centered_cdf(x) + 0.5)
 
 
 def _compute_power(x: Expression, exponent: Expression) -> Expression:
+    if exponent == Constant(0.5):
+        return apply_operator("sqrt", x)
     if not isinstance(exponent, Constant) or exponent.value not in range(1, 9):
-        raise UnsupportedModelError("pow requires a constant integer exponent from 1 to 8")
+        raise UnsupportedModelError("pow requires exponent=0.5 or a constant integer from 1 to 8")
     return x if exponent.value == 1 else x * _compute_power(x, Constant(exponent.value - 1))
 
 
@@ -91,6 +93,7 @@ ELEMENTWISE_OPERATORS: dict[str, Callable[..., Expression]] = {
     "rsqrt": lambda x: 1 / apply_operator("sqrt", x),
     "pow": _compute_power,
     "exp": _compute_exp,
+    "expm1": lambda x: _compute_exp(x) - 1,
     "erf": lambda x: _compute_centered_cdf(x * math.sqrt(2)) * 2,
     "tanh": _compute_tanh,
     "sigmoid": _compute_sigmoid,

@@ -28,10 +28,13 @@ def preload_forward_programs(model: FlatModel) -> None:
 
 
 def bind_forward_program(model: FlatModel, batch: Batch) -> BoundProgram | None:
-    """Return the program whose only output is the logits of batch, or None if model must run eagerly."""
+    """Return the program whose only output is the logits of batch, or None if it should run eagerly."""
     inputs = list_inputs(batch)
     program = get_forward_program(model, len(inputs) > 1)
-    return program.bind(*(tensor.numpy() for tensor in inputs)) if program else None
+    # A block takes the same time however few of its lanes hold a sample.
+    if program is None or 2 * len(batch) < program.lane_count:
+        return None
+    return program.bind(*(tensor.numpy() for tensor in inputs))
 
 
 @functools.lru_cache(maxsize=8)

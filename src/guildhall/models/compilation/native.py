@@ -8,9 +8,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.models.compilation.codegen import generate_kernel, list_arguments
-from guildhall.models.compilation.ir import Buffer, Kernel
+from guildhall.models.compilation.ir import Buffer, Kernel, UnsupportedModelError
 
 FloatArray = NDArray[np.float32]
+# With larger intermediate results, memory traffic cancels the gain over eager execution.
+MAX_WORKSPACE_BYTES = 128 * 2**20
 _CACHE_LINE_FLOATS = 16
 # ctypes releases the GIL during each call.
 _ENTRY_POINT = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_void_p, ctypes.c_int32)
@@ -37,6 +39,8 @@ class NativeFunction:
         self._constant_addresses = [array.ctypes.data for array in self._constants.values()]
         self._parameters = parameters
         assembly, self._workspace_size = _generate_module(kernels, [*parameters, *self._constants], target)
+        if (byte_count := 4 * self._workspace_size) > MAX_WORKSPACE_BYTES:
+            raise UnsupportedModelError(f"workspace_bytes={byte_count} exceeds {MAX_WORKSPACE_BYTES}")
         llvm.initialize_native_target()
         llvm.initialize_native_asmprinter()
         machine = llvm.Target.from_default_triple().create_target_machine(
@@ -63,7 +67,8 @@ def _generate_module(kernels: Sequence[Kernel], external: list[Buffer], target: 
     """Return the assembly of run(addresses of external, workspace, sample_count), and the workspace size."""
     lane_count = target.lane_count
     block_kernels = [k for k in kernels if k.output.buffer.is_per_sample or k.output.buffer in external]
-    scalar_kernels = [kernel for kernel in kernels if kernel not in block_kernels]
+    block_buffers = {kernel.output.buffer for kernel in block_kernels}
+    scalar_kernels = [kernel for kernel in kernels if kernel.output.buffer not in block_buffers]
     offsets, workspace_size = _plan_workspace(scalar_kernels, block_kernels, external, lane_count)
     pointers = {buffer: f"%buffer{index}" for index, buffer in enumerate([*external, *offsets])}
     setup = [f"{pointers[b]} = getelementptr float, ptr %workspace, i64 {n}" for b, n in offsets.items()]

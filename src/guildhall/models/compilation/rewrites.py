@@ -20,6 +20,8 @@ from guildhall.models.compilation.ir import (
     transform_nodes,
 )
 
+# Bounds the code size of a fused kernel and the recursion depth of the passes.
+MAX_INLINED_NODES = 120
 # The rounding error of a sequential sum grows with its length, so longer sums are split into partial sums.
 # Pooling averages the errors of a matrix over its tokens; those of a vector reach the loss directly.
 MAX_TERMS_IN_MATRIX = 64
@@ -27,8 +29,8 @@ MAX_TERMS_IN_VECTOR = 8
 
 
 def optimize_kernels(kernels: Sequence[Kernel], outputs: Collection[Buffer]) -> list[Kernel]:
-    fused = fuse_kernels(kernels, outputs)
-    fused = fuse_kernels([result for kernel in fused for result in _commute_sums(kernel)], outputs)
+    fused = _fuse_kernels(kernels, outputs)
+    fused = _fuse_kernels([result for kernel in fused for result in _commute_sums(kernel)], outputs)
     return [Kernel(kernel.output, transform_nodes(kernel.value, _split_long_sum)) for kernel in fused]
 
 
@@ -41,7 +43,7 @@ def remove_dead_kernels(kernels: Sequence[Kernel], outputs: Collection[Buffer]) 
     return [kernel for kernel in kernels if kernel.output.buffer in live_buffers]
 
 
-def fuse_kernels(kernels: Sequence[Kernel], outputs: Collection[Buffer]) -> list[Kernel]:
+def _fuse_kernels(kernels: Sequence[Kernel], outputs: Collection[Buffer]) -> list[Kernel]:
     """Replace loads with the expression that computes them, where that repeats no arithmetic."""
     load_counts = Counter(load.buffer for kernel in kernels for load in kernel.loads)
     store_counts = Counter(kernel.output.buffer for kernel in kernels)
@@ -49,7 +51,8 @@ def fuse_kernels(kernels: Sequence[Kernel], outputs: Collection[Buffer]) -> list
     results = []
     for kernel in kernels:
         kernel, buffer = _inline_producers(kernel, producers), kernel.output.buffer
-        is_inlinable = load_counts[buffer] == 1 or not kernel.value.children
+        is_small = len(list(iterate_nodes(kernel.value))) <= MAX_INLINED_NODES
+        is_inlinable = (load_counts[buffer] == 1 and is_small) or not kernel.value.children
         if is_inlinable and store_counts[buffer] == 1 and buffer not in outputs:
             producers[buffer] = kernel
         results.append(kernel)
@@ -70,15 +73,15 @@ def _inline_producers(kernel: Kernel, producers: dict[Buffer, Kernel]) -> Kernel
 
 def _reindex_producer(producer: Kernel, load: Access) -> Expression | None:
     """Return the value of producer in terms of the axes of load, or None if that mapping is not affine."""
-    indexes = solve_indexes(producer.output, load)
-    return None if indexes is None else substitute_indexes(producer.value, indexes)
+    indexes = _solve_indexes(producer.output, load)
+    return None if indexes is None else _substitute_indexes(producer.value, indexes)
 
 
 # A constant, and the coefficient of each axis.
 AffineIndex = tuple[int, dict[Axis, int]]
 
 
-def solve_indexes(store: Access, load: Access) -> dict[Axis, AffineIndex] | None:
+def _solve_indexes(store: Access, load: Access) -> dict[Axis, AffineIndex] | None:
     """Return, for each axis of the dense store, the index at which it writes the element that load reads."""
     indexes = {}
     offset, remainders = load.offset, dict(load.strides)
@@ -94,7 +97,7 @@ def solve_indexes(store: Access, load: Access) -> dict[Axis, AffineIndex] | None
     return indexes
 
 
-def substitute_indexes(root: Expression, indexes: dict[Axis, AffineIndex]) -> Expression:
+def _substitute_indexes(root: Expression, indexes: dict[Axis, AffineIndex]) -> Expression:
     return transform_nodes(root, lambda x: _substitute_access(x, indexes) if isinstance(x, Access) else x)
 
 
@@ -161,5 +164,5 @@ def _split_long_sum(node: Expression) -> Expression:
     if inner_size is None:
         return node
     outer, inner = Axis(node.axis.size // inner_size), Axis(inner_size)
-    body = substitute_indexes(node.body, {node.axis: (0, {outer: inner_size, inner: 1})})
+    body = _substitute_indexes(node.body, {node.axis: (0, {outer: inner_size, inner: 1})})
     return Reduction("add", outer, Reduction("add", inner, body))

@@ -16,6 +16,8 @@ from guildhall.models.compilation.ir import (
 Tile = dict[Axis, int]
 # Independent accumulators that saturate two FMA units with a latency of four cycles.
 _PIPELINE_DEPTH = 8
+# The cost of loading a vector, relative to an FMA.
+_LOAD_COST = 0.25
 # The cost of broadcasting a scalar, relative to loading a vector, which occupies a whole cache line.
 _BROADCAST_COST = 0.4
 
@@ -38,21 +40,27 @@ def choose_tile(kernel: Kernel, register_count: int) -> Tile:
             / math.prod(factor for axis, factor in tile.items() if axis not in load.axes)
             for load in streams
         )
-        return load_cost + max(1, _PIPELINE_DEPTH / size), size
+        overlap = math.prod(1 + -axis.size % factor / axis.size for axis, factor in tile.items())
+        return (_LOAD_COST * load_cost + max(1, _PIPELINE_DEPTH / size)) * overlap, size
 
-    tile = min(_list_tiles(axes, register_count), key=estimate_cost)
+    tile = min(_list_tiles(kernel, axes, register_count), key=estimate_cost)
     # The operands along the last axis stay in registers, so that axis has the smaller factor.
     return dict(sorted(tile.items(), key=lambda item: -item[1]))
 
 
-def _list_tiles(axes: list[Axis], register_count: int) -> list[Tile]:
+def _list_tiles(kernel: Kernel, axes: list[Axis], register_count: int) -> list[Tile]:
     """Return the tiles of at most two axes whose accumulators and operands fit in the registers."""
     limit = register_count * 3 // 4
-    divisors = {axis: [n for n in range(1, limit + 1) if axis.size % n == 0] for axis in axes}
+    # The last tile of an axis may overlap the previous one, unless the kernel accumulates along that axis.
+    overlappable = kernel.output.axes if kernel.output.buffer.is_per_sample else frozenset()
+    candidates = {
+        axis: [n for n in range(1, min(axis.size, limit) + 1) if axis in overlappable or axis.size % n == 0]
+        for axis in axes
+    }
     return [
         dict(zip(pair, factors, strict=True))
         for pair in itertools.combinations(axes, min(2, len(axes)))
-        for factors in itertools.product(*(divisors[axis] for axis in pair))
+        for factors in itertools.product(*(candidates[axis] for axis in pair))
         if math.prod(factors) <= limit
     ]
 

@@ -1,0 +1,38 @@
+import pytest
+import torch
+from torch.nn import functional
+
+from guildhall.models.compilation.capture import capture_graph
+from guildhall.models.compilation.ir import Reduction, count_iterations, iterate_nodes
+from guildhall.models.compilation.stages import MAX_CACHED_ELEMENTS, split_stages
+from guildhall.models.split import pool_tokens
+
+TOKEN_COUNT = 8
+
+
+def capture_stages(function, *samples):
+    return split_stages(capture_graph(lambda *inputs: [function(*inputs)], torch.ones(6, 4), samples, ()))
+
+
+def test_elementwise_operators_are_fused_into_the_product():
+    stages = capture_stages(lambda w, x: functional.gelu(x @ w + w[0]).mT * 2, torch.ones(1, TOKEN_COUNT, 6))
+    assert len(stages.main) == 1
+
+
+@pytest.mark.parametrize("is_padded", [False, True])
+def test_pooling_is_moved_before_the_product(is_padded):
+    samples = torch.ones(1, TOKEN_COUNT, 6), torch.ones(1, TOKEN_COUNT, dtype=torch.bool)
+    stages = capture_stages(
+        lambda w, x, mask: pool_tokens(x @ w + w[0], mask if is_padded else None), *samples
+    )
+    sums = [
+        node for kernel in stages.main for node in iterate_nodes(kernel.value) if isinstance(node, Reduction)
+    ]
+    assert max(count_iterations(node.body.axes) for node in sums) == TOKEN_COUNT * 6
+
+
+@pytest.mark.parametrize(("width", "expected_sizes"), [(6, [TOKEN_COUNT * 6]), (MAX_CACHED_ELEMENTS, [])])
+def test_frozen_lookup_is_cached_up_to_the_size_limit(width, expected_sizes):
+    table, tokens = torch.ones(3, width), torch.ones(1, TOKEN_COUNT, dtype=torch.int64)
+    stages = capture_stages(lambda w, x: functional.embedding(x, table) * w[0, 0], tokens)
+    assert [buffer.size for buffer in stages.cached_buffers] == expected_sizes
