@@ -15,3 +15,17 @@ def test_each_member_has_agents_on_two_hosts_and_every_agent_host_is_used():
     assert {agent.host.name for agent in agents} == set("defg")
     for member in spec.members:
         assert len({agent.host.name for agent in agents if agent.member_id == member.member_id}) == 2
+
+
+def test_agents_of_a_member_share_a_region():
+    hosts = tuple(
+        HostSpec(
+            name=name, address=name, region=name, roles=("ledger", "orchestrator", "api", "worker", "agent")
+        )
+        for name in ("east", "north", "west")
+    )
+    placement = place_processes(create_synthetic_spec(3, 4), Inventory(hosts=hosts))
+
+    assert [worker.region for worker in placement.topology.workers] == ["east", "north", "west"]
+    assert len({(agent.member_id, agent.host.region) for agent in placement.agents}) == 3
+    assert {agent.host.region for agent in placement.agents} == {"east", "north", "west"}
