@@ -1,0 +1,1 @@
+"""Measurements of training without a cluster. See README.md."""
