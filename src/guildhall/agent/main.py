@@ -2,10 +2,10 @@
 
 import asyncio
 import logging
-from concurrent.futures import ThreadPoolExecutor
 
 from guildhall.agent.service import AgentService, ReplyInterceptor
 from guildhall.agent.visits import VisitRunner
+from guildhall.computation_runner import ComputationRunner
 from guildhall.config import AgentConfig
 from guildhall.data.sources import Dataset, DatasetChangedError, open_dataset
 from guildhall.data.synthetic import create_validation_set
@@ -40,17 +40,15 @@ def run_agent(config: AgentConfig, intercept_reply: ReplyInterceptor | None = No
 async def _serve_agent(
     config: AgentConfig, model: FlatModel, dataset: Dataset, intercept_reply: ReplyInterceptor | None
 ) -> None:
-    # PyTorch runs on its own thread so that heartbeats continue during computation.
-    with ThreadPoolExecutor(1, "computation") as executor:
-        while True:
-            logger.info("serving sample_count=%d, dataset_digest=%s", dataset.sample_count, dataset.digest)
-            try:
-                await AgentService(
-                    config, VisitRunner(model, dataset, config.region), executor, intercept_reply
-                ).run()
-            except* DatasetChangedError as errors:
-                logger.warning("%s", errors.exceptions[0])
-            dataset = await _reopen_dataset(config)
+    computations = ComputationRunner()
+    while True:
+        logger.info("serving sample_count=%d, dataset_digest=%s", dataset.sample_count, dataset.digest)
+        runner = VisitRunner(model, dataset, config.region)
+        try:
+            await AgentService(config, runner, computations, intercept_reply).run()
+        except* DatasetChangedError as errors:
+            logger.warning("%s", errors.exceptions[0])
+        dataset = await _reopen_dataset(config)
 
 
 async def _reopen_dataset(config: AgentConfig) -> Dataset:

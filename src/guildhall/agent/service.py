@@ -4,10 +4,10 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Awaitable, Callable, Sequence
-from concurrent.futures import Executor
 
 from guildhall.agent.connector import Connector
 from guildhall.agent.visits import VisitRunner
+from guildhall.computation_runner import ComputationRunner
 from guildhall.config import AgentConfig, Endpoint
 from guildhall.data.sources import DatasetChangedError
 from guildhall.errors import GuildhallError
@@ -30,12 +30,12 @@ class AgentService:
         self,
         config: AgentConfig,
         runner: VisitRunner,
-        executor: Executor,
+        computations: ComputationRunner,
         intercept_reply: ReplyInterceptor | None,
     ) -> None:
         self._config = config
         self._runner = runner
-        self._executor = executor
+        self._computations = computations
         self._intercept_reply = intercept_reply
         self._connector = Connector(config.workers, self._serve_worker)
         self._request_limit = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
@@ -69,8 +69,11 @@ class AgentService:
     async def _compute_reply(self, request: ForwardRequest | BackwardRequest | Ping) -> Message:
         if isinstance(request, Ping):
             return Pong(request.send_time)
+        size = request.sample_count if isinstance(request, ForwardRequest) else request.cut_gradient.nbytes
+        # Requests of one kind differ in cost by less than a factor of 2.
+        kind = type(request), size.bit_length()
         try:
-            return await asyncio.wrap_future(self._executor.submit(self._runner.run_request, request))
+            return await self._computations.run_computation(kind, lambda: self._runner.run_request(request))
         except DatasetChangedError:
             raise
         except GuildhallError as error:
