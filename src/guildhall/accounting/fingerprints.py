@@ -12,6 +12,9 @@ from guildhall.accounting.weights import Vector
 _FLOAT32_UNIT_ROUNDOFF = 2.0**-24
 # By Hoeffding's inequality, a sum with random signs exceeds 8 times its L2 norm with probability < 3e-14.
 _TAIL_FACTOR = 8
+# Groups of this many terms are summed in float32, and the groups in float64. The error is then about that of
+# rounding the result to float32.
+_FLOAT32_TERM_COUNT = 16
 
 
 class Fingerprinter:
@@ -28,8 +31,10 @@ class Fingerprinter:
         self._signs = 1 - 2 * np.unpackbits(random_bytes, count=parameter_count).astype(np.float32)
 
     def compute_fingerprint(self, vector: Vector) -> NDArray[np.float32]:
-        signed = vector * self._signs
-        sums = [signed[index::FINGERPRINT_SIZE].sum(dtype=np.float64) for index in range(FINGERPRINT_SIZE)]
+        end = self.parameter_count - self.parameter_count % (_FLOAT32_TERM_COUNT * FINGERPRINT_SIZE)
+        rows, signs = (array[:end].reshape(_FLOAT32_TERM_COUNT, -1) for array in (vector, self._signs))
+        terms = np.concatenate([np.einsum("ij,ij->j", rows, signs), vector[end:] * self._signs[end:]])
+        sums = [terms[index::FINGERPRINT_SIZE].sum(dtype=np.float64) for index in range(FINGERPRINT_SIZE)]
         return np.array(sums, np.float32)
 
 
@@ -46,4 +51,4 @@ def compute_tolerance(fingerprints: NDArray[np.float32], weights: Vector, differ
 
 
 def _compute_norm(vector: Vector) -> float:
-    return math.sqrt(np.square(vector, dtype=np.float64).sum())
+    return math.sqrt(np.einsum("i,i", vector, vector, dtype=np.float64))
