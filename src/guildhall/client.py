@@ -122,8 +122,8 @@ class Client:
         path = f"{_get_member_path(member_id)}/balance"
         return self._call("GET", path, schemas.Balance, model_version=model_version)
 
-    def get_balances(self) -> schemas.BalanceTable:
-        return self._call("GET", "/balances", schemas.BalanceTable)
+    def get_balances(self, model_version: int | None = None) -> schemas.BalanceTable:
+        return self._call("GET", "/balances", schemas.BalanceTable, model_version=model_version)
 
     def get_entries(self, member_id: str, start_step: int = 0, limit: int | None = None) -> schemas.EntryPage:
         path = f"{_get_member_path(member_id)}/entries"

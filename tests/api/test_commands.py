@@ -5,13 +5,15 @@ import re
 
 import pytest
 
+from guildhall import statements
 from guildhall.api.app import OPERATIONS
-from guildhall.cli import payout
 from guildhall.cli.main import main
 from guildhall.client import Client
+from guildhall.errors import PermissionDeniedError
 from guildhall.tokens import hash_token
 from tests.support.api import create_examples
 from tests.support.docs import REPOSITORY_DIRECTORY, DocumentRunner, extract_code_blocks
+from tests.support.waiting import wait_until
 
 
 @pytest.fixture
@@ -127,10 +129,24 @@ def test_invalid_command_names_the_cause(run_command, command, expected_message)
 
 
 def test_statement_of_a_long_month_lists_step_ranges(clients, run_command, tmp_path, monkeypatch):
-    monkeypatch.setattr(payout, "MAX_ITEMIZED_STEPS", -1)
+    monkeypatch.setattr(statements, "MAX_ITEMIZED_STEPS", -1)
     month = clients["treasurer"].get_status().open_month
     settlement = clients["treasurer"].settle_month(month, 1000, end_early=True)
     run_command("payout", "statements", month, tmp_path, "--member", "member-000")
     header, *_, total = (tmp_path / f"{month}-member-000.csv").read_text().splitlines()
     assert header.startswith("start_step,end_step,")
     assert total.endswith(f",{settlement.amounts['member-000']}")
+
+
+@pytest.mark.parametrize("max_itemized_steps", [-1, 10_000])
+def test_statements_of_all_members_equal_individual_statements(clients, monkeypatch, max_itemized_steps):
+    monkeypatch.setattr(statements, "MAX_ITEMIZED_STEPS", max_itemized_steps)
+    monkeypatch.setattr(statements, "MIN_MEMBERS_FOR_STEP_READS", 2)
+    treasurer, member_ids = clients["treasurer"], ["member-000", "member-001"]
+    status = treasurer.get_status()
+    wait_until(lambda: treasurer.get_status().model_version > status.model_version + 1, timeout_seconds=60)
+    settlement = treasurer.settle_month(status.open_month, 1000, end_early=True)
+    expected = [next(statements.create_statements(clients[name], settlement, [name])) for name in member_ids]
+    assert list(statements.create_statements(treasurer, settlement, member_ids)) == expected
+    with pytest.raises(PermissionDeniedError):
+        next(statements.create_statements(clients["member-000"], settlement, member_ids))

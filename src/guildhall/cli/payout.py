@@ -9,24 +9,16 @@ from rich.table import Column, Table
 from rich.text import Text
 
 from guildhall.accounting.money import format_amount
-from guildhall.accounting.reports import (
-    format_payments,
-    format_statement,
-    format_summary,
-    list_payments,
-    list_range_boundaries,
-)
-from guildhall.accounting.settlement import Payout, Settlement
+from guildhall.accounting.reports import format_payments, list_payments
+from guildhall.accounting.settlement import Payout
 from guildhall.cli.connection import MemberOption, pass_client, resolve_member_id
 from guildhall.cli.month import MonthArgument, get_currency
 from guildhall.client import Client
 from guildhall.durable_files import write_file_atomically
 from guildhall.errors import InvalidInputError
+from guildhall.statements import create_statements
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, help="Pay the amounts of a settled month.")
-
-# Listing entries decodes every step once per member, which would take days for a month of millions of steps.
-MAX_ITEMIZED_STEPS = 10_000
 
 MembersOption = Annotated[list[str] | None, typer.Option("--member", help="Member identifier; repeatable.")]
 
@@ -85,9 +77,10 @@ def write_statements(
     settlement = client.get_settlement(month)
     selected_ids = _validate_member_ids(client, member_ids) if member_ids else list(settlement.amounts)
     output_directory.mkdir(parents=True, exist_ok=True)
-    for member_id in selected_ids:
+    statements = create_statements(client, settlement, selected_ids)
+    for member_id, statement in zip(selected_ids, statements, strict=True):
         path = output_directory / f"{month}-{member_id}.csv"
-        write_file_atomically(path, _create_statement(client, settlement, member_id))
+        write_file_atomically(path, statement)
         print(path)
 
 
@@ -109,15 +102,6 @@ def mark_paid(
         selected_ids = [payment.member_id for payment in _fetch_payments(client, month, include_paid=False)]
     payments = [client.mark_paid(month, member_id, reference) for member_id in selected_ids]
     print(f"Marked {_summarize_payments(payments, get_currency(client))} as paid.")
-
-
-def _create_statement(client: Client, settlement: Settlement, member_id: str) -> bytes:
-    if settlement.end_step - settlement.start_step <= MAX_ITEMIZED_STEPS:
-        entries = client.iterate_entries(member_id, settlement.start_step, settlement.end_step)
-        return format_statement(settlement, member_id, entries)
-    balances = [client.get_balance(member_id, version) for version in list_range_boundaries(settlement)]
-    totals = {balance.model_version: (balance.credit, balance.penalty) for balance in balances}
-    return format_summary(settlement, member_id, totals)
 
 
 def _fetch_payments(client: Client, month: str, include_paid: bool) -> list[Payout]:

@@ -14,12 +14,12 @@ from guildhall.api.reader import CommittedStep
 
 group = OperationGroup("credit")
 
+OptionalVersion = Annotated[int | None, Query(ge=0, le=MAX_NUMBER)]
+
 
 @group.add_operation("GET", "/v1/members/{member_id}/balance", READERS)
 async def get_balance(
-    context: RequestContext,
-    member_id: str,
-    model_version: Annotated[int | None, Query(ge=0, le=MAX_NUMBER)] = None,
+    context: RequestContext, member_id: str, model_version: OptionalVersion = None
 ) -> schemas.Balance:
     """Return the member's credit and penalty over all committed steps, or over those below model_version."""
     member = context.view.control.get_member(member_id)
@@ -29,14 +29,17 @@ async def get_balance(
 
 
 @group.add_operation("GET", "/v1/balances", STAFF)
-async def get_balances(context: RequestContext) -> schemas.BalanceTable:
-    """Return every member's credit and penalty at one model version."""
-    balances = await context.services.reader.get_balances(context.view, context.view.head.model_version)
+async def get_balances(
+    context: RequestContext, model_version: OptionalVersion = None
+) -> schemas.BalanceTable:
+    """Return every member's credit and penalty at model_version, by default the latest."""
+    version = context.view.head.model_version if model_version is None else model_version
+    balances = await context.services.reader.get_balances(context.view, version)
     totals = {
         member_id: schemas.Totals(*balances.get_totals(member.index))
         for member_id, member in context.view.control.members.items()
     }
-    return schemas.BalanceTable(context.view.head.model_version, totals)
+    return schemas.BalanceTable(version, totals)
 
 
 @group.add_operation("GET", "/v1/members/{member_id}/entries", READERS)

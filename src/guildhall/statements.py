@@ -1,0 +1,74 @@
+"""Reads the entries or balances that the statements of a settled month list."""
+
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+
+import msgspec
+
+from guildhall.accounting.reports import (
+    StatementEntry,
+    format_statement,
+    format_summary,
+    list_range_boundaries,
+)
+from guildhall.accounting.settlement import Settlement
+from guildhall.client import Client
+
+# A longer month is summarized by step ranges. Itemizing buffers about 35 bytes per member and step.
+MAX_ITEMIZED_STEPS = 10_000
+# From this many members on, reading every step once is faster than listing each member's entries.
+MIN_MEMBERS_FOR_STEP_READS = 32
+
+
+class _BufferedEntry(msgspec.Struct, frozen=True, array_like=True):
+    step: int
+    status: str
+    reason: str | None
+    profile_version: int
+    score: int
+
+
+def create_statements(client: Client, settlement: Settlement, member_ids: Sequence[str]) -> Iterator[bytes]:
+    """Yield the CSV statement of each of member_ids."""
+    if settlement.end_step - settlement.start_step <= MAX_ITEMIZED_STEPS:
+        entries = _read_entries(client, range(settlement.start_step, settlement.end_step), member_ids)
+        for member_id in member_ids:
+            yield format_statement(settlement, member_id, entries[member_id])
+        return
+    tables = {
+        version: _read_totals(client, version, member_ids) for version in list_range_boundaries(settlement)
+    }
+    for member_id in member_ids:
+        yield format_summary(
+            settlement, member_id, {version: tables[version][member_id] for version in tables}
+        )
+
+
+def _read_entries(
+    client: Client, steps: range, member_ids: Sequence[str]
+) -> Mapping[str, Iterable[StatementEntry]]:
+    if len(member_ids) < MIN_MEMBERS_FOR_STEP_READS:
+        return {
+            member_id: client.iterate_entries(member_id, steps.start, steps.stop) for member_id in member_ids
+        }
+    # A step omits the entries that the token may not read, whereas this request is refused.
+    client.get_balances()
+    buffers = {member_id: bytearray() for member_id in member_ids}
+    for step in steps:
+        for entry in client.get_step(step).entries:
+            if entry.member_id in buffers:
+                row = _BufferedEntry(step, entry.status, entry.reason, entry.profile_version, entry.score)
+                buffers[entry.member_id] += msgspec.json.encode(row) + b"\n"
+    return {member_id: _decode_buffer(buffer) for member_id, buffer in buffers.items()}
+
+
+def _decode_buffer(buffer: bytearray) -> Iterator[_BufferedEntry]:
+    yield from msgspec.json.Decoder(_BufferedEntry).decode_lines(buffer)
+
+
+def _read_totals(client: Client, model_version: int, member_ids: Sequence[str]) -> dict[str, tuple[int, int]]:
+    """Return (credit, penalty) by member_id. A member's token may read only its own balance."""
+    if len(member_ids) == 1:
+        balance = client.get_balance(member_ids[0], model_version)
+        return {member_ids[0]: (balance.credit, balance.penalty)}
+    balances = client.get_balances(model_version).balances
+    return {member_id: (totals.credit, totals.penalty) for member_id, totals in balances.items()}
