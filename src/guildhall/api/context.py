@@ -7,6 +7,7 @@ from guildhall.api.access import get_unrevoked_token
 from guildhall.api.monitor import ClusterMonitor
 from guildhall.api.rate_limits import RateLimiter
 from guildhall.api.reader import LedgerReader
+from guildhall.api.views import ViewThrottle
 from guildhall.config import Topology
 from guildhall.ledger.admission import Precondition
 from guildhall.ledger.client import LedgerClient
@@ -21,6 +22,7 @@ class Services:
         self.ledger = ledger
         self.topology = topology
         self.agent_authority = agent_authority
+        self.views = ViewThrottle(ledger.metadata.read_view)
         self.reader = LedgerReader(ledger.replicas)
         self.monitor = ClusterMonitor(ledger, topology)
         self.rate_limiter = RateLimiter()

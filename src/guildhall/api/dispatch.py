@@ -64,7 +64,7 @@ async def _run_operation(
 ) -> object:
     token = parse_bearer_token(request.headers.get("authorization", ""))
     async with start_deadline(services) as deadline:
-        view = await services.ledger.metadata.read_view()
+        view = await (services.ledger.metadata if operation.kind == "write" else services.views).read_view()
         caller = authenticate_token(view.control, token)
         services.rate_limiter.admit_request(caller, operation.kind, time.monotonic())
         authorize_caller(caller, operation.roles, parameters.get("member_id"))

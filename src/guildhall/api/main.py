@@ -1,6 +1,7 @@
 """The entry point of an API server, which keeps no state of its own."""
 
 import asyncio
+import gc
 
 from guildhall.api.app import create_app
 from guildhall.api.context import Services
@@ -25,4 +26,7 @@ async def serve_api(config: ApiConfig) -> None:
         services = Services(ledger, config.topology, agent_authority)
         tasks.create_task(services.monitor.poll_replicas())
         tasks.create_task(services.monitor.poll_leader(config.name))
-        await serve_https(create_app(services), config.listen_host, config.port, config.tls)
+        app = create_app(services)
+        # A full garbage collection of the objects from start-up would delay every pending request.
+        gc.freeze()
+        await serve_https(app, config.listen_host, config.port, config.tls)

@@ -1,6 +1,7 @@
 """Groups concurrent requests, so that one etcd transaction serves many callers."""
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Generic, TypeVar
 
@@ -23,6 +24,8 @@ class Batcher(Generic[Request, Response]):
         process_batch: Callable[[Sequence[Request]], Awaitable[Sequence[Response | Exception]]],
         max_batch_size: int = MAX_QUEUED_REQUESTS,
     ) -> None:
+        # No batch starts before this time on the event loop's clock.
+        self.next_start_time = -math.inf
         self._process_batch = process_batch
         self._max_batch_size = max_batch_size
         self._queue: dict[asyncio.Future[Response], Request] = {}
@@ -50,6 +53,8 @@ class Batcher(Generic[Request, Response]):
 
     async def _drain_queue(self) -> None:
         while self._queue:
+            if (delay_seconds := self.next_start_time - asyncio.get_running_loop().time()) > 0:
+                await asyncio.sleep(delay_seconds)
             futures = list(self._queue)[: self._max_batch_size]
             try:
                 await self._run_batch(futures)

@@ -1,6 +1,7 @@
 """The ledger role: a step store, the etcd member beside it, and the calendar that ends months."""
 
 import asyncio
+import gc
 
 from guildhall.config import LedgerConfig
 from guildhall.errors import InvalidInputError
@@ -22,6 +23,7 @@ def run_ledger(config: LedgerConfig) -> None:
     configure_process(config.name)
     with lock_data_directory(config.data_directory):
         start_metrics_server(config)
+        gc.freeze()
         run_until_signal(_serve_ledger(config, ports[config.name]))
 
 

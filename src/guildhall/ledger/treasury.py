@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 
 import msgspec
 from msgspec.structs import replace
@@ -71,7 +72,12 @@ class Treasury:
         while True:
             await asyncio.sleep(CALENDAR_INTERVAL_SECONDS)
             try:
-                await self.end_elapsed_months()
+                view = await self._metadata.read_view()
+                # Every replica runs this loop, so only those whose own month has ended poll the clocks.
+                if has_calendar_month_ended(
+                    view.open_month, view.control.manifest.time_zone, [time.time()], 1
+                ):
+                    await self.end_elapsed_months()
             except UnavailableError as error:
                 logger.debug("calendar check failed: %s", error)
 

@@ -1,10 +1,12 @@
 """A TransactionStore on the replicas' etcd members, with hedged requests."""
 
 import asyncio
+import contextlib
 import itertools
 import time
-from collections.abc import Sequence
+from collections.abc import Coroutine, Sequence
 from dataclasses import dataclass
+from typing import Any, TypeVar
 
 import aiohttp
 
@@ -17,10 +19,11 @@ from guildhall.transport.tls import create_tls_context
 # The deadline of a transaction, in units of Topology.failure_timeout_seconds. It covers several elections.
 DEADLINE_FACTOR = 5
 MIN_HEDGE_DELAY_SECONDS = 0.1
-LATENCY_PROBE_INTERVAL_SECONDS = 2.0
+LEADER_PROBE_INTERVAL_SECONDS = 2.0
 # Weight of the newest sample in a member's latency estimate.
 LATENCY_SMOOTHING = 0.3
 
+T = TypeVar("T")
 _Transaction = tuple[Sequence[Condition], Sequence[Operation], Sequence[Operation]]
 _Attempt = asyncio.Task[TransactionResult | GuildhallError]
 
@@ -29,12 +32,18 @@ _Attempt = asyncio.Task[TransactionResult | GuildhallError]
 class _Member:
     gateway: Gateway
     latency_seconds: float = 0.0
+    is_leader: bool = False
     # Set when a request fails or outlasts the hedge delay, and cleared by the next answer.
     is_suspected: bool = False
 
+    async def update_role(self) -> None:
+        with contextlib.suppress(GuildhallError):
+            self.is_leader = await self.gateway.is_leader()
+            self.is_suspected &= not self.is_leader
+
 
 class EtcdClient:
-    """Sends a transaction to the fastest member, then to the others in turn until one answers.
+    """Sends a transaction to the Raft leader, then to the other members in turn until one answers.
 
     etcd drops a proposal that was forwarded to a failed leader and reports that only seconds later, so
     hedging continues during an election. Earlier attempts stay open, so that a slow cluster still answers.
@@ -46,25 +55,25 @@ class EtcdClient:
         self._timeout_seconds = DEADLINE_FACTOR * topology.failure_timeout_seconds
         self._session: aiohttp.ClientSession | None = None
         self._members: list[_Member] = []
-        self._attempts: set[_Attempt] = set()
+        self._tasks: set[asyncio.Task[Any]] = set()
         # The estimate of the member that answered last, and the time of the first hedge since then.
         self._recent_latency_seconds = 0.0
         self._stall_start_time: float | None = None
-        self._next_probe_time = time.monotonic() + LATENCY_PROBE_INTERVAL_SECONDS
+        self._next_probe_time = time.monotonic()
 
     async def run_transaction(
         self, conditions: Sequence[Condition], success: Sequence[Operation], failure: Sequence[Operation] = ()
     ) -> TransactionResult:
         """See TransactionStore.run_transaction."""
         members = self._rank_members()
-        self._probe_latencies(members[1:])
+        self._probe_leader(members)
         rotation = itertools.cycle(members)
         deadline = time.monotonic() + self._timeout_seconds
         pending: set[_Attempt] = set()
         errors: list[GuildhallError] = []
         while time.monotonic() < deadline:
             member = next(rotation)
-            pending.add(self._start_attempt(member, (conditions, success, failure)))
+            pending.add(self._start_task(self._run_attempt(member, (conditions, success, failure))))
             if result := await self._wait_for_result(pending, errors, self._get_hedge_delay()):
                 return result
             member.is_suspected = True
@@ -75,9 +84,9 @@ class EtcdClient:
         )
 
     async def close(self) -> None:
-        for attempt in self._attempts:
-            attempt.cancel()
-        await asyncio.gather(*self._attempts, return_exceptions=True)
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
         if self._session:
             await self._session.close()
 
@@ -89,13 +98,17 @@ class EtcdClient:
                 _Member(Gateway(self._session, get_client_url(replica), self._timeout_seconds))
                 for replica in self._topology.replicas
             ]
-        return sorted(self._members, key=lambda member: (member.is_suspected, member.latency_seconds))
+        return sorted(
+            self._members,
+            key=lambda member: (member.is_suspected, not member.is_leader, member.latency_seconds),
+        )
 
-    def _probe_latencies(self, members: list[_Member]) -> None:
+    def _probe_leader(self, members: list[_Member]) -> None:
+        """A follower forwards every transaction to the leader, which adds two messages and their latency."""
         if time.monotonic() >= self._next_probe_time:
-            self._next_probe_time = time.monotonic() + LATENCY_PROBE_INTERVAL_SECONDS
-            for member in members:
-                self._start_attempt(member, ((), (), ()))
+            self._next_probe_time = time.monotonic() + LEADER_PROBE_INTERVAL_SECONDS
+            for member in members[:1] if members[0].is_leader else members:
+                self._start_task(member.update_role())
 
     def _get_hedge_delay(self) -> float:
         """Each hedge can cost a TLS handshake, so the delay grows under overload and during a long stall."""
@@ -125,11 +138,11 @@ class EtcdClient:
         await asyncio.sleep(hedge_time - time.monotonic())
         return None
 
-    def _start_attempt(self, member: _Member, transaction: _Transaction) -> _Attempt:
-        attempt = asyncio.create_task(self._run_attempt(member, transaction))
-        self._attempts.add(attempt)
-        attempt.add_done_callback(self._attempts.discard)
-        return attempt
+    def _start_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        return task
 
     async def _run_attempt(
         self, member: _Member, transaction: _Transaction

@@ -34,6 +34,7 @@ LOG_BARRIER = Delete("~guard/barrier")
 
 class ResponseHeader(msgspec.Struct):
     cluster_id: int = 0
+    member_id: int = 0
     revision: int = 0
 
 
@@ -56,6 +57,11 @@ class _TransactionResponse(msgspec.Struct):
     header: ResponseHeader
     succeeded: bool = False
     responses: list[_OperationResponse] = []
+
+
+class _StatusResponse(msgspec.Struct):
+    header: ResponseHeader
+    leader: int = 0
 
 
 class _ErrorResponse(msgspec.Struct):
@@ -120,6 +126,11 @@ class Gateway:
         return TransactionResult(
             response.succeeded, response.header.revision, {value.key: value for value in values}
         )
+
+    async def is_leader(self) -> bool:
+        """Return whether the member considers itself the Raft leader, which can be outdated."""
+        status = await self.post_request("maintenance/status", {}, _StatusResponse)
+        return status.leader == status.header.member_id
 
     async def read_local_page(self, start_key: bytes) -> tuple[list[KeyValue], bytes]:
         """Read a page of the member's own values. Raises IntegrityError if one is corrupt.

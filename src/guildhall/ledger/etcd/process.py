@@ -19,7 +19,7 @@ QUOTA_BYTES = 2 << 30
 HISTORY_RETENTION_SECONDS = 10
 RETAINED_OUTPUT_BYTES = 4096
 # With the default of one thread per core, idle Go schedulers take processor time from training.
-MAX_THREAD_COUNT = 4
+MAX_THREAD_COUNT = 1
 
 
 class EtcdExitedError(UnavailableError):

@@ -17,6 +17,7 @@ from guildhall.transport.rpc import RpcClient, serve_rpc
 from guildhall.transport.tls import PeerIdentity, create_tls_context
 
 TICK_SECONDS = 0.05
+SERVING_TICK_SECONDS = 0.2
 SERVING_POLL_INTERVAL_SECONDS = 0.5
 # In units of Topology.failure_timeout_seconds. Commits do not depend on it, so it is generous.
 PEER_TIMEOUT_FACTOR = 2
@@ -42,6 +43,10 @@ class EtcdSupervisor:
         """Why etcd cannot commit until a named replica returns or the operator acts; otherwise None."""
         return self._guard.pause_reason or self._runner.pause_reason
 
+    @property
+    def _tick_seconds(self) -> float:
+        return SERVING_TICK_SECONDS if self._guard.phase is Phase.SERVING else TICK_SECONDS
+
     async def run(self) -> None:
         """Supervise until cancelled, which also ends the etcd process."""
         try:
@@ -55,7 +60,7 @@ class EtcdSupervisor:
                     task = self._guard.task
                     execution = tasks.create_task(self._execute_task(task))
                     while self._guard.task is task:
-                        await asyncio.sleep(TICK_SECONDS)
+                        await asyncio.sleep(self._tick_seconds)
                     execution.cancel()
                     await asyncio.wait([execution])
         finally:
@@ -87,10 +92,10 @@ class EtcdSupervisor:
             request = self._guard.get_request(self._config.name)
             self._guard.handle_response(self._config.name, request, self._guard.handle_request(request))
             previous_reason = self._guard.pause_reason
-            self._guard.advance_time(TICK_SECONDS)
+            self._guard.advance_time(self._tick_seconds)
             if self._guard.pause_reason not in (None, previous_reason):
                 logger.warning("%s", self._guard.pause_reason)
-            await asyncio.sleep(TICK_SECONDS)
+            await asyncio.sleep(self._tick_seconds)
 
     async def _execute_task(self, task: Task) -> None:
         """Pass the results of task to the guard, unless the guard has begun another task meanwhile."""

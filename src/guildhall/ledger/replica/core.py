@@ -75,6 +75,10 @@ class ReplicaCore:
         self._commit_lock = threading.Lock()
         self._verifier = PayloadVerifier()
 
+    @property
+    def is_snapshot_due(self) -> bool:
+        return self._get_open_segment_index() * STEPS_PER_SEGMENT <= self.committed_version
+
     def recover_from_storage(self) -> None:
         """Load the latest snapshot and the records after it, up to the first damaged or unlinked one."""
         if snapshot := self._storage.read_latest_snapshot():
@@ -166,7 +170,8 @@ class ReplicaCore:
 
     def write_due_snapshots(self) -> None:
         """Seal each segment whose last step is committed, and release the states before it."""
-        while (version := self._get_open_segment_index() * STEPS_PER_SEGMENT) <= self.committed_version:
+        while self.is_snapshot_due:
+            version = self._get_open_segment_index() * STEPS_PER_SEGMENT
             index = version - self._states[0].model_version
             self._storage.write_snapshot(self._states[index])
             self.snapshot_version = version
@@ -195,9 +200,12 @@ class ReplicaCore:
                 not states and record.step > self.committed_version and parent.record.epoch < record.epoch
             ):
                 raise UnavailableError(f"the parent of step={record.step} is not stored")
-            parent_weights = weights_by_digest.get(parent.record.weights_sha256) or self._read_weights(parent)
+            if (digest := parent.record.weights_sha256) != self._verifier.weights_sha256:
+                self._verifier.load_weights(
+                    digest, weights_by_digest.get(digest) or self._read_weights(parent)
+                )
             state = advance_state(parent, payload.record)
-            self._verifier.verify_step(parent, parent_weights, state, payload.weights)
+            self._verifier.verify_step(parent, state, payload.weights)
             states.append(state)
         return states
 

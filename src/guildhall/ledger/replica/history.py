@@ -2,7 +2,8 @@
 
 import functools
 
-from guildhall.accounting.records import Head, compute_sha256, decode_record
+from guildhall.accounting.entries import Entries, decode_entries
+from guildhall.accounting.records import Head, StepRecord, compute_sha256, decode_record
 from guildhall.errors import ExpiredError, NotFoundError, UnavailableError
 from guildhall.ledger.metadata import LedgerView
 from guildhall.ledger.replica.core import ReplicaCore
@@ -20,6 +21,8 @@ from guildhall.ledger.store.step_store import StepStore
 
 CACHED_SEGMENT_COUNT = 4
 CACHED_STATE_COUNT = 8
+# Most entry listings, of whichever member, cover the latest steps.
+CACHED_STEP_COUNT = 128
 
 
 class History:
@@ -34,6 +37,7 @@ class History:
         self.repairs = RepairQueue()
         # None until update_retention has supplied the policy and the month ends.
         self.retention: Retention | None = None
+        self.get_step = functools.lru_cache(CACHED_STEP_COUNT)(self._decode_step)
         self._get_segment = functools.lru_cache(CACHED_SEGMENT_COUNT)(self.read_sealed_segment)
         self._get_snapshot = functools.lru_cache(CACHED_STATE_COUNT)(self._read_snapshot)
         self._get_replayed_state = functools.lru_cache(CACHED_STATE_COUNT)(self._replay_state)
@@ -98,6 +102,10 @@ class History:
         if records is None:
             raise self._report_damage(segment_index, "records")
         return records
+
+    def _decode_step(self, model_version: int) -> tuple[StepRecord, Entries]:
+        record = decode_record(self.get_record(model_version))
+        return record, decode_entries(record.entries)
 
     def _read_snapshot(self, segment_index: int) -> LedgerState:
         state = self.store.read_snapshot(segment_index)

@@ -1,10 +1,12 @@
 """The checks that a payload passes before a replica acknowledges it."""
 
+import numpy as np
+
 from guildhall.accounting.entries import decode_entries
 from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.records import StepPayload, StepRecord, compute_sha256
 from guildhall.accounting.verification import verify_entries, verify_fingerprints, verify_successor
-from guildhall.accounting.weights import decode_weights
+from guildhall.accounting.weights import Vector, decode_weights
 from guildhall.errors import IntegrityError
 from guildhall.ledger.store.layout import BlobKind, get_blob_digest, list_blob_kinds
 from guildhall.ledger.store.state import LedgerState
@@ -28,20 +30,26 @@ def list_verified_blobs(record: StepRecord, payload: StepPayload) -> list[tuple[
 
 
 class PayloadVerifier:
-    """Keeps the projections of one cooperative, which are expensive to generate."""
+    """Keeps the projections of one cooperative and the latest decoded weights, which the next step needs."""
 
     def __init__(self) -> None:
+        self.weights_sha256: str | None = None
+        self._vector: Vector = np.empty(0, np.float32)
         self._fingerprinter: Fingerprinter | None = None
 
-    def verify_step(
-        self, parent: LedgerState, parent_weights: bytes, state: LedgerState, weights: bytes
-    ) -> None:
-        """Raise IntegrityError unless the last record of state, with weights, is a valid step from parent."""
+    def load_weights(self, weights_sha256: str, weights: bytes) -> None:
+        self.weights_sha256, self._vector = weights_sha256, decode_weights(weights)
+
+    def verify_step(self, parent: LedgerState, state: LedgerState, weights: bytes) -> None:
+        """Raise IntegrityError unless the last record of state, with weights, is a valid step from parent.
+
+        The weights of parent must be loaded. A successful call replaces them with weights.
+        """
         record = state.record
         entries = decode_entries(record.entries)
         verify_successor(parent.record, parent.head.hash, record)
         verify_entries(record, entries, state.control)
-        parent_vector, vector = decode_weights(parent_weights), decode_weights(weights)
+        parent_vector, vector = self._vector, decode_weights(weights)
         if len(vector) != len(parent_vector):
             raise IntegrityError(
                 f"step={record.step} has parameter_count={len(vector)}; expected {len(parent_vector)}"
@@ -49,3 +57,4 @@ class PayloadVerifier:
         if self._fingerprinter is None:
             self._fingerprinter = Fingerprinter(state.control.manifest.seed, len(parent_vector))
         verify_fingerprints(self._fingerprinter, entries, parent_vector, vector)
+        self.weights_sha256, self._vector = record.weights_sha256, vector

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 import numpy as np
 
 from guildhall.accounting.balances import encode_balances
-from guildhall.accounting.entries import ENTRY_DTYPE, decode_entries, encode_entries
+from guildhall.accounting.entries import ENTRY_DTYPE, encode_entries
 from guildhall.accounting.events import ProfileEdited
 from guildhall.accounting.profiles import Profile
 from guildhall.accounting.records import Head, decode_record
@@ -113,8 +113,7 @@ def _iterate_member_entries(
     """Yield the step, row and worker name of each of the member's entries."""
     version = max(0, start_step) + 1
     while version <= head.model_version:
-        record = decode_record(history.get_record(version))
-        entries = decode_entries(record.entries)
+        record, entries = history.get_step(version)
         rows = entries[entries["member_index"] == member_index]
         for row in rows:
             worker_index = int(row["worker_index"])

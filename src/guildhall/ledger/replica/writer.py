@@ -67,13 +67,16 @@ class Writer:
         await asyncio.to_thread(self._history.store.write_blob, record, kind, data)
 
     async def write_due_snapshots(self) -> None:
-        await self._run_on_thread(self._core.write_due_snapshots)
+        if self._core.is_snapshot_due:
+            await self._run_on_thread(self._core.write_due_snapshots)
 
     async def repair_open_segments(self) -> None:
         await self._run_on_thread(self._core.synchronize_open_segments)
         await self._run_on_thread(self._history.store.repair_open_segments)
 
     async def _has_head(self, head: Head) -> bool:
+        if (state := self._history.get_committed_state()) and state.head == head:
+            return True
         try:
             # On the thread, so that a write in progress, which may supply head, finishes first.
             await self._run_on_thread(self._core.mark_committed, head)

@@ -4,6 +4,7 @@ import contextlib
 import logging
 import os
 import time
+from collections import Counter, deque
 from pathlib import Path
 
 from guildhall.durable_files import PRIVATE_FILE_MODE, create_directory, write_file_atomically
@@ -44,16 +45,22 @@ class FileTree:
     """Any thread may write. Only one thread may call measure_size."""
 
     def __init__(self) -> None:
-        self._directory_sizes: dict[Path, int] = {}
+        self._directory_sizes: Counter[Path] = Counter()
         self._changed_directories: set[Path] = set()
+        # The bytes that each write has added to a directory since measure_size.
+        self._additions: deque[tuple[Path, int]] = deque()
 
     def mark_changed(self, directory: Path) -> None:
         self._changed_directories.add(directory)
 
     def replace_file(self, path: Path, data: bytes) -> None:
         create_directory(path.parent)
+        is_new = not path.exists()
         write_file_atomically(path, data, PRIVATE_FILE_MODE)
-        self.mark_changed(path.parent)
+        if is_new:
+            self._additions.append((path.parent, len(data)))
+        else:
+            self.mark_changed(path.parent)
 
     def append_to_file(self, path: Path, data: bytes, expected_size: int) -> bool:
         """Durably append data. Returns False, without writing, unless path has expected_size bytes."""
@@ -66,7 +73,7 @@ class FileTree:
                 os.fsync(file.fileno())
         except FileNotFoundError:
             return False
-        self.mark_changed(path.parent)
+        self._additions.append((path.parent, len(data)))
         return True
 
     def delete_file(self, path: Path) -> None:
@@ -80,7 +87,13 @@ class FileTree:
                     self.delete_file(path)
 
     def measure_size(self) -> int:
-        """Return the total size in bytes. Lists only the directories that changed since the last call."""
+        """Return the total size in bytes. Lists only the directories that were marked as changed.
+
+        A write that overlaps a listing counts twice until the next listing of its directory.
+        """
+        while self._additions:
+            directory, byte_count = self._additions.popleft()
+            self._directory_sizes[directory] += byte_count
         for _ in range(len(self._changed_directories)):
             directory = self._changed_directories.pop()
             self._directory_sizes[directory] = 0

@@ -1,6 +1,7 @@
 """The clients of a run: open-loop readers and editors, the treasurer and the operator."""
 
 import asyncio
+import gc
 import itertools
 from collections import defaultdict
 from collections.abc import Callable, Coroutine, Iterator
@@ -51,6 +52,8 @@ class TrafficGenerator:
 
     async def generate_load(self, stop: asyncio.Event) -> None:
         """Send reads and edits as Poisson processes until stop is set, then wait for their responses."""
+        # A full garbage collection of this process, which has imported PyTorch, would count as latency.
+        gc.freeze()
         traffic = self._workload.traffic
         bursts_per_second = traffic.edits_per_second / traffic.edit_burst_size
         streams = (traffic.reads_per_second, self._send_read), (bursts_per_second, self._send_edit_burst)
