@@ -11,6 +11,7 @@ from guildhall.data.sources import Dataset, DatasetChangedError, open_dataset
 from guildhall.data.synthetic import create_validation_set
 from guildhall.errors import GuildhallError
 from guildhall.learning.traversal import EncoderPass
+from guildhall.models.compilation.gradients import get_encoder_programs
 from guildhall.models.disclosure import check_disclosure
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
@@ -22,7 +23,7 @@ logger = logging.getLogger(__name__)
 
 
 def preload_agent(config: AgentConfig) -> None:
-    """Build the model and trigger PyTorch's lazy imports, so that agents forked later share that memory."""
+    """Build, compile and run the model, so that agents forked later share that work and memory."""
     model = build_model(config.model)
     encoder_weights = model.initial_weights[: model.encoder_parameter_count]
     forward_pass = EncoderPass(model, encoder_weights, create_validation_set(config.model, 0, 2), seed=0)
@@ -33,6 +34,7 @@ def run_agent(config: AgentConfig, intercept_reply: ReplyInterceptor | None = No
     configure_process(config.name)
     model = build_model(config.model)
     check_disclosure(model, config.allow_token_activations, config.allow_embedding_gradients)
+    get_encoder_programs(model)
     dataset = open_dataset(config.data, config.model, config.data_directory)
     run_until_signal(_serve_agent(config, model, dataset, intercept_reply))
 

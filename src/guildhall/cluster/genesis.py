@@ -47,7 +47,7 @@ def create_genesis(
         *(events.ProfileEdited(member.member_id, 1, member.rules) for member in spec.members if member.rules),
         *tokens,
     ]
-    loss, gradient = LossEvaluator(model, validation).compute_gradient(model.initial_weights)
+    loss, gradient = LossEvaluator(model, validation).compute_gradient_eagerly(model.initial_weights)
     second_moment = create_second_moment(gradient)
     payload = create_genesis_payload(changes, model.initial_weights, second_moment, loss, time.time())
     assets = [encode_batch(batch) for batch in (validation, *probes)]

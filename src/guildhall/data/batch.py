@@ -29,6 +29,10 @@ class Batch:
     def __getitem__(self, rows: slice | Indexes) -> "Batch":
         return Batch(self.tokens[rows], self.lengths[rows], self.tasks[rows], self.labels[rows])
 
+    def create_mask(self) -> NDArray[np.bool_]:
+        """Return an array with the shape of tokens that is False at padding."""
+        return np.arange(self.tokens.shape[1]) < self.lengths[:, None]
+
 
 def encode_batch(batch: Batch) -> bytes:
     columns = {name: np.ascontiguousarray(column, np.int32) for name, column in vars(batch).items()}

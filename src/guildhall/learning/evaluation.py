@@ -1,5 +1,7 @@
 """The loss of the whole model on a validation set or probe, in evaluation mode."""
 
+import functools
+
 import numpy as np
 import torch
 from numpy.typing import NDArray
@@ -10,6 +12,8 @@ from guildhall.accounting.weights import Vector
 from guildhall.data.batch import Batch, count_labels, validate_batch
 from guildhall.errors import InvalidInputError
 from guildhall.models.compilation.forward import bind_forward_program
+from guildhall.models.compilation.gradients import get_gradient_program
+from guildhall.models.compilation.program import BoundProgram
 from guildhall.models.flat import FlatModel
 
 # Bounds memory, and keeps a small model's intermediate tensors in the CPU cache.
@@ -21,7 +25,7 @@ class LossEvaluator:
     """The loss is the mean over the samples of batch, or their sum weighted by sample_weights.
 
     It is always computed from the logits in float64; the method selects the model's precision.
-    The first evaluator of a model compiles it, unless preload_forward_programs has done so.
+    The first loss and the first gradient of a model compile it, unless the process has done so before.
     """
 
     def __init__(self, model: FlatModel, batch: Batch, sample_weights: FloatVector | None = None) -> None:
@@ -40,7 +44,6 @@ class LossEvaluator:
         label_indexes = np.arange(label_counts.max())[:, None]
         self._is_task_label = label_indexes < label_counts[batch.tasks]
         self._task_columns = label_offsets + label_indexes * self._is_task_label
-        self._program = bind_forward_program(model, batch)
         chunk_size = max(1, TOKENS_PER_CHUNK // model.spec.sequence_length)
         self._chunks = [slice(start, start + chunk_size) for start in range(0, len(batch), chunk_size)]
 
@@ -51,25 +54,47 @@ class LossEvaluator:
         """Return the unweighted cross-entropy of each sample."""
         if self._program is None:
             return self._compute_losses(torch.tensor(weights, dtype=torch.float32))
-        rows = np.arange(len(self.batch))
-        logits = self._program.run(weights)[0][rows, self._task_columns].astype(np.float64)
-        with np.errstate(invalid="ignore"):
-            logits -= logits.max(0)
-        totals = (np.exp(logits) * self._is_task_label).sum(0)
-        losses: NDArray[np.float64] = np.log(totals) - logits[self.batch.labels, rows]
-        return losses
+        return self._compute_cross_entropies(self._program.run(weights)[0])
 
     def compute_loss_float64(self, weights: FloatVector) -> float:
         return float(self._sample_weights @ self._compute_losses(torch.tensor(weights, dtype=torch.float64)))
 
     def compute_gradient(self, weights: Vector) -> tuple[float, Vector]:
         """Return the loss and its gradient."""
+        if self._gradient_program is None:
+            return self.compute_gradient_eagerly(weights)
+        logits, gradient = self._gradient_program.run(weights)
+        return float(self._sample_weights @ self._compute_cross_entropies(logits)), gradient
+
+    def compute_gradient_eagerly(self, weights: Vector) -> tuple[float, Vector]:
+        """Like compute_gradient, for a caller that would not recover the time of a compilation."""
         loss, gradient = self._compute_gradient(torch.tensor(weights, dtype=torch.float32))
         return loss, gradient.numpy()
 
     def compute_gradient_float64(self, weights: FloatVector) -> tuple[float, NDArray[np.float64]]:
         loss, gradient = self._compute_gradient(torch.tensor(weights, dtype=torch.float64))
         return loss, gradient.numpy()
+
+    @functools.cached_property
+    def _program(self) -> BoundProgram | None:
+        return bind_forward_program(self.model, self.batch)
+
+    @functools.cached_property
+    def _gradient_program(self) -> BoundProgram | None:
+        program, batch = get_gradient_program(self.model), self.batch
+        if program is None:
+            return None
+        label_masks = self.model.mask_labels(batch.tasks, batch.labels)
+        return program.bind(batch.tokens, batch.create_mask(), *label_masks, self._sample_weights)
+
+    def _compute_cross_entropies(self, all_logits: FloatVector) -> NDArray[np.float64]:
+        rows = np.arange(len(self.batch))
+        logits = all_logits[rows, self._task_columns].astype(np.float64)
+        with np.errstate(invalid="ignore"):
+            logits -= logits.max(0)
+        totals = (np.exp(logits) * self._is_task_label).sum(0)
+        losses: NDArray[np.float64] = np.log(totals) - logits[self.batch.labels, rows]
+        return losses
 
     def _compute_losses(self, weights: Tensor) -> NDArray[np.float64]:
         with torch.no_grad():

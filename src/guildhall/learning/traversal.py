@@ -1,5 +1,7 @@
 """The computations of one visit: the encoder's two passes on the agent, and the trunk on the worker."""
 
+import functools
+
 import numpy as np
 import torch
 from numpy.typing import NDArray
@@ -7,6 +9,13 @@ from numpy.typing import NDArray
 from guildhall.accounting.weights import Vector
 from guildhall.data.batch import Batch, IntArray, validate_targets
 from guildhall.errors import InvalidInputError
+from guildhall.models.compilation.gradients import (
+    backpropagate_gradient,
+    differentiate_trunk,
+    get_encoder_programs,
+    get_trunk_program,
+)
+from guildhall.models.compilation.verification import run_eagerly
 from guildhall.models.flat import FlatModel
 
 # Activations or their gradient, with shape [sample_count, *cut_shape].
@@ -18,18 +27,21 @@ class EncoderPass:
 
     def __init__(self, model: FlatModel, encoder_weights: Vector, batch: Batch, seed: int) -> None:
         _check_shape("encoder_weights", encoder_weights.shape, (model.encoder_parameter_count,))
-        self._weights = torch.tensor(encoder_weights, requires_grad=True)
-        self._output = model.run_encoder(self._weights, batch, dropout_seed=seed)
-        self.activations: CutTensor = self._output.detach().numpy().copy()
+        self._weights, self._programs = encoder_weights.copy(), get_encoder_programs(model)
+        if self._programs:
+            self._inputs = batch.tokens, batch.create_mask()
+            self.activations: CutTensor = self._programs[0].bind(*self._inputs).run(self._weights)[0]
+        else:
+            self._parameters = torch.from_numpy(self._weights).requires_grad_()
+            self._output = model.run_encoder(self._parameters, batch, dropout_seed=seed)
+            self.activations = self._output.detach().numpy().copy()
 
     def run_backward(self, cut_gradient: CutTensor) -> Vector:
         """Return the encoder gradient, summed over samples. Call this at most once."""
         _check_shape("cut_gradient", cut_gradient.shape, self.activations.shape)
-        if not self._output.requires_grad:
-            return np.zeros(len(self._weights), np.float32)
-        # Passing cut_gradient as grad_outputs gives the same bits, but makes PyTorch import SymPy.
-        product = (self._output * torch.tensor(cut_gradient)).sum()
-        return torch.autograd.grad(product, self._weights)[0].numpy()
+        if self._programs:
+            return self._programs[1].bind(*self._inputs, cut_gradient).run(self._weights)[0]
+        return backpropagate_gradient(self._output, torch.tensor(cut_gradient), [self._parameters])[0].numpy()
 
 
 def run_trunk(
@@ -44,15 +56,16 @@ def run_trunk(
     _check_shape("activations", activations.shape, (len(tasks), *model.cut_shape))
     _check_shape("labels", labels.shape, tasks.shape)
     validate_targets(model.spec, tasks, labels)
-    cut, parameters = torch.tensor(activations, requires_grad=True), torch.tensor(weights, requires_grad=True)
-    # Autograd forbids in-place operations on a leaf tensor, and a trunk may start with one.
-    logits = model.run_trunk(parameters, cut.clone(), tasks, dropout_seed=seed + 1)
-    loss = model.sum_losses(logits, tasks, labels)
-    gradients = torch.autograd.grad(loss, (cut, parameters), materialize_grads=True)
-    cut_gradient, gradient = (tensor.detach().contiguous().numpy() for tensor in gradients)
+    samples = activations, *model.mask_labels(tasks, labels)
+    if program := get_trunk_program(model):
+        cut_gradient, gradient = program.bind(*samples).run(weights)
+    else:
+        cut_gradient, gradient = run_eagerly(
+            functools.partial(differentiate_trunk, model, seed + 1), weights, samples
+        )
     if not (np.isfinite(activations).all() and np.isfinite(cut_gradient).all()):
         raise InvalidInputError("activations are not finite, or overflow in the trunk")
-    return cut_gradient, gradient
+    return np.ascontiguousarray(cut_gradient), gradient
 
 
 def run_visit(model: FlatModel, weights: Vector, batch: Batch, seed: int = 0) -> Vector:

@@ -1,12 +1,16 @@
 """A SplitModel evaluated as a function of one flat vector of trainable parameters."""
 
+import bisect
 import copy
 import functools
+import itertools
 import math
 import threading
+from collections.abc import Sequence
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.nn import functional
 
@@ -34,12 +38,13 @@ class FlatModel:
         self.spec = spec
         parameters = list_trainable_parameters(module)
         self.parameter_shapes = {name: tuple(parameter.shape) for name, parameter in parameters.items()}
+        self._parameter_ends = list(itertools.accumulate(p.numel() for p in parameters.values()))
         self.initial_weights: Vector = torch.cat([p.detach().flatten() for p in parameters.values()]).numpy()
         self.initial_weights.flags.writeable = False
         self.parameter_count = len(self.initial_weights)
-        self._float32_parts = _create_parts(module)
+        self.encoder, self.trunk = _create_parts(module)
         # "encoder." sorts before "trunk.", so the encoder's parameters are a prefix of the flat vector.
-        self.encoder_parameter_count = self._float32_parts[0].prefix_length
+        self.encoder_parameter_count = self.encoder.prefix_length
         self.digest = compute_model_digest(module, spec)
 
         label_counts = count_labels(spec)
@@ -49,28 +54,41 @@ class FlatModel:
         self.cut_shape = tuple(activations.shape[1:])
         self.reference_output = _compute_reference_output(self)
 
+    def split_weights(self, weights: Tensor) -> list[Tensor]:
+        """Return a view of each parameter in weights, which is the flat vector or its encoder prefix."""
+        shapes = list(self.parameter_shapes.values())[: bisect.bisect(self._parameter_ends, len(weights))]
+        slices = torch.split(weights, [math.prod(shape) for shape in shapes])
+        return [values.view(shape) for values, shape in zip(slices, shapes, strict=True)]
+
+    def compute_logits(self, parameters: Sequence[Tensor], tokens: Tensor, mask: Tensor | None) -> Tensor:
+        """Return the float32 output of the whole module in evaluation mode."""
+        activations = self.encoder.run_forward(parameters, (tokens, mask), None)
+        return self.trunk.run_forward(parameters, (activations,), None)
+
     def run_encoder(self, weights: Tensor, batch: Batch, dropout_seed: int | None = None) -> Tensor:
         """Return the activations. weights is the flat vector or its encoder prefix."""
-        return self._get_parts(weights.dtype)[0].run_forward(weights, create_inputs(batch), dropout_seed)
+        encoder, _ = self._get_parts(weights.dtype)
+        return encoder.run_forward(self.split_weights(weights), create_inputs(batch), dropout_seed)
 
     def run_trunk(
         self, weights: Tensor, activations: Tensor, tasks: IntArray, dropout_seed: int | None = None
     ) -> Tensor:
         """Return float64 logits, [sample_count, total_label_count], -inf outside each sample's task."""
-        logits = self._get_parts(weights.dtype)[1].run_forward(weights, (activations,), dropout_seed)
+        _, trunk = self._get_parts(weights.dtype)
+        logits = trunk.run_forward(self.split_weights(weights), (activations,), dropout_seed)
         return logits.double().masked_fill(torch.from_numpy(self._is_other_task[tasks]), -torch.inf)
 
-    def sum_losses(self, logits: Tensor, tasks: IntArray, labels: IntArray) -> Tensor:
-        """Return the cross-entropy of the output of run_trunk, summed over samples."""
-        targets = torch.from_numpy(self._label_offsets[tasks] + labels)
-        return functional.cross_entropy(logits, targets, reduction="sum")
+    def mask_labels(self, tasks: IntArray, labels: IntArray) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+        """Return, for each logit, whether it is the label and whether it is of another task."""
+        targets = self._label_offsets[tasks] + labels
+        return np.arange(self._is_other_task.shape[1]) == targets[:, None], self._is_other_task[tasks]
 
     def select_task_logits(self, logits: Tensor, task_index: int) -> Tensor:
         """Return the columns of the output of run_trunk that belong to one task."""
         return logits[:, torch.from_numpy(~self._is_other_task[task_index])]
 
     def _get_parts(self, dtype: torch.dtype) -> tuple["_Part", "_Part"]:
-        return self._float64_parts if dtype == torch.float64 else self._float32_parts
+        return self._float64_parts if dtype == torch.float64 else (self.encoder, self.trunk)
 
     @functools.cached_property
     def _float64_parts(self) -> tuple["_Part", "_Part"]:
@@ -93,28 +111,26 @@ class _Part:
             for name, parameter in layer.named_parameters(prefix, recurse=False, remove_duplicate=False)
             if parameter.requires_grad
         }
-        self._shapes = [p.shape for p in layout[: max(self._indexes.values(), default=-1) + 1]]
-        self._sizes = [shape.numel() for shape in self._shapes]
-        self.prefix_length = sum(self._sizes)
+        self.prefix_length = sum(p.numel() for p in layout[: max(self._indexes.values(), default=-1) + 1])
 
     def run_forward(
-        self, weights: Tensor, inputs: tuple[Tensor | None, ...], dropout_seed: int | None
+        self, parameters: Sequence[Tensor], inputs: tuple[Tensor | None, ...], dropout_seed: int | None
     ) -> Tensor:
-        slices = torch.split(weights[: self.prefix_length], self._sizes)
-        parameters = {name: slices[index].view(self._shapes[index]) for name, index in self._indexes.items()}
+        """parameters is the result of FlatModel.split_weights."""
+        attributes = {name: parameters[index] for name, index in self._indexes.items()}
         with _FORWARD_LOCK:
             # The two parts may share a layer, so they always have the same mode.
             if self._root.training != (dropout_seed is not None):
                 self._root.train(dropout_seed is not None)
             if dropout_seed is not None:
                 torch.default_generator.manual_seed(dropout_seed)
-            output: Tensor = torch.func.functional_call(self._module, parameters, inputs, tie_weights=False)
+            output: Tensor = torch.func.functional_call(self._module, attributes, inputs, tie_weights=False)
         return output
 
 
 def create_inputs(batch: Batch) -> tuple[Tensor, Tensor | None]:
     """Return the encoder's arguments: tokens and mask."""
-    mask = np.arange(batch.tokens.shape[1]) < batch.lengths[:, None]
+    mask = batch.create_mask()
     return torch.from_numpy(batch.tokens.astype(np.int64)), None if mask.all() else torch.from_numpy(mask)
 
 

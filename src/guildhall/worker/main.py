@@ -4,6 +4,7 @@ from guildhall.config import WorkerConfig
 from guildhall.ledger.replica_client import ReplicaClient
 from guildhall.metrics import start_metrics_server
 from guildhall.models.compilation.forward import preload_forward_programs
+from guildhall.models.compilation.gradients import get_gradient_program, get_trunk_program
 from guildhall.models.factory import build_model
 from guildhall.runtime import configure_process, run_until_signal
 from guildhall.worker.assets import create_asset_loader
@@ -14,6 +15,8 @@ def run_worker(config: WorkerConfig) -> None:
     configure_process(config.name)
     model = build_model(config.model)
     preload_forward_programs(model)
+    get_gradient_program(model)
+    get_trunk_program(model)
     start_metrics_server(config)
 
     async def serve_worker() -> None:

@@ -12,7 +12,8 @@ from torch import nn
 from guildhall.data.synthetic import create_validation_set
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.models.compilation import native
-from guildhall.models.compilation.forward import get_forward_program, perturb_weights
+from guildhall.models.compilation.forward import get_forward_program
+from guildhall.models.compilation.verification import perturb_weights
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
 from guildhall.models.split import SplitModel, pool_tokens

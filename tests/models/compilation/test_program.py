@@ -98,9 +98,12 @@ def run_compiled(function, samples=SAMPLES, lane_count=None):
 
 
 @pytest.mark.parametrize("name", FUNCTIONS)
-def test_compiled_function_matches_eager_execution(name):
+@pytest.mark.parametrize("lane_count", [None, 1])
+def test_compiled_function_matches_eager_execution(name, lane_count):
     expected = FUNCTIONS[name](WEIGHTS, SAMPLES).numpy()
-    np.testing.assert_allclose(run_compiled(FUNCTIONS[name]), expected, rtol=1e-5, atol=1e-5, strict=True)
+    np.testing.assert_allclose(
+        run_compiled(FUNCTIONS[name], lane_count=lane_count), expected, rtol=1e-5, atol=1e-5, strict=True
+    )
 
 
 @pytest.mark.parametrize("lane_count", [4, 8])
@@ -127,7 +130,8 @@ def test_transcendental_function_is_accurate_over_its_domain(function, absolute_
 
 
 @pytest.mark.parametrize(("cpu", "features"), [("haswell", "+avx,+avx2,+fma"), ("x86-64", "+sse2")])
-def test_code_for_an_older_cpu_matches_eager_execution(cpu, features):
+@pytest.mark.parametrize("lane_count", [None, 1])
+def test_code_for_an_older_cpu_matches_eager_execution(cpu, features, lane_count):
     if not set(features.split(",")) <= set(Target().features.split(",")):
         pytest.skip(f"this CPU lacks {features}")
 
@@ -135,8 +139,8 @@ def test_code_for_an_older_cpu_matches_eager_execution(cpu, features):
         return [functional.gelu(compute_attention(w, functional.embedding(tokens, w)))]
 
     tokens = SAMPLES.argmax(2)
-    graph = capture_graph(encode_tokens, WEIGHTS, [tokens[:1]], ())
-    [actual] = Program(graph, Target(cpu=cpu, features=features)).bind(tokens.numpy()).run(WEIGHTS.numpy())
+    graph = capture_graph(encode_tokens, WEIGHTS, [tokens[:1]])
+    [actual] = Program(graph, Target(lane_count, cpu, features)).bind(tokens.numpy()).run(WEIGHTS.numpy())
     np.testing.assert_allclose(actual, encode_tokens(WEIGHTS, tokens)[0], atol=2e-6)
 
 
@@ -147,10 +151,11 @@ def test_nan_propagates_within_its_sample_only():
     assert np.flatnonzero(np.isnan(result)).tolist() == [3]
 
 
-def test_summed_output_excludes_unused_lanes():
-    program = compile_function(lambda w, x: [x[0].T @ x[0] + w], WEIGHTS, [SAMPLES[:1]], summed_outputs={0})
+@pytest.mark.parametrize("lane_count", [None, 1])
+def test_summed_output_counts_each_sample_once(lane_count):
+    program = compile_function(lambda w, x: [[x[0].T @ x[0] + w]], WEIGHTS, [SAMPLES[:1]], lane_count)
     [total] = program.bind(SAMPLES.numpy()).run(WEIGHTS.numpy())
-    np.testing.assert_allclose(total, (SAMPLES.mT @ SAMPLES + WEIGHTS).sum(0), atol=1e-4)
+    np.testing.assert_allclose(total, (SAMPLES.mT @ SAMPLES + WEIGHTS).sum(0).flatten(), atol=1e-4)
 
 
 def apply_long_chain(w, x):

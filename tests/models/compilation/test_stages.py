@@ -11,7 +11,7 @@ TOKEN_COUNT = 8
 
 
 def capture_stages(function, *samples):
-    return split_stages(capture_graph(lambda *inputs: [function(*inputs)], torch.ones(6, 4), samples, ()))
+    return split_stages(capture_graph(lambda *inputs: [function(*inputs)], torch.ones(6, 4), samples))
 
 
 def test_elementwise_operators_are_fused_into_the_product():

@@ -4,7 +4,7 @@ This uses the dispatcher hook on which make_fx is built. make_fx itself imports 
 longer than a whole compilation.
 """
 
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -15,12 +15,16 @@ from torch.overrides import TorchFunctionMode
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
+from guildhall.models.compilation.backward import BACKWARD_DECOMPOSITIONS
 from guildhall.models.compilation.decompositions import DECOMPOSITIONS
 from guildhall.models.compilation.elementwise import ELEMENTWISE_OPERATORS
 from guildhall.models.compilation.ir import Buffer, Kernel, Source, UnsupportedModelError
 from guildhall.models.compilation.lowering import LOWERINGS, KernelRecorder
 
-TensorFunction = Callable[..., Sequence[Tensor]]
+# A tensor has one row per sample. A sequence of tensors is flattened, concatenated and summed over samples.
+Outputs = Sequence[Tensor | Sequence[Tensor]]
+TensorFunction = Callable[..., Outputs]
+_DECOMPOSITIONS = DECOMPOSITIONS | BACKWARD_DECOMPOSITIONS
 _COMPOSITE_KEY = torch.DispatchKey.CompositeImplicitAutograd
 # Operators that read no element of their arguments, in addition to those that PyTorch marks as views.
 _METADATA_OPERATORS = {"_unsafe_view", "unsafe_split"} | {
@@ -39,9 +43,7 @@ class Graph:
     output_shapes: dict[Buffer, tuple[int, ...]]
 
 
-def capture_graph(
-    function: TensorFunction, weights: Tensor, samples: Sequence[Tensor], summed_outputs: Collection[int]
-) -> Graph:
+def capture_graph(function: TensorFunction, weights: Tensor, samples: Sequence[Tensor]) -> Graph:
     """Run function(weights, *samples) once. Operators that depend on neither argument become constants."""
     recorder = KernelRecorder()
     weights, *samples = (_copy_contiguous(tensor) for tensor in (weights, *samples))
@@ -54,13 +56,17 @@ def capture_graph(
     except Exception as error:
         # function is the user's code, and an unknown overload of a known operator raises TypeError.
         raise UnsupportedModelError(f"capture failed: {error}") from error
+    output_shapes: dict[Buffer, tuple[int, ...]] = {}
     for index, output in enumerate(outputs):
-        if index not in summed_outputs and output.shape[:1] != (1,):
+        if not isinstance(output, Tensor):
+            buffer = recorder.record_output(output, Source.WEIGHTS)
+            output_shapes[buffer] = (buffer.size,)
+        elif output.shape[:1] == (1,):
+            output_shapes[recorder.record_output([output], Source.WEIGHTS | Source.SAMPLES)] = tuple(
+                output.shape
+            )
+        else:
             raise UnsupportedModelError(f"output {index} has shape={tuple(output.shape)} for one sample")
-    output_shapes = {
-        recorder.record_output(output, index in summed_outputs): tuple(output.shape)
-        for index, output in enumerate(outputs)
-    }
     return Graph(recorder.kernels, weight_buffer, sample_buffers, output_shapes)
 
 
@@ -90,7 +96,7 @@ class _RecordingMode(TorchDispatchMode):  # type: ignore[no-untyped-call]
 
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         name, kwargs = func.overloadpacket.__name__, kwargs or {}
-        if torch.Tag.nondeterministic_seeded in func.tags and name not in DECOMPOSITIONS:
+        if torch.Tag.nondeterministic_seeded in func.tags and name not in _DECOMPOSITIONS:
             raise UnsupportedModelError(f"operator={func} is random")
         if self._is_constant(func, tree_leaves((args, kwargs))):
             return func(*args, **kwargs)
@@ -103,7 +109,7 @@ class _RecordingMode(TorchDispatchMode):  # type: ignore[no-untyped-call]
             return self._record_mutation(name, args, kwargs)
         if name in ELEMENTWISE_OPERATORS or name in LOWERINGS:
             return self._record_primitive(name, func(*args, **kwargs), args, kwargs)
-        decomposition = DECOMPOSITIONS.get(name) or decomposition_table.get(func)
+        decomposition = _DECOMPOSITIONS.get(name) or decomposition_table.get(func)
         if decomposition is None:
             raise UnsupportedModelError(f"operator={func} is not supported")
         with self:

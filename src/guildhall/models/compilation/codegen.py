@@ -46,12 +46,25 @@ _BROADCAST = [
     "load <1 x float>, ptr {0}, align 4",
     "shufflevector <1 x float> {last}, <1 x float> poison, {integers} zeroinitializer",
 ]
-_GATHER = [
+_ROW_ADDRESSES = [
     "fptosi {floats} {1} to {integers}",
     "mul {integers} {last}, splat (i32 {2})",
     "getelementptr float, ptr {0}, {integers} {last}",
-    "call {floats} @llvm.masked.gather({pointers} align 4 {last}, {flags} splat (i1 true), {floats} poison)",
 ]
+_ROW_ADDRESS = [
+    "extractelement {floats} {1}, i32 0",
+    "fptosi float {last} to i64",
+    "getelementptr [{2} x float], ptr {0}, i64 {last}",
+]
+_GATHER = [
+    "call {floats} @llvm.masked.gather({pointers} align 4 {0}, {flags} splat (i1 true), {floats} poison)"
+]
+_SCATTER = "call void @llvm.masked.scatter({floats} {0}, {pointers} align 4 {1}, {flags} splat (i1 true))"
+_HORIZONTAL = {
+    "add": "call reassoc float @llvm.vector.reduce.fadd(float -0.0, {floats} {0})",
+    "maximum": "call nsz float @llvm.vector.reduce.fmaximum({floats} {0})",
+}
+_SPLAT = ["insertelement <1 x float> poison, float {last}, i32 0", _BROADCAST[1]]
 # Adds the lanes of {1} that hold a sample to the float {0}.
 _SUM_LANES = [
     "select {flags} %is_sample, {floats} {1}, {floats} zeroinitializer",
@@ -66,9 +79,12 @@ def list_arguments(kernel: Kernel) -> list[Buffer]:
     return list(dict.fromkeys(access.buffer for access in (kernel.output, *kernel.loads)))
 
 
-def generate_kernel(kernel: Kernel, lane_count: int, register_count: int) -> str:
-    """Return a function's parameters and body. It takes a lane mask, then the buffers of list_arguments."""
-    return _KernelWriter(kernel, lane_count, register_count).write_function()
+def generate_kernel(kernel: Kernel, lane_count: int, register_count: int, is_summed: bool) -> str:
+    """Return a function's parameters and body. It takes a lane mask, then the buffers of list_arguments.
+
+    If is_summed, the function adds the value of each sample to the output.
+    """
+    return _KernelWriter(kernel, lane_count, register_count, is_summed).write_function()
 
 
 def _format_constant(value: float) -> str:
@@ -77,17 +93,19 @@ def _format_constant(value: float) -> str:
 
 
 class _KernelWriter:
-    def __init__(self, kernel: Kernel, lane_count: int, register_count: int) -> None:
+    def __init__(self, kernel: Kernel, lane_count: int, register_count: int, is_summed: bool) -> None:
         self._kernel = kernel
-        self._lane_count = lane_count
+        self._is_summed = is_summed
+        self._block_size = lane_count
+        self._lane_count = kernel.vector_axis.size if kernel.vector_axis else lane_count
         self._tile = choose_tile(kernel, register_count)
         elements = {"floats": "float", "integers": "i32", "flags": "i1", "pointers": "ptr"}
-        self._types = {name: f"<{lane_count} x {element}>" for name, element in elements.items()}
+        self._types = {name: f"<{self._lane_count} x {element}>" for name, element in elements.items()}
         self._names = (f"%v{index}" for index in itertools.count())
         self._pointers = {buffer: next(self._names) for buffer in list_arguments(kernel)}
         self._lines = ["entry:"]
         self._block = "%entry"
-        self._counters: dict[Axis, str] = {}
+        self._counters: dict[Axis, str] = {kernel.vector_axis: "0"} if kernel.vector_axis else {}
         # The values and addresses that dominate the current instruction.
         self._values: dict[tuple[Expression, Point], str] = {}
         self._addresses: dict[Access, str] = {}
@@ -102,7 +120,7 @@ class _KernelWriter:
                 self._write_store(output, point, self._get_value(value, point))
         parameters = "".join(f", ptr noalias {pointer}" for pointer in self._pointers.values())
         body = "\n".join(self._lines)
-        return f"({self._types['flags']} %is_sample{parameters}) nounwind {{\n{body}\nret void\n}}"
+        return f"(<{self._block_size} x i1> %is_sample{parameters}) nounwind {{\n{body}\nret void\n}}"
 
     def _write_instructions(self, templates: Sequence[str], *operands: object) -> str:
         last = ""
@@ -161,6 +179,9 @@ class _KernelWriter:
                 case Operation(operator, operands):
                     values = [self._get_value(operand, point) for operand in operands]
                     self._values[key] = self._write_instructions(INSTRUCTIONS[operator], *values)
+                case Reduction(operator, axis, body) if axis is self._kernel.vector_axis:
+                    vector = self._get_value(body, point)
+                    self._values[key] = self._write_instructions([_HORIZONTAL[operator], *_SPLAT], vector)
                 case Reduction():
                     self._write_reduction(node)
         return self._values[key]
@@ -179,7 +200,8 @@ class _KernelWriter:
         self._values.update(totals.items())
 
     def _write_address(self, access: Access, point: Point) -> str:
-        element = self._types["floats"] if access.buffer.is_per_sample else "float"
+        is_interleaved = access.buffer.is_per_sample and not self._kernel.vector_axis
+        element = self._types["floats"] if is_interleaved else "float"
         if access not in self._addresses:
             address = self._pointers[access.buffer]
             for axis, stride in access.strides:
@@ -190,17 +212,36 @@ class _KernelWriter:
         templates = ["getelementptr {0}, ptr {1}, i64 {2}"]
         return self._write_instructions(templates, element, self._addresses[access], offset)
 
+    def _write_lane_addresses(self, access: Access, address: str) -> str | None:
+        """Return the address of each lane's element, or None if the elements are equal or contiguous."""
+        stride = next((stride for axis, stride in access.strides if axis is self._kernel.vector_axis), 1)
+        if stride == 1:
+            return None
+        offsets = ", ".join(f"i32 {lane * stride}" for lane in range(self._lane_count))
+        return self._write_instructions(["getelementptr float, ptr {0}, {integers} <{1}>"], address, offsets)
+
     def _write_load(self, load: Access, point: Point) -> str:
         address = self._write_address(load, point)
         if load.row is not None:
-            return self._write_instructions(
-                _GATHER, address, self._get_value(load.row, point), load.row_stride
-            )
-        return self._write_instructions(_LOAD_VECTOR if load.buffer.is_per_sample else _BROADCAST, address)
+            operands = address, self._get_value(load.row, point), load.row_stride
+            if self._kernel.vector_axis in (None, *load.row.axes):
+                return self._write_instructions(_GATHER, self._write_instructions(_ROW_ADDRESSES, *operands))
+            address = self._write_instructions(_ROW_ADDRESS, *operands)
+        if addresses := self._write_lane_addresses(load, address):
+            return self._write_instructions(_GATHER, addresses)
+        return self._write_instructions(_LOAD_VECTOR if self._kernel.is_vector(load) else _BROADCAST, address)
 
     def _write_store(self, output: Access, point: Point, value: str) -> None:
-        address, type_name = self._write_address(output, point), self._types["floats"]
-        if self._lane_count > 1 and not output.buffer.is_per_sample:
+        address, template = self._write_address(output, point), "store float {0}, ptr {1}"
+        if self._is_summed and self._kernel.vector_axis:
+            value = self._write_instructions(INSTRUCTIONS["add"], self._write_load(output, point), value)
+        if addresses := self._write_lane_addresses(output, address):
+            address, template = addresses, _SCATTER
+        elif self._kernel.is_vector(output):
+            template = "store {floats} {0}, ptr {1}, align 4"
+        elif self._is_summed and not self._kernel.vector_axis:
             total = self._write_instructions(["load float, ptr {0}"], address)
-            type_name, value = "float", self._write_instructions(_SUM_LANES, total, value)
-        self._lines.append(f"store {type_name} {value}, ptr {address}, align 4")
+            value = self._write_instructions(_SUM_LANES, total, value)
+        else:
+            value = self._write_instructions(["extractelement {floats} {0}, i32 0"], value)
+        self._lines.append(template.format(value, address, **self._types))

@@ -73,7 +73,7 @@ def _pad_constant(x: Tensor, padding: Sequence[int], value: float = 0) -> Tensor
     return x
 
 
-def _view_windows(x: Tensor, size: int, stride: int, padding: int, dilation: int, fill: float) -> Tensor:
+def view_windows(x: Tensor, size: int, stride: int, padding: int, dilation: int, fill: float) -> Tensor:
     return _pad_constant(x, [padding] * 2, fill).unfold(-1, (size - 1) * dilation + 1, stride)[
         ..., ::dilation
     ]
@@ -92,7 +92,7 @@ def _convolve_sequence(
 ) -> Tensor:
     if transposed or x.ndim != 3:
         raise NotImplementedError(f"convolution with transposed={transposed} and shape={tuple(x.shape)}")
-    windows = _view_windows(x, weight.shape[2], stride[0], padding[0], dilation[0], 0)
+    windows = view_windows(x, weight.shape[2], stride[0], padding[0], dilation[0], 0)
     taps = zip(torch.unflatten(weight, 0, (groups, -1)).unbind(-1), windows.unbind(-1), strict=True)
     products = [matrix @ torch.unflatten(inputs, 1, (groups, -1)) for matrix, inputs in taps]
     output = sum(products[1:], products[0]).flatten(1, 2)
@@ -132,7 +132,7 @@ def _pool_maximum(
     """PyTorch implements the pooling of a sequence as that of an image of height 1."""
     if x.shape[-2] != 1:
         raise NotImplementedError(f"pooling with shape={tuple(x.shape)}")
-    windows = _view_windows(x, size[1], stride[1], padding[1], dilation[1], -math.inf)
+    windows = view_windows(x, size[1], stride[1], padding[1], dilation[1], -math.inf)
     maximum, index = _find_maximum(windows, -1)
     starts = torch.arange(windows.shape[-2]) * stride[1] - padding[1]
     return maximum, starts.add(index, alpha=dilation[1])
@@ -189,6 +189,7 @@ DECOMPOSITIONS: dict[str, Callable[..., Any]] = {
     "any": lambda x, dim=None, keepdim=False: (x != 0).sum(dim, keepdim) > 0,
     "all": lambda x, dim=None, keepdim=False: (x == 0).sum(dim, keepdim) == 0,
     "mkldnn_rnn_layer": _run_lstm_layer,
+    "stack": lambda parts, dim=0: torch.cat([part.unsqueeze(dim) for part in parts], dim),
     "addmm": _add_product,
     "baddbmm": _add_product,
     "glu": lambda x, dim=-1: x.chunk(2, dim)[0] * x.chunk(2, dim)[1].sigmoid(),

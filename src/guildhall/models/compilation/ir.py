@@ -135,6 +135,11 @@ class Kernel:
 
     output: Access
     value: Expression
+    # The axis along the SIMD lanes. If it is None, each lane holds one sample.
+    vector_axis: Axis | None = None
+
+    def is_vector(self, access: Access) -> bool:
+        return self.vector_axis in access.axes if self.vector_axis else access.buffer.is_per_sample
 
     @cached_property
     def loads(self) -> list[Access]:
@@ -157,6 +162,10 @@ def iterate_nodes(root: Expression) -> Iterator[Expression]:
 
 def list_loads(root: Expression) -> list[Access]:
     return [node for node in iterate_nodes(root) if isinstance(node, Access)]
+
+
+def list_reductions(root: Expression) -> list[Reduction]:
+    return [node for node in iterate_nodes(root) if isinstance(node, Reduction)]
 
 
 def find_sources(*roots: Expression) -> Source:

@@ -39,11 +39,17 @@ class KernelRecorder:
         buffer = self._buffers[tensor.untyped_storage()] = Buffer(len(_view_storage(tensor)), sources)
         return buffer
 
-    def record_output(self, tensor: Tensor, is_summed: bool) -> Buffer:
-        """Return a new buffer that holds tensor in row-major order."""
-        output, axes = torch.empty(tensor.shape), _create_axes(tensor)
-        buffer = self.create_buffer(output, Source.WEIGHTS if is_summed else Source.WEIGHTS | Source.SAMPLES)
-        self.kernels.append(Kernel(self._access_tensor(output, axes), self._access_tensor(tensor, axes)))
+    def record_output(self, parts: Sequence[Tensor], sources: Source) -> Buffer:
+        """Return a new buffer that holds each of parts in row-major order."""
+        sizes = [part.numel() for part in parts]
+        output = torch.empty(sum(sizes))
+        buffer = self.create_buffer(output, sources)
+        for target, part in zip(torch.split(output, sizes), parts, strict=True):
+            # A sum over samples starts at zero, so the gradient of an unused parameter needs no kernel.
+            if buffer.is_per_sample or self.get_buffer(part) or part.any():
+                axes = _create_axes(part)
+                store = self._access_tensor(target.view(part.shape), axes)
+                self.kernels.append(Kernel(store, self._access_tensor(part, axes)))
         return buffer
 
     def record_mutation(self, target: Tensor, source: Tensor) -> None:

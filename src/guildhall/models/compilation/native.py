@@ -25,8 +25,8 @@ class Target:
         self.cpu = cpu or llvm.get_host_cpu_name()
         self.features = features if cpu else llvm.get_host_cpu_features().flatten()
         flags = self.features.split(",")
-        native_lane_count = 16 if "+avx512f" in flags else 8 if "+avx" in flags else 4
-        self.lane_count = min(lane_count or native_lane_count, native_lane_count)
+        self.vector_size = 16 if "+avx512f" in flags else 8 if "+avx" in flags else 4
+        self.lane_count = min(lane_count or self.vector_size, self.vector_size)
         self.register_count = 32 if "+avx512f" in flags or "+neon" in flags else 16
 
 
@@ -85,7 +85,8 @@ def _generate_module(kernels: Sequence[Kernel], external: list[Buffer], target: 
     calls = (setup, scalar_kernels, 1, "poison"), (loop, block_kernels, lane_count, "%is_sample")
     for lines, group, width, mask in calls:
         for kernel in group:
-            code = generate_kernel(kernel, width, target.register_count)
+            is_summed = group is block_kernels and not kernel.output.buffer.is_per_sample
+            code = generate_kernel(kernel, width, target.register_count, is_summed)
             name = functions.setdefault(code, f"@kernel{len(functions)}")
             arguments = "".join(f", ptr {pointers[buffer]}" for buffer in list_arguments(kernel))
             lines.append(f"call void {name}(<{width} x i1> {mask}{arguments})")

@@ -1,6 +1,6 @@
 """The compiler's interface: a function of one sample, compiled once and run on any number of samples."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -18,22 +18,21 @@ def compile_function(
     function: TensorFunction,
     weights: Tensor,
     samples: Sequence[Tensor],
-    summed_outputs: Collection[int] = (),
     lane_count: int | None = None,
 ) -> "Program":
     """Compile function(weights, *samples), or raise UnsupportedModelError.
 
-    Each of samples is an example with a first dimension of 1, as is each output of function, except those
-    whose index is in summed_outputs: these have any shape and are summed over the samples.
+    Each of samples is an example with a first dimension of 1. The program runs lane_count samples at a
+    time, by default one per SIMD lane. With lane_count=1, it vectorizes within the sample instead.
     """
-    return Program(capture_graph(function, weights, samples, summed_outputs), Target(lane_count))
+    return Program(capture_graph(function, weights, samples), Target(lane_count))
 
 
 class Program:
     """Thread-safe, and usable in forked processes."""
 
     def __init__(self, graph: Graph, target: Target) -> None:
-        stages = split_stages(graph)
+        stages = split_stages(graph, target.vector_size if target.lane_count == 1 else None)
         self.lane_count = target.lane_count
         self.weights, self.samples, self.output_shapes = graph.weights, graph.samples, graph.output_shapes
         self.cached_buffers = stages.cached_buffers
@@ -66,7 +65,7 @@ class BoundProgram:
         return [
             outputs[buffer].swapaxes(1, 2).reshape(-1, *shape[1:])[: self._sample_count]
             if buffer.is_per_sample
-            else outputs[buffer].reshape(shape)
+            else outputs[buffer]
             for buffer, shape in program.output_shapes.items()
         ]
 

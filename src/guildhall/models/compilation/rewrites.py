@@ -1,9 +1,12 @@
 """Rewrites of a kernel sequence that preserve its outputs up to rounding."""
 
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Collection, Sequence
 from dataclasses import replace
+from functools import partial
 
+from guildhall.models.compilation.factorization import factorize_products
+from guildhall.models.compilation.indexing import materialize_value, reindex_producer, substitute_indexes
 from guildhall.models.compilation.ir import (
     Access,
     Axis,
@@ -15,10 +18,10 @@ from guildhall.models.compilation.ir import (
     Reduction,
     apply_operator,
     count_iterations,
-    find_sources,
     iterate_nodes,
     transform_nodes,
 )
+from guildhall.models.compilation.vectorization import vectorize_kernel
 
 # Bounds the code size of a fused kernel and the recursion depth of the passes.
 MAX_INLINED_NODES = 120
@@ -28,10 +31,18 @@ MAX_TERMS_IN_MATRIX = 64
 MAX_TERMS_IN_VECTOR = 8
 
 
-def optimize_kernels(kernels: Sequence[Kernel], outputs: Collection[Buffer]) -> list[Kernel]:
-    fused = _fuse_kernels(kernels, outputs)
+def optimize_kernels(
+    kernels: Sequence[Kernel], outputs: Collection[Buffer], vector_size: int | None
+) -> list[Kernel]:
+    """With vector_size, the SIMD lanes hold that many elements of one sample instead of one sample each."""
+    fused = factorize_products(_fuse_kernels(kernels, outputs))
     fused = _fuse_kernels([result for kernel in fused for result in _commute_sums(kernel)], outputs)
-    return [Kernel(kernel.output, transform_nodes(kernel.value, _split_long_sum)) for kernel in fused]
+    if vector_size:
+        fused = [result for kernel in fused for result in vectorize_kernel(kernel, vector_size)]
+    return [
+        replace(kernel, value=transform_nodes(kernel.value, partial(_split_long_sum, kernel.vector_axis)))
+        for kernel in fused
+    ]
 
 
 def remove_dead_kernels(kernels: Sequence[Kernel], outputs: Collection[Buffer]) -> list[Kernel]:
@@ -67,48 +78,8 @@ def _inline_producers(kernel: Kernel, producers: dict[Buffer, Kernel]) -> Kernel
             loops = kernel.output.axes | {node.axis for node in reductions if load in iterate_nodes(node)}
             is_repeated = count_iterations(loops) > load.buffer.size
             if not (is_repeated and producer.value.children):
-                replacements[load] = _reindex_producer(producer, load) or load
+                replacements[load] = reindex_producer(producer, load) or load
     return Kernel(kernel.output, transform_nodes(kernel.value, lambda node: replacements.get(node, node)))
-
-
-def _reindex_producer(producer: Kernel, load: Access) -> Expression | None:
-    """Return the value of producer in terms of the axes of load, or None if that mapping is not affine."""
-    indexes = _solve_indexes(producer.output, load)
-    return None if indexes is None else _substitute_indexes(producer.value, indexes)
-
-
-# A constant, and the coefficient of each axis.
-AffineIndex = tuple[int, dict[Axis, int]]
-
-
-def _solve_indexes(store: Access, load: Access) -> dict[Axis, AffineIndex] | None:
-    """Return, for each axis of the dense store, the index at which it writes the element that load reads."""
-    indexes = {}
-    offset, remainders = load.offset, dict(load.strides)
-    for store_axis, store_stride in sorted(store.strides, key=lambda item: -item[1]):
-        start, offset = divmod(offset, store_stride)
-        steps = {
-            axis: stride // store_stride for axis, stride in remainders.items() if stride >= store_stride
-        }
-        remainders = {axis: stride % store_stride for axis, stride in remainders.items()}
-        if start + sum((axis.size - 1) * step for axis, step in steps.items()) >= store_axis.size:
-            return None
-        indexes[store_axis] = (start, steps)
-    return indexes
-
-
-def _substitute_indexes(root: Expression, indexes: dict[Axis, AffineIndex]) -> Expression:
-    return transform_nodes(root, lambda x: _substitute_access(x, indexes) if isinstance(x, Access) else x)
-
-
-def _substitute_access(access: Access, indexes: dict[Axis, AffineIndex]) -> Access:
-    offset, strides = access.offset, defaultdict[Axis, int](int)
-    for axis, stride in access.strides:
-        start, steps = indexes.get(axis, (0, {axis: 1}))
-        offset += start * stride
-        for new_axis, step in steps.items():
-            strides[new_axis] += step * stride
-    return replace(access, offset=offset, strides=tuple(strides.items()))
 
 
 def _commute_sums(kernel: Kernel) -> list[Kernel]:
@@ -143,18 +114,13 @@ def _distribute_sum(
             rows, matrix = (left, right) if axis in left.axes else (right, left)
             if axis not in matrix.axes and factor.axes <= rows.axes and rows.row is None:
                 axes = [other for other, _ in rows.strides if other is not axis]
-                kernels.append(_materialize_value(Reduction("add", axis, rows * factor), axes))
+                kernels.append(materialize_value(Reduction("add", axis, rows * factor), axes))
                 return Reduction("add", inner, kernels[-1].output * matrix)
     return None
 
 
-def _materialize_value(value: Expression, axes: Sequence[Axis]) -> Kernel:
-    strides = tuple((axis, count_iterations(axes[index + 1 :])) for index, axis in enumerate(axes))
-    return Kernel(Access(Buffer(count_iterations(axes), find_sources(value)), 0, strides), value)
-
-
-def _split_long_sum(node: Expression) -> Expression:
-    if not isinstance(node, Reduction) or node.operator != "add":
+def _split_long_sum(vector_axis: Axis | None, node: Expression) -> Expression:
+    if not isinstance(node, Reduction) or node.operator != "add" or node.axis is vector_axis:
         return node
     term_count = MAX_TERMS_IN_MATRIX if len(node.axes) > 1 else MAX_TERMS_IN_VECTOR
     if node.axis.size <= term_count:
@@ -164,5 +130,5 @@ def _split_long_sum(node: Expression) -> Expression:
     if inner_size is None:
         return node
     outer, inner = Axis(node.axis.size // inner_size), Axis(inner_size)
-    body = _substitute_indexes(node.body, {node.axis: (0, {outer: inner_size, inner: 1})})
+    body = substitute_indexes(node.body, {node.axis: (0, {outer: inner_size, inner: 1})})
     return Reduction("add", outer, Reduction("add", inner, body))

@@ -19,7 +19,7 @@ class Stages:
     main: list[Kernel]
 
 
-def split_stages(graph: Graph) -> Stages:
+def split_stages(graph: Graph, vector_size: int | None = None) -> Stages:
     kernels = remove_dead_kernels(graph.kernels, graph.output_shapes)
     prefix = remove_dead_kernels(kernels, [kernel.output.buffer for kernel in kernels if _is_cached(kernel)])
     prefix_buffers = dict.fromkeys(kernel.output.buffer for kernel in prefix)
@@ -28,7 +28,8 @@ def split_stages(graph: Graph) -> Stages:
     cached = [buffer for buffer in prefix_buffers if buffer in main_inputs]
     if sum(buffer.size for buffer in cached) > MAX_CACHED_ELEMENTS:
         prefix, cached, main = [], [], kernels
-    return Stages(optimize_kernels(prefix, cached), cached, optimize_kernels(main, graph.output_shapes))
+    prefix = optimize_kernels(prefix, cached, vector_size)
+    return Stages(prefix, cached, optimize_kernels(main, graph.output_shapes, vector_size))
 
 
 def _is_cached(kernel: Kernel) -> bool:

@@ -6,10 +6,9 @@ import math
 from guildhall.models.compilation.ir import (
     Axis,
     Kernel,
-    Reduction,
     count_iterations,
-    iterate_nodes,
     list_loads,
+    list_reductions,
 )
 
 # The unroll factor of each unrolled axis.
@@ -24,19 +23,19 @@ _BROADCAST_COST = 0.4
 
 def choose_tile(kernel: Kernel, register_count: int) -> Tile:
     """Return the tile that minimizes the loads per iteration of the kernel's most expensive reduction."""
-    reductions = [node for node in iterate_nodes(kernel.value) if isinstance(node, Reduction)]
+    reductions = [node for node in list_reductions(kernel.value) if node.axis is not kernel.vector_axis]
     if not reductions:
         return {}
     reduction = max(reductions, key=lambda node: count_iterations(node.body.axes))
     loads = list_loads(reduction)
     all_axes = dict.fromkeys([*dict(kernel.output.strides), *(node.axis for node in reductions)])
-    axes = [axis for axis in all_axes if axis in reduction.axes]
+    axes = [axis for axis in all_axes if axis in reduction.axes - {kernel.vector_axis}]
     streams = [load for load in loads if reduction.axis in load.axes]
 
     def estimate_cost(tile: Tile) -> tuple[float, int]:
         size = math.prod(tile.values())
         load_cost = sum(
-            (1 if load.buffer.is_per_sample else _BROADCAST_COST)
+            (1 if kernel.is_vector(load) else _BROADCAST_COST)
             / math.prod(factor for axis, factor in tile.items() if axis not in load.axes)
             for load in streams
         )
@@ -69,11 +68,10 @@ def order_loops(kernel: Kernel) -> list[Axis]:
     """Return the output's axes, outermost first, so that inner loops reuse the vectors of a reduction."""
     vector_axes = {
         axis
-        for node in iterate_nodes(kernel.value)
-        if isinstance(node, Reduction)
+        for node in list_reductions(kernel.value)
         for load in list_loads(node)
-        if load.buffer.is_per_sample
+        if kernel.is_vector(load)
         for axis in load.axes
     }
-    strides = dict(kernel.output.strides)
+    strides = {axis: stride for axis, stride in kernel.output.strides if axis is not kernel.vector_axis}
     return sorted(strides, key=lambda axis: (axis not in vector_axes, -strides[axis]))

@@ -1,0 +1,70 @@
+"""Compilation of a model's functions, with a check of each program against eager execution."""
+
+import logging
+import math
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+
+from guildhall.accounting.weights import Vector
+from guildhall.data.batch import Batch
+from guildhall.models.compilation.capture import TensorFunction
+from guildhall.models.compilation.ir import UnsupportedModelError
+from guildhall.models.compilation.program import Program, compile_function
+from guildhall.models.flat import FlatModel
+
+logger = logging.getLogger(__name__)
+
+# Rounding alone gives about 3e-7 for the stand-in and 2e-6 for a pretrained encoder with six layers.
+MAX_RELATIVE_ERROR = 2e-5
+CHECK_SAMPLE_COUNT = 8
+
+
+def compile_verified_program(
+    name: str,
+    function: TensorFunction,
+    weights: Vector,
+    samples: Sequence[Tensor],
+    lane_count: int | None = None,
+) -> Program | None:
+    """Return function compiled, or None if that is impossible or differs from function(weights, *samples)."""
+    try:
+        # Other weights than those of the check, which thereby detects a captured value.
+        program = compile_function(function, torch.tensor(weights / 2), [x[:1] for x in samples], lane_count)
+        arrays = [tensor.numpy() for tensor in samples]
+        results = program.bind(*arrays).run(weights)
+        for result, expected in zip(results, run_eagerly(function, weights, arrays), strict=True):
+            error, norm = np.linalg.norm(result - expected), np.linalg.norm(expected)
+            if not error <= MAX_RELATIVE_ERROR * norm:
+                raise UnsupportedModelError(f"the compiled result has relative_error={error / norm:.1e}")
+    except UnsupportedModelError as reason:
+        logger.warning("the model runs eagerly for the %s: %s", name, reason)
+        return None
+    return program
+
+
+def run_eagerly(function: TensorFunction, weights: Vector, samples: Sequence[NDArray[Any]]) -> list[Vector]:
+    """Return what the program of function would return."""
+    outputs = function(*map(torch.tensor, (weights, *samples)))
+    tensors = [x if isinstance(x, Tensor) else torch.cat([part.flatten() for part in x]) for x in outputs]
+    return [tensor.detach().numpy() for tensor in tensors]
+
+
+def create_check_batch(model: FlatModel, is_padded: bool) -> Batch:
+    length = model.spec.sequence_length
+    shape = (CHECK_SAMPLE_COUNT, length)
+    tokens = np.random.default_rng(0).integers(model.spec.vocabulary_size, size=shape, dtype=np.int32)
+    lengths = np.linspace(1 if is_padded else length, length, CHECK_SAMPLE_COUNT, dtype=np.int32)
+    return Batch(tokens, lengths, tasks=np.zeros_like(lengths), labels=np.zeros_like(lengths))
+
+
+def perturb_weights(model: FlatModel) -> Vector:
+    """Return the initial weights plus noise, so that no parameter is zero or has its captured value."""
+    random = np.random.default_rng(0)
+    shapes = model.parameter_shapes.values()
+    noise = [random.normal(0, 0.2 * math.prod(shape[1:]) ** -0.5, shape).ravel() for shape in shapes]
+    return model.initial_weights + np.concatenate(noise, dtype=np.float32)
