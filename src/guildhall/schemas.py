@@ -212,7 +212,7 @@ class Step(Struct, frozen=True, kw_only=True):
     month: str
     scoring: ScoringMethod
     # Gradients were computed at model version step - staleness.
-    staleness: int
+    staleness: int = 0
     epoch: int
     timestamp: float
     batch_size: int

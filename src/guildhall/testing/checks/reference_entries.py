@@ -1,5 +1,6 @@
 """Recomputes a member's update, verdict and score in float64, from its data and the parent model."""
 
+import functools
 import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
@@ -31,10 +32,16 @@ class LossBaseline:
         self, spec: ModelSpec, weights: Vector64, batch: Batch, sample_weights: Sequence[float] = ()
     ) -> None:
         self._spec = spec
+        self._weights = weights
         self._batch = batch
         self._sample_weights = np.array(sample_weights or 1 / len(batch))
         self.loss = self._compute_loss(weights)
-        self.gradient = get_reference_model(spec).compute_gradient(weights, batch, self._sample_weights)
+
+    @functools.cached_property
+    def gradient(self) -> Vector64:
+        return get_reference_model(self._spec).compute_gradient(
+            self._weights, self._batch, self._sample_weights
+        )
 
     def measure_gain(self, updated_weights: Vector64) -> float:
         return self.loss - self._compute_loss(updated_weights)
@@ -106,7 +113,7 @@ def compute_update(inputs: StepInputs, entry: RecordedEntry) -> Vector64:
     batch = SyntheticDataset(entry.source, manifest.model).read_batch(indexes)
     dropout_seed = derive_visit_seed(manifest.seed, record.step, int(row["member_index"]))
     model = get_reference_model(manifest.model)
-    gradient = model.compute_gradient(inputs.traversed_weights, batch, 1.0, dropout_seed)
+    gradient = model.compute_visit_gradient(inputs.traversed_weights, batch, dropout_seed)
     scale = 1 / (np.sqrt(inputs.second_moment) + inputs.policy.epsilon)
     update: Vector64 = -record.learning_rate * scale * gradient / record.batch_size
     sample_share = len(batch) / record.batch_size

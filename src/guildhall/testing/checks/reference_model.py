@@ -36,24 +36,22 @@ class ReferenceModel:
         """Return each sample's loss in evaluation mode."""
         self._load_weights(weights)
         with torch.no_grad():
-            starts = range(0, len(batch), EVALUATION_CHUNK_SIZE)
-            chunks = (batch[start : start + EVALUATION_CHUNK_SIZE] for start in starts)
-            return torch.cat([self._run_forward(chunk, None) for chunk in chunks]).numpy()
+            return torch.cat([self._run_forward(batch[rows], None) for rows in _list_chunks(batch)]).numpy()
 
-    def compute_gradient(
-        self,
-        weights: Vector64,
-        batch: Batch,
-        sample_weights: Vector64 | float,
-        dropout_seed: int | None = None,
-    ) -> Vector64:
-        """Return the gradient of the sum of the samples' losses times sample_weights.
-
-        dropout_seed seeds the encoder and, plus 1, the trunk. None selects evaluation mode.
-        """
+    def compute_gradient(self, weights: Vector64, batch: Batch, sample_weights: Vector64 | float) -> Vector64:
+        """Return the gradient of the sum of compute_losses times sample_weights."""
         self._load_weights(weights)
-        losses = self._run_forward(batch, dropout_seed)
-        loss = (losses * torch.tensor(sample_weights, dtype=torch.float64)).sum()
+        factors, gradient = torch.tensor(np.full(len(batch), sample_weights)), np.zeros_like(weights)
+        for rows in _list_chunks(batch):
+            gradient += self._run_backward(self._run_forward(batch[rows], None) @ factors[rows])
+        return gradient
+
+    def compute_visit_gradient(self, weights: Vector64, batch: Batch, dropout_seed: int) -> Vector64:
+        """Return the gradient of the summed loss in training mode."""
+        self._load_weights(weights)
+        return self._run_backward(self._run_forward(batch, dropout_seed).sum())
+
+    def _run_backward(self, loss: torch.Tensor) -> Vector64:
         gradients = torch.autograd.grad(loss, self._parameters, materialize_grads=True)
         return torch.cat([gradient.flatten() for gradient in gradients]).numpy()
 
@@ -61,6 +59,7 @@ class ReferenceModel:
         torch.nn.utils.vector_to_parameters(torch.tensor(weights), self._parameters)
 
     def _run_forward(self, batch: Batch, dropout_seed: int | None) -> torch.Tensor:
+        """dropout_seed seeds the encoder and, plus 1, the trunk. None selects evaluation mode."""
         tokens, lengths, tasks, labels = (
             torch.tensor(column, dtype=torch.int64)
             for column in (batch.tokens, batch.lengths, batch.tasks, batch.labels)
@@ -73,6 +72,12 @@ class ReferenceModel:
         task_logits = self._module.trunk(activations).split(self._label_counts, dim=1)
         log_probabilities = torch.cat([logits.log_softmax(dim=1) for logits in task_logits], dim=1)
         return -log_probabilities[torch.arange(len(batch)), self._first_columns[tasks] + labels]
+
+
+def _list_chunks(batch: Batch) -> list[slice]:
+    return [
+        slice(start, start + EVALUATION_CHUNK_SIZE) for start in range(0, len(batch), EVALUATION_CHUNK_SIZE)
+    ]
 
 
 def get_reference_model(spec: ModelSpec) -> ReferenceModel:
