@@ -83,14 +83,14 @@ def get_sample_indexes(seed: int, node_index: int, node_sample_count: int, start
 
 def _permute_index(key: int, size: int, index: int) -> int:
     """Evaluate a permutation of range(size): a Feistel network with cycle walking."""
-    half_bit_count = max(1, ((size - 1).bit_length() + 1) // 2)
-    half_mask = (1 << half_bit_count) - 1
+    # The domain is the next square instead of a power of 4, so that a second iteration is rare.
+    radix = math.isqrt(size - 1) + 1
     while True:
-        left, right = index >> half_bit_count, index & half_mask
+        left, right = divmod(index, radix)
         for round_index in range(_FEISTEL_ROUND_COUNT):
             round_bits = hash_counter(key, right * _FEISTEL_ROUND_COUNT + round_index)
-            left, right = right, left ^ (round_bits & half_mask)
-        index = left << half_bit_count | right
+            left, right = right, (left + round_bits) % radix
+        index = left * radix + right
         if index < size:
             return index
 
