@@ -29,8 +29,9 @@ class EncoderPass:
         _check_shape("encoder_weights", encoder_weights.shape, (model.encoder_parameter_count,))
         self._weights, self._programs = encoder_weights.copy(), get_encoder_programs(model)
         if self._programs:
-            self._inputs = batch.tokens, batch.create_mask()
-            self.activations: CutTensor = self._programs[0].bind(*self._inputs).run(self._weights)[0]
+            self._inputs, self._seed = (batch.tokens, batch.create_mask()), seed
+            forward = self._programs[0].bind(*self._inputs, dropout_seed=seed)
+            self.activations: CutTensor = forward.run(self._weights)[0]
         else:
             self._parameters = torch.from_numpy(self._weights).requires_grad_()
             self._output = model.run_encoder(self._parameters, batch, dropout_seed=seed)
@@ -40,7 +41,8 @@ class EncoderPass:
         """Return the encoder gradient, summed over samples. Call this at most once."""
         _check_shape("cut_gradient", cut_gradient.shape, self.activations.shape)
         if self._programs:
-            return self._programs[1].bind(*self._inputs, cut_gradient).run(self._weights)[0]
+            backward = self._programs[1].bind(*self._inputs, cut_gradient, dropout_seed=self._seed)
+            return backward.run(self._weights)[0]
         return backpropagate_gradient(self._output, torch.tensor(cut_gradient), [self._parameters])[0].numpy()
 
 
@@ -58,7 +60,7 @@ def run_trunk(
     validate_targets(model.spec, tasks, labels)
     samples = activations, *model.mask_labels(tasks, labels)
     if program := get_trunk_program(model):
-        cut_gradient, gradient = program.bind(*samples).run(weights)
+        cut_gradient, gradient = program.bind(*samples, dropout_seed=seed + 1).run(weights)
     else:
         cut_gradient, gradient = run_eagerly(
             functools.partial(differentiate_trunk, model, seed + 1), weights, samples

@@ -9,6 +9,8 @@ from guildhall.models.compilation.capture import capture_graph
 from guildhall.models.compilation.ir import UnsupportedModelError
 from guildhall.models.compilation.native import Target
 from guildhall.models.compilation.program import Program, compile_function
+from guildhall.models.compilation.verification import run_eagerly
+from tests.support.centralized import compute_relative_error
 
 # Not a multiple of any lane count.
 SAMPLE_COUNT = 19
@@ -72,6 +74,10 @@ FUNCTIONS = {
     "mutated_views": mutate_views,
     "mutated_constant": mutate_constant,
     "convolution": apply_layer(lambda: nn.Conv1d(6, 4, 3, stride=2, padding=2, dilation=2, groups=2)),
+    "dilated_convolution": lambda w, x: functional.conv1d(
+        x @ w, w[:4, :9].view(4, 3, 3), w[9, :4], 1, 1, 2, 2
+    ),
+    "position_table": lambda w, x: x + functional.embedding(torch.arange(6), w[:6], padding_idx=2),
     "depthwise_convolution": apply_layer(lambda: nn.Conv1d(6, 6, 5, padding="same", groups=6, bias=False)),
     "max_pooling": apply_layer(lambda: nn.MaxPool1d(3, 2, 1)),
     "adaptive_max_pooling": apply_layer(lambda: nn.AdaptiveMaxPool1d(2)),
@@ -87,6 +93,19 @@ FUNCTIONS = {
         layer.__name__: apply_layer(layer)
         for layer in (nn.GLU, nn.SiLU, nn.LeakyReLU, nn.PReLU, nn.ELU, nn.Hardswish, nn.ReLU6)
     },
+}
+# These do not depend on w, or their backward operators are not supported.
+FORWARD_ONLY_FUNCTIONS = {
+    "lstm",
+    "lstm_without_biases",
+    "convolution",
+    "overlapping_windows",
+    "identity",
+    "constant_indexes",
+    "sum_of_broadcast",
+    "standard_deviation",
+    "softmax",
+    "booleans",
 }
 
 
@@ -104,6 +123,25 @@ def test_compiled_function_matches_eager_execution(name, lane_count):
     np.testing.assert_allclose(
         run_compiled(FUNCTIONS[name], lane_count=lane_count), expected, rtol=1e-5, atol=1e-5, strict=True
     )
+
+
+@pytest.mark.parametrize("name", sorted(FUNCTIONS.keys() - FORWARD_ONLY_FUNCTIONS))
+@pytest.mark.parametrize("lane_count", [None, 1])
+def test_compiled_gradient_matches_autograd(name, lane_count):
+    def compute_gradient(w, x):
+        return [torch.autograd.grad(FUNCTIONS[name](w.requires_grad_(), x).tanh().sum(), w)]
+
+    program = compile_function(compute_gradient, WEIGHTS + 1, [torch.ones_like(SAMPLES[:1])], lane_count)
+    [gradient] = program.bind(SAMPLES.numpy()).run(WEIGHTS.numpy())
+    [expected] = run_eagerly(compute_gradient, WEIGHTS.numpy(), [SAMPLES.numpy()])
+    assert compute_relative_error(gradient, expected) < 1e-5
+
+
+@pytest.mark.parametrize("width", [1, 17, 37, 1100])
+def test_vector_along_a_tensor_axis_covers_its_remainder(width):
+    samples = torch.randn(3, 2, width, generator=torch.Generator().manual_seed(0))
+    actual = run_compiled(lambda w, x: x.softmax(2), samples, lane_count=1)
+    np.testing.assert_allclose(actual, samples.softmax(2), rtol=1e-5)
 
 
 @pytest.mark.parametrize("lane_count", [4, 8])
@@ -174,7 +212,7 @@ def test_long_chain_of_operators_is_compiled():
         (lambda w, x: x if x.sum() > 0 else -x, "_local_scalar_dense"),
         (lambda w, x: torch.tensor(x.tolist()), "tolist"),
         (lambda w, x: torch.from_numpy(x.numpy()), "numpy"),
-        (lambda w, x: functional.dropout(x), "is random"),
+        (lambda w, x: torch.randn_like(x), "is random"),
         (lambda w, x: x.double().float(), "dtype=torch.float64"),
         (lambda w, x: x.long().float(), "dtype=torch.int64"),
         (lambda w, x: x.squeeze(), "for one sample"),

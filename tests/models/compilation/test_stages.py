@@ -3,7 +3,7 @@ import torch
 from torch.nn import functional
 
 from guildhall.models.compilation.capture import capture_graph
-from guildhall.models.compilation.ir import Reduction, count_iterations, iterate_nodes
+from guildhall.models.compilation.ir import count_iterations, list_reductions
 from guildhall.models.compilation.stages import MAX_CACHED_ELEMENTS, split_stages
 from guildhall.models.split import pool_tokens
 
@@ -25,9 +25,18 @@ def test_pooling_is_moved_before_the_product(is_padded):
     stages = capture_stages(
         lambda w, x, mask: pool_tokens(x @ w + w[0], mask if is_padded else None), *samples
     )
-    sums = [
-        node for kernel in stages.main for node in iterate_nodes(kernel.value) if isinstance(node, Reduction)
-    ]
+    sums = [node for kernel in stages.main for node in list_reductions(kernel.value)]
+    assert max(count_iterations(node.body.axes) for node in sums) == TOKEN_COUNT * 6
+
+
+def test_gradient_of_pooling_needs_no_product_per_token():
+    def compute_gradient(w, x, mask):
+        pooled = pool_tokens((x * w[:, 0]).tanh() @ w, mask)
+        return [torch.autograd.grad(pooled.tanh().sum(), w)]
+
+    samples = torch.ones(1, TOKEN_COUNT, 6), torch.ones(1, TOKEN_COUNT, dtype=torch.bool)
+    stages = split_stages(capture_graph(compute_gradient, torch.ones(6, 4, requires_grad=True), samples))
+    sums = [node for kernel in stages.main for node in list_reductions(kernel.value)]
     assert max(count_iterations(node.body.axes) for node in sums) == TOKEN_COUNT * 6
 
 

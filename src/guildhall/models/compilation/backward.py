@@ -98,6 +98,29 @@ def _differentiate_convolution(
     return input_gradient, weight_gradient, gradient.sum((0, 2))
 
 
+def _differentiate_max_pooling(gradient: Tensor, x: Tensor, *arguments: Any) -> Tensor:
+    """x has height 1, and the last of arguments holds the index of each maximum."""
+    is_maximum = torch.arange(x.shape[-1]) == arguments[-1].unsqueeze(-1)
+    return torch.where(is_maximum, gradient.unsqueeze(-1), 0).sum(-2)
+
+
+def _scatter_one_index(x: Tensor, dim: int, index: Tensor, source: Tensor) -> Tensor:
+    """Supports one index along dim, as in the gradient of max."""
+    if index.shape[dim] != 1 or index.numel() * x.shape[dim] != x.numel():
+        raise NotImplementedError(f"scatter with an index of shape={tuple(index.shape)}")
+    return torch.where((index.movedim(dim, -1) == torch.arange(x.shape[dim])).movedim(-1, dim), source, x)
+
+
+def _differentiate_embedding(
+    gradient: Tensor, indexes: Tensor, row_count: int, padding_index: int, is_scaled_by_frequency: bool
+) -> Tensor:
+    """Supports a table of positions. With a table of tokens, the product would be slower than eager."""
+    if row_count > indexes.numel() or is_scaled_by_frequency:
+        raise NotImplementedError(f"gradient of an embedding with {row_count=}, {is_scaled_by_frequency=}")
+    rows = torch.arange(row_count)[:, None]
+    return ((rows == indexes.flatten()) & (rows != padding_index)).float() @ gradient.flatten(0, -2)
+
+
 def _differentiate_view(
     create_view: Callable[..., Tensor], gradient: Tensor, shape: Sequence[int], *arguments: int
 ) -> Tensor:
@@ -117,6 +140,10 @@ BACKWARD_DECOMPOSITIONS: dict[str, Callable[..., Any]] = {
     "native_layer_norm_backward": _differentiate_layer_norm,
     "_scaled_dot_product_flash_attention_for_cpu_backward": _differentiate_attention,
     "convolution_backward": _differentiate_convolution,
+    "max_pool2d_with_indices_backward": _differentiate_max_pooling,
+    "adaptive_max_pool2d_backward": _differentiate_max_pooling,
+    "scatter": _scatter_one_index,
+    "embedding_dense_backward": _differentiate_embedding,
     "select_backward": partial(_differentiate_view, torch.ops.aten.select),
     "slice_backward": partial(_differentiate_view, torch.ops.aten.slice),
 }

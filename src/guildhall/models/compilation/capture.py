@@ -41,6 +41,8 @@ class Graph:
     weights: Buffer
     samples: list[Buffer]
     output_shapes: dict[Buffer, tuple[int, ...]]
+    # The keep probability of each mask, in the order in which the function draws them.
+    dropout_masks: dict[Buffer, float]
 
 
 def capture_graph(function: TensorFunction, weights: Tensor, samples: Sequence[Tensor]) -> Graph:
@@ -67,7 +69,7 @@ def capture_graph(function: TensorFunction, weights: Tensor, samples: Sequence[T
             )
         else:
             raise UnsupportedModelError(f"output {index} has shape={tuple(output.shape)} for one sample")
-    return Graph(recorder.kernels, weight_buffer, sample_buffers, output_shapes)
+    return Graph(recorder.kernels, weight_buffer, sample_buffers, output_shapes, recorder.dropout_masks)
 
 
 def _copy_contiguous(tensor: Tensor) -> Tensor:
@@ -96,6 +98,8 @@ class _RecordingMode(TorchDispatchMode):  # type: ignore[no-untyped-call]
 
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         name, kwargs = func.overloadpacket.__name__, kwargs or {}
+        if func is torch.ops.aten.bernoulli_.float:
+            return self._recorder.record_dropout_mask(*args, **kwargs)
         if torch.Tag.nondeterministic_seeded in func.tags and name not in _DECOMPOSITIONS:
             raise UnsupportedModelError(f"operator={func} is random")
         if self._is_constant(func, tree_leaves((args, kwargs))):

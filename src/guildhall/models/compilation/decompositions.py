@@ -68,7 +68,9 @@ def _compute_attention(
 def _pad_constant(x: Tensor, padding: Sequence[int], value: float = 0) -> Tensor:
     for index, widths in enumerate(zip(padding[::2], padding[1::2], strict=True)):
         dim = x.ndim - 1 - index
-        before, after = (torch.full((*x.shape[:dim], n, *x.shape[dim + 1 :]), value) for n in widths)
+        # A negative width removes elements, as the gradient of padding does.
+        x = x.narrow(dim, max(-widths[0], 0), x.shape[dim] + sum(min(n, 0) for n in widths))
+        before, after = (torch.full((*x.shape[:dim], max(n, 0), *x.shape[dim + 1 :]), value) for n in widths)
         x = torch.cat([before.to(x.dtype), x, after.to(x.dtype)], dim) if any(widths) else x.clone()
     return x
 

@@ -4,6 +4,7 @@ The encoder always receives a mask, which costs less than a second compilation f
 """
 
 import functools
+import logging
 from collections.abc import Sequence
 
 import torch
@@ -13,14 +14,17 @@ from guildhall.models.compilation.capture import Outputs
 from guildhall.models.compilation.program import Program
 from guildhall.models.compilation.verification import (
     CHECK_SAMPLE_COUNT,
+    MAX_RELATIVE_ERROR,
     compile_verified_program,
     create_check_batch,
     perturb_weights,
 )
 from guildhall.models.flat import FlatModel
 
-# Selects training mode. The value is irrelevant, because a pass that draws random numbers is not compiled.
+# Selects training mode. The check of a program draws its dropout masks with the same seed.
 _DROPOUT_SEED = 0
+
+logger = logging.getLogger(__name__)
 
 
 @functools.lru_cache(maxsize=4)
@@ -38,9 +42,9 @@ def get_encoder_programs(model: FlatModel) -> tuple[Program, Program] | None:
         activations = model.encoder.run_forward(parameters, (tokens, mask), _DROPOUT_SEED)
         return [backpropagate_gradient(activations, cut_gradient, parameters)]
 
-    weights, inputs = perturb_weights(model)[: model.encoder_parameter_count], _create_check_inputs(model)
-    if not weights.size:
+    if not (model.encoder_parameter_count and _ignores_full_mask(model)):
         return None
+    weights, inputs = perturb_weights(model)[: model.encoder_parameter_count], _create_check_inputs(model)
     backward = compile_verified_program(
         "encoder gradient", run_encoder_backward, weights, [*inputs, _create_check_cut(model)], lane_count=1
     )
@@ -75,6 +79,8 @@ def get_gradient_program(model: FlatModel) -> Program | None:
         logit_gradient = _differentiate_loss(logits, is_label, is_other_task) * sample_weights[:, None]
         return [logits, backpropagate_gradient(logits, logit_gradient, parameters)]
 
+    if not _ignores_full_mask(model):
+        return None
     sample_weights = torch.linspace(1, 2, CHECK_SAMPLE_COUNT)
     samples = [*_create_check_inputs(model), *_create_check_labels(model), sample_weights]
     return compile_verified_program("loss gradient", compute_gradient, perturb_weights(model), samples)
@@ -103,6 +109,17 @@ def _differentiate_loss(logits: Tensor, is_label: Tensor, is_other_task: Tensor)
     """Return the gradient of the cross-entropy, without the cancellation of probability - 1 in float32."""
     errors = logits.detach().masked_fill(is_other_task, -torch.inf).softmax(1).masked_fill(is_label, 0)
     return torch.where(is_label, -errors.sum(1, keepdim=True), errors)
+
+
+def _ignores_full_mask(model: FlatModel) -> bool:
+    """Return whether a mask without padding gives the same logits as mask=None."""
+    parameters = model.split_weights(torch.from_numpy(perturb_weights(model)))
+    tokens, mask = _create_check_inputs(model)
+    expected, logits = (model.compute_logits(parameters, tokens, x) for x in (None, torch.ones_like(mask)))
+    is_equal = bool(logits.dist(expected) <= MAX_RELATIVE_ERROR * expected.norm())
+    if not is_equal:
+        logger.warning("the model runs eagerly for gradients: mask=None differs from a mask without padding")
+    return is_equal
 
 
 def _create_check_inputs(model: FlatModel) -> list[Tensor]:

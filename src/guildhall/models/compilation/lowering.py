@@ -30,6 +30,7 @@ class KernelRecorder:
 
     def __init__(self) -> None:
         self.kernels: list[Kernel] = []
+        self.dropout_masks: dict[Buffer, float] = {}
         self._buffers: dict[torch.UntypedStorage, Buffer] = {}
 
     def get_buffer(self, tensor: Tensor) -> Buffer | None:
@@ -57,6 +58,13 @@ class KernelRecorder:
         storage = _view_storage(target)
         retained = [(storage, storage)] if target.numel() < len(storage) else []
         self._copy_parts([*retained, (target, source)])
+
+    def record_dropout_mask(self, target: Tensor, keep_probability: float = 0.5) -> Tensor:
+        """Replace target.bernoulli_(keep_probability) with a read of an additional input."""
+        mask = torch.ones(target.shape)
+        self.dropout_masks[self.create_buffer(mask, Source.SAMPLES)] = keep_probability
+        self.record_mutation(target, mask)
+        return target.copy_(mask)
 
     def lower_elementwise(self, name: str, result: Tensor, *arguments: Any, **options: Any) -> None:
         axes = _create_axes(result)

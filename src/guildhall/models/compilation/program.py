@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
+import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
@@ -36,13 +37,24 @@ class Program:
         self.lane_count = target.lane_count
         self.weights, self.samples, self.output_shapes = graph.weights, graph.samples, graph.output_shapes
         self.cached_buffers = stages.cached_buffers
-        inputs = [*graph.samples, *stages.cached_buffers]
+        self.dropout_masks = graph.dropout_masks
+        inputs = [*graph.samples, *graph.dropout_masks, *stages.cached_buffers]
         self.prefix = NativeFunction(stages.prefix, inputs, target)
         self.main = NativeFunction(stages.main, [graph.weights, *inputs, *graph.output_shapes], target)
 
-    def bind(self, *samples: NDArray[Any]) -> "BoundProgram":
+    def bind(self, *samples: NDArray[Any], dropout_seed: int = 0) -> "BoundProgram":
         """Compute what depends only on samples, whose first dimension is the sample count."""
-        return BoundProgram(self, samples)
+        return BoundProgram(self, [*samples, *self._draw_dropout_masks(len(samples[0]), dropout_seed)])
+
+    def _draw_dropout_masks(self, sample_count: int, seed: int) -> list[FloatArray]:
+        """Return the masks that eager execution draws after torch.manual_seed(seed)."""
+        if not self.dropout_masks:
+            return []
+        generator = torch.Generator().manual_seed(seed)
+        return [
+            torch.empty(sample_count, buffer.size).bernoulli_(probability, generator=generator).numpy()
+            for buffer, probability in self.dropout_masks.items()
+        ]
 
 
 class BoundProgram:
@@ -51,9 +63,10 @@ class BoundProgram:
         self._sample_count = len(samples[0])
         self._block_count = -(-self._sample_count // program.lane_count)
         self._inputs = {buffer: self._allocate_array(buffer) for buffer in program.cached_buffers}
-        for buffer, values in zip(program.samples, samples, strict=True):
+        for buffer, values in zip([*program.samples, *program.dropout_masks], samples, strict=True):
             self._inputs[buffer] = self._interleave_samples(buffer, values)
-        program.prefix.run(self._inputs, self._sample_count)
+        if program.cached_buffers:
+            program.prefix.run(self._inputs, self._sample_count)
 
     def run(self, weights: FloatArray) -> list[FloatArray]:
         program = self._program
@@ -81,6 +94,8 @@ class BoundProgram:
             raise InvalidInputError(
                 f"samples have shape={values.shape}; expected {self._sample_count} of size {buffer.size}"
             )
+        if self._program.lane_count == 1:
+            return np.array(values, np.float32, order="C")
         indexes = np.arange(self._block_count * self._program.lane_count).reshape(self._block_count, -1)
         array = self._allocate_array(buffer)
         array[:] = values.reshape(len(values), -1).take(indexes, axis=0, mode="clip").swapaxes(1, 2)

@@ -26,7 +26,8 @@ def split_stages(graph: Graph, vector_size: int | None = None) -> Stages:
     main = [kernel for kernel in kernels if kernel.output.buffer not in prefix_buffers]
     main_inputs = {load.buffer for kernel in main for load in kernel.loads}
     cached = [buffer for buffer in prefix_buffers if buffer in main_inputs]
-    if sum(buffer.size for buffer in cached) > MAX_CACHED_ELEMENTS:
+    # A program that runs one sample at a time serves visits, which run each batch only once.
+    if vector_size or sum(buffer.size for buffer in cached) > MAX_CACHED_ELEMENTS:
         prefix, cached, main = [], [], kernels
     prefix = optimize_kernels(prefix, cached, vector_size)
     return Stages(prefix, cached, optimize_kernels(main, graph.output_shapes, vector_size))

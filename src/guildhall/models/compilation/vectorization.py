@@ -1,15 +1,21 @@
 """SIMD along a tensor axis, for programs that run one sample at a time. See journal/gradient-passes.md."""
 
-import math
+from collections.abc import Sequence
 from dataclasses import replace
+
+import numpy as np
+from numpy.typing import NDArray
 
 from guildhall.models.compilation.indexing import materialize_value, substitute_access, substitute_indexes
 from guildhall.models.compilation.ir import (
     Access,
     Axis,
+    Buffer,
     Expression,
     Kernel,
     Reduction,
+    Source,
+    apply_operator,
     count_iterations,
     iterate_nodes,
     list_reductions,
@@ -24,38 +30,77 @@ _EXPECTED_SAMPLE_COUNT = 8
 
 
 def vectorize_kernel(kernel: Kernel, vector_size: int) -> list[Kernel]:
-    """Return the cheapest vector form of kernel, preceded by the transpositions of its reused operands."""
+    """Return the cheapest vector form of kernel."""
     candidates = [_split_output_axis(kernel, axis, vector_size) for axis, _ in kernel.output.strides]
-    kernel = min([*candidates, _split_reductions(kernel, vector_size)], key=_estimate_cost)
-    iteration_count = max(count_iterations(node.axes) for node in iterate_nodes(kernel.value))
-    copies: dict[Expression, Kernel] = {
-        load: _transpose_load(load, kernel)
-        for load in kernel.loads
-        if _is_strided(load, kernel) and load.row is None and count_iterations(load.axes) < iteration_count
-    }
-    value = transform_nodes(kernel.value, lambda node: copies[node].output if node in copies else node)
-    return [*copies.values(), replace(kernel, value=value)]
+    candidates.append([_split_reductions(kernel, vector_size)])
+    parts = min(candidates, key=lambda kernels: sum(map(_estimate_cost, kernels)))
+    return [result for part in parts for result in _transpose_operands(part)]
 
 
-def _split_output_axis(kernel: Kernel, axis: Axis, vector_size: int) -> Kernel:
-    lanes = Axis(math.gcd(axis.size, vector_size))
-    indexes = {axis: (0, {Axis(axis.size // lanes.size): lanes.size, lanes: 1})}
-    return Kernel(substitute_access(kernel.output, indexes), substitute_indexes(kernel.value, indexes), lanes)
+def _split_output_axis(kernel: Kernel, axis: Axis, vector_size: int) -> list[Kernel]:
+    """Return a kernel for the whole vectors along axis, and one with a shorter vector for the remainder."""
+    vector_count, remainder = divmod(axis.size, vector_size)
+    parts = []
+    for start, count, lanes in (
+        (0, vector_count, Axis(vector_size)),
+        (axis.size - remainder, 1, Axis(remainder)),
+    ):
+        if count and lanes.size:
+            indexes = {axis: (start, {Axis(count): lanes.size, lanes: 1})}
+            output, value = (
+                substitute_access(kernel.output, indexes),
+                substitute_indexes(kernel.value, indexes),
+            )
+            parts.append(Kernel(output, value, lanes))
+    return parts
 
 
 def _split_reductions(kernel: Kernel, vector_size: int) -> Kernel:
     """Vectorize the innermost reductions, each of which then ends with a reduction across the lanes."""
     innermost = [node for node in list_reductions(kernel.value) if not list_reductions(node.body)]
-    lanes = Axis(math.gcd(vector_size, *(node.axis.size for node in innermost)))
+    lanes = Axis(min([vector_size, *(node.axis.size for node in innermost)]))
 
     def split_reduction(node: Expression) -> Expression:
         if not isinstance(node, Reduction) or node not in innermost:
             return node
-        outer = Axis(node.axis.size // lanes.size)
+        outer, remainder = map(Axis, divmod(node.axis.size, lanes.size))
         body = substitute_indexes(node.body, {node.axis: (0, {outer: lanes.size, lanes: 1})})
-        return Reduction(node.operator, lanes, Reduction(node.operator, outer, body))
+        total = Reduction(node.operator, lanes, Reduction(node.operator, outer, body))
+        if not remainder.size:
+            return total
+        body = substitute_indexes(node.body, {node.axis: (outer.size * lanes.size, {remainder: 1})})
+        return apply_operator(node.operator, total, Reduction(node.operator, remainder, body))
 
     return Kernel(kernel.output, transform_nodes(kernel.value, split_reduction), lanes)
+
+
+def _transpose_operands(kernel: Kernel) -> list[Kernel]:
+    """Precede kernel with a contiguous copy of each strided operand that it reads more than once."""
+    iteration_count = max(count_iterations(node.axes) for node in iterate_nodes(kernel.value))
+    copies: list[Kernel] = []
+    replacements: dict[Expression, Expression] = {}
+    for load in kernel.loads:
+        if _is_strided(load, kernel) and load.row is None and count_iterations(load.axes) < iteration_count:
+            # The vector axis is innermost, preceded by the reduced axes.
+            axes = sorted(
+                dict(load.strides), key=lambda x: (x is kernel.vector_axis, x not in kernel.output.axes)
+            )
+            copy = replace(materialize_value(load, axes), vector_axis=kernel.vector_axis)
+            if load.buffer.constant is None:
+                copies.append(copy)
+                replacements[load] = copy.output
+            else:
+                replacements[load] = replace(
+                    copy.output, buffer=_copy_constant(load.buffer.constant, load, axes)
+                )
+    value = transform_nodes(kernel.value, lambda node: replacements.get(node, node))
+    return [*copies, replace(kernel, value=value)]
+
+
+def _copy_constant(values: NDArray[np.float32], load: Access, axes: Sequence[Axis]) -> Buffer:
+    strides = [dict(load.strides)[axis] * values.itemsize for axis in axes]
+    view = np.lib.stride_tricks.as_strided(values[load.offset :], [axis.size for axis in axes], strides)
+    return Buffer(view.size, Source.NONE, view.flatten())
 
 
 def _is_strided(access: Access, kernel: Kernel) -> bool:
@@ -73,9 +118,3 @@ def _estimate_cost(kernel: Kernel) -> float:
         else:
             cost += count_iterations(node.axes - {kernel.vector_axis})
     return cost
-
-
-def _transpose_load(load: Access, kernel: Kernel) -> Kernel:
-    """Return a copy of load that is contiguous along the vector axis, and then along the reduced axes."""
-    axes = sorted(dict(load.strides), key=lambda x: (x is kernel.vector_axis, x not in kernel.output.axes))
-    return replace(materialize_value(load, axes), vector_axis=kernel.vector_axis)
