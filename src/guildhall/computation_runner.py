@@ -8,7 +8,9 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, TypeVar
 
 T = TypeVar("T")
-MAX_INLINE_SECONDS = 0.03
+MAX_INLINE_SECONDS = 0.05
+# Queued computations run back to back, on warm caches, for this long before sockets and timers are served.
+YIELD_INTERVAL_SECONDS = 0.01
 PEAK_DECAY = 0.8
 
 
@@ -19,23 +21,25 @@ class ComputationRunner:
         self._executor = ThreadPoolExecutor(1, "computation")
         # Outlives a cancelled caller, whose computation still occupies the thread.
         self._thread_result: Future[Any] | None = None
+        self._yield_time = 0.0
         self._lock = asyncio.Lock()
-        self._cpu_seconds: dict[Hashable, float] = {}
+        self._peak_seconds: dict[Hashable, float] = {}
 
     async def run_computation(self, kind: Hashable, compute: Callable[[], T]) -> T:
         """Return compute(). The recent computations of the same kind predict its duration."""
         async with self._lock:
             is_thread_busy = self._thread_result is not None and not self._thread_result.done()
-            if is_thread_busy or self._cpu_seconds.get(kind, math.inf) > MAX_INLINE_SECONDS:
+            if is_thread_busy or self._peak_seconds.get(kind, math.inf) > MAX_INLINE_SECONDS:
                 self._thread_result = result = self._executor.submit(self._measure_computation, kind, compute)
                 return await asyncio.wrap_future(result)
-            # Sockets and timers are served between any two computations.
-            await asyncio.sleep(0)
+            if time.monotonic() - self._yield_time > YIELD_INTERVAL_SECONDS:
+                await asyncio.sleep(0)
+                self._yield_time = time.monotonic()
             return self._measure_computation(kind, compute)
 
     def _measure_computation(self, kind: Hashable, compute: Callable[[], T]) -> T:
-        start_time = time.thread_time()
+        start_time = time.monotonic()
         result = compute()
-        decayed_seconds = PEAK_DECAY * self._cpu_seconds.get(kind, 0.0)
-        self._cpu_seconds[kind] = max(time.thread_time() - start_time, decayed_seconds)
+        decayed_seconds = PEAK_DECAY * self._peak_seconds.get(kind, 0.0)
+        self._peak_seconds[kind] = max(time.monotonic() - start_time, decayed_seconds)
         return result

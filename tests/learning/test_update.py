@@ -22,7 +22,7 @@ CHECKPOINT = Checkpoint(create_second_moment(VALIDATION_GRADIENT), np.zeros(0, n
 
 def build_test_update(gradient, step=0):
     scale = compute_scale(POLICY, CHECKPOINT.second_moment)
-    return build_update(gradient, scale, POLICY, get_learning_rate(POLICY, step), 8, 64)
+    return build_update(gradient.copy(), scale, POLICY, get_learning_rate(POLICY, step), 8, 64)
 
 
 def advance_second_moment(next_weights, statuses):

@@ -22,6 +22,8 @@ from guildhall.config import AgentConfig, load_config
 from guildhall.errors import GuildhallError
 from guildhall.runtime import limit_thread_counts
 
+AGENT_NICENESS = 10
+
 
 def spawn_service(host: HostLayout, name: str, main_module: str) -> None:
     command = [
@@ -63,6 +65,9 @@ def run_forked_agent(host: HostLayout, name: str, run_agent: Callable[[AgentConf
         with host.get_log_path(name).open("ab") as log_file:
             os.dup2(log_file.fileno(), sys.stdout.fileno())
             os.dup2(log_file.fileno(), sys.stderr.fileno())
+        # A step wakes hundreds of agents at once. They must not delay the services on the same host.
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        os.nice(AGENT_NICENESS)
         run_agent(load_config(host.get_config_path(name), AgentConfig))
         exit_code = 0
     except Exception:

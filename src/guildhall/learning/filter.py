@@ -25,8 +25,10 @@ logger = logging.getLogger(__name__)
 
 # A float32 result this close to the limit is evaluated again in float64; see journal/veto-precision.md.
 # The first is relative to max(1, probe loss), the second to the product of the gradient and update norms.
-MEASURED_GAIN_MARGIN = 4e-6
+MIN_MEASURED_GAIN_MARGIN = 1e-6
 DIRECTIONAL_GAIN_MARGIN = 1e-5
+# The measured margin of a one-sample probe. Rounding errors shrink with the square root of the sample count.
+SINGLE_SAMPLE_MARGIN = 1.4e-5
 
 
 def evaluate_rules(
@@ -88,7 +90,8 @@ class SkillBaseline:
     def _compute_measured_change(self, update: Vector, sign: int, limit: float) -> float:
         loss = self._evaluator.compute_loss(self._weights + update)
         change = sign * (self._loss - loss)
-        if abs(change - limit) < MEASURED_GAIN_MARGIN * max(1, self._loss, loss):
+        margin = max(MIN_MEASURED_GAIN_MARGIN, SINGLE_SAMPLE_MARGIN / math.sqrt(len(self._evaluator.batch)))
+        if abs(change - limit) < margin * max(1, self._loss, loss):
             loss = self._evaluator.compute_loss_float64(self._weights.astype(np.float64) + update)
             return sign * (self._float64_loss - loss)
         return change

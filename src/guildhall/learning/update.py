@@ -40,12 +40,12 @@ def build_update(
     sample_count: int,
     batch_size: int,
 ) -> Vector:
-    """Return the clipped update for a gradient that is summed over sample_count samples.
+    """Overwrite gradient, which is summed over sample_count samples, with its clipped update and return it.
 
     Raises InvalidInputError if gradient is not finite, or the squared norm of the update overflows float32.
     """
     with np.errstate(over="ignore", invalid="ignore"):
-        update = gradient * scale
+        update = np.multiply(gradient, scale, out=gradient)
     norm = learning_rate / batch_size * compute_norm(update)
     if not math.isfinite(norm):
         raise InvalidInputError(f"gradient is not finite or overflows float32: the update has norm={norm}")

@@ -5,11 +5,15 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
+BLOCK_LENGTH = 2048
+
 
 def compute_dot_product(first: NDArray[np.floating], second: NDArray[np.floating]) -> float:
-    """Use NumPy's pairwise summation. The error of a float32 BLAS product grows with the length."""
+    """Sum short BLAS products in float64, because the error of a float32 product grows with its length."""
+    end = len(first) - len(first) % BLOCK_LENGTH
     with np.errstate(all="ignore"):
-        return float((first * second).sum())
+        products = np.vecdot(first[:end].reshape(-1, BLOCK_LENGTH), second[:end].reshape(-1, BLOCK_LENGTH))
+        return float(sum(products.tolist(), float(first[end:] @ second[end:])))
 
 
 def compute_norm(vector: NDArray[np.floating]) -> float:

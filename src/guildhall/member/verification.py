@@ -13,7 +13,7 @@ from guildhall.client import Client
 from guildhall.config import AgentConfig
 from guildhall.data.sources import DatasetChangedError
 from guildhall.errors import NotFoundError
-from guildhall.learning.filter import MEASURED_GAIN_MARGIN
+from guildhall.learning.filter import SINGLE_SAMPLE_MARGIN
 from guildhall.learning.verdict import Verdict
 from guildhall.member.checks import Check, create_check
 from guildhall.member.recomputation import UpdateRecomputer
@@ -92,7 +92,7 @@ def _check_verdict(entry: Entry, verdict: Verdict) -> Check:
         )
     measurement = entry.measurement or 0.0
     is_close = math.isclose(
-        measurement, verdict.measurement, rel_tol=RELATIVE_TOLERANCE, abs_tol=MEASURED_GAIN_MARGIN
+        measurement, verdict.measurement, rel_tol=RELATIVE_TOLERANCE, abs_tol=SINGLE_SAMPLE_MARGIN
     )
     detail = f"{recorded}: recorded measurement={measurement:.6g}; recomputed {verdict.measurement:.6g}"
     return create_check("verdict", is_close, detail)

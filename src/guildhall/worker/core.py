@@ -196,9 +196,9 @@ class WorkerCore:
     def handle_tick(self, now: float) -> list[Action]:
         actions: list[Action] = []
         for key, step in list(self.steps.items()):
-            for traversal in step.traversals.values():
-                actions += traversal.check_attempts(now)
-            actions += self._advance_step(key)
+            if visiting := [traversal for traversal in step.traversals.values() if traversal.needs_visit]:
+                checks = (action for traversal in visiting for action in traversal.check_attempts(now))
+                actions += self._advance_step(key, checks)
         return [*actions, *self.sessions.ping_slow_nodes(now), *self._send_status()]
 
     def _start_epoch(self, link: Link, message: step_messages.StartEpoch) -> list[Action]:

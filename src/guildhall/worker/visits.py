@@ -70,6 +70,10 @@ class MemberTraversal:
         self._parent_step: StepContext | None = None
         self._waiting_job: FilterJob | None = None
 
+    @property
+    def needs_visit(self) -> bool:
+        return self.result is None and self.completed_visit is None
+
     def is_visiting(self, session: AgentSession) -> bool:
         return any(attempt.session is session for attempt in self._attempts.values())
 
@@ -91,7 +95,7 @@ class MemberTraversal:
 
     def skip_member(self, reason: Reason) -> None:
         """Decide the entry as skipped, unless a visit has completed."""
-        if self.result is None and self.completed_visit is None:
+        if self.needs_visit:
             self._attempts.clear()
             self.result = FilterResult(Verdict(Status.SKIPPED, reason))
 
@@ -127,7 +131,7 @@ class MemberTraversal:
     def check_attempts(self, now: float) -> Iterator[Action]:
         """Replace attempts whose node disconnected or missed its deadline, and hedge slow ones."""
         latency, member_id = self._sessions.latency, self.member.member_id
-        if self._is_waiting_for_node and not (self.result or self.completed_visit):
+        if self._is_waiting_for_node and self.needs_visit:
             yield from self._start_attempt(Reason.LATE, now)
         for attempt in list(self._attempts.values()):
             session = attempt.session
@@ -194,9 +198,8 @@ class MemberTraversal:
         other_choices = []
         for node in self._untried_nodes:
             if session := self._sessions.find_session(member_id, node):
-                if session.delay_seconds < latency.get_hedge_delay(member_id) and not self._is_session_busy(
-                    session
-                ):
+                is_fast = session.delay_seconds < latency.get_hedge_delay(member_id)
+                if is_fast and not self._is_session_busy(session):
                     return node, session
                 if session.delay_seconds <= latency.get_deadline(member_id):
                     other_choices.append((node, session))
