@@ -1,6 +1,7 @@
 """Scenarios for whole orchestrators in a simulated cluster. All durations are virtual time."""
 
 import errno
+import math
 from unittest.mock import patch
 
 import pytest
@@ -10,6 +11,7 @@ from guildhall.accounting.entries import Status, decode_entries
 from guildhall.accounting.events import NodeDataChanged, PauseChanged
 from guildhall.ledger import keys
 from guildhall.ledger.store.step_store import StepStore
+from guildhall.testing.simulator import model
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.etcd import ETCD_HOST
 from guildhall.testing.simulator.loop import Scheduler
@@ -87,6 +89,37 @@ def test_worker_rejoins_without_a_new_epoch(cluster):
 
     assert cluster.scheduler.run_until(lambda: "worker-1" in cluster.checker.records[-1].workers, 10)
     assert cluster.get_leader().epoch == record.epoch
+
+
+def test_etcd_election_does_not_depose_the_leader(cluster):
+    epoch = cluster.get_leader().epoch
+
+    for duration_seconds in (0.7, 0.9, 1.1, 1.6):
+        partition_hosts(cluster, [ETCD_HOST], cluster.processes, duration_seconds)
+        cluster.scheduler.advance_time(3.07)
+
+    assert wait_for_new_step(cluster, 2).epoch == epoch
+
+
+def test_workers_that_cannot_reach_each_other_all_continue(cluster):
+    epoch = cluster.get_leader().epoch
+
+    partition_hosts(cluster, ["worker-0"], ["worker-2"])
+    cluster.scheduler.advance_time(0.5)
+
+    record = wait_for_new_step(cluster, 2.5)
+    assert record.epoch > epoch
+    assert (decode_entries(record.entries)["status"] == Status.APPLIED).all()
+
+
+def test_status_gives_the_reason_for_repeated_aborts(cluster):
+    with (
+        patch.object(model, "compute_validation_loss", return_value=math.nan),
+        patch.object(cluster.checker, "_check_commit"),
+    ):
+        cluster.scheduler.advance_time(4)
+
+    assert "is not finite" in cluster.get_leader().status.pause_reason
 
 
 def test_flapping_worker_does_not_stop_progress(cluster):

@@ -1,0 +1,56 @@
+import pytest
+
+from guildhall.orchestrator.assignment import LoadModel, assign_members, list_candidates
+from guildhall.orchestrator.workers import MAX_WARM_UP_SECONDS, WARM_UP_SECONDS, WorkerPool
+from guildhall.transport.step_messages import WorkerStatus
+
+NAMES = ("first", "second")
+
+
+def test_shards_are_proportional_to_speed():
+    candidates = {f"member-{index}": NAMES for index in range(30)}
+
+    shards = assign_members(candidates, dict.fromkeys(candidates, 1), {"second": 2})
+
+    assert [len(shards[name]) for name in NAMES] == [20, 10]
+
+
+def test_shards_have_equal_cost():
+    costs = {"a": 1, "b": 4, "c": 1, "d": 1, "e": 1}
+
+    assert sorted(assign_members(dict.fromkeys(costs, NAMES), costs, {}).values()) == [list("acde"), ["b"]]
+
+
+def test_time_spent_on_earlier_shards_does_not_count_as_slowness():
+    model = LoadModel()
+    for step in range(3):
+        model.start_shards(step, {"first": 10, "second": 10, "third": 5}, now=0)
+    for step in range(3):
+        for name, seconds in {"first": 1, "second": 1.5, "third": 0.5}.items():
+            model.finish_shard(name, step, now=(step + 1) * seconds)
+
+    assert model.estimate_slowdowns() == pytest.approx({"first": 1, "second": 1.5, "third": 1})
+
+
+def test_warming_worker_serves_only_members_that_are_ready_nowhere_else():
+    readiness = {"first": {"a"}, "second": {"a", "b"}}
+
+    assert list_candidates(dict.fromkeys("ab", NAMES), readiness, {"second"}) == {
+        "a": ["first"],
+        "b": ["second"],
+    }
+
+
+@pytest.mark.parametrize(
+    ("growth_seconds", "expected_end"), [(3, 3 + WARM_UP_SECONDS), (99, MAX_WARM_UP_SECONDS)]
+)
+def test_reconnected_worker_warms_up_until_its_agents_have_connected(growth_seconds, expected_end):
+    pool = WorkerPool(1)
+    for name in NAMES:
+        pool.add_connection(name, 0)
+    pool.remove_connection("second")
+    pool.add_connection("second", 0)
+
+    for now in range(100):
+        pool.record_status("second", WorkerStatus(1, min(now, growth_seconds), frozenset(), ()), now)
+        assert pool.list_warming_workers(now) == ({"second"} if now < expected_end else set())
