@@ -1,6 +1,7 @@
 """Step records and the hash chain that links them."""
 
 import hashlib
+from typing import TypeVar
 
 import msgspec
 from msgspec import Struct
@@ -60,6 +61,20 @@ class StepRecord(Struct, frozen=True, kw_only=True):
         return self.step + 1
 
 
+class RecordHeader(Struct, frozen=True, kw_only=True):
+    """A subset of StepRecord's fields. It skips the events, of which a genesis record has thousands."""
+
+    format_version: int
+    step: int
+    parent_hash: str
+    control_sequence: int
+    weights_sha256: str
+    checkpoint_sha256: str | None
+
+
+Record = TypeVar("Record", StepRecord, RecordHeader)
+
+
 class StepPayload(Struct, frozen=True):
     """What a majority of replicas must store before a step commits."""
 
@@ -84,9 +99,9 @@ def compute_sha256(data: bytes | memoryview) -> str:
     return hashlib.sha256(data).hexdigest()
 
 
-def create_head(record: StepRecord, encoded_record: bytes) -> Head:
+def create_head(record: StepRecord | RecordHeader, encoded_record: bytes) -> Head:
     """Return the head of the prefix that ends with record."""
-    return Head(record.model_version, compute_sha256(encoded_record), record.control_sequence)
+    return Head(record.step + 1, compute_sha256(encoded_record), record.control_sequence)
 
 
 def encode_record(record: StepRecord) -> bytes:
@@ -94,8 +109,16 @@ def encode_record(record: StepRecord) -> bytes:
 
 
 def decode_record(data: bytes) -> StepRecord:
+    return _decode_fields(data, StepRecord)
+
+
+def decode_record_header(data: bytes) -> RecordHeader:
+    return _decode_fields(data, RecordHeader)
+
+
+def _decode_fields(data: bytes, record_type: type[Record]) -> Record:
     try:
-        record = msgspec.msgpack.decode(data, type=StepRecord)
+        record = msgspec.msgpack.decode(data, type=record_type)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise IntegrityError(f"step record cannot be decoded: {error}") from error
     if record.format_version != RECORD_FORMAT_VERSION:

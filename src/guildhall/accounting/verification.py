@@ -11,6 +11,10 @@ from guildhall.accounting.records import GENESIS_STEP, StepRecord
 from guildhall.accounting.weights import Vector
 from guildhall.errors import IntegrityError
 
+# An enum attribute lookup costs more than the rest of an entry's check.
+_APPLIED, _VETOED, _SKIPPED, _NO_REASON = map(
+    int, (Status.APPLIED, Status.VETOED, Status.SKIPPED, Reason.NONE)
+)
 _SKIP_REASONS = {Reason.ABSENT, Reason.LATE, Reason.INVALID, Reason.NO_DATA, Reason.RULE_ERROR}
 
 
@@ -106,16 +110,16 @@ def _find_entry_violation(
     rules = member.profile.rules
     if profile_version != member.profile.version:
         return f"has profile_version={profile_version}; the pinned version is {member.profile.version}"
-    if status == Status.APPLIED and reason == Reason.NONE:
+    if status == _APPLIED and reason == _NO_REASON:
         if DenyAll() in rules:
             return "is applied under a deny_all rule"
-        if sample_count == 0 or all(node.index != node_index for node in member.nodes.values()):
+        if sample_count == 0 or node_index not in [node.index for node in member.nodes.values()]:
             return f"is applied with an invalid path: node_index={node_index}, sample_count={sample_count}"
     elif score != 0:
         return f"has score={score} but is not applied"
-    elif status == Status.VETOED:
+    elif status == _VETOED:
         if rule_index >= len(rules) or VETO_REASONS[type(rules[rule_index])] != reason:
             return f"is vetoed with rule_index={rule_index} and reason={reason}, which match no pinned rule"
-    elif status != Status.SKIPPED or reason not in _SKIP_REASONS:
+    elif status != _SKIPPED or reason not in _SKIP_REASONS:
         return f"has status={status} with reason={reason}"
     return None

@@ -3,7 +3,7 @@
 import functools
 
 from guildhall.accounting.entries import Entries, decode_entries
-from guildhall.accounting.records import Head, StepRecord, compute_sha256, decode_record
+from guildhall.accounting.records import Head, StepRecord, compute_sha256, decode_record, decode_record_header
 from guildhall.errors import ExpiredError, NotFoundError, UnavailableError
 from guildhall.ledger.metadata import LedgerView
 from guildhall.ledger.replica.core import ReplicaCore
@@ -89,7 +89,7 @@ class History:
     def read_blob(self, model_version: int, kind: BlobKind) -> bytes:
         if kind not in list_blob_kinds(model_version):
             raise NotFoundError(f"model_version={model_version} has no {kind}")
-        if data := self.store.read_blob(decode_record(self.get_record(model_version)), kind):
+        if data := self.store.read_blob(decode_record_header(self.get_record(model_version)), kind):
             return data
         if self.is_expired(model_version):
             raise ExpiredError(f"the retention policy removed the {kind} of model_version={model_version}")
@@ -98,7 +98,9 @@ class History:
 
     def read_sealed_segment(self, segment_index: int) -> list[bytes]:
         """Read and verify the segment's records and snapshot, bypassing the caches."""
-        records = self.store.read_sealed_segment(segment_index, self._read_snapshot(segment_index).head.hash)
+        if (head := self.store.read_snapshot_head(segment_index)) is None:
+            raise self._report_damage(segment_index, "snapshot")
+        records = self.store.read_sealed_segment(segment_index, head.hash)
         if records is None:
             raise self._report_damage(segment_index, "records")
         return records

@@ -8,7 +8,7 @@ import zlib
 from collections.abc import Iterable
 from typing import Literal
 
-from guildhall.accounting.records import CHECKPOINT_INTERVAL, StepRecord
+from guildhall.accounting.records import CHECKPOINT_INTERVAL, RecordHeader, StepRecord
 
 # Also the snapshot interval, and so the most records that a read replays.
 STEPS_PER_SEGMENT = 256
@@ -32,7 +32,7 @@ def list_blob_kinds(model_version: int) -> tuple[BlobKind, ...]:
     return ("weights",) if model_version % CHECKPOINT_INTERVAL else ("weights", "checkpoint")
 
 
-def get_blob_digest(record: StepRecord, kind: BlobKind) -> str | None:
+def get_blob_digest(record: StepRecord | RecordHeader, kind: BlobKind) -> str | None:
     return record.weights_sha256 if kind == "weights" else record.checkpoint_sha256
 
 

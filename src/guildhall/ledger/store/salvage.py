@@ -3,7 +3,7 @@
 import re
 from collections.abc import Iterable
 
-from guildhall.accounting.records import compute_sha256, decode_record
+from guildhall.accounting.records import compute_sha256, decode_record_header
 from guildhall.ledger.store.layout import FRAME_MAGIC, decode_frame
 
 
@@ -21,5 +21,5 @@ def assemble_chain(candidates: Iterable[bytes], last_hash: str, record_count: in
         if last_hash not in records_by_hash:
             return None
         records.append(records_by_hash[last_hash])
-        last_hash = decode_record(records[-1]).parent_hash
+        last_hash = decode_record_header(records[-1]).parent_hash
     return records[::-1]

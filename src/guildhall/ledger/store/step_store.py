@@ -8,10 +8,11 @@ store/assets/SHA256                  validation sets and probes
 
 import contextlib
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
+from typing import TypeVar
 
-from guildhall.accounting.records import StepRecord, compute_sha256
+from guildhall.accounting.records import Head, RecordHeader, StepRecord, compute_sha256
 from guildhall.errors import IntegrityError, InvalidInputError
 from guildhall.ledger.store.files import FileTree, evict_cached_pages, list_names, read_file
 from guildhall.ledger.store.layout import (
@@ -26,7 +27,9 @@ from guildhall.ledger.store.layout import (
 )
 from guildhall.ledger.store.retention import Retention
 from guildhall.ledger.store.salvage import assemble_chain, find_intact_frames
-from guildhall.ledger.store.state import LedgerState, decode_snapshot, encode_snapshot
+from guildhall.ledger.store.state import LedgerState, decode_snapshot, decode_snapshot_head, encode_snapshot
+
+Prefix = TypeVar("Prefix", Head, LedgerState)
 
 RECORDS_FILE = "records"
 SNAPSHOT_FILE = "snapshot"
@@ -90,11 +93,19 @@ class StepStore:
         return find_intact_frames(read_file(self._get_directory(segment_index) / RECORDS_FILE))
 
     def read_snapshot(self, segment_index: int) -> LedgerState | None:
+        return self._read_snapshot_file(segment_index, decode_snapshot)
+
+    def read_snapshot_head(self, segment_index: int) -> Head | None:
+        return self._read_snapshot_file(segment_index, decode_snapshot_head)
+
+    def _read_snapshot_file(
+        self, segment_index: int, decode_body: Callable[[bytes], Prefix]
+    ) -> Prefix | None:
         for body in decode_frames(read_file(self._get_directory(segment_index) / SNAPSHOT_FILE)):
             with contextlib.suppress(IntegrityError):
-                state = decode_snapshot(body)
-                if state.model_version == get_segment_versions(segment_index)[-1]:
-                    return state
+                prefix = decode_body(body)
+                if prefix.model_version == get_segment_versions(segment_index)[-1]:
+                    return prefix
         return None
 
     def read_latest_snapshot(self) -> LedgerState | None:
@@ -113,8 +124,8 @@ class StepStore:
         directory = self._get_directory(segment_index)
         return (directory / RECORDS_FILE).exists() and (directory / SNAPSHOT_FILE).exists()
 
-    def read_blob(self, record: StepRecord, kind: BlobKind) -> bytes | None:
-        data = read_file(self._get_blob_path(record.model_version, kind))
+    def read_blob(self, record: StepRecord | RecordHeader, kind: BlobKind) -> bytes | None:
+        data = read_file(self._get_blob_path(record.step + 1, kind))
         return data if compute_sha256(data) == get_blob_digest(record, kind) else None
 
     def write_blob(self, record: StepRecord, kind: BlobKind, data: bytes) -> None:
