@@ -26,5 +26,5 @@ Assignment takes 3.6 ms at 2,000 members. Losing one of 32 workers changed 122 o
 
 ## Choice
 
-Option 3 with the last column. It needs no stored state. Load is the member count: it ignores that vetoed updates
-are not scored and that machines differ in speed. Neither effect has been measured yet.
+Option 3 with the last column. It needs no stored state. Here load is the member count;
+[member-assignment.md](member-assignment.md) replaces it with measured costs and speeds.

@@ -32,3 +32,32 @@ Without a fault the longest gap was 0.64 s.
 In the last row, the new epoch's first step began 0.94 to 1.93 s after the fault and took 0.35 to 1.39 s. Loading the
 state was expected to need a standby that follows the ledger. It does not at this model size: from acquiring the epoch
 to the first begin took 0.05 to 0.11 s.
+
+## Revision after the fault campaign
+
+The [campaign](fault-campaign.md) found two avoidable gaps.
+
+**An etcd election deposed a healthy leader.** The standby's timeout ran during the election, and its first read
+afterward could overtake the leader's delayed heartbeat. Now a pause between two of the standby's reads extends the
+timeout by its own length, up to 0.5 s. A pause counts only if it is twice as long as any earlier one, or a
+persistently slow etcd would prevent every takeover. Losing both leaders at once takes up to 0.5 s longer.
+
+That pushed the simulated loss of both leaders from under 2.7 s to 2.85 s. Our first guess was the time to load the
+state, so the standby now loads it while the heartbeat is overdue. It gained only 0.02 s there. The real cause was
+a wait of 0.5 s for the status of a worker that had just timed out and reconnected; an epoch no longer waits for those.
+
+**A restarted host received members while its agents were starting.** A worker that reconnects is now the last
+choice until its agent count has not grown for 5 s.
+
+Commit gaps on virtual machines with the reference workload, without client traffic. Steps had also become 4 to 10
+times shorter since the campaign, and we did not measure these two changes by themselves.
+
+| Fault | Compute hosts | Gap before, s | Gap now, s |
+| --- | --- | --- | --- |
+| Pause of the leader's host (orchestrator, replica, etcd member) | 32 | 4.5 | 2.3, 2.4 |
+| Pause of another replica's host, 4 times | 32 | up to 4.9 | at most 0.9; no takeover |
+| Partition of a compute host at the top of the relay tree | 32 | 4.2 | 1.5 |
+| Compute host killed (32) or stopped (8, 4) | 32, 8, 4 | 5.0 | below 0.9, 1.1, 1.8 |
+| Its restart, with about 63, 247 and 507 agents | 32, 8, 4 | up to 8.3 | below 0.9, 1.0, 1.0 |
+
+We did not record which host led etcd.

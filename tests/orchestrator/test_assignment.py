@@ -10,7 +10,7 @@ NAMES = ("first", "second")
 def test_shards_are_proportional_to_speed():
     candidates = {f"member-{index}": NAMES for index in range(30)}
 
-    shards = assign_members(candidates, dict.fromkeys(candidates, 1), {"second": 2})
+    shards = assign_members(candidates, dict.fromkeys(candidates, 1), {"second": 2}, {})
 
     assert [len(shards[name]) for name in NAMES] == [20, 10]
 
@@ -18,7 +18,26 @@ def test_shards_are_proportional_to_speed():
 def test_shards_have_equal_cost():
     costs = {"a": 1, "b": 4, "c": 1, "d": 1, "e": 1}
 
-    assert sorted(assign_members(dict.fromkeys(costs, NAMES), costs, {}).values()) == [list("acde"), ["b"]]
+    assert sorted(assign_members(dict.fromkeys(costs, NAMES), costs, {}, {}).values()) == [
+        list("acde"),
+        ["b"],
+    ]
+
+
+def test_balanced_shards_are_retained():
+    costs, previous = dict.fromkeys("abcd", 1), {"first": ["c", "d"], "second": ["a", "b"]}
+
+    assert assign_members(dict.fromkeys(costs, NAMES), costs, {"first": 1.1}, previous) == previous
+
+
+def test_slower_of_traversal_and_scoring_determines_the_slowdown():
+    model, end_times = LoadModel(), {"first": (1, 2), "second": (1.5, 2), "third": (0.25, 1)}
+    model.start_shards(0, dict.fromkeys(end_times, 1), now=0)
+    for name, (traversal_end_time, scoring_end_time) in end_times.items():
+        model.finish_traversal(name, 0, traversal_end_time)
+        model.finish_scoring(name, 0, scoring_end_time)
+
+    assert model.estimate_slowdowns() == {"first": 1, "second": 1.5, "third": 0.75}
 
 
 def test_time_spent_on_earlier_shards_does_not_count_as_slowness():
@@ -27,7 +46,7 @@ def test_time_spent_on_earlier_shards_does_not_count_as_slowness():
         model.start_shards(step, {"first": 10, "second": 10, "third": 5}, now=0)
     for step in range(3):
         for name, seconds in {"first": 1, "second": 1.5, "third": 0.5}.items():
-            model.finish_shard(name, step, now=(step + 1) * seconds)
+            model.finish_scoring(name, step, now=(step + 1) * seconds)
 
     assert model.estimate_slowdowns() == pytest.approx({"first": 1, "second": 1.5, "third": 1})
 

@@ -17,7 +17,7 @@ def compute_routes(readiness):
 
 
 def assign_equal_members(routes, readiness, warming_names=frozenset()):
-    return assign_members(list_candidates(routes, readiness, warming_names), dict.fromkeys(routes, 1), {})
+    return assign_members(list_candidates(routes, readiness, warming_names), dict.fromkeys(routes, 1), {}, {})
 
 
 def test_routes_span_two_hosts_and_use_all_workers():

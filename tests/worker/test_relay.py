@@ -78,8 +78,8 @@ def test_every_worker_receives_the_weights_and_derives_the_second_moment():
 
     expected = advance_second_moment(create_vector(99), create_vector(0), create_vector(1), TRANSITION)
     for relay in network.relays.values():
-        assert np.array_equal(relay.models[key].weights, create_vector(1))
-        assert np.array_equal(relay.models[key].second_moment, expected)
+        assert np.array_equal(relay.models[key.step].weights, create_vector(1))
+        assert np.array_equal(relay.models[key.step].second_moment, expected)
 
 
 def test_transition_is_refused_without_the_previous_step():

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Mapping, Sequence, Set
+from dataclasses import dataclass
 from statistics import median
 
 import numpy as np
@@ -22,6 +23,13 @@ IMPROVEMENT_PASS_COUNT = 3
 Shards = dict[str, list[str]]
 
 
+@dataclass
+class _RunningShard:
+    cost: float
+    start_time: float
+    traversal_end_time: float
+
+
 class LoadModel:
     """Moving averages of each member's pass rate and each worker's speed. Outlives epochs."""
 
@@ -30,8 +38,8 @@ class LoadModel:
         self._pass_rates = np.ones(0)
         self._seconds_per_cost: dict[str, float] = {}
         self._finish_times: dict[str, float] = {}
-        # By step, its start time and the costs of its unscored shards. A repeated step replaces its item.
-        self._running_steps: dict[int, tuple[float, dict[str, float]]] = {}
+        # The unscored shards by worker name and step.
+        self._running_shards: dict[tuple[str, int], _RunningShard] = {}
 
     def record_entries(self, entries: Entries) -> None:
         """entries must belong to members that an earlier call of estimate_costs covered."""
@@ -39,16 +47,21 @@ class LoadModel:
         self._pass_rates[indexes] += SMOOTHING * (is_applied - self._pass_rates[indexes])
 
     def start_shards(self, step: int, costs: Mapping[str, float], now: float) -> None:
-        self._running_steps[step] = now, dict(costs)
+        self._running_shards |= {(name, step): _RunningShard(cost, now, now) for name, cost in costs.items()}
 
-    def finish_shard(self, name: str, step: int, now: float) -> None:
-        """Note that the worker has scored its shard. Time spent on its earlier shards does not count."""
-        start_time, costs = self._running_steps.get(step, (now, {}))
-        if (cost := costs.pop(name, None)) is None:
+    def discard_shards(self) -> None:
+        self._running_shards.clear()
+
+    def finish_traversal(self, name: str, step: int, now: float) -> None:
+        if shard := self._running_shards.get((name, step)):
+            shard.traversal_end_time = now
+
+    def finish_scoring(self, name: str, step: int, now: float) -> None:
+        """The slower of the two stages limits the step rate. Time spent on earlier shards does not count."""
+        if (shard := self._running_shards.pop((name, step), None)) is None:
             return
-        if not costs:
-            del self._running_steps[step]
-        busy_seconds = now - max(start_time, self._finish_times.get(name, start_time))
+        scoring_seconds = now - max(shard.traversal_end_time, self._finish_times.get(name, shard.start_time))
+        busy_seconds, cost = max(shard.traversal_end_time - shard.start_time, scoring_seconds), shard.cost
         self._finish_times[name] = now
         average = self._seconds_per_cost.get(name, busy_seconds / cost)
         self._seconds_per_cost[name] = average + SMOOTHING * (busy_seconds / cost - average)
@@ -88,16 +101,22 @@ def list_candidates(
 
 
 def assign_members(
-    candidates: Mapping[str, Sequence[str]], costs: Mapping[str, float], slowdowns: Mapping[str, float]
+    candidates: Mapping[str, Sequence[str]],
+    costs: Mapping[str, float],
+    slowdowns: Mapping[str, float],
+    previous_shards: Shards,
 ) -> Shards:
     """Return the nonempty shards in name order, each with its members in the order of candidates.
 
     Coordinate descent on the sum of slowdown * load ** 2, which is least when all workers take equally long.
+    It starts from previous_shards, because a member's new worker must discover its slow nodes again.
     """
     # An unassigned member counts toward each of its candidates in equal parts.
     assigned = dict(candidates)
+    for name, shard in previous_shards.items():
+        assigned |= {member_id: (name,) for member_id in shard if name in candidates.get(member_id, ())}
     loads: defaultdict[str, float] = defaultdict(float)
-    for member_id, names in candidates.items():
+    for member_id, names in assigned.items():
         for name in names:
             loads[name] += costs[member_id] / len(names)
     for member_id in IMPROVEMENT_PASS_COUNT * sorted(candidates, key=costs.__getitem__, reverse=True):

@@ -99,6 +99,8 @@ class Membership:
     def _assign_shards(self, now: float) -> None:
         costs = self.pool.load_model.estimate_costs(self.control)
         candidates = list_candidates(self._routes, self._readiness, self.pool.list_warming_workers(now))
-        self.shards = assign_members(candidates, costs, self.pool.load_model.estimate_slowdowns())
+        self.shards = assign_members(
+            candidates, costs, self.pool.load_model.estimate_slowdowns(), self.shards
+        )
         self.shard_costs = {name: sum(map(costs.__getitem__, shard)) for name, shard in self.shards.items()}
         self._rebalance_time = now + REBALANCE_INTERVAL_SECONDS

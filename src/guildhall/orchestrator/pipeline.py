@@ -142,11 +142,12 @@ class Pipeline:
             match message:
                 case ShardUpdate():
                     step.record_update(name, message)
+                    self._pool.load_model.finish_traversal(name, step.key.step, now)
                 case SumChunk():
                     step.record_sum_chunk(name, message)
                 case ShardScores():
                     step.record_scores(name, message)
-                    self._pool.load_model.finish_shard(name, step.key.step, now)
+                    self._pool.load_model.finish_scoring(name, step.key.step, now)
                 case ModelLoss():
                     step.record_loss(name, message)
                     self._subsets.add_subset(step.validation_set, message.next_subset)

@@ -74,6 +74,7 @@ class WorkerPool:
 
     def start_epoch(self, now: float) -> None:
         self.statuses.clear()
+        self.load_model.discard_shards()
         self._initial_names = set(self.connected_names) - self.list_warming_workers(now) or set(
             self.connected_names
         )
