@@ -17,7 +17,9 @@ from guildhall.accounting.export_format import (
 from guildhall.accounting.records import GENESIS_STEP, Head, decode_record
 from guildhall.errors import ExpiredError
 from guildhall.ledger.client import LedgerClient
+from guildhall.ledger.metadata import LedgerView
 from guildhall.ledger.replica_client import ReplicaClient
+from guildhall.ledger.store.retention import RetentionPeriod, get_month_ends
 
 
 async def stream_export(
@@ -31,7 +33,7 @@ async def stream_export(
     view = await ledger.metadata.read_view()
     encoder = ExportEncoder()
     yield FORMAT_LINE + encoder.encode_frame(HeaderFrame(view.head, view.months))
-    async for frame in _stream_steps(ledger.replicas, view.head, weights_from, include_assets):
+    async for frame in _stream_steps(ledger.replicas, view, weights_from, include_assets):
         yield encoder.encode_frame(frame)
     balances = await ledger.replicas.get_balances(view.head, view.head.model_version)
     yield encoder.encode_frame(BalancesFrame(encode_balances(balances)))
@@ -44,12 +46,15 @@ async def stream_export(
 
 
 async def _stream_steps(
-    replicas: ReplicaClient, head: Head, weights_from: int | None, include_assets: bool
+    replicas: ReplicaClient, view: LedgerView, weights_from: int | None, include_assets: bool
 ) -> AsyncIterator[Frame]:
+    head, month_ends = view.head, get_month_ends(view.months)
+    retention = RetentionPeriod(view.control.retention, head.model_version)
     async for data in _stream_records(replicas, head):
         record = decode_record(data)
         weights = checkpoint = None
-        if weights_from is not None and record.model_version >= weights_from:
+        is_requested = weights_from is not None and record.model_version >= weights_from
+        if is_requested and retention.is_retained(record.model_version, month_ends):
             weights = await _fetch_if_retained(replicas.get_weights(head, record.model_version))
             if record.checkpoint_sha256 is not None:
                 checkpoint = await _fetch_if_retained(replicas.get_checkpoint(head, record.model_version))

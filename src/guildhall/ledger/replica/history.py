@@ -15,7 +15,7 @@ from guildhall.ledger.store.layout import (
     get_segment_versions,
     list_blob_kinds,
 )
-from guildhall.ledger.store.retention import Retention, RetentionPeriod
+from guildhall.ledger.store.retention import Retention, RetentionPeriod, get_month_ends
 from guildhall.ledger.store.state import LedgerState, advance_state
 from guildhall.ledger.store.step_store import StepStore
 
@@ -56,7 +56,7 @@ class History:
         # A month that ends after view was read ends at or after its head, so no period may reach further.
         self.retention = Retention(
             tuple(RetentionPeriod(p.policy, min(p.head_version, view.head.model_version)) for p in periods),
-            frozenset(month.end_step for month in view.months if month.end_step is not None),
+            get_month_ends(view.months),
         )
 
     def is_expired(self, model_version: int) -> bool:

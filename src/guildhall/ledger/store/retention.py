@@ -1,14 +1,22 @@
 """Which model versions keep their weights and checkpoint."""
 
+from collections.abc import Iterable
+
 from msgspec import Struct
 
 from guildhall.accounting.manifest import RetentionPolicy
+from guildhall.accounting.months import Month
 from guildhall.accounting.records import CHECKPOINT_INTERVAL
 
 
 def get_checkpoint_version(model_version: int) -> int:
     """Return the latest version at or before model_version that has a checkpoint."""
     return model_version - model_version % CHECKPOINT_INTERVAL
+
+
+def get_month_ends(months: Iterable[Month]) -> frozenset[int]:
+    """Return the last model version of each month that has ended."""
+    return frozenset(month.end_step for month in months if month.end_step is not None)
 
 
 class RetentionPeriod(Struct, frozen=True):
