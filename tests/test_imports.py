@@ -17,7 +17,7 @@ LAYERS = (
     ("data", "metrics"),
     ("models", "schemas", "transport"),
     ("client", "learning"),
-    ("ledger",),
+    ("ledger", "statements"),
     ("agent", "api", "ledger.replica", "member", "orchestrator", "worker"),
     ("ledger.main", "ledger.maintenance"),
     ("cluster",),

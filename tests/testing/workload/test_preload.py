@@ -22,7 +22,7 @@ def test_preloaded_steps_pass_verification(tmp_path):
     state = store.read_snapshot(0)
     for record in [record for index in (1, 2, 3) for record in store.read_segment(index)]:
         parent, state = state, advance_state(state, record)
-        PayloadVerifier().verify_step(parent, genesis.weights, state, genesis.weights)
+        PayloadVerifier().verify_step(parent, lambda: genesis.weights, state, genesis.weights)
     assert (state.head, head.model_version) == (head, 600)
     cursors = decode_checkpoint(store.read_blob(state.record, "checkpoint")).cursors
     assert cursors.tolist() == [

@@ -1,9 +1,10 @@
 """A replica's protocol decisions: fencing, verification, and which suffix of the chain may be replaced."""
 
 import contextlib
+import functools
 import itertools
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Protocol
 
 from guildhall.accounting.records import Head, StepPayload, StepRecord, decode_record
@@ -200,12 +201,9 @@ class ReplicaCore:
                 not states and record.step > self.committed_version and parent.record.epoch < record.epoch
             ):
                 raise UnavailableError(f"the parent of step={record.step} is not stored")
-            if (digest := parent.record.weights_sha256) != self._verifier.weights_sha256:
-                self._verifier.load_weights(
-                    digest, weights_by_digest.get(digest) or self._read_weights(parent)
-                )
+            read_weights = functools.partial(self._read_weights, parent, weights_by_digest)
             state = advance_state(parent, payload.record)
-            self._verifier.verify_step(parent, state, payload.weights)
+            self._verifier.verify_step(parent, read_weights, state, payload.weights)
             states.append(state)
         return states
 
@@ -220,10 +218,11 @@ class ReplicaCore:
                 f"beyond the committed model_version={self.committed_version}"
             )
 
-    def _read_weights(self, state: LedgerState) -> bytes:
-        weights = self._storage.read_blob(state.record, "weights")
+    def _read_weights(self, state: LedgerState, weights_by_digest: Mapping[str, bytes]) -> bytes:
+        record = state.record
+        weights = weights_by_digest.get(record.weights_sha256) or self._storage.read_blob(record, "weights")
         if weights is None:
-            raise MissingWeightsError(state.record)
+            raise MissingWeightsError(record)
         return weights
 
     def _is_stored(self, model_version: int, encoded_record: bytes) -> bool:

@@ -1,5 +1,7 @@
 """The checks that a payload passes before a replica acknowledges it."""
 
+from collections.abc import Callable
+
 import numpy as np
 
 from guildhall.accounting.entries import decode_entries
@@ -33,23 +35,25 @@ class PayloadVerifier:
     """Keeps the projections of one cooperative and the latest decoded weights, which the next step needs."""
 
     def __init__(self) -> None:
-        self.weights_sha256: str | None = None
+        self._weights_sha256: str | None = None
         self._vector: Vector = np.empty(0, np.float32)
         self._fingerprinter: Fingerprinter | None = None
 
-    def load_weights(self, weights_sha256: str, weights: bytes) -> None:
-        self.weights_sha256, self._vector = weights_sha256, decode_weights(weights)
-
-    def verify_step(self, parent: LedgerState, state: LedgerState, weights: bytes) -> None:
-        """Raise IntegrityError unless the last record of state, with weights, is a valid step from parent.
-
-        The weights of parent must be loaded. A successful call replaces them with weights.
-        """
+    def verify_step(
+        self,
+        parent: LedgerState,
+        read_parent_weights: Callable[[], bytes],
+        state: LedgerState,
+        weights: bytes,
+    ) -> None:
+        """Raise IntegrityError unless the last record of state, with weights, is a valid step from parent."""
         record = state.record
         entries = decode_entries(record.entries)
         verify_successor(parent.record, parent.head.hash, record)
         verify_entries(record, entries, state.control)
-        parent_vector, vector = self._vector, decode_weights(weights)
+        is_cached = parent.record.weights_sha256 == self._weights_sha256
+        parent_vector = self._vector if is_cached else decode_weights(read_parent_weights())
+        vector = decode_weights(weights)
         if len(vector) != len(parent_vector):
             raise IntegrityError(
                 f"step={record.step} has parameter_count={len(vector)}; expected {len(parent_vector)}"
@@ -57,4 +61,4 @@ class PayloadVerifier:
         if self._fingerprinter is None:
             self._fingerprinter = Fingerprinter(state.control.manifest.seed, len(parent_vector))
         verify_fingerprints(self._fingerprinter, entries, parent_vector, vector)
-        self.weights_sha256, self._vector = record.weights_sha256, vector
+        self._weights_sha256, self._vector = record.weights_sha256, vector
