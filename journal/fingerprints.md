@@ -14,11 +14,13 @@ Time per fingerprint of 140,768 float32 values, best of five, on one core of a s
 | --- | --- | --- | --- |
 | Dense 4 x N signs, float32 BLAS | 0.043 ms | 16 bytes | The sum's error depends on the BLAS kernel |
 | Dense 4 x N signs, float64 BLAS | 0.121 ms | 32 bytes | 3.2 GB per process at 100M parameters |
-| One sign vector, four interleaved float64 sums (chosen) | 0.148 ms | 4 bytes | Slowest |
+| One sign vector, four interleaved float64 sums | 0.148 ms | 4 bytes | Slowest |
+| The same, after `einsum` has summed groups of 16 in float32 (chosen) | 0.034 ms | 4 bytes | Up to 15 float32 roundings per group |
 
-The guess that a quarter of the multiplications would make the last option the fastest was wrong: its strided,
-converting sums cost more than a BLAS call. It stays because its own error is negligible on every machine, which keeps the
-tolerance simple, and because 400 fingerprints take only 60 ms of CPU time per step.
+The guess that a quarter of the multiplications would make the third option the fastest was wrong: its strided,
+converting sums cost more than a BLAS call. Grouping leaves a sixteenth of them (groups of 4, 8 and 32: 0.074, 0.040 and
+0.032 ms); the complete method, which also handles a remainder, takes 0.045 ms. Over 200 heavy-tailed vectors the largest error
+grew from 1.2 to 2.2 x 2^-24 x the norm. The tolerance is unchanged, and at least 8 in those units.
 
 The signs come from SHAKE-256. NumPy's `Generator` does not promise the same stream across versions, and an audit may run
 years later.

@@ -1,0 +1,25 @@
+# A ledger of a million steps
+
+## Problem
+
+Settlement, restart and reads must not slow down with the length of the history. We generated 1,000,190 steps of 400
+members and used them through the API and the CLI. [The ledger manual](../docs/ledger.md#measured-figures) has the figures.
+
+Snapshots every 256 steps met the targets unchanged. Two operations that repeat a cheap request did not scale:
+
+| Operation | Before | After | Change |
+| --- | --- | --- | --- |
+| 400 statements, 227 itemized steps | 27 s | 7 s, identical files | Read each step once, not once per member |
+| 400 statements, 1,000,190 steps | 40,400 requests, not timed | 101 requests, 10 s | Read all members' balances at each boundary |
+| Export with weights, nearly all expired | 5.6 MB/s, an eighth of the rate without weights | 77 MB/s, the same as without weights | Do not request versions that the current policy has expired |
+
+Versions that only an earlier, stricter policy expired still cost an export one request each.
+
+## Left as it is
+
+- A replica checks every segment's file names when it starts. With an empty disk, the background copy began only after
+  13 s, which is 1% of the copy's duration.
+- An old profile version takes a binary search over 12 snapshots. A separate index would be faster, but it would need its
+  own repair.
+- In one of four restarts the etcd member served after 8 s instead of 2, as in [etcd-guard.md](etcd-guard.md). The step store
+  answered after 1.6 s all the same.
