@@ -84,7 +84,9 @@ class BoundProgram:
 
     def _allocate_array(self, buffer: Buffer) -> FloatArray:
         if not buffer.is_per_sample:
-            return np.zeros(buffer.size, np.float32)
+            total = allocate_aligned(buffer.size)
+            total.fill(0)
+            return total
         array = allocate_aligned(self._block_count * buffer.size * self._program.lane_count)
         return array.reshape(self._block_count, buffer.size, -1)
 
