@@ -1,10 +1,13 @@
 """The pretrained model of the tests that need the huggingface extra."""
 
+import functools
+
 import pytest
 
 PRETRAINED_MODEL = "sentence-transformers/all-MiniLM-L6-v2"
 
 
+@functools.cache
 def require_pretrained_model():
     """Download the model into the Hugging Face cache; skip the test without the extra or the download."""
     pytest.importorskip("peft", reason="the huggingface extra is not installed")
