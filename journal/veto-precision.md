@@ -26,9 +26,10 @@ directional error is relative to the product of the gradient and update norms.
 
 ## Choice
 
-The margins are 4e-6 for the measured gain, 11 times the largest error, and 1e-4 for the directional gain. We
-expected directional errors near 1e-5, so that margin is far wider than necessary; it stays because only 1 of these
-250 updates fell within either margin.
+The first margins were 4e-6 for the measured gain and 1e-4 for the directional gain, since only 1 of these 250
+updates fell within either. At 400 members that is still about one float64 pass on the critical path of every step.
+The measured margin is now 1.4e-5 divided by the square root of the probe size, and at least 1e-6: 11 times the
+largest error for 12 samples and 23 times for 64. The directional margin is 1e-5, 140 times the largest error.
 
 The margins are empirical, not bounds. A deeper model or a smaller probe has larger errors, and MiniLM on 12
 validation samples already comes close to the score tolerance.

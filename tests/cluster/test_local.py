@@ -39,7 +39,7 @@ def has_exited(process):
 
 @pytest.mark.parametrize(
     ("member_count", "core_count", "expected_workers", "expected_cores"),
-    [(4, 32, 2, 2), (400, 2, 2, 2), (400, 32, 8, 32)],
+    [(4, 32, 2, 2), (400, 2, 2, 2), (400, 32, 16, 32)],
 )
 def test_worker_count_follows_cores_and_members(member_count, core_count, expected_workers, expected_cores):
     host = create_local_host(create_synthetic_spec(member_count, 1), core_count)
