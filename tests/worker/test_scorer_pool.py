@@ -1,5 +1,9 @@
 import asyncio
+import errno
+import itertools
 import signal
+import time
+from unittest.mock import Mock
 
 import numpy as np
 import psutil
@@ -35,3 +39,36 @@ def test_every_job_gets_its_own_loss_when_a_scorer_fails(signal_number):
     evaluator = LossEvaluator(model, batch)
     expected = [evaluator.compute_loss_float64(model.initial_weights + update) for update in updates]
     assert losses == pytest.approx(expected, abs=2e-7)
+
+
+def run_tasks_on_one_scorer(task_count):
+    spec = ModelSpec(tasks=SYNTHETIC_TASKS)
+    model = build_model(spec)
+    task = ScorerTask(create_validation_set(spec, 0, 1), model.initial_weights)
+
+    async def compute_losses():
+        pool = ScorerPool(model, 1, ComputationRunner())
+        supervisor = asyncio.create_task(pool.run())
+        async with asyncio.timeout(30):
+            results = await asyncio.gather(*(pool.run_task(task) for _ in range(task_count)))
+        supervisor.cancel()
+        return [losses.item() for losses, _ in results]
+
+    return uvloop.run(compute_losses())
+
+
+def test_slow_scorer_is_not_hedged_on_itself(monkeypatch):
+    evaluation_indexes = itertools.count()
+
+    def count_evaluation(evaluator, weights):
+        time.sleep(0.05)
+        return np.array([next(evaluation_indexes)], np.float64)
+
+    monkeypatch.setattr("guildhall.worker.scorer_pool.MIN_HEDGE_SECONDS", 0.001)
+    monkeypatch.setattr(LossEvaluator, "compute_sample_losses", count_evaluation)
+    assert run_tasks_on_one_scorer(5) == [0, 1, 2, 3, 4]
+
+
+def test_scorer_runs_on_a_kernel_without_the_idle_policy(monkeypatch):
+    monkeypatch.setattr("os.sched_setscheduler", Mock(side_effect=OSError(errno.EINVAL, "Invalid argument")))
+    assert run_tasks_on_one_scorer(1)[0] > 0

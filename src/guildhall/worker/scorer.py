@@ -1,5 +1,6 @@
 """The scorer process: evaluates the validation loss of weight vectors in shared memory, at low priority."""
 
+import contextlib
 import functools
 import gc
 import os
@@ -16,6 +17,7 @@ from guildhall.learning.evaluation import LossEvaluator
 from guildhall.models.flat import FlatModel
 from guildhall.runtime import exit_with_parent
 
+NICENESS = 19
 # The size of the ScorerRequest that follows.
 REQUEST_HEADER = struct.Struct("<I")
 
@@ -36,8 +38,10 @@ def run_scorer(model: FlatModel, slots: Vector, connection: socket.socket, paren
     """Answer each request on connection, in order, for the weights in that row of slots."""
     exit_with_parent(parent_pid)
     _detach_from_worker(connection.fileno())
-    # Unlike a high niceness, this policy yields the core as soon as a traversal needs it.
-    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+    os.nice(NICENESS)
+    # Unlike the niceness, this policy yields the core as soon as a traversal needs it. gVisor rejects it.
+    with contextlib.suppress(OSError):
+        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
 
     @functools.lru_cache(maxsize=4)
     def get_evaluator(batch: Batch, rows: tuple[int, ...] | None) -> LossEvaluator:

@@ -54,7 +54,7 @@ class ScorerTask:
 ScorerResult = tuple[NDArray[np.float64], Vector]
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class _Request:
     task: ScorerTask
     result: asyncio.Future[ScorerResult]
@@ -109,7 +109,7 @@ class ScorerPool:
     ) -> None:
         request_count, validation_set = 0, None
         while True:
-            while len(sent) < SLOT_COUNT and (request := self._take_request(is_idle=not sent)):
+            while len(sent) < SLOT_COUNT and (request := self._take_request(sent)):
                 task, slot_index = request.task, request_count % SLOT_COUNT
                 np.add(task.weights, 0 if task.update is None else task.update, out=slots[slot_index])
                 encoded_set = (
@@ -134,11 +134,11 @@ class ScorerPool:
                     (losses, (slot if request.task.gradient_weights else slot[:0]).copy())
                 )
 
-    def _take_request(self, *, is_idle: bool) -> _Request | None:
-        """Return the oldest request. A busy scorer leaves one request for each of the others."""
-        while len(self._queue) >= (1 if is_idle else self._scorer_count):
+    def _take_request(self, sent: deque[_Request]) -> _Request | None:
+        """Return the oldest request not in sent. A busy scorer leaves one request for each of the others."""
+        while len(self._queue) >= (self._scorer_count if sent else 1):
             request = self._queue.popleft()
-            if not request.result.done():
+            if not request.result.done() and request not in sent:
                 return request
         return None
 
