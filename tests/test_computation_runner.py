@@ -14,6 +14,14 @@ def test_unknown_computation_uses_the_thread_and_a_short_one_the_event_loop():
     assert threads[-1] is threading.current_thread()
 
 
+def test_computation_without_a_kind_never_runs_on_the_event_loop():
+    async def list_threads():
+        runner = ComputationRunner()
+        return [await runner.run_computation(None, threading.current_thread) for _ in range(20)]
+
+    assert threading.current_thread() not in asyncio.run(list_threads())
+
+
 def test_computation_waits_for_one_whose_caller_was_cancelled():
     has_started, may_finish, finished = threading.Event(), threading.Event(), []
 

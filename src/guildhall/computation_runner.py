@@ -26,10 +26,10 @@ class ComputationRunner:
         self._peak_seconds: dict[Hashable, float] = {}
 
     async def run_computation(self, kind: Hashable, compute: Callable[[], T]) -> T:
-        """Return compute(). The recent computations of the same kind predict its duration."""
+        """Return compute(). Recent computations of the same kind predict its duration; None means long."""
         async with self._lock:
             is_thread_busy = self._thread_result is not None and not self._thread_result.done()
-            if is_thread_busy or self._peak_seconds.get(kind, math.inf) > MAX_INLINE_SECONDS:
+            if is_thread_busy or kind is None or self._peak_seconds.get(kind, math.inf) > MAX_INLINE_SECONDS:
                 self._thread_result = result = self._executor.submit(self._measure_computation, kind, compute)
                 return await asyncio.wrap_future(result)
             if time.monotonic() - self._yield_time > YIELD_INTERVAL_SECONDS:

@@ -13,7 +13,7 @@ class CountingLoader:
         self.directory = directory
         self.computation_count = 0
 
-    def load_values(self, *values):
+    def load_values(self, *values, model_digest="model"):
         """Request each value concurrently through its own HostCache, and check the results."""
 
         async def load_value(value):
@@ -22,7 +22,7 @@ class CountingLoader:
                 await asyncio.sleep(0.01)
                 return value, np.full(1000, value, np.float32)
 
-            cache = HostCache(self.directory)
+            cache = HostCache(self.directory, model_digest)
             loss, gradient = await cache.load_or_compute("result", str(value), compute_value, asyncio.Lock())
             assert (loss, gradient.tolist()) == (value, [value] * 1000)
 
@@ -46,6 +46,12 @@ def test_concurrent_workers_compute_a_result_once(loader, monkeypatch):
 def test_keys_that_share_a_file_get_their_own_results(loader):
     loader.load_values(1, 2, 3)
     assert loader.computation_count == 3
+
+
+def test_result_of_another_model_is_not_reused(loader):
+    loader.load_values(1)
+    loader.load_values(1, model_digest="other")
+    assert loader.computation_count == 2
 
 
 def test_damaged_result_is_computed_again(loader, tmp_path):

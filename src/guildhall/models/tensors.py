@@ -23,6 +23,12 @@ def list_tensors(module: nn.Module) -> dict[str, Tensor]:
     return dict(sorted(itertools.chain(module.named_parameters(), module.named_buffers())))
 
 
+def count_dense_parameters(module: nn.Module) -> int:
+    """Count frozen and trainable parameters, except those of embedding tables."""
+    layers = [layer for layer in module.modules() if not isinstance(layer, nn.Embedding)]
+    return sum(parameter.numel() for layer in layers for parameter in layer.parameters(recurse=False))
+
+
 def hash_tensor(tensor: Tensor) -> str:
     return compute_sha256(tensor.detach().numpy().tobytes())
 

@@ -32,9 +32,10 @@ Evaluation = tuple[float, Vector]
 
 
 class HostCache:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, model_digest: str) -> None:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._directory = directory
+        self._key_prefix = f"{FORMAT_VERSION}:{model_digest}"
 
     async def load_or_compute(
         self, file_name: str, key: str, compute: Callable[[], Awaitable[Evaluation]], claim_lock: asyncio.Lock
@@ -44,7 +45,7 @@ class HostCache:
         The computation is claimed only while claim_lock is held, so a busy worker leaves it to an idle one.
         """
         start_time = time.monotonic()
-        key_digest = hashlib.sha256(f"{FORMAT_VERSION}:{key}".encode()).digest()
+        key_digest = hashlib.sha256(f"{self._key_prefix}:{key}".encode()).digest()
         with contextlib.suppress(OSError), _open_file(self._directory / file_name) as file:
             while (elapsed_seconds := time.monotonic() - start_time) < MAX_WAIT_SECONDS:
                 async with claim_lock:

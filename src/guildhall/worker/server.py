@@ -13,6 +13,7 @@ from guildhall.computation_runner import ComputationRunner
 from guildhall.config import WorkerConfig
 from guildhall.errors import GuildhallError
 from guildhall.models.flat import FlatModel
+from guildhall.models.tensors import count_dense_parameters
 from guildhall.transport.agent_messages import AGENT_IDLE_TIMEOUT_SECONDS, Hello, MessageFromAgent, Rejection
 from guildhall.transport.connection import Channel, Connection, ProtocolError, serve_connections
 from guildhall.transport.step_messages import OrchestratorMessage, StartStep
@@ -44,6 +45,8 @@ HELLO_TIMEOUT_SECONDS = 30.0
 REJECTION_LINGER_SECONDS = 1.0
 FRAME_OVERHEAD_BYTES = 1 << 16
 FLOAT32_BYTES = 4
+# A veto can end a filter before any probe is evaluated, so recent durations do not bound the next one.
+MAX_INLINE_FILTER_MULTIPLICATIONS = 5 * 10**9
 
 logger = logging.getLogger(__name__)
 CONNECTED_AGENTS = Gauge("guildhall_worker_agents", "Agents with a session on this worker")
@@ -65,8 +68,10 @@ class WorkerServer:
         )
         self._runner = ComputationRunner()
         self._computation = ShardComputation(model)
+        sample_cost = max(1, count_dense_parameters(model.module) * model.spec.sequence_length)
+        self._max_inline_probe_samples = MAX_INLINE_FILTER_MULTIPLICATIONS // sample_cost
         self._scorers = ScorerPool(model, config.scorer_count, self._runner)
-        cache = HostCache(config.cache_directory)
+        cache = HostCache(config.cache_directory, model.digest)
         self._skills = SkillBaselines(model, load_asset, self._runner, cache)
         self._losses = ValidationLosses(load_asset, self._scorers, cache)
         self._job_tasks: set[asyncio.Task[None]] = set()
@@ -196,7 +201,8 @@ class WorkerServer:
                 return self._core.handle_trunk_result(job, result, time.monotonic())
             case FilterJob(visit):
                 baselines = await self._skills.load_baselines(visit.step, visit.member.profile.rules)
-                kind = "filter", sum(visit.step.control.skills[name].sample_count for name in baselines)
+                sample_count = sum(visit.step.control.skills[name].sample_count for name in baselines)
+                kind = ("filter", sample_count) if sample_count <= self._max_inline_probe_samples else None
                 filtered = await run_computation(
                     kind, lambda: self._computation.run_filter_job(job, baselines)
                 )

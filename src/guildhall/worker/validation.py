@@ -7,7 +7,6 @@ import numpy as np
 from guildhall.accounting.records import ScoringSubset
 from guildhall.data.batch import Batch
 from guildhall.learning.sampling import choose_subset, compute_correction_weights, estimate_loss
-from guildhall.transport.step_messages import StepKey
 from guildhall.worker.actions import LossJob, ModelLossJob
 from guildhall.worker.assets import AssetLoader
 from guildhall.worker.host_cache import Evaluation, HostCache
@@ -22,7 +21,8 @@ class ValidationLosses:
         self._load_asset = load_asset
         self._scorers = scorers
         self._cache = cache
-        self._corrections: dict[StepKey, asyncio.Task[Evaluation]] = {}
+        # By the digests of the weights and of the validation set, and the subset.
+        self._corrections: dict[tuple[str, str, ScoringSubset], asyncio.Task[Evaluation]] = {}
 
     async def evaluate_model(self, job: ModelLossJob) -> tuple[float, ScoringSubset | None]:
         batch, policy = await self._load_asset(job.validation_set), job.control.policy
@@ -47,18 +47,19 @@ class ValidationLosses:
         subset_loss = float(np.dot(losses, subset.sample_weights))
         if job.update is None:
             return subset_loss
-        return estimate_loss(subset_loss, (await correction)[1], job.update)
+        return estimate_loss(subset_loss, (await asyncio.shield(correction))[1], job.update)
 
     def _start_correction(
         self, job: LossJob, batch: Batch, subset: ScoringSubset
     ) -> asyncio.Task[Evaluation]:
-        if job.key not in self._corrections:
+        key = job.weights_sha256, job.validation_set, subset
+        if key not in self._corrections:
             sample_weights = compute_correction_weights(subset, len(batch))
             task = ScorerTask(batch, job.weights, gradient_weights=sample_weights.tobytes())
-            self._corrections[job.key] = asyncio.create_task(self._share_evaluation(job, task))
+            self._corrections[key] = asyncio.create_task(self._share_evaluation(job, task))
             if len(self._corrections) > CACHED_STEP_COUNT:
                 del self._corrections[next(iter(self._corrections))]
-        return self._corrections[job.key]
+        return self._corrections[key]
 
     async def _share_evaluation(self, job: LossJob, task: ScorerTask) -> Evaluation:
         async def run_task() -> Evaluation:
