@@ -1,5 +1,6 @@
 import multiprocessing
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -49,6 +50,12 @@ def test_model_above_the_workspace_limit_runs_eagerly(monkeypatch, caplog):
     monkeypatch.setattr(native, "MAX_WORKSPACE_BYTES", 100)
     assert get_forward_program(create_model(PoolingEncoder), False) is None
     assert "workspace_bytes" in caplog.text
+
+
+def test_model_runs_eagerly_after_an_internal_compiler_error(monkeypatch, caplog):
+    monkeypatch.setattr(native, "generate_kernel", Mock(side_effect=RecursionError))
+    assert compute_loss_error(create_model(PoolingEncoder), create_padded_batch(TEXT_SPEC, 0, 70)) < 1e-7
+    assert "RecursionError" in caplog.text
 
 
 def test_scores_of_a_trained_model_on_64_samples_are_within_tolerance():

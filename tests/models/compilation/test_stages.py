@@ -8,10 +8,12 @@ from guildhall.models.compilation.stages import MAX_CACHED_ELEMENTS, split_stage
 from guildhall.models.split import pool_tokens
 
 TOKEN_COUNT = 8
+VECTOR_SIZE = 16
 
 
 def capture_stages(function, *samples):
-    return split_stages(capture_graph(lambda *inputs: [function(*inputs)], torch.ones(6, 4), samples))
+    graph = capture_graph(lambda *inputs: [function(*inputs)], torch.ones(6, 4), samples)
+    return split_stages(graph, VECTOR_SIZE, is_single_sample=False)
 
 
 def test_elementwise_operators_are_fused_into_the_product():
@@ -35,7 +37,8 @@ def test_gradient_of_pooling_needs_no_product_per_token():
         return [torch.autograd.grad(pooled.tanh().sum(), w)]
 
     samples = torch.ones(1, TOKEN_COUNT, 6), torch.ones(1, TOKEN_COUNT, dtype=torch.bool)
-    stages = split_stages(capture_graph(compute_gradient, torch.ones(6, 4, requires_grad=True), samples))
+    graph = capture_graph(compute_gradient, torch.ones(6, 4, requires_grad=True), samples)
+    stages = split_stages(graph, VECTOR_SIZE, is_single_sample=False)
     sums = [node for kernel in stages.main for node in list_reductions(kernel.value)]
     assert max(count_iterations(node.body.axes) for node in sums) == TOKEN_COUNT * 6
 

@@ -17,7 +17,7 @@ from guildhall.models.compilation.ir import (
     Operation,
     Reduction,
 )
-from guildhall.models.compilation.tiling import choose_tile, order_loops
+from guildhall.models.compilation.tiling import choose_tile, find_transposed_axis, order_loops
 
 _PREDICATES = {"eq": "oeq", "ne": "une", "lt": "olt", "le": "ole", "gt": "ogt", "ge": "oge"}
 # {0}, {1} and {2} are the operands, and {last} is the result of the previous instruction.
@@ -59,6 +59,9 @@ _ROW_ADDRESS = [
 _GATHER = [
     "call {floats} @llvm.masked.gather({pointers} align 4 {0}, {flags} splat (i1 true), {floats} poison)"
 ]
+_LANE_ADDRESS = ["extractelement {pointers} {0}, i32 {1}"]
+_PREFETCH = "call void @llvm.prefetch(ptr {0}, i32 0, i32 3, i32 1)"
+_SHUFFLE = ["shufflevector {floats} {0}, {floats} {1}, {integers} <{2}>"]
 _SCATTER = "call void @llvm.masked.scatter({floats} {0}, {pointers} align 4 {1}, {flags} splat (i1 true))"
 _HORIZONTAL = {
     "add": "call reassoc float @llvm.vector.reduce.fadd(float -0.0, {floats} {0})",
@@ -98,7 +101,7 @@ class _KernelWriter:
         self._is_summed = is_summed
         self._block_size = lane_count
         self._lane_count = kernel.vector_axis.size if kernel.vector_axis else lane_count
-        self._tile = choose_tile(kernel, register_count)
+        self._tile = choose_tile(kernel, lane_count, register_count)
         elements = {"floats": "float", "integers": "i32", "flags": "i1", "pointers": "ptr"}
         self._types = {name: f"<{self._lane_count} x {element}>" for name, element in elements.items()}
         self._names = (f"%v{index}" for index in itertools.count())
@@ -174,6 +177,10 @@ class _KernelWriter:
             match node:
                 case Constant(value):
                     self._values[key] = _format_constant(value)
+                case Access(row=Expression() as row) if (
+                    find_transposed_axis(self._kernel, node, self._lane_count) in self._tile
+                ):
+                    self._write_transposed_lookup(node, row)
                 case Access():
                     self._values[key] = self._write_load(node, point)
                 case Operation(operator, operands):
@@ -230,6 +237,40 @@ class _KernelWriter:
         if addresses := self._write_lane_addresses(load, address):
             return self._write_instructions(_GATHER, addresses)
         return self._write_instructions(_LOAD_VECTOR if self._kernel.is_vector(load) else _BROADCAST, address)
+
+    def _write_row_addresses(self, load: Access, row: Expression) -> list[str]:
+        operands = self._write_address(load, ()), self._get_value(row, ()), load.row_stride
+        addresses = self._write_instructions(_ROW_ADDRESSES, *operands)
+        return [self._write_instructions(_LANE_ADDRESS, addresses, lane) for lane in range(self._lane_count)]
+
+    @contextmanager
+    def _advance_counters(self, axes: frozenset[Axis]) -> Iterator[None]:
+        """In this scope, the counter of each of axes has its next value, or its last one."""
+        outer_scope = self._counters, self._values, self._addresses
+        self._counters, self._values, self._addresses = dict(self._counters), {}, {}
+        templates = ["add i64 {0}, 1", "call i64 @llvm.umin(i64 {last}, i64 {1})"]
+        for axis, counter in self._counters.items():
+            if axis in axes:
+                self._counters[axis] = self._write_instructions(templates, counter, axis.size - 1)
+        yield
+        self._counters, self._values, self._addresses = outer_scope
+
+    def _write_transposed_lookup(self, load: Access, row: Expression) -> None:
+        """Compute load at every point of the tile, which has one axis of lane_count points."""
+        count = self._lane_count
+        vectors = [self._write_instructions(_LOAD_VECTOR, x) for x in self._write_row_addresses(load, row)]
+        with self._advance_counters(row.axes):
+            self._lines += [_PREFETCH.format(x) for x in self._write_row_addresses(load, row)]
+        # Each pass exchanges one bit of the vector index with the same bit of the lane index.
+        for bit in (1 << shift for shift in range(count.bit_length() - 1)):
+            sources = [lane & ~bit | (count if lane & bit else 0) for lane in range(count)]
+            masks = {offset: ", ".join(f"i32 {lane + offset}" for lane in sources) for offset in (0, bit)}
+            vectors = [
+                self._write_instructions(_SHUFFLE, vectors[i & ~bit], vectors[i | bit], masks[i & bit])
+                for i in range(count)
+            ]
+        for point, vector in zip(self._list_points(load), vectors, strict=True):
+            self._values[load, point] = vector
 
     def _write_store(self, output: Access, point: Point, value: str) -> None:
         address, template = self._write_address(output, point), "store float {0}, ptr {1}"

@@ -13,6 +13,7 @@ from guildhall.models.compilation.capture import Graph, TensorFunction, capture_
 from guildhall.models.compilation.ir import Buffer
 from guildhall.models.compilation.native import FloatArray, NativeFunction, Target, allocate_aligned
 from guildhall.models.compilation.stages import split_stages
+from guildhall.models.compilation.tabulation import ROWS_PER_BLOCK
 
 
 def compile_function(
@@ -33,18 +34,33 @@ class Program:
     """Thread-safe, and usable in forked processes."""
 
     def __init__(self, graph: Graph, target: Target) -> None:
-        stages = split_stages(graph, target.vector_size if target.lane_count == 1 else None)
+        stages = split_stages(graph, target.vector_size, is_single_sample=target.lane_count == 1)
         self.lane_count = target.lane_count
         self.weights, self.samples, self.output_shapes = graph.weights, graph.samples, graph.output_shapes
         self.cached_buffers = stages.cached_buffers
         self.dropout_masks = graph.dropout_masks
         inputs = [*graph.samples, *graph.dropout_masks, *stages.cached_buffers]
         self.prefix = NativeFunction(stages.prefix, inputs, target)
+        self.tables = tables = stages.tables
+        if tables.blocks:
+            inputs = [*inputs, tables.row_indexes, *tables.blocks]
+            parameters = [graph.weights, tables.distinct_tokens, *tables.blocks.values()]
+            row_target = Target(1, target.cpu, target.features)
+            self._table_function = NativeFunction(stages.table_kernels, parameters, row_target)
         self.main = NativeFunction(stages.main, [graph.weights, *inputs, *graph.output_shapes], target)
 
     def bind(self, *samples: NDArray[Any], dropout_seed: int = 0) -> "BoundProgram":
         """Compute what depends only on samples, whose first dimension is the sample count."""
         return BoundProgram(self, [*samples, *self._draw_dropout_masks(len(samples[0]), dropout_seed)])
+
+    def compute_tables(self, arrays: dict[Buffer, FloatArray]) -> dict[Buffer, FloatArray]:
+        """Return the tables for the weights and the distinct tokens in arrays."""
+        if not self.tables.blocks:
+            return {}
+        block_count = len(arrays[self.tables.distinct_tokens]) // ROWS_PER_BLOCK
+        outputs = {block: allocate_aligned(block_count * block.size) for block in self.tables.blocks.values()}
+        self._table_function.run(arrays | outputs, block_count)
+        return {table: outputs[block] for table, block in self.tables.blocks.items()}
 
     def _draw_dropout_masks(self, sample_count: int, seed: int) -> list[FloatArray]:
         """Return the masks that eager execution draws after torch.manual_seed(seed)."""
@@ -65,6 +81,10 @@ class BoundProgram:
         self._inputs = {buffer: self._allocate_array(buffer) for buffer in program.cached_buffers}
         for buffer, values in zip([*program.samples, *program.dropout_masks], samples, strict=True):
             self._inputs[buffer] = self._interleave_samples(buffer, values)
+        if (tables := program.tables).blocks:
+            tokens, row_indexes = np.unique(samples[0].astype(np.float32), return_inverse=True)
+            self._inputs[tables.distinct_tokens] = np.pad(tokens, (0, -len(tokens) % ROWS_PER_BLOCK))
+            self._inputs[tables.row_indexes] = self._interleave_samples(tables.row_indexes, row_indexes)
         if program.cached_buffers:
             program.prefix.run(self._inputs, self._sample_count)
 
@@ -74,7 +94,7 @@ class BoundProgram:
             raise InvalidInputError(f"weights has size={weights.size}; expected {program.weights.size}")
         outputs = {buffer: self._allocate_array(buffer) for buffer in program.output_shapes}
         arrays = {program.weights: np.ascontiguousarray(weights, np.float32), **self._inputs, **outputs}
-        program.main.run(arrays, self._sample_count)
+        program.main.run(arrays | program.compute_tables(arrays), self._sample_count)
         return [
             outputs[buffer].swapaxes(1, 2).reshape(-1, *shape[1:])[: self._sample_count]
             if buffer.is_per_sample

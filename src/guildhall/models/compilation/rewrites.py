@@ -32,16 +32,18 @@ MAX_TERMS_IN_VECTOR = 8
 
 
 def optimize_kernels(
-    kernels: Sequence[Kernel], outputs: Collection[Buffer], vector_size: int | None
+    kernels: Sequence[Kernel], outputs: Collection[Buffer], vector_size: int, is_single_sample: bool
 ) -> list[Kernel]:
-    """With vector_size, the SIMD lanes hold that many elements of one sample instead of one sample each."""
+    """If is_single_sample, the SIMD lanes hold elements of one sample instead of one sample each."""
     fused = factorize_products(_fuse_kernels(kernels, outputs))
     fused = _fuse_kernels([result for kernel in fused for result in _commute_sums(kernel)], outputs)
-    if vector_size:
-        fused = [result for kernel in fused for result in vectorize_kernel(kernel, vector_size)]
+    vectorized: list[Kernel] = []
+    for kernel in fused:
+        runs_once = not kernel.output.buffer.is_per_sample and kernel.output.buffer not in outputs
+        vectorized += vectorize_kernel(kernel, vector_size) if is_single_sample or runs_once else [kernel]
     return [
         replace(kernel, value=transform_nodes(kernel.value, partial(_split_long_sum, kernel.vector_axis)))
-        for kernel in fused
+        for kernel in vectorized
     ]
 
 
@@ -76,7 +78,8 @@ def _inline_producers(kernel: Kernel, producers: dict[Buffer, Kernel]) -> Kernel
     for load in kernel.loads:
         if load.row is None and (producer := producers.get(load.buffer)):
             loops = kernel.output.axes | {node.axis for node in reductions if load in iterate_nodes(node)}
-            is_repeated = count_iterations(loops) > load.buffer.size
+            is_shared = kernel.output.buffer.is_per_sample and not load.buffer.is_per_sample
+            is_repeated = is_shared or count_iterations(loops) > load.buffer.size
             if not (is_repeated and producer.value.children):
                 replacements[load] = reindex_producer(producer, load) or load
     return Kernel(kernel.output, transform_nodes(kernel.value, lambda node: replacements.get(node, node)))

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from guildhall.models.compilation.capture import Graph
 from guildhall.models.compilation.ir import Access, Buffer, Kernel, Operation, Reduction, Source
 from guildhall.models.compilation.rewrites import optimize_kernels, remove_dead_kernels
+from guildhall.models.compilation.tabulation import TokenTables, tabulate_products
 
 # Bounds the memory of a bound batch at 64 KiB per sample. A larger prefix is recomputed in each run.
 MAX_CACHED_ELEMENTS = 16384
@@ -12,25 +13,39 @@ MAX_CACHED_ELEMENTS = 16384
 
 @dataclass(frozen=True)
 class Stages:
-    """prefix does not depend on the weights, and computes cached_buffers for main."""
+    """prefix does not depend on the weights, and computes cached_buffers for main.
+
+    table_kernels run before each run of main, and compute its tables.
+    """
 
     prefix: list[Kernel]
     cached_buffers: list[Buffer]
+    table_kernels: list[Kernel]
+    tables: TokenTables
     main: list[Kernel]
 
 
-def split_stages(graph: Graph, vector_size: int | None = None) -> Stages:
+def split_stages(graph: Graph, vector_size: int, is_single_sample: bool) -> Stages:
     kernels = remove_dead_kernels(graph.kernels, graph.output_shapes)
+    tables = TokenTables.create_empty(graph.samples[0])
+    if not is_single_sample:
+        kernels, tables = tabulate_products(kernels, graph.samples[0])
+    blocks = tables.blocks.values()
+    table_kernels = optimize_kernels(
+        remove_dead_kernels(kernels, blocks), blocks, vector_size, is_single_sample=True
+    )
+    kernels = remove_dead_kernels(kernels, graph.output_shapes)
     prefix = remove_dead_kernels(kernels, [kernel.output.buffer for kernel in kernels if _is_cached(kernel)])
     prefix_buffers = dict.fromkeys(kernel.output.buffer for kernel in prefix)
     main = [kernel for kernel in kernels if kernel.output.buffer not in prefix_buffers]
     main_inputs = {load.buffer for kernel in main for load in kernel.loads}
     cached = [buffer for buffer in prefix_buffers if buffer in main_inputs]
     # A program that runs one sample at a time serves visits, which run each batch only once.
-    if vector_size or sum(buffer.size for buffer in cached) > MAX_CACHED_ELEMENTS:
+    if is_single_sample or sum(buffer.size for buffer in cached) > MAX_CACHED_ELEMENTS:
         prefix, cached, main = [], [], kernels
-    prefix = optimize_kernels(prefix, cached, vector_size)
-    return Stages(prefix, cached, optimize_kernels(main, graph.output_shapes, vector_size))
+    prefix = optimize_kernels(prefix, cached, vector_size, is_single_sample)
+    main = optimize_kernels(main, graph.output_shapes, vector_size, is_single_sample)
+    return Stages(prefix, cached, table_kernels, tables, main)
 
 
 def _is_cached(kernel: Kernel) -> bool:

@@ -4,6 +4,7 @@ import itertools
 import math
 
 from guildhall.models.compilation.ir import (
+    Access,
     Axis,
     Kernel,
     count_iterations,
@@ -21,8 +22,19 @@ _LOAD_COST = 0.25
 _BROADCAST_COST = 0.4
 
 
-def choose_tile(kernel: Kernel, register_count: int) -> Tile:
+def find_transposed_axis(kernel: Kernel, load: Access, lane_count: int) -> Axis | None:
+    """Return the axis along which a lookup can read a vector from each lane's row, instead of gathering."""
+    if load.row is None or kernel.vector_axis or lane_count == 1 or not kernel.output.buffer.is_per_sample:
+        return None
+    axes = kernel.output.axes - load.row.axes
+    return next((x for x, stride in load.strides if stride == 1 and x in axes and x.size >= lane_count), None)
+
+
+def choose_tile(kernel: Kernel, lane_count: int, register_count: int) -> Tile:
     """Return the tile that minimizes the loads per iteration of the kernel's most expensive reduction."""
+    for load in kernel.loads:
+        if transposed_axis := find_transposed_axis(kernel, load, lane_count):
+            return {transposed_axis: lane_count}
     reductions = [node for node in list_reductions(kernel.value) if node.axis is not kernel.vector_axis]
     if not reductions:
         return {}

@@ -41,8 +41,9 @@ def compile_verified_program(
             error, norm = np.linalg.norm(result - expected), np.linalg.norm(expected)
             if not error <= MAX_RELATIVE_ERROR * norm:
                 raise UnsupportedModelError(f"the compiled result has relative_error={error / norm:.1e}")
-    except UnsupportedModelError as reason:
-        logger.warning("the model runs eagerly for the %s: %s", name, reason)
+    except Exception as reason:
+        # Any pass can fail on an unusual model, for example with RecursionError.
+        logger.warning("the model runs eagerly for the %s: %r", name, reason)
         return None
     return program
 
