@@ -8,7 +8,7 @@ import logging
 from collections.abc import Sequence
 
 import torch
-from torch import Tensor, nn
+from torch import Tensor
 
 from guildhall.models.compilation.capture import Outputs
 from guildhall.models.compilation.program import Program
@@ -20,6 +20,7 @@ from guildhall.models.compilation.verification import (
     perturb_weights,
 )
 from guildhall.models.flat import FlatModel
+from guildhall.models.tensors import count_dense_parameters
 
 # Selects training mode. The check of a program draws its dropout masks with the same seed.
 _DROPOUT_SEED = 0
@@ -44,7 +45,7 @@ def get_encoder_programs(model: FlatModel) -> tuple[Program, Program] | None:
         activations = model.encoder.run_forward(parameters, (tokens, mask), _DROPOUT_SEED)
         return [backpropagate_gradient(activations, cut_gradient, parameters)]
 
-    is_large = _count_dense_parameters(model.module.encoder) > MAX_ENCODER_PARAMETERS
+    is_large = count_dense_parameters(model.module.encoder) > MAX_ENCODER_PARAMETERS
     if is_large or not model.encoder_parameter_count or not _ignores_full_mask(model):
         return None
     weights, inputs = perturb_weights(model)[: model.encoder_parameter_count], _create_check_inputs(model)
@@ -112,12 +113,6 @@ def _differentiate_loss(logits: Tensor, is_label: Tensor, is_other_task: Tensor)
     """Return the gradient of the cross-entropy, without the cancellation of probability - 1 in float32."""
     errors = logits.detach().masked_fill(is_other_task, -torch.inf).softmax(1).masked_fill(is_label, 0)
     return torch.where(is_label, -errors.sum(1, keepdim=True), errors)
-
-
-def _count_dense_parameters(module: nn.Module) -> int:
-    """Count frozen and trainable parameters, except those of embedding tables."""
-    layers = [layer for layer in module.modules() if not isinstance(layer, nn.Embedding)]
-    return sum(parameter.numel() for layer in layers for parameter in layer.parameters(recurse=False))
 
 
 def _ignores_full_mask(model: FlatModel) -> bool:
