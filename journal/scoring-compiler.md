@@ -103,5 +103,44 @@ Alternating with the FMA loop on six cores, the loss ran at 65 to 70% of that lo
 The query, key and value product alone runs at 165 GFLOP/s. Of the remainder, GELU takes about 1.7 ms, softmax 0.9 ms,
 the norms 0.7 ms and reading the cached embeddings 0.5 ms.
 
-Not tried: the first product is linear in the embeddings, and only 5,061 of the 32,768 tokens are distinct. Computing it
-once per distinct token might save 3 ms, but needs a stage that spans samples and helps only a first layer.
+## One product per distinct token
+
+The sections above predate this change. With all 32 virtual cores busy, the loss took 36 to 38 ms. The guess was that
+two SMT threads overflow their shared caches. Cycle counters around each kernel refuted it: at the rate of the first
+product, the products alone account for 27 ms, and no change of tile or layout helped. Only removing arithmetic did.
+
+The query, key and value product is linear in the embeddings, apart from the norm's mean and scale, and only 5,061 of
+the 32,768 tokens are distinct. `tabulation.py` distributes the product over its operand's terms. Each run then computes
+a table with one row per distinct token, and the product becomes a lookup. The lookup loads a vector from the row of
+each lane and transposes them in registers.
+
+CPU time with all cores busy, as the median of 128 ratios to the previous code, in random order.
+
+| Variant | Ratio | Note |
+| --- | --- | --- |
+| Table, first version | 1.17 | Fusion moved the product of the positions into every block |
+| Table, with that product computed once | 0.93 and 0.98 | Two runs. The 3.9 MB table misses the L2 cache |
+| The same, prefetching 128 bytes ahead | 0.93 | |
+| The same, prefetching the next token's row (chosen) | 0.895 | 32.1 against 35.9 ms |
+| Chosen, without the cached embedding lookup | 0.91 | |
+| Chosen, on 64 samples | 1.01 | Ratio of means 1.03; 933 of 2,048 tokens are distinct |
+
+The table takes 2.0 ms and the lookup 2.6 ms; the product took 8.3 ms. Compilation takes 0.2 s longer, and the gradient
+programs run as fast as before. After 800 Adam steps, the largest error of 199 scores on 64 samples was 3.6e-8, against
+3.4e-8 before.
+
+The gain depends on how often tokens repeat, and on the first layer's share. In five alternating runs of one process on
+the busy machine, the ratio was 0.74 for width 256, 0.95 for 37 tokens of width 62, 0.98 for three blocks and 1.02 for
+width 32. MiniLM gets no table. A batch without repeated tokens pays for both the product and the lookup; that case was
+not measured.
+
+These changes were each measured with all cores busy, and dropped.
+
+| Change | Ratio |
+| --- | --- |
+| Padding of power-of-two strides | 1.00 |
+| Four other tile costs and limits | 1.02 to 1.03 |
+| A maximum that ignores NaN | 1.01 |
+| GELU with a monic denominator, which replaces an FMA with an addition | 1.00 |
+| GELU without its division, as a bound on any cheaper sequence | 0.99 |
+| Winograd's inner product, even without its correction terms | 1.03 to 1.06 |
