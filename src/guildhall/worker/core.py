@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from guildhall.accounting.control import ControlState, apply_events
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.events import ProfileEdited
-from guildhall.accounting.manifest import ReferenceOutput, is_same_output
+from guildhall.accounting.manifest import ReferenceOutput
 from guildhall.accounting.records import ScoringSubset
 from guildhall.config import Endpoint
 from guildhall.errors import IntegrityError
@@ -25,19 +25,17 @@ from guildhall.worker.actions import (
     Link,
     LossJob,
     ModelLossJob,
-    Reject,
     Send,
     StepContext,
     TrunkJob,
     TrunkResult,
 )
+from guildhall.worker.admission import AgentAdmission
 from guildhall.worker.latency import LatencyTracker
 from guildhall.worker.relay import Relay
 from guildhall.worker.sessions import AgentSession, SessionRegistry
 from guildhall.worker.shard import ShardStep, StepRequest
 from guildhall.worker.visits import MemberTraversal
-
-_CODE_MISMATCH_REASON = "reference_output differs from the cooperative's: install the same model code"
 
 
 class WorkerCore:
@@ -53,9 +51,7 @@ class WorkerCore:
     ) -> None:
         self.sessions = SessionRegistry(latency)
         self.steps: dict[StepKey, ShardStep] = {}
-        self._endpoints = {endpoint.name: endpoint for endpoint in workers}
-        self._model_digest = model_digest
-        self._reference_output = reference_output
+        self._admission = AgentAdmission(self.sessions, workers, model_digest, reference_output)
         self._encoder_parameter_count = encoder_parameter_count
         self._leader_link: Link | None = None
         self._epoch = 0
@@ -63,7 +59,6 @@ class WorkerCore:
         # Requests that wait for their parent model.
         self._requests: dict[StepKey, StepRequest] = {}
         self._control: ControlState | None = None
-        self._routes: dict[str, tuple[str, ...]] = {}
         self._sent_status: step_messages.WorkerStatus | None = None
         self._model_jobs: set[LossJob] = set()
 
@@ -77,10 +72,11 @@ class WorkerCore:
         match message:
             case step_messages.UpdateControl(events):
                 self._control = apply_events(self._control, events)
-                affects_nodes = not all(isinstance(event.change, ProfileEdited) for event in events)
-                return list(self._reject_unauthorized_agents()) if affects_nodes else []
+                if all(isinstance(event.change, ProfileEdited) for event in events):
+                    return []
+                return list(self._admission.reject_unauthorized_agents(self._control))
             case step_messages.UpdateRoutes(routes):
-                return self._update_routes(routes)
+                return self._admission.update_routes(routes)
             case step_messages.StartBroadcast() | step_messages.ModelChunk():
                 return self.handle_relay_message(link, message, now)
             case step_messages.StartStep(key):
@@ -124,11 +120,7 @@ class WorkerCore:
         ]
 
     def handle_agent_hello(self, link: Link, peer: PeerIdentity, hello: agent_messages.Hello) -> list[Action]:
-        session = AgentSession(link, peer, hello)
-        if reason := self._find_rejection_reason(session):
-            return [Reject(link, reason)]
-        rejections = () if hello.is_preflight else self.sessions.add_session(session)
-        return [*rejections, self._send_route(session)]
+        return self._admission.admit_agent(AgentSession(link, peer, hello), self._control)
 
     def handle_agent_message(
         self, link: Link, message: agent_messages.MessageFromAgent, now: float
@@ -205,18 +197,13 @@ class WorkerCore:
         # Without a leader any epoch is accepted: etcd fences commits, and a restored ledger reuses epochs.
         if self._leader_link is not None and message.epoch < self._epoch:
             return [Close(link)]
-        if message.control.manifest.model_digest != self._model_digest:
-            raise IntegrityError(
-                f"the worker has model_digest={self._model_digest}; "
-                f"the ledger requires {message.control.manifest.model_digest}"
-            )
-        if not is_same_output(message.control.manifest.reference_output, self._reference_output):
-            raise IntegrityError(_CODE_MISMATCH_REASON)
+        self._admission.verify_manifest(message.control.manifest)
         closures = [] if self._leader_link in (None, link) else [Close(self._leader_link)]
         self._leader_link, self._epoch, self._control = link, message.epoch, message.control
         self._sent_status = None
         self._relay.parameter_count = sum(map(math.prod, message.control.manifest.parameter_shapes.values()))
-        return [*closures, *self._discard_steps(), *self._reject_unauthorized_agents(), *self._send_status()]
+        rejections = self._admission.reject_unauthorized_agents(message.control)
+        return [*closures, *self._discard_steps(), *rejections, *self._send_status()]
 
     def _discard_steps(self) -> list[Action]:
         self.steps.clear()
@@ -261,19 +248,6 @@ class WorkerCore:
             del self.steps[key]
         return all_actions
 
-    def _update_routes(self, routes: dict[str, tuple[str, ...]]) -> list[Action]:
-        previous_routes, self._routes = self._routes, routes
-        return [
-            self._send_route(session)
-            for session in self.sessions.by_link.values()
-            if routes.get(session.peer.member_id) != previous_routes.get(session.peer.member_id)
-        ]
-
-    def _send_route(self, session: AgentSession) -> Send:
-        names = self._routes.get(session.peer.member_id, ())
-        endpoints = tuple(self._endpoints[name] for name in names if name in self._endpoints)
-        return Send(session.link, agent_messages.Route(endpoints))
-
     def _send_status(self) -> Iterator[Send]:
         if self._leader_link is not None and self._control and self.sessions.is_status_stale:
             status = self.sessions.build_status(self._epoch, self._control)
@@ -281,25 +255,3 @@ class WorkerCore:
             if status != self._sent_status:
                 self._sent_status = status
                 yield Send(self._leader_link, status)
-
-    def _find_rejection_reason(self, session: AgentSession) -> str | None:
-        if session.hello.model_digest != self._model_digest:
-            return (
-                f"model_digest={session.hello.model_digest} differs from the cooperative's "
-                f"{self._model_digest}: check the model, tasks and tokenizer in the agent's configuration"
-            )
-        if not is_same_output(session.hello.reference_output, self._reference_output):
-            return _CODE_MISMATCH_REASON
-        if self._control and not session.find_node(self._control):
-            return (
-                f"certificate serial={session.peer.serial} is not enrolled for "
-                f"member_id={session.peer.member_id!r}, node_id={session.peer.name!r}"
-            )
-        return None
-
-    def _reject_unauthorized_agents(self) -> Iterator[Reject]:
-        self.sessions.is_status_stale = True
-        for session in list(self.sessions.by_link.values()):
-            if reason := self._find_rejection_reason(session):
-                self.sessions.remove_session(session.link)
-                yield Reject(session.link, reason)

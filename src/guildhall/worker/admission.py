@@ -1,0 +1,82 @@
+"""Which agents may keep a session on a worker, and the routes that they are sent. No I/O."""
+
+from collections.abc import Iterable, Iterator
+
+from guildhall.accounting.control import ControlState
+from guildhall.accounting.manifest import Manifest, ReferenceOutput, is_same_output
+from guildhall.config import Endpoint
+from guildhall.errors import IntegrityError
+from guildhall.transport.agent_messages import Route
+from guildhall.worker.actions import Action, Reject, Send
+from guildhall.worker.sessions import AgentSession, SessionRegistry
+
+_CODE_MISMATCH_REASON = "reference_output differs from the cooperative's: install the same model code"
+
+
+class AgentAdmission:
+    """model_digest and reference_output identify the worker's model, which every agent must share."""
+
+    def __init__(
+        self,
+        sessions: SessionRegistry,
+        workers: Iterable[Endpoint],
+        model_digest: str,
+        reference_output: ReferenceOutput,
+    ) -> None:
+        self._sessions = sessions
+        self._endpoints = {endpoint.name: endpoint for endpoint in workers}
+        self._model_digest = model_digest
+        self._reference_output = reference_output
+        self._routes: dict[str, tuple[str, ...]] = {}
+
+    def verify_manifest(self, manifest: Manifest) -> None:
+        """Raises IntegrityError unless the worker's model is the one that manifest requires."""
+        if manifest.model_digest != self._model_digest:
+            raise IntegrityError(
+                f"the worker has model_digest={self._model_digest}; "
+                f"the ledger requires {manifest.model_digest}"
+            )
+        if not is_same_output(manifest.reference_output, self._reference_output):
+            raise IntegrityError(_CODE_MISMATCH_REASON)
+
+    def admit_agent(self, session: AgentSession, control: ControlState | None) -> list[Action]:
+        """Without control, the check of the certificate is left to reject_unauthorized_agents."""
+        if reason := self._find_rejection_reason(session, control):
+            return [Reject(session.link, reason)]
+        rejections = () if session.hello.is_preflight else self._sessions.add_session(session)
+        return [*rejections, self._send_route(session)]
+
+    def reject_unauthorized_agents(self, control: ControlState) -> Iterator[Reject]:
+        self._sessions.is_status_stale = True
+        for session in list(self._sessions.by_link.values()):
+            if reason := self._find_rejection_reason(session, control):
+                self._sessions.remove_session(session.link)
+                yield Reject(session.link, reason)
+
+    def update_routes(self, routes: dict[str, tuple[str, ...]]) -> list[Action]:
+        previous_routes, self._routes = self._routes, routes
+        return [
+            self._send_route(session)
+            for session in self._sessions.by_link.values()
+            if routes.get(session.peer.member_id) != previous_routes.get(session.peer.member_id)
+        ]
+
+    def _send_route(self, session: AgentSession) -> Send:
+        names = self._routes.get(session.peer.member_id, ())
+        endpoints = tuple(self._endpoints[name] for name in names if name in self._endpoints)
+        return Send(session.link, Route(endpoints))
+
+    def _find_rejection_reason(self, session: AgentSession, control: ControlState | None) -> str | None:
+        if session.hello.model_digest != self._model_digest:
+            return (
+                f"model_digest={session.hello.model_digest} differs from the cooperative's "
+                f"{self._model_digest}: check the model, tasks and tokenizer in the agent's configuration"
+            )
+        if not is_same_output(session.hello.reference_output, self._reference_output):
+            return _CODE_MISMATCH_REASON
+        if control and not session.find_node(control):
+            return (
+                f"certificate serial={session.peer.serial} is not enrolled for "
+                f"member_id={session.peer.member_id!r}, node_id={session.peer.name!r}"
+            )
+        return None
