@@ -1,3 +1,5 @@
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 import torch
@@ -55,8 +57,13 @@ def test_visit_with_dropout_and_padding_equals_centralized_backpropagation(model
 def test_padded_initial_activations_equal_the_unpadded_pretrained_model(model):
     import transformers
 
-    inputs = transformers.AutoTokenizer.from_pretrained(PRETRAINED_MODEL)("Wonderful.", return_tensors="pt")
-    expected = transformers.AutoModel.from_pretrained(PRETRAINED_MODEL)(**inputs).last_hidden_state[0].mean(0)
+    from guildhall.data.huggingface import fetch_file
+
+    directory = fetch_file(PRETRAINED_MODEL, "config.json").parent
+    tokenizer = transformers.AutoTokenizer.from_pretrained(directory)
+    backbone = transformers.AutoModel.from_pretrained(directory)
+    inputs = tokenizer("Wonderful.", return_tensors="pt")
+    expected = backbone(**inputs).last_hidden_state[0].mean(0)
     activations = model.run_encoder(torch.tensor(model.initial_weights), encode_examples(SPEC, EXAMPLES))
     assert torch.allclose(activations[0], expected, atol=1e-5)
 
@@ -74,3 +81,15 @@ def test_padded_initial_activations_equal_the_unpadded_pretrained_model(model):
 def test_inconsistent_spec_is_refused(fields, message):
     with pytest.raises(InvalidInputError, match=message):
         build_model(replace(SPEC, **fields))
+
+
+def test_cached_model_and_tokenizer_load_without_a_request(model, monkeypatch):
+    import huggingface_hub
+
+    from guildhall.data.huggingface import HuggingFaceTokenizer
+
+    send_request = Mock(side_effect=RuntimeError("unexpected request"))
+    monkeypatch.setattr(type(huggingface_hub.get_session()), "send", send_request)
+    HuggingFaceTokenizer(PRETRAINED_MODEL, SPEC.vocabulary_size, SPEC.sequence_length)
+    assert build_model(replace(SPEC, seed=1)).cut_shape == model.cut_shape
+    send_request.assert_not_called()

@@ -11,10 +11,10 @@ PRETRAINED_MODEL = "sentence-transformers/all-MiniLM-L6-v2"
 def require_pretrained_model():
     """Download the model into the Hugging Face cache; skip the test without the extra or the download."""
     pytest.importorskip("peft", reason="the huggingface extra is not installed")
-    import huggingface_hub
+    from guildhall.data.huggingface import fetch_file
 
     try:
         for file_name in "config.json", "tokenizer.json", "model.safetensors":
-            huggingface_hub.hf_hub_download(PRETRAINED_MODEL, file_name)
+            fetch_file(PRETRAINED_MODEL, file_name)
     except OSError as error:
         pytest.skip(f"{PRETRAINED_MODEL} cannot be downloaded: {error}")

@@ -32,11 +32,21 @@ class HuggingFaceTokenizer:
         return list(self._tokenizer.encode(text).ids)
 
 
+def find_local_file(name: str, file_name: str) -> Path | None:
+    """Prefer the hub's cache, so that a restart depends on neither the hub nor its latest revision."""
+    if Path(name).is_dir():
+        return Path(name, file_name)
+    path = huggingface_hub.try_to_load_from_cache(name, file_name)
+    return Path(path) if isinstance(path, str) else None
+
+
+def fetch_file(name: str, file_name: str) -> Path:
+    return find_local_file(name, file_name) or Path(huggingface_hub.hf_hub_download(name, file_name))
+
+
 def _read_definition(name: str) -> bytes:
     try:
-        if Path(name).is_dir():
-            return Path(name, TOKENIZER_FILE_NAME).read_bytes()
-        return Path(huggingface_hub.hf_hub_download(name, TOKENIZER_FILE_NAME)).read_bytes()
+        return fetch_file(name, TOKENIZER_FILE_NAME).read_bytes()
     except (OSError, ValueError) as error:
         raise InvalidInputError(
             f"tokenizer={name!r} is not 'hashing', or a directory or Hugging Face model that has "

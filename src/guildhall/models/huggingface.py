@@ -16,6 +16,8 @@ from guildhall.models.split import SplitModel, pool_tokens
 try:
     import peft
     import transformers
+
+    from guildhall.data.huggingface import find_local_file
 except ImportError as error:
     raise ImportError(f"{error}; run pip install 'guildhall[huggingface]'") from error
 
@@ -52,8 +54,10 @@ def create_lora_model(spec: ModelSpec) -> SplitModel:
     # Progress bars would interleave with the process's JSON logs.
     transformers.logging.disable_progress_bar()
     try:
+        weights_file = find_local_file(spec.tokenizer, transformers.utils.SAFE_WEIGHTS_NAME)
+        source = weights_file.parent if weights_file else spec.tokenizer
         backbone = transformers.AutoModel.from_pretrained(
-            spec.tokenizer, dtype=torch.float32, use_safetensors=True, trust_remote_code=False
+            source, dtype=torch.float32, use_safetensors=True, trust_remote_code=False
         )
         # The pooler is unused, and where a checkpoint omits it, its random weights would enter the digest.
         backbone.pooler = None
