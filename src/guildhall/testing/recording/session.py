@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import itertools
 import ssl
+import statistics
+from collections import deque
 from pathlib import Path
 from typing import Self, TypeVar
 
@@ -21,13 +23,16 @@ T = TypeVar("T")
 ENTRY_PAGE_SIZE = 20
 # A slow attempt is hedged on the next server, not aborted: aborting closes its connection, and under overload
 # the resulting TLS handshakes delay every other attempt past its timeout too.
-HEDGE_DELAY_SECONDS = 0.25
+MIN_HEDGE_DELAY_SECONDS = 0.25
+# Across regions every attempt exceeds that minimum, so the delay is also this multiple of the recent median.
+HEDGE_FACTOR = 2.5
+RECENT_ATTEMPT_COUNT = 31
 ATTEMPT_TIMEOUT_SECONDS = 15.0
 INITIAL_BACKOFF_SECONDS = 0.01
 MAX_BACKOFF_SECONDS = 1.0
 # After a failure or a hedge, new requests start at another server for this long.
 SERVER_EXCLUSION_SECONDS = 1.0
-MAX_CONNECTIONS_PER_SERVER = 32
+MAX_CONNECTIONS_PER_SERVER = 96
 RECOVERY_TIMEOUT_SECONDS = 180.0
 
 ROUTES: dict[OperationKind, tuple[str, str]] = {
@@ -74,6 +79,7 @@ class RecordingSession:
         self._active_request_ids: set[int] = set()
         self._history_file = history_path.open("wb")
         self._request_ids = itertools.count()
+        self._latencies = deque([0.0], maxlen=RECENT_ATTEMPT_COUNT)
         self._failure_times = dict.fromkeys(admin.api_urls, 0.0)
 
     async def __aenter__(self) -> Self:
@@ -130,11 +136,13 @@ class RecordingSession:
                 pending[server] = asyncio.create_task(self._run_attempt(replace(unanswered, server=server)))
                 self._attempts.add(pending[server])
                 pending[server].add_done_callback(self._attempts.remove)
+            delay_seconds = max(MIN_HEDGE_DELAY_SECONDS, HEDGE_FACTOR * statistics.median(self._latencies))
             done, _ = await asyncio.wait(
-                pending.values(), timeout=HEDGE_DELAY_SECONDS, return_when=asyncio.FIRST_COMPLETED
+                pending.values(), timeout=delay_seconds, return_when=asyncio.FIRST_COMPLETED
             )
             for operation in (attempt.result() for attempt in done):
                 if operation.is_final:
+                    self._latencies.append(operation.response_time - operation.invocation_time)
                     return operation
                 del pending[operation.server]
             self._failure_times[server] = read_clock()

@@ -23,6 +23,7 @@ TIMER_RESOLUTION_SECONDS = 0.001
 # One edit in this many is followed by a delayed retry, a conflicting edit and an unauthorized edit.
 EDIT_PROBE_INTERVAL = 5
 PAYOUT_MEMBER_COUNT = 8
+CONCURRENT_PROFILE_READS = 32
 
 
 class TrafficGenerator:
@@ -43,8 +44,10 @@ class TrafficGenerator:
         self._model_version = workload.preloaded_step_count
 
     async def load_profiles(self) -> None:
-        for member_id in self._ranked_ids:
-            await self._load_profile(member_id)
+        for start in range(0, len(self._ranked_ids), CONCURRENT_PROFILE_READS):
+            await asyncio.gather(
+                *map(self._load_profile, self._ranked_ids[start:][:CONCURRENT_PROFILE_READS])
+            )
 
     async def poll_status(self, stop: asyncio.Event) -> None:
         """Observe commits at a fixed rate, whatever the workload's read rate, until stop is set."""
