@@ -56,6 +56,11 @@ class Topology(Settings, frozen=True, kw_only=True):
         return len(self.replicas) // 2 + 1
 
     @property
+    def spans_regions(self) -> bool:
+        """Whether a round trip between hosts is a significant part of a step's duration."""
+        return self.round_trip_seconds > 0.02
+
+    @property
     def failure_timeout_seconds(self) -> float:
         """Time without a heartbeat after which a service process counts as failed."""
         return 1.0 + 4 * self.round_trip_seconds

@@ -9,7 +9,7 @@ from guildhall.accounting.entries import Status, create_entries, decode_entries
 from guildhall.accounting.events import Event, MemberRemoved, PauseChanged, ProfileEdited
 from guildhall.accounting.records import Head, compute_sha256, decode_record
 from guildhall.accounting.weights import decode_checkpoint, decode_weights
-from guildhall.config import Endpoint, OrchestratorConfig
+from guildhall.config import Endpoint, OrchestratorConfig, Topology
 from guildhall.orchestrator import pipeline as pipeline_module
 from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.pacing import Pacer
@@ -29,13 +29,14 @@ WORKER_NAMES = list(UPDATES)
 class Driver:
     """Answers a Pipeline in place of its workers."""
 
-    def __init__(self, **settings):
-        genesis = create_genesis({f"member-{index}": ["node"] for index in range(3)})
+    def __init__(self, round_trip_seconds=0.0, max_staleness=0, **settings):
+        genesis = create_genesis({f"member-{index}": ["node"] for index in range(3)}, max_staleness)
         control = apply_events(None, decode_record(genesis.record).events)
         state = TrainingState(decode_weights(genesis.weights), decode_checkpoint(genesis.checkpoint), control)
         snapshot = Snapshot(Head(0, compute_sha256(genesis.record), control.sequence), state)
         pool, router = WorkerPool(1), Router(Endpoint(name=name, host=name, port=1) for name in WORKER_NAMES)
-        pacer = Pacer(OrchestratorConfig(name="leader", tls=None, topology=None, **settings))
+        topology = Topology(replicas=(), workers=(), round_trip_seconds=round_trip_seconds)
+        pacer = Pacer(OrchestratorConfig(name="leader", tls=None, topology=topology, **settings))
         self.pipeline = Pipeline(
             snapshot, Membership(EPOCH, control, pool, router, {}), pacer, lambda *_: None
         )
@@ -110,6 +111,21 @@ def test_payload_is_independent_of_arrival_order_and_duplicates():
     assert (entries["score"].tolist(), entries["worker_index"].tolist()) == ([100, 101, 102], [0, 1, 2])
 
 
+def test_stale_step_receives_its_parent_after_the_reduction_and_is_aborted_with_it():
+    driver = Driver(max_staleness=1)
+    first, second = driver.start_step(), driver.start_step()
+    assert (second.staleness, second.traversed_sha256) == (1, first.traversed_sha256)
+    assert driver.get_last_message(messages.StartStep).plans[0].cursors == (4,)
+    assert driver.get_last_message(messages.StartBroadcast).key == first
+    assert driver.start_step() is None
+
+    driver.send_updates(first)
+    assert driver.get_last_message(messages.StartBroadcast).key == second
+    assert driver.pipeline.steps_in_flight == 3
+    driver.send_message("worker-0", messages.ShardFailed(first, "scorer failure"))
+    assert driver.pipeline.is_finished
+
+
 def test_steps_commit_in_order_and_in_groups_of_bounded_size(monkeypatch):
     driver = Driver()
     first, second = driver.fill_pipeline()
@@ -126,6 +142,8 @@ def test_steps_commit_in_order_and_in_groups_of_bounded_size(monkeypatch):
     ("settings", "step_seconds", "expected_depth"),
     [
         ({}, 5, 2),
+        ({"round_trip_seconds": 0.08}, 5, 3),
+        ({"max_staleness": 2}, 5, 4),
         ({}, 0.25, 6),
         ({}, 0.001, 50),
         ({"min_steps_in_flight": 50}, 5, 50),

@@ -63,10 +63,10 @@ class TrainingPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     target_batch_size: Annotated[int, Meta(ge=1, le=1 << 24)] = 4096
     min_quota: Annotated[int, Meta(ge=1, le=65535)] = 2
     max_quota: Annotated[int, Meta(ge=1, le=65535)] = 32
-    # 1 or 2 lets a step compute its gradients at a model that many versions before its parent, so that
-    # traversals overlap and the step rate rises. It is off because training is then not lossless and each
-    # step learns less. Turn it on when round trips, not processors, limit the rate; see
-    # journal/regions-and-staleness.md.
+    # 1 or 2 lets a step compute its gradients at a model that many versions before its parent. Traversals
+    # then overlap, which raises the step rate 1.3 to 3 times. It is off because a given loss takes at least
+    # 1.4 times the steps, and 2 can stop learning. Set 1 when visits cross long distances and processors
+    # are idle; see journal/regions-and-staleness.md.
     max_staleness: Annotated[int, Meta(ge=0, le=MAX_STALENESS)] = 0
     # The optimizer divides by learning_rate and epsilon in float32, so neither may round to zero.
     learning_rate: Annotated[float, Meta(ge=1e-12, le=10)] = 0.003

@@ -8,6 +8,9 @@ from guildhall.ledger.metadata import MetadataStore
 from guildhall.ledger.replica_client import ReplicaClient
 from guildhall.ledger.treasury import Treasury
 
+# Across regions, up to this many steps begin between an append's read and its write.
+REGIONAL_STEP_SLACK = 2
+
 
 class LedgerClient:
     """An async context manager. Connections open on first use and close on exit."""
@@ -15,7 +18,8 @@ class LedgerClient:
     def __init__(self, topology: Topology, tls: TlsConfig) -> None:
         self.store = EtcdClient(topology, tls)
         self.replicas = ReplicaClient(topology, tls)
-        self.metadata = MetadataStore(self.store, self.replicas.get_control_state)
+        step_slack = REGIONAL_STEP_SLACK if topology.spans_regions else 0
+        self.metadata = MetadataStore(self.store, self.replicas.get_control_state, step_slack)
         self.treasury = Treasury(self.store, self.metadata, self.replicas, topology.quorum_size)
 
     async def __aenter__(self) -> Self:

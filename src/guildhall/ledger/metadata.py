@@ -69,13 +69,20 @@ class _ViewCache(Struct):
 
 
 class MetadataStore:
-    """load_control_state returns the state at a head, from the replicas."""
+    """load_control_state returns the state at a head, from the replicas.
+
+    step_slack is how many steps may begin during an append without causing a retry.
+    """
 
     def __init__(
-        self, store: TransactionStore, load_control_state: Callable[[Head], Awaitable[ControlState]]
+        self,
+        store: TransactionStore,
+        load_control_state: Callable[[Head], Awaitable[ControlState]],
+        step_slack: int = 0,
     ) -> None:
         self._store = store
         self._load_control_state = load_control_state
+        self._step_slack = step_slack
         self._cache: _ViewCache | None = None
         self._reads: Batcher[None, LedgerView] = Batcher(self._read_batch)
         self._appends: Batcher[_Append, Event] = Batcher(self._append_batch, control_log.MAX_APPEND_SIZE)
@@ -163,7 +170,7 @@ class MetadataStore:
             accepted = [change for index, (change, _) in enumerate(appends) if index not in refusals]
             if not accepted:
                 return list(refusals.values())
-            next_step = view.head.model_version + view.steps_in_flight
+            next_step = view.head.model_version + view.steps_in_flight + self._step_slack
             events = await control_log.append_events(self._store, view.control.sequence, next_step, accepted)
             # A refusal can depend on an earlier change of the batch, so it is final only after the append.
             if events is not None:

@@ -46,14 +46,16 @@ class Pacer:
         interval_seconds = 0.0 if self._is_productive else UNPRODUCTIVE_INTERVAL_SECONDS
         return self._begin_time + max(interval_seconds, self._config.min_step_interval_seconds)
 
-    def get_depth_limit(self, scored_count: int) -> int:
+    def get_depth_limit(self, scored_count: int, max_staleness: int) -> int:
         """Return how many steps may be in flight, of which scored_count only wait to be committed."""
-        depth = max(self._get_latency_depth(), MIN_UNSCORED_STEPS + min(scored_count, MAX_COMMITTING_STEPS))
+        # Across regions, one more step is in its begin transaction.
+        unscored_count = MIN_UNSCORED_STEPS + max_staleness + self._config.topology.spans_regions
+        depth = max(self._get_latency_depth(), unscored_count + min(scored_count, MAX_COMMITTING_STEPS))
         return min(max(depth, self._config.min_steps_in_flight), self._config.max_steps_in_flight)
 
     def can_begin_early(self, steps_in_flight: int) -> bool:
         """Return whether a step may begin during its parent's traversal, which delays edits by that long."""
-        return steps_in_flight < self._get_latency_depth()
+        return self._config.topology.spans_regions or steps_in_flight < self._get_latency_depth()
 
     def _get_latency_depth(self) -> int:
         """Apply Little's law: depth is latency times the rate at which steps complete."""

@@ -100,15 +100,16 @@ class Pipeline:
 
     def can_begin_step(self, now: float) -> bool:
         """Return whether the driver should run the begin transaction of next_step, then record_begin."""
+        max_staleness = self.membership.control.policy.max_staleness
         return (
             self.abort_reason is None
             and self._next_pin is None
             and (
-                len(self._list_unreduced_steps()) <= self.membership.control.policy.max_staleness
+                len(self._list_unreduced_steps()) <= max_staleness
                 or self._pacer.can_begin_early(self.steps_in_flight)
             )
             and now >= self._pacer.get_next_begin_time()
-            and self.steps_in_flight < self._pacer.get_depth_limit(len(self._scored))
+            and self.steps_in_flight < self._pacer.get_depth_limit(len(self._scored), max_staleness)
             and self.membership.can_start_step(now)
         )
 

@@ -10,8 +10,6 @@ from guildhall.errors import IntegrityError
 
 # A worker forwards one chunk of this many float32 values while it receives the next.
 CHUNK_SIZE = 36 << 10
-# Above this round trip, an additional hop between hosts takes longer than the transfers that it saves.
-MAX_RELAY_ROUND_TRIP_SECONDS = 0.02
 
 
 def compute_relay_parents(topology: Topology) -> dict[str, Endpoint]:
@@ -26,7 +24,8 @@ def compute_relay_parents(topology: Topology) -> dict[str, Endpoint]:
     for worker in topology.workers:
         hosts.setdefault(worker.host, []).append(worker)
     parents: dict[str, Endpoint] = {}
-    if topology.round_trip_seconds <= MAX_RELAY_ROUND_TRIP_SECONDS:
+    # Across regions, an additional hop between hosts takes longer than the transfers that it saves.
+    if not topology.spans_regions:
         parents.update(_list_edges([workers[0] for workers in hosts.values()], fan_out, root_count=fan_out))
     for workers in hosts.values():
         parents.update(_list_edges(workers, fan_out, root_count=1))
