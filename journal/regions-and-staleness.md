@@ -14,7 +14,7 @@ The reference workload (400 members, 2,000 agents, stragglers, traffic) on three
 per round. In each 92 s run, two sites were partitioned for 10 s in turn. Scoring was sampled unless noted.
 
 The virtual machines' traffic passes through user-space tunnels with a 60,000-byte MTU: a round trip within a site took
-12 to 16 ms under load, and slow start costs less than on a real network. Three machines lost 8 to 14% of their time to
+12 to 16 ms under load, and slow start costs less than on a real network. Three machines lost 8 to 15% of their time to
 CPU steal, in bursts. Runs that included one are marked *; some were no faster with the delays removed.
 
 ## Results
