@@ -125,6 +125,9 @@ CPU time with all cores busy, as the median of 128 ratios to the previous code, 
 | Chosen, without the cached embedding lookup | 0.91 | |
 | Chosen, on 64 samples | 1.01 | Ratio of means 1.03; 933 of 2,048 tokens are distinct |
 
+Three alternating runs of whole evaluators in separate processes gave 0.86, 0.90 and 0.97 for 1,024 samples, and 1.05,
+1.06 and 0.99 for 64.
+
 The table takes 2.0 ms and the lookup 2.6 ms; the product took 8.3 ms. Compilation takes 0.2 s longer, and the gradient
 programs run as fast as before. After 800 Adam steps, the largest error of 199 scores on 64 samples was 3.6e-8, against
 3.4e-8 before.
