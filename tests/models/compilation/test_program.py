@@ -206,9 +206,20 @@ def test_long_chain_of_operators_is_compiled():
     np.testing.assert_allclose(run_compiled(apply_long_chain), apply_long_chain(WEIGHTS, SAMPLES), atol=1e-5)
 
 
+def branch_and_catch_errors(w, x):
+    try:
+        return -x if x.sum() > 1000 else x
+    except Exception:
+        return x
+
+
 @pytest.mark.parametrize(
     ("function", "message"),
     [
+        (branch_and_catch_errors, "_local_scalar_dense"),
+        (lambda w, x: torch.tensor(np.from_dlpack(x)), "__dlpack__"),
+        (lambda w, x: ((x > 0).byte() - 1).float(), "dtype=torch.uint8"),
+        (lambda w, x: (x > 0).sum(1, dtype=torch.bool).float(), "dtype=torch.bool"),
         (lambda w, x: x if x.sum() > 0 else -x, "_local_scalar_dense"),
         (lambda w, x: torch.tensor(x.tolist()), "tolist"),
         (lambda w, x: torch.from_numpy(x.numpy()), "numpy"),

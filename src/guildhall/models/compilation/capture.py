@@ -51,10 +51,13 @@ def capture_graph(function: TensorFunction, weights: Tensor, samples: Sequence[T
     weights, *samples = (_copy_contiguous(tensor) for tensor in (weights, *samples))
     weight_buffer = recorder.create_buffer(weights, Source.WEIGHTS)
     sample_buffers = [recorder.create_buffer(tensor, Source.SAMPLES) for tensor in samples]
+    mode = _RecordingMode(recorder)
     try:
         # While is_compiling() is true, nn.Transformer and Hugging Face models do not branch on the mask.
-        with torch.compiler._compile_session_context(), _ConversionGuard(), _RecordingMode(recorder):
+        with torch.compiler._compile_session_context(), _ConversionGuard(), mode:
             outputs = function(weights, *samples)
+        if mode.error:
+            raise mode.error
     except Exception as error:
         # function is the user's code, and an unknown overload of a known operator raises TypeError.
         raise UnsupportedModelError(f"capture failed: {error}") from error
@@ -81,7 +84,7 @@ class _ConversionGuard(TorchFunctionMode):
     """Rejects reads that bypass the dispatcher. Any such mode also disables nn.Transformer's fused path."""
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        if func in (Tensor.numpy, Tensor.tolist, Tensor.__array__):
+        if func in (Tensor.numpy, Tensor.tolist, Tensor.__array__, Tensor.__dlpack__):
             raise UnsupportedModelError(f"Tensor.{func.__name__} is not supported")
         return func(*args, **(kwargs or {}))
 
@@ -90,6 +93,8 @@ class _RecordingMode(TorchDispatchMode):  # type: ignore[no-untyped-call]
     def __init__(self, recorder: KernelRecorder) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
         self._recorder = recorder
+        # A function that catches an operator's error continues on a path that eager execution never takes.
+        self.error: Exception | None = None
 
     @classmethod
     def _should_skip_dynamo(cls) -> bool:
@@ -97,7 +102,14 @@ class _RecordingMode(TorchDispatchMode):  # type: ignore[no-untyped-call]
         return False
 
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        name, kwargs = func.overloadpacket.__name__, kwargs or {}
+        try:
+            return self._record_operator(func, args, kwargs or {})
+        except Exception as error:
+            self.error = error
+            raise
+
+    def _record_operator(self, func: Any, args: Any, kwargs: dict[str, Any]) -> Any:
+        name = func.overloadpacket.__name__
         if func is torch.ops.aten.bernoulli_.float:
             return self._recorder.record_dropout_mask(*args, **kwargs)
         if torch.Tag.nondeterministic_seeded in func.tags and name not in _DECOMPOSITIONS:
@@ -137,8 +149,10 @@ class _RecordingMode(TorchDispatchMode):  # type: ignore[no-untyped-call]
     ) -> Tensor:
         tensors = [x for x in (result, *arguments) if isinstance(x, Tensor)]
         is_integer = not any(x.is_floating_point() or x.is_complex() for x in tensors)
-        is_exact_integer = is_integer and name in _INTEGER_OPERATORS | _CONVERSIONS
-        if result.dtype not in (torch.float32, torch.bool) and not is_exact_integer:
+        # A narrower integer would wrap around, and a Boolean sum would saturate.
+        is_exact_integer = is_integer and result.itemsize >= 4 and name in _INTEGER_OPERATORS | _CONVERSIONS
+        is_exact_boolean = result.dtype == torch.bool and name != "sum"
+        if not (result.dtype == torch.float32 or is_exact_boolean or is_exact_integer):
             raise UnsupportedModelError(f"operator={name} with dtype={result.dtype} is not supported")
         if not all(x.numel() for x in tensors):
             raise UnsupportedModelError(f"operator={name} with an empty tensor is not supported")
