@@ -4,7 +4,7 @@
 
 A step must use every profile edit acknowledged before it began, and an audit must be able to verify that later. Every
 API request needs a linearizable view of the same state. The etcd client hedges requests to survive a paused member, so
-any transaction can execute twice, or long after its caller gave up.
+any transaction can execute twice, or long after its caller timed out.
 
 The options below were compared by calculation and fault tests; only the chosen ones were built.
 

@@ -16,7 +16,7 @@ differ in what happens after a majority has stopped. The first two were rejected
 
 | Option | Outcome |
 | --- | --- |
-| Restart exactly a majority of the old members, the longest log included | Stuck for good if a replacement has left two voters and one of them loses its disk, although the other has all data. With five replicas, an unreachable member that still runs can form a majority without the longest log. |
+| Restart exactly a majority of the old members, the longest log included | Permanently blocked if a replacement has left two voters and one of them loses its disk, although the other has all data. With five replicas, an unreachable member that still runs can form a majority without the longest log. |
 | `--force-new-cluster` on the longest log | Discards entries above the locally known commit index, and a follower's index trails acknowledged writes. The single member also accepts writes on one disk until the others join. |
 | **Write the new cluster's data directories ourselves** | Chosen. The seed's log is the longest log plus membership entries for all-new members, so it starts with a full quorum size, and a new cluster ID fences old members. |
 
@@ -26,7 +26,7 @@ depend on etcd's log format. They pass the same tests on 3.4.23 and 3.5.16; othe
 Details that the safety argument needs:
 
 - **etcd's own join procedure is not used.** It takes the member ID from whichever peer answers first, and a lagging
-  peer would hand out the old ID. We write an empty log that names the ID.
+  peer would return the old ID. We write an empty log that names the ID.
 - **Promises are durable.** Otherwise a seed that never found a majority could later outrank the generation that
   did commit.
 - **Reports are confirmed.** Without the second pass, reporters could rejoin the old generation one after another

@@ -4,7 +4,7 @@
 
 A replica sees a step's entries and its new model, never the members' updates: 400 of them are 225 MB. It must still
 refuse a step that drops, doubles or fails to credit one. A false rejection stops training, so the check needs a
-tolerance above all honest rounding and below the smallest update.
+tolerance above the rounding error of every correct step and below the smallest update.
 
 ## Projection
 
@@ -34,7 +34,7 @@ assumption of independent errors, not a proof.
 
 Synthetic updates of about the size of a clipped two-sample visit, partly correlated, summed serially; five steps per row:
 
-| Applied updates | Largest honest residual | Tolerance | Worst-case summation term (rejected) | One update: median, smallest |
+| Applied updates | Largest residual of a correct step | Tolerance | Worst-case summation term (rejected) | One update: median, smallest |
 | --- | --- | --- | --- | --- |
 | 4 | 9.0e-7 | 1.3e-5 | 4.5e-8 | 6.1e-3, 2.5e-3 |
 | 400 | 9.5e-7 | 4.2e-5 | 6.0e-4 | 6.2e-3, 7.8e-4 |

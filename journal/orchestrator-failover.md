@@ -12,7 +12,7 @@ The alternatives were rejected by reasoning, not built.
 | Question | Choice | Alternative and its cost |
 | --- | --- | --- |
 | When does the standby's timeout run? | Also while etcd is electing | Restarting it when etcd answers again avoids some needless takeovers, but adds up to 1 s |
-| When does the standby connect to workers? | Always | Connecting at takeover adds a second timeout for the dead worker |
+| When does the standby connect to workers? | Always | Connecting at takeover adds a second timeout for the failed worker |
 | How does a leader roll back? | It takes over from itself, and reuses the state in memory if the head matches | A separate path would need its own handling of unknown outcomes |
 | Which steps does a lost worker abort? | From the first that needs it | Aborting all discards scored work and lengthens the gap |
 | What if a begin reads the operator's pause? | The epoch ends | Running the step commits after the pause looked complete; holding it shows a step in flight forever |

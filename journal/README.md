@@ -1,0 +1,51 @@
+# Journal
+
+One entry per design decision: the problem, the options with their measurements, the failures and the choice.
+Figures describe the code at the time of the entry. The [manual](../README.md#documentation) describes it today.
+
+## Learning and credit
+
+| Entry | Subject |
+| --- | --- |
+| [Flat parameters](flat-parameters.md) | Running an ordinary `nn.Module` from one weight vector |
+| [Veto precision](veto-precision.md) | Verdicts in float32, repeated in float64 near a rule's limit |
+| [Incentives](incentives.md) | Why random labels were paid after convergence, and the learning-rate decay against it |
+| [Fingerprints](fingerprints.md) | Detecting a dropped or doubled update without storing updates |
+| [Member recomputation](member-recomputation.md) | Previews and entry verification from a member's own data |
+| [Dataset index](dataset-index.md) | Random access to large JSON Lines, CSV and Parquet files |
+
+## Ledger and API
+
+| Entry | Subject |
+| --- | --- |
+| [Control log](control-log.md) | Ordering edits and steps when any transaction can execute twice |
+| [Step store](step-store.md) | Segments with snapshots as the only index |
+| [Replica repair](replica-repair.md) | Copying the head first and the history later |
+| [etcd guard](etcd-guard.md) | Restarting etcd safely on old, empty or corrupt disks |
+| [Long ledger](long-ledger.md) | Statements and exports at a million steps |
+| [API requests](api-requests.md) | One linearizable read per request, and msgspec bodies |
+
+## Fault tolerance and verification
+
+| Entry | Subject |
+| --- | --- |
+| [Orchestrator failover](orchestrator-failover.md) | Overlapping failure detection, and rollback as a takeover |
+| [Member routes](member-routes.md) | Two workers per member by rendezvous hashing |
+| [Visits and scorers](visits-and-scorers.md) | Hedging slow nodes and paused scorers |
+| [Benchmark harness](benchmark-harness.md) | Load, partitions, power loss and recomputation without root |
+| [Simulator](simulator.md) | Running production coroutines on virtual time |
+| [Fault campaign](fault-campaign.md) | 76 faults on ten machines, before optimization |
+| [Library assumptions](library-assumptions.md) | Where uvicorn, PyTorch and float32 behaved differently than assumed |
+
+## Speed and scale
+
+| Entry | Subject |
+| --- | --- |
+| [Baseline](baseline.md) | The unoptimized system's rate and CPU profile, beside Flower |
+| [Scoring compiler](scoring-compiler.md) | Compiling the validation loss, one sample per SIMD lane |
+| [Gradient passes](gradient-passes.md) | Compiling the encoder, trunk and probe gradients |
+| [Sampled scoring](sampled-scoring.md) | The sampling design and subset size, by payout distance |
+| [Worker speed](worker-speed.md) | The host cache, hedging delay, worker count and scheduling priorities |
+| [Service overhead](service-overhead.md) | The CPU time and latency of requests and commits |
+| [Regions and staleness](regions-and-staleness.md) | Regional routes against overlapping traversals, at 80 ms round trips |
+| [Large models](large-models.md) | A calculation of what 100 million parameters would need |
