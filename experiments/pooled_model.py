@@ -1,4 +1,4 @@
-"""A model for the synthetic tasks that is cheap enough for 400 members on one core."""
+"""A model for the synthetic tasks that is fast enough for 400 members on one core."""
 
 import math
 

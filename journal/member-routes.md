@@ -27,4 +27,4 @@ Assignment takes 3.6 ms at 2,000 members. Losing one of 32 workers changed 122 o
 ## Choice
 
 Option 3 with the last column. It needs no stored state. Here load is the member count;
-[member-assignment.md](member-assignment.md) replaces it with measured costs and speeds.
+the [assignment](../docs/architecture.md#routes-and-assignment) later replaced it with measured costs and speeds.

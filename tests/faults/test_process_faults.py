@@ -1,4 +1,4 @@
-"""Training continues while one process of any role is dead or paused."""
+"""Training continues while one process of any role is killed or paused."""
 
 import pytest
 

@@ -237,9 +237,9 @@ class GuardSimulation:
         self.event_counts[fault] += 1
         match fault:
             case "kill" | "power_loss":
-                victim_count = self.generator.randint(1, 2) if fault == "kill" else len(self.nodes)
-                for victim in self.generator.sample([*self.nodes.values()], victim_count):
-                    victim.kill_process()
+                killed_count = self.generator.randint(1, 2) if fault == "kill" else len(self.nodes)
+                for killed_node in self.generator.sample([*self.nodes.values()], killed_count):
+                    killed_node.kill_process()
             case "pause":
                 self._set_temporarily(node, "is_paused")
             case "lag":

@@ -1,4 +1,4 @@
-"""Valid step payloads for a tiny model, with the results that a replica must reproduce."""
+"""Valid step payloads for a minimal model, with the results that a replica must reproduce."""
 
 import copy
 
