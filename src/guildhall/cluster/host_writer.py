@@ -120,7 +120,7 @@ class HostWriter:
                     **common_fields,
                     model=self._spec.model,
                     scorer_count=scorer_count,
-                    cache_directory=Path("..", layout.CACHE_DIRECTORY),
+                    cache_directory=self._get_data_directory(layout.CACHE_DIRECTORY),
                 )
             case "api":
                 return ApiConfig(
