@@ -92,6 +92,16 @@ def record_staleness_under_lossless_traversal(run):
     run.record = replace(run.record, staleness=1)
 
 
+@expect_detection("check_paths_follow_the_quotas")
+def exceed_a_quota(run):
+    run.entries["sample_count"][run.list_applied_indexes()[0]] += 1
+
+
+@expect_detection("check_paths_follow_the_quotas")
+def record_another_batch_size(run):
+    run.record = replace(run.record, batch_size=run.record.batch_size - 1)
+
+
 @expect_detection("check_samples_are_used_once")
 def repeat_samples_of_an_earlier_step(run):
     run.entries["sample_start"] = 0
@@ -277,6 +287,12 @@ def report_closed_month_as_open(run):
 @expect_detection("check_open_months_refuse_payouts")
 def pay_during_the_open_month(run):
     run.repeat_operation(run.list_successes("payout")[0], run.operations[0])
+
+
+@expect_detection("check_payouts_come_from_accepted_requests")
+def store_refused_payouts(run):
+    for payout in [operation for operation in run.operations if operation.request.kind == "payout"]:
+        run.replace_operation(payout, status_code=409)
 
 
 def test_unmodified_run_has_no_violation(run_directory):

@@ -102,6 +102,20 @@ def check_open_months_refuse_payouts(evidence: Evidence) -> Iterator[str]:
             yield f"{operation} succeeded before any close of month={operation.request.month} was invoked"
 
 
+def check_payouts_come_from_accepted_requests(evidence: Evidence) -> Iterator[str]:
+    """Covers the months that this run settled, because the history holds all of their payout requests."""
+    months = {operation.request.month for operation in evidence.select_operations("settle")}
+    accepted = {
+        (operation.request.month, operation.request.member_id)
+        for operation in evidence.select_operations("payout")
+        if not operation.is_refusal
+    }
+    for frame in evidence.ledger.settlements:
+        for payout in frame.payouts if frame.settlement.month in months else ():
+            if (frame.settlement.month, payout.member_id) not in accepted:
+                yield f"{payout} is in the ledger, but was refused or never requested"
+
+
 def check_members_act_only_for_themselves(evidence: Evidence) -> Iterator[str]:
     for operation in evidence.select_operations("edit", "payout"):
         if operation.is_success and operation.request.client != operation.request.member_id:
@@ -133,5 +147,6 @@ CHECKS: tuple[Check, ...] = (
     check_closes_take_effect_in_real_time,
     check_payouts_are_unique_and_exact,
     check_open_months_refuse_payouts,
+    check_payouts_come_from_accepted_requests,
     check_members_act_only_for_themselves,
 )
