@@ -47,5 +47,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Sampled scoring](sampled-scoring.md) | The sampling design and subset size, by payout distance |
 | [Worker speed](worker-speed.md) | The host cache, hedging delay, worker count and scheduling priorities |
 | [Service overhead](service-overhead.md) | The CPU time and latency of requests and commits |
+| [Relay tree](relay-tree.md) | Star against tree, and the serial part of a step |
+| [Member assignment](member-assignment.md) | Equal member counts against measured costs and speeds |
 | [Regions and staleness](regions-and-staleness.md) | Regional routes against overlapping traversals, at 80 ms round trips |
 | [Large models](large-models.md) | A calculation of what 100 million parameters would need |
