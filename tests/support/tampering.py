@@ -34,6 +34,7 @@ class TamperedRun:
 
     def __init__(self, run_directory):
         self.original = Evidence.load(run_directory)
+        self.faults = []
         ledger = self.ledger = self.original.ledger
         self.step = (ledger.step_count - 1) // CHECKPOINT_INTERVAL * CHECKPOINT_INTERVAL
         frames = [frame for frame in read_export(run_directory.export_file) if isinstance(frame, StepFrame)]
@@ -86,7 +87,9 @@ class TamperedRun:
 
     def find_violations(self):
         frames, original = self._create_frames(), self.original
-        evidence = Evidence(original.workload, original.interval, self.operations, [], ExportedLedger(frames))
+        evidence = Evidence(
+            original.workload, original.interval, self.operations, self.faults, ExportedLedger(frames)
+        )
         steps = [self.step] if len(self.list_applied_indexes()) else []
         return find_violations(evidence, frames, recompute_steps(evidence, frames, steps))
 

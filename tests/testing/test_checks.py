@@ -279,6 +279,13 @@ def close_the_following_month(run):
     run.months += [replace(last, end_step=run.step), Month(get_next_month(last.month), run.step)]
 
 
+@expect_detection("check_months_end_only_when_due")
+def end_month_on_the_clock_of_one_host(run):
+    targets = "ledger-0", "orchestrator-0", "api-0"
+    run.faults.append(FaultRecord(kind="clock_skew", targets=targets, start_time=0, end_time=np.inf))
+    close_the_following_month(run)
+
+
 @expect_detection("check_closes_take_effect_in_real_time")
 def report_closed_month_as_open(run):
     run.replace_last_response("status", open_month=run.months[0].month)

@@ -52,7 +52,11 @@ def check_amounts_follow_from_the_entries(evidence: Evidence) -> Iterator[str]:
 
 def check_months_end_only_when_due(evidence: Evidence) -> Iterator[str]:
     """Neither a retried close nor a minority of skewed clocks may end a month."""
-    skewed_counts = (len(fault.targets) for fault in evidence.faults if "clock" in fault.kind)
+    skewed_counts = (
+        sum(name.startswith("ledger-") for name in fault.targets)
+        for fault in evidence.faults
+        if "clock" in fault.kind
+    )
     if not evidence.statuses or max(skewed_counts, default=0) > evidence.workload.service.replica_count // 2:
         return
     requested = {operation.request.month for operation in evidence.select_operations("settle")}
