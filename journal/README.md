@@ -34,7 +34,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Visits and scorers](visits-and-scorers.md) | Hedging slow nodes and paused scorers |
 | [Benchmark harness](benchmark-harness.md) | Load, partitions, power loss and recomputation without root |
 | [Simulator](simulator.md) | Running production coroutines on virtual time |
-| [Fault campaign](fault-campaign.md) | 76 faults on ten machines, before optimization |
+| [Fault campaign](fault-campaign.md) | Faults on ten machines: 76 before optimization and 54 after it |
 | [Library assumptions](library-assumptions.md) | Where uvicorn, PyTorch and float32 behaved differently than assumed |
 
 ## Speed and scale

@@ -6,6 +6,8 @@ The fault tests run on one machine, where partitions and power loss are emulated
 kernel. They cannot show what happens when a replica, an etcd member, the leader and an API server fail together,
 or when a real file system drops etcd's unsynchronized writes.
 
+The first campaign follows. The [second](#second-campaign-after-optimization) repeats it on the optimized code.
+
 ## Set-up
 
 - Commit 3d0681c, before any speed work. The one replacement host ran a revision about ten minutes newer.
@@ -93,3 +95,43 @@ A separate 40 s run without faults gave 0.575 steps/s, a read p99 of 48 ms and a
 
 Five replicas, old or corrupt disks, independent faults at the same time, and skew of a majority of clocks. The
 ledger was exported from the running cluster, 77 s after the last power loss of all replicas, not after a final restart.
+
+## Second campaign, after optimization
+
+Commit bd33288, on machines of the same sizes (8 cores for the client) with 4 workers per compute host, seed
+3640427132, 907 s. [Fault tolerance](../docs/fault-tolerance.md) has the method, every fault's figures and the
+30-minute stability run. Independent draws had been uneven, so each pair of host and fault occurred once in each of two
+shuffled rounds: 48 faults of one host, and 6 of several. Old, corrupt and empty disks were new, and the export began
+22 s after a power loss of all replicas.
+
+**No violation, crash or stall.** 238,983 operations were checked against 3,051 steps and five settlements, the audit
+passed, and 2 steps, one after a failover, were recomputed (800 verdicts; largest score error 9.6e-9). 10,000 new
+simulator seeds, from 7,300,000 on, had no violation in 217,071 steps and 105,314 faults; the last 2,500 ran with
+`--max-staleness 2`.
+
+| Largest commit gap, s | First campaign | Second |
+| --- | --- | --- |
+| Core host with the leader | 6.3 | 3.4 |
+| Other core host | 4.9 | 1.2 |
+| Compute host | 8.3 | 2.96 |
+| Power loss of all replicas | 11.7 | 7.4 |
+
+- **The 3 s target was still missed twice**, by 0.37 and 0.07 s. The standby led 1.6 and 1.2 s after these faults,
+  and its first commit took about 1.5 and 1.3 s more, against a median gap of 0.24 s. The guess that this part would
+  shrink with the step time was only half right: steps became eight times faster, and the first step twice. We did not
+  find out why.
+- No fault of a host without the leader caused a takeover. The standby did take over once during start-up, before the
+  first step.
+- The largest gap while a compute host returned fell from 8.3 to 2.6 s.
+
+Comparing the documented promises with the checks found three omissions, each now covered by a defect test:
+
+- The recomputation took each path's sample count and the batch size from the record, so a wrong quota would have
+  changed a member's pay undetected.
+- A payout that was stored for a refused request would have passed.
+- A clock fault that named a replica and one other process counted as a majority of clocks, which disabled the check
+  that no month ends early. The first campaign listed whole hosts, so it probably lacked that check. The second listed
+  only the replica.
+
+Still not covered on separate machines: five replicas, skew of a majority of clocks, and faults under sampled scoring
+or bounded staleness.
