@@ -9,9 +9,6 @@ from guildhall.config import OrchestratorConfig
 TARGET_LATENCY_SECONDS = 1.5
 # One step is scored while the next is traversed; with fewer, scorers are idle during every traversal.
 MIN_UNSCORED_STEPS = 2
-# Below this depth, scorers wait for the slowest shard. Rounding down there would lower the step rate, which
-# would then keep the depth low.
-SATURATING_DEPTH = 3
 # Scored steps that may wait for the ledger without counting toward MIN_UNSCORED_STEPS.
 MAX_COMMITTING_STEPS = 2
 # Limits the rate of steps that are aborted or apply no update.
@@ -65,5 +62,4 @@ class Pacer:
         times = self._completion_times
         if len(times) < RATE_WINDOW_SIZE or times[-1] == times[0]:
             return 0
-        depth = TARGET_LATENCY_SECONDS * (len(times) - 1) / (times[-1] - times[0])
-        return max(math.floor(depth), min(math.ceil(depth), SATURATING_DEPTH))
+        return int(TARGET_LATENCY_SECONDS * (len(times) - 1) / (times[-1] - times[0]))
