@@ -50,4 +50,5 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Relay tree](relay-tree.md) | Star against tree, and the serial part of a step |
 | [Member assignment](member-assignment.md) | Equal member counts against measured costs and speeds |
 | [Regions and staleness](regions-and-staleness.md) | Regional routes against overlapping traversals, at 80 ms round trips |
+| [Step rate](step-rate.md) | The remaining distance from the roofline, with AVX-512 and with AVX2 |
 | [Large models](large-models.md) | A calculation of what 100 million parameters would need |
