@@ -13,7 +13,6 @@ from guildhall.client import Client
 from guildhall.config import AgentConfig
 from guildhall.data.sources import DatasetChangedError
 from guildhall.errors import NotFoundError
-from guildhall.learning.filter import SINGLE_SAMPLE_MARGIN
 from guildhall.learning.verdict import Verdict
 from guildhall.member.checks import Check, create_check
 from guildhall.member.recomputation import UpdateRecomputer
@@ -22,6 +21,8 @@ from guildhall.schemas import Entry
 
 # Allows for float32 rounding on another processor. See journal/member-recomputation.md.
 RELATIVE_TOLERANCE = 1e-4
+# Allows for the float32 error of a measured gain near zero. See journal/veto-precision.md.
+MEASUREMENT_TOLERANCE = 4e-6
 
 
 def verify_entry(client: Client, member_id: str, step: int, configs: Sequence[AgentConfig]) -> list[Check]:
@@ -92,7 +93,7 @@ def _check_verdict(entry: Entry, verdict: Verdict) -> Check:
         )
     measurement = entry.measurement or 0.0
     is_close = math.isclose(
-        measurement, verdict.measurement, rel_tol=RELATIVE_TOLERANCE, abs_tol=SINGLE_SAMPLE_MARGIN
+        measurement, verdict.measurement, rel_tol=RELATIVE_TOLERANCE, abs_tol=MEASUREMENT_TOLERANCE
     )
     detail = f"{recorded}: recorded measurement={measurement:.6g}; recomputed {verdict.measurement:.6g}"
     return create_check("verdict", is_close, detail)
