@@ -1,12 +1,13 @@
 """A SplitModel evaluated as a function of one flat vector of trainable parameters."""
 
 import bisect
+import contextlib
 import copy
 import functools
 import itertools
 import math
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 import torch
@@ -18,12 +19,14 @@ from guildhall.accounting.manifest import ModelSpec, ReferenceOutput
 from guildhall.accounting.weights import Vector
 from guildhall.data.batch import Batch, IntArray, count_labels
 from guildhall.data.synthetic import create_validation_set
+from guildhall.models.precision import Float64Mode
 from guildhall.models.split import SplitModel
 from guildhall.models.tensors import compute_model_digest, list_trainable_parameters
 
 # A forward pass replaces the parameters and mode of a shared module, and seeds PyTorch's global generator.
 _FORWARD_LOCK = threading.Lock()
 _REFERENCE_VALUES_PER_PART = 16
+_ModeFactory = Callable[[], contextlib.AbstractContextManager[object]]
 
 
 class FlatModel:
@@ -34,6 +37,8 @@ class FlatModel:
     """
 
     def __init__(self, module: SplitModel, spec: ModelSpec) -> None:
+        # nn.TransformerEncoder's fast path zeroes padded positions, but only while no gradient is recorded.
+        torch.backends.mha.set_fastpath_enabled(False)
         self.module = module.eval()
         self.spec = spec
         parameters = list_trainable_parameters(module)
@@ -93,17 +98,18 @@ class FlatModel:
     @functools.cached_property
     def _float64_parts(self) -> tuple["_Part", "_Part"]:
         with _FORWARD_LOCK:
-            return _create_parts(copy.deepcopy(self.module).double())
+            return _create_parts(copy.deepcopy(self.module).double(), Float64Mode)
 
 
 class _Part:
     """The encoder or the trunk, with the index in the flat layout of each parameter that it uses."""
 
-    def __init__(self, root: SplitModel, module: nn.Module) -> None:
+    def __init__(self, root: SplitModel, module: nn.Module, create_mode: _ModeFactory) -> None:
         layout = list(list_trainable_parameters(root).values())
         layout_indexes = {id(parameter): index for index, parameter in enumerate(layout)}
         self._root = root
         self._module = module
+        self._create_mode = create_mode
         # One name per attribute: a tied parameter appears once for each module that holds it.
         self._indexes = {
             name: layout_indexes[id(parameter)]
@@ -118,7 +124,7 @@ class _Part:
     ) -> Tensor:
         """parameters is the result of FlatModel.split_weights."""
         attributes = {name: parameters[index] for name, index in self._indexes.items()}
-        with _FORWARD_LOCK:
+        with _FORWARD_LOCK, self._create_mode():
             # The two parts may share a layer, so they always have the same mode.
             if self._root.training != (dropout_seed is not None):
                 self._root.train(dropout_seed is not None)
@@ -134,8 +140,10 @@ def create_inputs(batch: Batch) -> tuple[Tensor, Tensor | None]:
     return torch.from_numpy(batch.tokens.astype(np.int64)), None if mask.all() else torch.from_numpy(mask)
 
 
-def _create_parts(module: SplitModel) -> tuple[_Part, _Part]:
-    return _Part(module, module.encoder), _Part(module, module.trunk)
+def _create_parts(
+    module: SplitModel, create_mode: _ModeFactory = contextlib.nullcontext
+) -> tuple[_Part, _Part]:
+    return _Part(module, module.encoder, create_mode), _Part(module, module.trunk, create_mode)
 
 
 def _compute_reference_output(model: FlatModel) -> ReferenceOutput:

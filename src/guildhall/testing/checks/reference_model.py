@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.data.batch import Batch
 from guildhall.models.factory import build_model
+from guildhall.models.precision import Float64Mode
 
 Vector64 = NDArray[np.float64]
 
@@ -67,9 +68,10 @@ class ReferenceModel:
         mask = torch.arange(tokens.shape[1]) < lengths[:, None]
         self._module.train(dropout_seed is not None)
         torch.default_generator.manual_seed(dropout_seed or 0)
-        activations = self._module.encoder(tokens, None if mask.all() else mask)
-        torch.default_generator.manual_seed((dropout_seed or 0) + 1)
-        task_logits = self._module.trunk(activations).split(self._label_counts, dim=1)
+        with Float64Mode():
+            activations = self._module.encoder(tokens, None if mask.all() else mask)
+            torch.default_generator.manual_seed((dropout_seed or 0) + 1)
+            task_logits = self._module.trunk(activations).split(self._label_counts, dim=1)
         log_probabilities = torch.cat([logits.log_softmax(dim=1) for logits in task_logits], dim=1)
         return -log_probabilities[torch.arange(len(batch)), self._first_columns[tasks] + labels]
 
