@@ -4,6 +4,7 @@ import functools
 
 import numpy as np
 import torch
+from numpy.linalg import norm
 from numpy.typing import NDArray
 from torch import Tensor
 from torch.nn import functional
@@ -11,6 +12,7 @@ from torch.nn import functional
 from guildhall.accounting.weights import Vector
 from guildhall.data.batch import Batch, count_labels, validate_batch
 from guildhall.errors import InvalidInputError
+from guildhall.learning.periodic_check import PeriodicCheck
 from guildhall.models.compilation.forward import bind_forward_program
 from guildhall.models.compilation.gradients import get_gradient_program
 from guildhall.models.compilation.program import BoundProgram
@@ -18,6 +20,17 @@ from guildhall.models.flat import FlatModel
 
 # Bounds memory, and keeps a small model's intermediate tensors in the CPU cache.
 TOKENS_PER_CHUNK = 4096
+# A check of the loss costs about seven compiled passes, or 0.3% at this interval.
+PASSES_PER_LOSS_CHECK = 2048
+PASSES_PER_GRADIENT_CHECK = 512
+# A step waits for its gradients, so their check uses only this many samples.
+GRADIENT_CHECK_SAMPLE_COUNT = 64
+# The root mean square over samples. Rounding gives about 3e-7.
+MAX_SAMPLE_LOSS_DIFFERENCE = 1e-6
+# Beyond that difference, this bounds the compiled error against float64, relative to the eager error.
+MAX_ERROR_RATIO = 8
+# Relative to the norm. Rounding can change the sign of a ReLU's input, and thereby a whole term.
+MAX_GRADIENT_DIFFERENCE = 1e-2
 FloatVector = NDArray[np.floating]
 
 
@@ -26,9 +39,18 @@ class LossEvaluator:
 
     It is always computed from the logits in float64; the method selects the model's precision.
     The first loss and the first gradient of a model compile it, unless the process has done so before.
+
+    Compiled results are compared with eager ones on batch, at first use and then periodically. An evaluator
+    whose samples are among those of parent relies on the comparison of parent instead.
     """
 
-    def __init__(self, model: FlatModel, batch: Batch, sample_weights: FloatVector | None = None) -> None:
+    def __init__(
+        self,
+        model: FlatModel,
+        batch: Batch,
+        sample_weights: FloatVector | None = None,
+        parent: "LossEvaluator | None" = None,
+    ) -> None:
         validate_batch(model.spec, batch)
         if sample_weights is None:
             sample_weights = np.full(len(batch), 1 / len(batch))
@@ -36,6 +58,8 @@ class LossEvaluator:
             raise InvalidInputError(f"sample_weights has shape={sample_weights.shape}; expected {len(batch)}")
         self.model = model
         self.batch = batch
+        self._parent = parent
+        self._loss_check = PeriodicCheck("loss", PASSES_PER_LOSS_CHECK * len(batch))
         self._sample_weights = sample_weights.astype(np.float64)
         label_counts = count_labels(model.spec)
         label_offsets = (np.cumsum(label_counts) - label_counts)[batch.tasks]
@@ -52,7 +76,7 @@ class LossEvaluator:
 
     def compute_sample_losses(self, weights: Vector) -> NDArray[np.float64]:
         """Return the unweighted cross-entropy of each sample."""
-        if self._program is None:
+        if self._program is None or not self._approve_losses(weights):
             return self._compute_losses(torch.tensor(weights, dtype=torch.float32))
         return self._compute_cross_entropies(self._program.run(weights)[0])
 
@@ -61,7 +85,7 @@ class LossEvaluator:
 
     def compute_gradient(self, weights: Vector) -> tuple[float, Vector]:
         """Return the loss and its gradient."""
-        if self._gradient_program is None:
+        if self._gradient_program is None or not self._approve_gradient(weights):
             return self.compute_gradient_eagerly(weights)
         logits, gradient = self._gradient_program.run(weights)
         return float(self._sample_weights @ self._compute_cross_entropies(logits)), gradient
@@ -86,6 +110,37 @@ class LossEvaluator:
             return None
         label_masks = self.model.mask_labels(batch.tasks, batch.labels)
         return program.bind(batch.tokens, batch.create_mask(), *label_masks, self._sample_weights)
+
+    def _approve_losses(self, weights: Vector) -> bool:
+        evaluator = self._parent or self
+        verify_program = functools.partial(evaluator._verify_losses, evaluator._program, weights)
+        return evaluator._loss_check.approve_run(len(self.batch), verify_program)
+
+    def _approve_gradient(self, weights: Vector) -> bool:
+        def verify_program() -> bool:
+            return LossEvaluator(self.model, self.batch[:GRADIENT_CHECK_SAMPLE_COUNT])._verify_gradient(
+                weights
+            )
+
+        return self._approve_losses(weights) and _get_gradient_check(self.model).approve_run(
+            1, verify_program
+        )
+
+    def _verify_losses(self, program: BoundProgram | None, weights: Vector) -> bool:
+        if program is None:
+            return True
+        losses = self._compute_cross_entropies(program.run(weights)[0])
+        eager_losses = self._compute_losses(torch.tensor(weights, dtype=torch.float32))
+        if norm(losses - eager_losses) <= MAX_SAMPLE_LOSS_DIFFERENCE * len(losses) ** 0.5:
+            return True
+        expected = self._compute_losses(torch.tensor(weights, dtype=torch.float64))
+        return bool(norm(losses - expected) <= MAX_ERROR_RATIO * norm(eager_losses - expected))
+
+    def _verify_gradient(self, weights: Vector) -> bool:
+        program, expected = self._gradient_program, self.compute_gradient_eagerly(weights)[1]
+        if program is None or not self._verify_losses(program, weights):
+            return False
+        return bool(norm(program.run(weights)[1] - expected) <= MAX_GRADIENT_DIFFERENCE * norm(expected))
 
     def _compute_cross_entropies(self, all_logits: FloatVector) -> NDArray[np.float64]:
         rows = np.arange(len(self.batch))
@@ -113,3 +168,9 @@ class LossEvaluator:
         samples = self.batch[chunk]
         logits = self.model.run_trunk(weights, self.model.run_encoder(weights, samples), samples.tasks)
         return functional.cross_entropy(logits, torch.from_numpy(self._targets[chunk]), reduction="none")
+
+
+@functools.lru_cache(maxsize=4)
+def _get_gradient_check(model: FlatModel) -> PeriodicCheck:
+    """Return the check that all evaluators of model share."""
+    return PeriodicCheck("loss gradient", PASSES_PER_GRADIENT_CHECK)

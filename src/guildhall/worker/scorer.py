@@ -45,7 +45,9 @@ def run_scorer(model: FlatModel, slots: Vector, connection: socket.socket, paren
 
     @functools.lru_cache(maxsize=4)
     def get_evaluator(batch: Batch, rows: tuple[int, ...] | None) -> LossEvaluator:
-        return LossEvaluator(model, batch if rows is None else batch[np.array(rows)])
+        if rows is None:
+            return LossEvaluator(model, batch)
+        return LossEvaluator(model, batch[np.array(rows)], parent=get_evaluator(batch, None))
 
     with connection.makefile("rb") as requests:
         while header := requests.read(REQUEST_HEADER.size):
@@ -56,7 +58,8 @@ def run_scorer(model: FlatModel, slots: Vector, connection: socket.socket, paren
             if request.validation_set:
                 batch = decode_batch(request.validation_set)
             if request.gradient_weights:
-                evaluator = LossEvaluator(model, batch, np.frombuffer(request.gradient_weights))
+                sample_weights = np.frombuffer(request.gradient_weights)
+                evaluator = LossEvaluator(model, batch, sample_weights, get_evaluator(batch, None))
                 loss, weights[:] = evaluator.compute_gradient(weights)
                 connection.sendall(np.float64(loss).tobytes())
             else:

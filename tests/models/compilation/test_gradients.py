@@ -20,10 +20,9 @@ from tests.support.architectures import MODELS, BranchingEncoder, SampleCountEnc
 from tests.support.centralized import CentralizedModel, compute_relative_error
 from tests.support.models import PoolingEncoder, create_padded_batch, create_small_spec
 
-EAGER_GRADIENTS = {"trainable_embedding", "recurrent"}
-# The dropout masks of nn.TransformerEncoder do not have the sample as their outermost dimension,
-# and the pretrained encoder exceeds MAX_ENCODER_PARAMETERS.
-EAGER_ENCODERS = EAGER_GRADIENTS | {"transformer_encoder", "pretrained"}
+EAGER_GRADIENTS = {"trainable_embedding"}
+# The pretrained encoder exceeds MAX_ENCODER_PARAMETERS.
+EAGER_ENCODERS = EAGER_GRADIENTS | {"pretrained"}
 
 
 class MaskPresenceEncoder(PoolingEncoder):

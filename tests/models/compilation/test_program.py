@@ -55,6 +55,21 @@ FUNCTIONS = {
     "concatenation": lambda w, x: torch.stack([torch.cat([x, x @ w], 2), x.repeat(1, 1, 2)], 1),
     "padding": lambda w, x: functional.pad(x @ w, (1, 0, 0, 2), value=3),
     "constant_indexes": lambda w, x: x[torch.arange(len(x))[:, None], torch.arange(3) * 2, torch.arange(3)],
+    "last_token": lambda w, x: (x @ w)[torch.arange(len(x)), (x[:, :, 0] > 1).sum(1) - 1],
+    "gathered_token": lambda w, x: (x @ w).gather(1, (x[:, :5, :7] > 0).sum(1, keepdim=True)),
+    "relative_positions": lambda w, x: w[torch.arange(6)[:, None] - torch.arange(6)].sum(2) @ x,
+    "rolled_and_flipped": lambda w, x: (x @ w).roll(2, 1) + (x * w[0]).flip(2),
+    "embedding_bag": lambda w, x: (
+        functional.embedding_bag((x > 0).sum(2), WEIGHTS.repeat(2, 1), padding_idx=5) @ w
+    ),
+    "text_convolution": lambda w, x: functional.conv2d(
+        (x @ w)[:, None], w[:9].view(3, 1, 3, 10), padding=(1, 0)
+    ),
+    "minimum": lambda w, x: (x @ w).min(1).values + (x * w[0]).amin(1),
+    "negative_power": lambda w, x: ((x @ w).square() + 1) ** -0.5,
+    "grouped_attention": lambda w, x: functional.scaled_dot_product_attention(
+        (x @ w).view(-1, 4, 3, 5), *[(x * w[0]).view(-1, 2, 6, 5)] * 2, enable_gqa=True
+    ),
     "mean_of_product": lambda w, x: (x - (x.relu() @ w + w[0]) / 3).mean(1),
     "weighted_sum_of_product": lambda w, x: (x @ w * x[:, :, :1]).sum(1),
     "gated_sum_of_product": lambda w, x: (x @ w * x).sum(1),
@@ -91,13 +106,21 @@ FUNCTIONS = {
     "lstm_without_biases": apply_layer(lambda: nn.LSTM(10, 4, batch_first=True, bias=False)),
     **{
         layer.__name__: apply_layer(layer)
-        for layer in (nn.GLU, nn.SiLU, nn.LeakyReLU, nn.PReLU, nn.ELU, nn.Hardswish, nn.ReLU6)
+        for layer in (
+            nn.GLU,
+            nn.SiLU,
+            nn.LeakyReLU,
+            nn.PReLU,
+            nn.ELU,
+            nn.Hardswish,
+            nn.ReLU6,
+            nn.Mish,
+            nn.LogSigmoid,
+        )
     },
 }
 # These do not depend on w, or their backward operators are not supported.
 FORWARD_ONLY_FUNCTIONS = {
-    "lstm",
-    "lstm_without_biases",
     "convolution",
     "overlapping_windows",
     "identity",
@@ -155,6 +178,8 @@ def test_result_does_not_depend_on_the_lane_count(lane_count):
     [
         (torch.exp, 1e-37),
         (torch.tanh, 0),
+        (torch.expm1, 0),
+        (torch.log1p, 0),
         (torch.sigmoid, 1e-37),
         (torch.erf, 5e-7),
         (functional.gelu, 1.5e-6),
@@ -228,7 +253,12 @@ def branch_and_catch_errors(w, x):
         (lambda w, x: x.long().float(), "dtype=torch.int64"),
         (lambda w, x: x.squeeze(), "for one sample"),
         (lambda w, x: x.sort(1).values, "sort"),
-        (lambda w, x: x[torch.tensor([0]), torch.tensor([0, 1, 3]), torch.tensor([0])], "capture failed"),
+        (lambda w, x: x[x > 0].sum() + x, "variable shape"),
+        (lambda w, x: x * torch.tensor([w.max()]), "function=tensor"),
+        (lambda w, x: x * torch.FloatTensor([w.max()]), "is not supported"),
+        (lambda w, x: x * torch.LongTensor([(w > 0).sum()]), "capture failed"),
+        (lambda w, x: (x.view(torch.int32) > 100).float(), "reinterprets bits"),
+        (lambda w, x: ((x > 0).long() + 2**25 == 2**25).float(), "magnitude=33554433"),
     ],
 )
 def test_unsupported_function_is_refused(function, message):

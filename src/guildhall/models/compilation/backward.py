@@ -8,7 +8,14 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from guildhall.models.compilation.decompositions import compute_attention_scores, view_windows
+from guildhall.models.compilation.decompositions import (
+    compute_attention_scores,
+    enumerate_elements,
+    view_windows,
+)
+
+# The gradient of indexing compares each index with each element of the indexed tensor.
+MAX_INDEX_COMPARISONS = 2**18
 
 
 def _differentiate_gelu(gradient: Tensor, x: Tensor, approximate: str = "none") -> Tensor:
@@ -111,6 +118,21 @@ def _scatter_one_index(x: Tensor, dim: int, index: Tensor, source: Tensor) -> Te
     return torch.where((index.movedim(dim, -1) == torch.arange(x.shape[dim])).movedim(-1, dim), source, x)
 
 
+def _accumulate_elements(x: Tensor, flat_indexes: Tensor, values: Tensor) -> Tensor:
+    if x.numel() * values.numel() > MAX_INDEX_COMPARISONS or flat_indexes.shape != values.shape:
+        raise NotImplementedError(f"accumulation of shape={tuple(values.shape)} into shape={tuple(x.shape)}")
+    is_target = enumerate_elements(x).unsqueeze(-1) == flat_indexes.flatten()
+    return x + torch.where(is_target, values.flatten(), 0).sum(-1)
+
+
+def _accumulate_indexes(
+    x: Tensor, indexes: Sequence[Tensor | None], values: Tensor, accumulate: bool = False
+) -> Tensor:
+    if not accumulate:
+        raise NotImplementedError("index_put with accumulate=False")
+    return _accumulate_elements(x, torch.ops.aten.index(enumerate_elements(x), indexes), values)
+
+
 def _differentiate_embedding(
     gradient: Tensor, indexes: Tensor, row_count: int, padding_index: int, is_scaled_by_frequency: bool
 ) -> Tensor:
@@ -143,6 +165,10 @@ BACKWARD_DECOMPOSITIONS: dict[str, Callable[..., Any]] = {
     "max_pool2d_with_indices_backward": _differentiate_max_pooling,
     "adaptive_max_pool2d_backward": _differentiate_max_pooling,
     "scatter": _scatter_one_index,
+    "scatter_add": lambda x, dim, index, values: _accumulate_elements(
+        x, enumerate_elements(x).gather(dim, index), values
+    ),
+    "index_put": _accumulate_indexes,
     "embedding_dense_backward": _differentiate_embedding,
     "select_backward": partial(_differentiate_view, torch.ops.aten.select),
     "slice_backward": partial(_differentiate_view, torch.ops.aten.slice),

@@ -18,8 +18,9 @@ from torch.utils._pytree import tree_leaves
 from guildhall.models.compilation.backward import BACKWARD_DECOMPOSITIONS
 from guildhall.models.compilation.decompositions import DECOMPOSITIONS
 from guildhall.models.compilation.elementwise import ELEMENTWISE_OPERATORS
-from guildhall.models.compilation.ir import Buffer, Kernel, Source, UnsupportedModelError
-from guildhall.models.compilation.lowering import LOWERINGS, KernelRecorder
+from guildhall.models.compilation.ir import MAX_EXACT_INTEGER, Buffer, Kernel, Source, UnsupportedModelError
+from guildhall.models.compilation.lowering import LOWERINGS, DropoutMask, KernelRecorder
+from guildhall.models.compilation.substitutions import SUBSTITUTIONS
 
 # A tensor has one row per sample. A sequence of tensors is flattened, concatenated and summed over samples.
 Outputs = Sequence[Tensor | Sequence[Tensor]]
@@ -32,7 +33,19 @@ _METADATA_OPERATORS = {"_unsafe_view", "unsafe_split"} | {
 }
 # Integers are stored as float32, which other operators could take beyond its exact range.
 _INTEGER_OPERATORS = {"add", "sub", "rsub", "sum", "amax", "clone", "cat", "where", "masked_fill", "clamp"}
-_CONVERSIONS = {"_to_copy", "copy"}
+_COPIES = {"_to_copy", "copy", "index", "gather"}
+# Capture sees the integers of one sample only, so this leaves a margin for those of other samples.
+_MAX_CAPTURED_INTEGER = MAX_EXACT_INTEGER // 8
+_READS = {
+    Tensor.numpy,
+    Tensor.tolist,
+    Tensor.__array__,
+    Tensor.__dlpack__,
+    Tensor.__float__,
+    Tensor.__index__,
+}
+# These read the tensors inside a list.
+_CONSTRUCTORS = {torch.tensor, torch.as_tensor, torch.asarray, Tensor.new_tensor}
 
 
 @dataclass(frozen=True)
@@ -41,8 +54,8 @@ class Graph:
     weights: Buffer
     samples: list[Buffer]
     output_shapes: dict[Buffer, tuple[int, ...]]
-    # The keep probability of each mask, in the order in which the function draws them.
-    dropout_masks: dict[Buffer, float]
+    # In the order in which the function draws them.
+    dropout_masks: dict[Buffer, DropoutMask]
 
 
 def capture_graph(function: TensorFunction, weights: Tensor, samples: Sequence[Tensor]) -> Graph:
@@ -54,7 +67,9 @@ def capture_graph(function: TensorFunction, weights: Tensor, samples: Sequence[T
     mode = _RecordingMode(recorder)
     try:
         # While is_compiling() is true, nn.Transformer and Hugging Face models do not branch on the mask.
-        with torch.compiler._compile_session_context(), _ConversionGuard(), mode:
+        # Without oneDNN, an LSTM consists of the operators of its cells.
+        without_onednn = torch.backends.mkldnn.flags(False, allow_tf32=None)
+        with torch.compiler._compile_session_context(), without_onednn, _SubstitutionMode(recorder), mode:
             outputs = function(weights, *samples)
         if mode.error:
             raise mode.error
@@ -80,13 +95,21 @@ def _copy_contiguous(tensor: Tensor) -> Tensor:
     return copy.requires_grad_(tensor.requires_grad)
 
 
-class _ConversionGuard(TorchFunctionMode):
-    """Rejects reads that bypass the dispatcher. Any such mode also disables nn.Transformer's fused path."""
+class _SubstitutionMode(TorchFunctionMode):
+    """Applies SUBSTITUTIONS, and rejects reads that bypass the dispatcher."""
+
+    def __init__(self, recorder: KernelRecorder) -> None:
+        self._recorder = recorder
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        if func in (Tensor.numpy, Tensor.tolist, Tensor.__array__, Tensor.__dlpack__):
-            raise UnsupportedModelError(f"Tensor.{func.__name__} is not supported")
-        return func(*args, **(kwargs or {}))
+        if func in _READS or func in _CONSTRUCTORS:
+            read_arguments = [x for x in args if func in _READS or not isinstance(x, Tensor)]
+            buffers = [
+                self._recorder.get_buffer(x) for x in tree_leaves(read_arguments) if isinstance(x, Tensor)
+            ]
+            if any(buffer and buffer.constant is None for buffer in buffers):
+                raise UnsupportedModelError(f"function={func.__name__} of a computed tensor is not supported")
+        return SUBSTITUTIONS.get(func, func)(*args, **(kwargs or {}))
 
 
 class _RecordingMode(TorchDispatchMode):  # type: ignore[no-untyped-call]
@@ -114,6 +137,8 @@ class _RecordingMode(TorchDispatchMode):  # type: ignore[no-untyped-call]
             return self._recorder.record_dropout_mask(*args, **kwargs)
         if torch.Tag.nondeterministic_seeded in func.tags and name not in _DECOMPOSITIONS:
             raise UnsupportedModelError(f"operator={func} is random")
+        if func is torch.ops.aten.view.dtype:
+            raise UnsupportedModelError(f"operator={func} reinterprets bits")
         if self._is_constant(func, tree_leaves((args, kwargs))):
             return func(*args, **kwargs)
         if torch._C._dispatch_has_kernel_for_dispatch_key(func.name(), _COMPOSITE_KEY):
@@ -149,13 +174,17 @@ class _RecordingMode(TorchDispatchMode):  # type: ignore[no-untyped-call]
     ) -> Tensor:
         tensors = [x for x in (result, *arguments) if isinstance(x, Tensor)]
         is_integer = not any(x.is_floating_point() or x.is_complex() for x in tensors)
+        is_masking = name == "mul" and any(x.dtype == torch.bool for x in tensors)
+        is_bounded = is_masking or name in _INTEGER_OPERATORS | _COPIES
         # A narrower integer would wrap around, and a Boolean sum would saturate.
-        is_exact_integer = is_integer and result.itemsize >= 4 and name in _INTEGER_OPERATORS | _CONVERSIONS
+        is_exact_integer = is_integer and result.itemsize >= 4 and is_bounded
         is_exact_boolean = result.dtype == torch.bool and name != "sum"
         if not (result.dtype == torch.float32 or is_exact_boolean or is_exact_integer):
             raise UnsupportedModelError(f"operator={name} with dtype={result.dtype} is not supported")
         if not all(x.numel() for x in tensors):
             raise UnsupportedModelError(f"operator={name} with an empty tensor is not supported")
+        if is_exact_integer and (magnitude := int(result.abs().max())) > _MAX_CAPTURED_INTEGER:
+            raise UnsupportedModelError(f"operator={name} has an integer result of {magnitude=}")
         if name in LOWERINGS:
             LOWERINGS[name](self._recorder, result, *arguments, **options)
         else:

@@ -7,6 +7,7 @@ from contextlib import ExitStack, contextmanager
 
 import numpy as np
 
+from guildhall.models.compilation import assembly
 from guildhall.models.compilation.ir import (
     Access,
     Axis,
@@ -19,60 +20,6 @@ from guildhall.models.compilation.ir import (
 )
 from guildhall.models.compilation.tiling import choose_tile, find_transposed_axis, order_loops
 
-_PREDICATES = {"eq": "oeq", "ne": "une", "lt": "olt", "le": "ole", "gt": "ogt", "ge": "oge"}
-# {0}, {1} and {2} are the operands, and {last} is the result of the previous instruction.
-INSTRUCTIONS = {
-    **{name: [f"f{name} contract nsz {{floats}} {{0}}, {{1}}"] for name in ("add", "sub", "mul", "div")},
-    **{
-        name: [f"fcmp {predicate} {{floats}} {{0}}, {{1}}", "uitofp {flags} {last} to {floats}"]
-        for name, predicate in _PREDICATES.items()
-    },
-    "maximum": ["call nsz {floats} @llvm.maximum({floats} {0}, {floats} {1})"],
-    "minimum": ["call nsz {floats} @llvm.minimum({floats} {0}, {floats} {1})"],
-    "abs": ["call {floats} @llvm.fabs({floats} {0})"],
-    "sqrt": ["call {floats} @llvm.sqrt({floats} {0})"],
-    "log": ["call {floats} @llvm.log({floats} {0})"],
-    "clamp_min": ["fcmp olt {floats} {0}, {1}", "select {flags} {last}, {floats} {1}, {floats} {0}"],
-    "clamp_max": ["fcmp ogt {floats} {0}, {1}", "select {flags} {last}, {floats} {1}, {floats} {0}"],
-    "where": ["fcmp une {floats} {0}, zeroinitializer", "select {flags} {last}, {floats} {1}, {floats} {2}"],
-    "shift_to_exponent": [
-        "bitcast {floats} {0} to {integers}",
-        "shl {integers} {last}, splat (i32 23)",
-        "bitcast {integers} {last} to {floats}",
-    ],
-}
-_LOAD_VECTOR = ["load {floats}, ptr {0}, align 4"]
-_BROADCAST = [
-    "load <1 x float>, ptr {0}, align 4",
-    "shufflevector <1 x float> {last}, <1 x float> poison, {integers} zeroinitializer",
-]
-_ROW_ADDRESSES = [
-    "fptosi {floats} {1} to {integers}",
-    "mul {integers} {last}, splat (i32 {2})",
-    "getelementptr float, ptr {0}, {integers} {last}",
-]
-_ROW_ADDRESS = [
-    "extractelement {floats} {1}, i32 0",
-    "fptosi float {last} to i64",
-    "getelementptr [{2} x float], ptr {0}, i64 {last}",
-]
-_GATHER = [
-    "call {floats} @llvm.masked.gather({pointers} align 4 {0}, {flags} splat (i1 true), {floats} poison)"
-]
-_LANE_ADDRESS = ["extractelement {pointers} {0}, i32 {1}"]
-_PREFETCH = "call void @llvm.prefetch(ptr {0}, i32 0, i32 3, i32 1)"
-_SHUFFLE = ["shufflevector {floats} {0}, {floats} {1}, {integers} <{2}>"]
-_SCATTER = "call void @llvm.masked.scatter({floats} {0}, {pointers} align 4 {1}, {flags} splat (i1 true))"
-_HORIZONTAL = {
-    "add": "call reassoc float @llvm.vector.reduce.fadd(float -0.0, {floats} {0})",
-    "maximum": "call nsz float @llvm.vector.reduce.fmaximum({floats} {0})",
-}
-_SPLAT = ["insertelement <1 x float> poison, float {last}, i32 0", _BROADCAST[1]]
-# Adds the lanes of {1} that hold a sample to the float {0}.
-_SUM_LANES = [
-    "select {flags} %is_sample, {floats} {1}, {floats} zeroinitializer",
-    "call reassoc float @llvm.vector.reduce.fadd(float {0}, {floats} {last})",
-]
 _IDENTITIES = {"add": 0.0, "maximum": -math.inf}
 # An index within the register tile for each unrolled axis.
 Point = tuple[tuple[Axis, int], ...]
@@ -185,10 +132,12 @@ class _KernelWriter:
                     self._values[key] = self._write_load(node, point)
                 case Operation(operator, operands):
                     values = [self._get_value(operand, point) for operand in operands]
-                    self._values[key] = self._write_instructions(INSTRUCTIONS[operator], *values)
+                    self._values[key] = self._write_instructions(assembly.INSTRUCTIONS[operator], *values)
                 case Reduction(operator, axis, body) if axis is self._kernel.vector_axis:
                     vector = self._get_value(body, point)
-                    self._values[key] = self._write_instructions([_HORIZONTAL[operator], *_SPLAT], vector)
+                    self._values[key] = self._write_instructions(
+                        [assembly.HORIZONTAL[operator], *assembly.SPLAT], vector
+                    )
                 case Reduction():
                     self._write_reduction(node)
         return self._values[key]
@@ -201,7 +150,7 @@ class _KernelWriter:
                 total = accumulator = next(self._names)
                 for index in range(self._tile.get(node.axis, 1)):
                     term = self._get_value(node.body, (*point, (node.axis, index)))
-                    total = self._write_instructions(INSTRUCTIONS[node.operator], total, term)
+                    total = self._write_instructions(assembly.INSTRUCTIONS[node.operator], total, term)
                 accumulators.append((accumulator, _format_constant(_IDENTITIES[node.operator]), total))
                 totals[node, point] = total
         self._values.update(totals.items())
@@ -224,24 +173,43 @@ class _KernelWriter:
         stride = next((stride for axis, stride in access.strides if axis is self._kernel.vector_axis), 1)
         if stride == 1:
             return None
-        offsets = ", ".join(f"i32 {lane * stride}" for lane in range(self._lane_count))
+        offsets = self._format_lane_offsets(stride)
         return self._write_instructions(["getelementptr float, ptr {0}, {integers} <{1}>"], address, offsets)
 
     def _write_load(self, load: Access, point: Point) -> str:
         address = self._write_address(load, point)
         if load.row is not None:
-            operands = address, self._get_value(load.row, point), load.row_stride
+            row = self._get_value(load.row, point)
             if self._kernel.vector_axis in (None, *load.row.axes):
-                return self._write_instructions(_GATHER, self._write_instructions(_ROW_ADDRESSES, *operands))
-            address = self._write_instructions(_ROW_ADDRESS, *operands)
+                return self._write_row_gather(load, address, row)
+            address = self._write_instructions(assembly.ROW_ADDRESS, address, row, load.row_stride)
         if addresses := self._write_lane_addresses(load, address):
-            return self._write_instructions(_GATHER, addresses)
-        return self._write_instructions(_LOAD_VECTOR if self._kernel.is_vector(load) else _BROADCAST, address)
+            return self._write_instructions(assembly.GATHER, addresses)
+        return self._write_instructions(
+            assembly.LOAD_VECTOR if self._kernel.is_vector(load) else assembly.BROADCAST, address
+        )
+
+    def _write_row_gather(self, load: Access, address: str, row: str) -> str:
+        axis, row_stride = self._kernel.vector_axis, load.row_stride
+        lane_stride = dict(load.strides).get(axis, 0) if axis else 0
+        if load.buffer.is_per_sample and not axis:
+            lane_stride, row_stride = 1, row_stride * self._lane_count
+        rows = self._write_instructions(assembly.ROW_ADDRESSES, address, row, row_stride)
+        addresses = self._write_instructions(
+            assembly.ADD_LANE_OFFSETS, rows, self._format_lane_offsets(lane_stride)
+        )
+        return self._write_instructions(assembly.GATHER, addresses)
+
+    def _format_lane_offsets(self, stride: int) -> str:
+        return ", ".join(f"i32 {lane * stride}" for lane in range(self._lane_count))
 
     def _write_row_addresses(self, load: Access, row: Expression) -> list[str]:
         operands = self._write_address(load, ()), self._get_value(row, ()), load.row_stride
-        addresses = self._write_instructions(_ROW_ADDRESSES, *operands)
-        return [self._write_instructions(_LANE_ADDRESS, addresses, lane) for lane in range(self._lane_count)]
+        addresses = self._write_instructions(assembly.ROW_ADDRESSES, *operands)
+        return [
+            self._write_instructions(assembly.LANE_ADDRESS, addresses, lane)
+            for lane in range(self._lane_count)
+        ]
 
     @contextmanager
     def _advance_counters(self, axes: frozenset[Axis]) -> Iterator[None]:
@@ -258,15 +226,19 @@ class _KernelWriter:
     def _write_transposed_lookup(self, load: Access, row: Expression) -> None:
         """Compute load at every point of the tile, which has one axis of lane_count points."""
         count = self._lane_count
-        vectors = [self._write_instructions(_LOAD_VECTOR, x) for x in self._write_row_addresses(load, row)]
+        vectors = [
+            self._write_instructions(assembly.LOAD_VECTOR, x) for x in self._write_row_addresses(load, row)
+        ]
         with self._advance_counters(row.axes):
-            self._lines += [_PREFETCH.format(x) for x in self._write_row_addresses(load, row)]
+            self._lines += [assembly.PREFETCH.format(x) for x in self._write_row_addresses(load, row)]
         # Each pass exchanges one bit of the vector index with the same bit of the lane index.
         for bit in (1 << shift for shift in range(count.bit_length() - 1)):
             sources = [lane & ~bit | (count if lane & bit else 0) for lane in range(count)]
             masks = {offset: ", ".join(f"i32 {lane + offset}" for lane in sources) for offset in (0, bit)}
             vectors = [
-                self._write_instructions(_SHUFFLE, vectors[i & ~bit], vectors[i | bit], masks[i & bit])
+                self._write_instructions(
+                    assembly.SHUFFLE, vectors[i & ~bit], vectors[i | bit], masks[i & bit]
+                )
                 for i in range(count)
             ]
         for point, vector in zip(self._list_points(load), vectors, strict=True):
@@ -275,14 +247,16 @@ class _KernelWriter:
     def _write_store(self, output: Access, point: Point, value: str) -> None:
         address, template = self._write_address(output, point), "store float {0}, ptr {1}"
         if self._is_summed and self._kernel.vector_axis:
-            value = self._write_instructions(INSTRUCTIONS["add"], self._write_load(output, point), value)
+            value = self._write_instructions(
+                assembly.INSTRUCTIONS["add"], self._write_load(output, point), value
+            )
         if addresses := self._write_lane_addresses(output, address):
-            address, template = addresses, _SCATTER
+            address, template = addresses, assembly.SCATTER
         elif self._kernel.is_vector(output):
             template = "store {floats} {0}, ptr {1}, align 4"
         elif self._is_summed and not self._kernel.vector_axis:
             total = self._write_instructions(["load float, ptr {0}"], address)
-            value = self._write_instructions(_SUM_LANES, total, value)
+            value = self._write_instructions(assembly.SUM_LANES, total, value)
         else:
             value = self._write_instructions(["extractelement {floats} {0}, i32 0"], value)
         self._lines.append(template.format(value, address, **self._types))

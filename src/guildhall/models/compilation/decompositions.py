@@ -106,22 +106,20 @@ def _add_product(bias: Tensor, left: Tensor, right: Tensor, beta: float = 1, alp
     return product + bias * beta if beta else product
 
 
-def _select_indexes(x: Tensor, indexes: Sequence[Tensor]) -> Tensor:
-    """Supports constant, evenly spaced indexes, with which Hugging Face models expand their mask."""
-    offsets = torch.tensor(x.storage_offset())
-    for index, size, stride in zip(indexes, x.shape, x.stride(), strict=True):
-        offsets = offsets + index % size * stride
-    start = int(offsets.flatten()[0])
-    strides = [int(offsets.diff(dim=dim).max()) if size > 1 else 0 for dim, size in enumerate(offsets.shape)]
-    if not offsets.equal(torch.arange(int(offsets.max()) + 1).as_strided(offsets.shape, strides, start)):
-        raise NotImplementedError("index with unevenly spaced indexes")
-    return x.as_strided(offsets.shape, strides, start).clone()
+def enumerate_elements(x: Tensor) -> Tensor:
+    """Return the row-major index of each element."""
+    return torch.arange(x.numel()).view(x.shape)
 
 
 def _find_maximum(x: Tensor, dim: int, keepdim: bool = False) -> tuple[Tensor, Tensor]:
     maximum, size = x.amax(dim, keepdim=True), x.shape[dim]
     index = size - torch.where((x == maximum).movedim(dim, -1), size - torch.arange(size), 0).amax(-1)
     return (maximum, index.unsqueeze(dim)) if keepdim else (maximum.squeeze(dim), index)
+
+
+def _find_minimum(x: Tensor, dim: int, keepdim: bool = False) -> tuple[Tensor, Tensor]:
+    maximum, index = _find_maximum(-x, dim, keepdim)
+    return -maximum, index
 
 
 def _pool_maximum(
@@ -154,28 +152,6 @@ def _compute_variance(
     return total / (x.numel() // total.numel() - (1 if correction is None else correction))
 
 
-def _run_lstm_layer(
-    x: Tensor,
-    input_weight: Tensor,
-    hidden_weight: Tensor,
-    input_bias: Tensor,
-    hidden_bias: Tensor,
-    hidden: Tensor,
-    cell: Tensor,
-    is_reversed: bool,
-    *_: Any,
-) -> tuple[Tensor, Tensor, Tensor, Tensor]:
-    """x is [sequence_length, 1, width]. For a layer without biases, PyTorch passes matrices of zeros."""
-    projections = x @ input_weight.T + (input_bias + hidden_bias if input_bias.ndim == 1 else 0)
-    outputs, direction = [], -1 if is_reversed else 1
-    for projection in projections.unbind()[::direction]:
-        input_gate, forget_gate, candidate, output_gate = (projection + hidden @ hidden_weight.T).chunk(4, -1)
-        cell = forget_gate.sigmoid() * cell + input_gate.sigmoid() * candidate.tanh()
-        hidden = output_gate.sigmoid() * cell.tanh()
-        outputs.append(hidden)
-    return torch.stack(outputs[::direction]), hidden, cell, torch.empty(0, dtype=torch.uint8)
-
-
 DECOMPOSITIONS: dict[str, Callable[..., Any]] = {
     "mean": _compute_mean,
     "native_layer_norm": _normalize_layer,
@@ -183,14 +159,16 @@ DECOMPOSITIONS: dict[str, Callable[..., Any]] = {
     "_scaled_dot_product_flash_attention_for_cpu": _compute_attention,
     "constant_pad_nd": _pad_constant,
     "convolution": _convolve_sequence,
-    "index": _select_indexes,
-    "max": _find_maximum,
+    "index_select": lambda x, dim, index: x.movedim(dim, 0)[index].movedim(0, dim).contiguous(),
+    "flip": lambda x, dims: x.flatten()[enumerate_elements(x).flip(dims)],
+    "max": lambda x, *arguments: _find_maximum(x, *arguments) if arguments else x.amax(),
+    "min": lambda x, *arguments: _find_minimum(x, *arguments) if arguments else x.amin(),
+    "amin": lambda x, *arguments: -(-x).amax(*arguments),
     "max_pool2d_with_indices": _pool_maximum,
     "adaptive_max_pool2d": _pool_adaptive_maximum,
     "var": _compute_variance,
     "any": lambda x, dim=None, keepdim=False: (x != 0).sum(dim, keepdim) > 0,
     "all": lambda x, dim=None, keepdim=False: (x == 0).sum(dim, keepdim) == 0,
-    "mkldnn_rnn_layer": _run_lstm_layer,
     "stack": lambda parts, dim=0: torch.cat([part.unsqueeze(dim) for part in parts], dim),
     "addmm": _add_product,
     "baddbmm": _add_product,

@@ -45,6 +45,17 @@ def _compute_exp(x: Expression) -> Expression:
     return _evaluate_polynomial(_EXP_POLYNOMIAL, remainder) * apply_operator("shift_to_exponent", rounded)
 
 
+def _compute_expm1(x: Expression) -> Expression:
+    series = x * _evaluate_polynomial([1 / math.factorial(order) for order in range(1, 9)], x)
+    return apply_operator("where", apply_operator("lt", x * x, 0.25), series, _compute_exp(x) - 1)
+
+
+def _compute_log1p(x: Expression) -> Expression:
+    """The second term corrects the rounding error of x + 1."""
+    bounded = clamp_value(x, -0.5, 1)
+    return apply_operator("log", x + 1) + (bounded - (bounded + 1 - 1)) / (bounded + 1)
+
+
 def _compute_centered_cdf(x: Expression) -> Expression:
     x = clamp_value(x, -_CDF_LIMIT, _CDF_LIMIT)
     square = x * x
@@ -72,8 +83,10 @@ def _compute_gelu(x: Expression, approximate: str = "none") -> Expression:
 def _compute_power(x: Expression, exponent: Expression) -> Expression:
     if exponent == Constant(0.5):
         return apply_operator("sqrt", x)
-    if not isinstance(exponent, Constant) or exponent.value not in range(1, 9):
-        raise UnsupportedModelError("pow requires exponent=0.5 or a constant integer from 1 to 8")
+    if isinstance(exponent, Constant) and exponent.value < 0:
+        return 1 / _compute_power(x, Constant(-exponent.value))
+    if not isinstance(exponent, Constant) or 2 * exponent.value not in range(1, 17):
+        raise UnsupportedModelError("pow requires a constant exponent that is a multiple of 0.5, up to 8")
     return x if exponent.value == 1 else x * _compute_power(x, Constant(exponent.value - 1))
 
 
@@ -93,7 +106,8 @@ ELEMENTWISE_OPERATORS: dict[str, Callable[..., Expression]] = {
     "rsqrt": lambda x: 1 / apply_operator("sqrt", x),
     "pow": _compute_power,
     "exp": _compute_exp,
-    "expm1": lambda x: _compute_exp(x) - 1,
+    "expm1": _compute_expm1,
+    "log1p": _compute_log1p,
     "erf": lambda x: _compute_centered_cdf(x * math.sqrt(2)) * 2,
     "tanh": _compute_tanh,
     "sigmoid": _compute_sigmoid,

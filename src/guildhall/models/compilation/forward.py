@@ -2,6 +2,7 @@
 
 import functools
 
+import torch
 from torch import Tensor
 
 from guildhall.data.batch import Batch
@@ -32,6 +33,7 @@ def bind_forward_program(model: FlatModel, batch: Batch) -> BoundProgram | None:
 
 @functools.lru_cache(maxsize=8)
 def get_forward_program(model: FlatModel, is_padded: bool) -> Program | None:
+    @torch.no_grad()
     def compute_logits(weights: Tensor, tokens: Tensor, mask: Tensor | None = None) -> list[Tensor]:
         return [model.compute_logits(model.split_weights(weights), tokens, mask)]
 

@@ -14,6 +14,8 @@ from numpy.typing import NDArray
 
 from guildhall.errors import GuildhallError
 
+MAX_EXACT_INTEGER = 2**24
+
 
 class UnsupportedModelError(GuildhallError):
     """The function cannot be compiled and must run eagerly."""
@@ -102,7 +104,7 @@ class Access(Expression):
 
 @dataclass(frozen=True, eq=False)
 class Operation(Expression):
-    """operator is a key of codegen.INSTRUCTIONS."""
+    """operator is a key of assembly.INSTRUCTIONS."""
 
     operator: str
     operands: tuple[Expression, ...]

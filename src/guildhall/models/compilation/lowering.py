@@ -3,15 +3,17 @@
 A tensor's storage identifies its buffer and its strides give the access, so views need no translation.
 """
 
+import math
 from collections.abc import Callable, Sequence
 from dataclasses import replace
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor
 
 from guildhall.models.compilation.elementwise import ELEMENTWISE_OPERATORS, clamp_value
 from guildhall.models.compilation.ir import (
+    MAX_EXACT_INTEGER,
     Access,
     Axis,
     Buffer,
@@ -25,12 +27,18 @@ from guildhall.models.compilation.ir import (
 )
 
 
+class DropoutMask(NamedTuple):
+    keep_probability: float
+    # PyTorch draws a mask in memory order. This is the size of the dimensions outside that of the samples.
+    outer_size: int
+
+
 class KernelRecorder:
     """Each lower_* method takes the result of an operator, followed by that operator's arguments."""
 
     def __init__(self) -> None:
         self.kernels: list[Kernel] = []
-        self.dropout_masks: dict[Buffer, float] = {}
+        self.dropout_masks: dict[Buffer, DropoutMask] = {}
         self._buffers: dict[torch.UntypedStorage, Buffer] = {}
 
     def get_buffer(self, tensor: Tensor) -> Buffer | None:
@@ -61,8 +69,11 @@ class KernelRecorder:
 
     def record_dropout_mask(self, target: Tensor, keep_probability: float = 0.5) -> Tensor:
         """Replace target.bernoulli_(keep_probability) with a read of an additional input."""
-        mask = torch.ones(target.shape)
-        self.dropout_masks[self.create_buffer(mask, Source.SAMPLES)] = keep_probability
+        mask = torch.ones_like(target)
+        outer_size = mask.numel() // mask.stride(mask.shape.index(1)) if 1 in mask.shape[:2] else 1
+        self.dropout_masks[self.create_buffer(mask, Source.SAMPLES)] = DropoutMask(
+            keep_probability, max(outer_size, 1)
+        )
         self.record_mutation(target, mask)
         return target.copy_(mask)
 
@@ -96,13 +107,29 @@ class KernelRecorder:
         right_element = self._access_tensor(right, [*batch, inner, column])
         self._assign_value(result, axes, _reduce_axis("add", inner, left_element * right_element))
 
-    def lower_embedding(self, result: Tensor, table: Tensor, indexes: Tensor, *_: Any) -> None:
+    def lower_gather(self, result: Tensor, x: Tensor, dim: int, index: Tensor) -> None:
         axes = _create_axes(result)
-        row = clamp_value(self._access_tensor(indexes, axes[:-1]), 0, len(table) - 1)
-        value = replace(self._access_tensor(table[0], axes), row=row, row_stride=table.stride(0))
-        if value.buffer.is_per_sample:
-            raise NotImplementedError("embedding with a table that depends on the samples")
+        first_row = x.narrow(dim, 0, 1)[tuple(map(slice, result.shape))]
+        row = self._access_index(index, axes, x.shape[dim])
+        value = replace(self._access_tensor(first_row, axes), row=row, row_stride=x.stride(dim))
         self._assign_value(result, axes, value)
+
+    def lower_index(self, result: Tensor, x: Tensor, indexes: Sequence[Tensor | None]) -> None:
+        """Supports x[:, first, second, :], in which the indexed dimensions are adjacent."""
+        tensors = {dim: index for dim, index in enumerate(indexes) if index is not None}
+        start, stop, axes = min(tensors), max(tensors) + 1, _create_axes(result)
+        row_stride = math.gcd(*x.stride()[start:stop]) or 1
+        last_row = sum((x.shape[dim] - 1) * x.stride(dim) for dim in tensors) // row_stride
+        if stop - start != len(tensors) or last_row > MAX_EXACT_INTEGER:
+            raise NotImplementedError(f"index of dimensions={list(tensors)} of shape={tuple(x.shape)}")
+        index_axes = axes[start : result.ndim - x.ndim + stop]
+        terms = [
+            self._access_index(index, index_axes, x.shape[dim]) * (x.stride(dim) // row_stride)
+            for dim, index in tensors.items()
+        ]
+        first_row = x[(slice(None),) * start + (0,) * len(tensors)]
+        value = self._access_tensor(first_row, [axis for axis in axes if axis not in index_axes])
+        self._assign_value(result, axes, replace(value, row=sum(terms[1:], terms[0]), row_stride=row_stride))
 
     def lower_concatenation(self, result: Tensor, parts: Sequence[Tensor], dim: int = 0) -> None:
         parts = [part for part in parts if part.numel()]
@@ -121,6 +148,13 @@ class KernelRecorder:
         self.create_buffer(result, find_sources(value))
         self.kernels.append(Kernel(self._access_tensor(result, axes), value))
 
+    def _access_index(self, index: Tensor, axes: Sequence[Axis], size: int) -> Expression:
+        """A negative index counts from the end. Clamping keeps every load within its buffer."""
+        if index.itemsize == 1:
+            raise NotImplementedError(f"index with dtype={index.dtype}, whose result has a variable shape")
+        value = self._access_tensor(index, axes)
+        return clamp_value(value + apply_operator("lt", value, 0) * size, 0, size - 1)
+
     def _access_tensor(self, tensor: Tensor, axes: Sequence[Axis]) -> Access:
         """Return the element of tensor, broadcast to axes. A tensor without a buffer is a constant."""
         buffer = self.get_buffer(tensor)
@@ -135,7 +169,9 @@ class KernelRecorder:
 LOWERINGS: dict[str, Callable[..., None]] = {
     "mm": KernelRecorder.lower_product,
     "bmm": KernelRecorder.lower_product,
-    "embedding": KernelRecorder.lower_embedding,
+    "embedding": lambda recorder, result, table, index, *_: recorder.lower_index(result, table, [index]),
+    "index": KernelRecorder.lower_index,
+    "gather": KernelRecorder.lower_gather,
     "cat": KernelRecorder.lower_concatenation,
     "sum": lambda recorder, *arguments, dtype=None: recorder.lower_reduction("add", *arguments),
     "amax": lambda recorder, *arguments: recorder.lower_reduction("maximum", *arguments),

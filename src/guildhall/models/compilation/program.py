@@ -67,10 +67,11 @@ class Program:
         if not self.dropout_masks:
             return []
         generator = torch.Generator().manual_seed(seed)
-        return [
-            torch.empty(sample_count, buffer.size).bernoulli_(probability, generator=generator).numpy()
-            for buffer, probability in self.dropout_masks.items()
-        ]
+        masks = []
+        for buffer, (keep_probability, outer_size) in self.dropout_masks.items():
+            mask = torch.empty(outer_size, sample_count, buffer.size // outer_size)
+            masks.append(mask.bernoulli_(keep_probability, generator=generator).numpy().swapaxes(0, 1))
+        return masks
 
 
 class BoundProgram:

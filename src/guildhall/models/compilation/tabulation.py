@@ -114,7 +114,7 @@ class _ProductRewriter:
                 if value := reindex_producer(self.producers[buffer], term):
                     return self._distribute_product(value, matrix, inner, depth - 1)
             case Access(strides=((axis, _),), row=Expression() as row) if (
-                axis is inner and inner not in row.axes
+                axis is inner and inner not in row.axes and not term.buffer.is_per_sample
             ):
                 return self._create_table(term, row, matrix, inner)
         raise _UnsupportedTermError

@@ -26,7 +26,7 @@ def find_transposed_axis(kernel: Kernel, load: Access, lane_count: int) -> Axis 
     """Return the axis along which a lookup can read a vector from each lane's row, instead of gathering."""
     if load.row is None or kernel.vector_axis or lane_count == 1 or not kernel.output.buffer.is_per_sample:
         return None
-    axes = kernel.output.axes - load.row.axes
+    axes = frozenset() if load.buffer.is_per_sample else kernel.output.axes - load.row.axes
     return next((x for x, stride in load.strides if stride == 1 and x in axes and x.size >= lane_count), None)
 
 

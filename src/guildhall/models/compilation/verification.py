@@ -12,6 +12,7 @@ from torch import Tensor
 
 from guildhall.accounting.weights import Vector
 from guildhall.data.batch import Batch
+from guildhall.data.synthetic import create_validation_set
 from guildhall.models.compilation.capture import TensorFunction
 from guildhall.models.compilation.ir import UnsupportedModelError
 from guildhall.models.compilation.program import Program, compile_function
@@ -56,11 +57,14 @@ def run_eagerly(function: TensorFunction, weights: Vector, samples: Sequence[NDA
 
 
 def create_check_batch(model: FlatModel, is_padded: bool) -> Batch:
-    length = model.spec.sequence_length
-    shape = (CHECK_SAMPLE_COUNT, length)
-    tokens = np.random.default_rng(0).integers(model.spec.vocabulary_size, size=shape, dtype=np.int32)
-    lengths = np.linspace(1 if is_padded else length, length, CHECK_SAMPLE_COUNT, dtype=np.int32)
-    return Batch(tokens, lengths, tasks=np.zeros_like(lengths), labels=np.zeros_like(lengths))
+    """Return samples of several tasks. Frequent and special tokens have the lowest and highest indexes."""
+    spec, length = model.spec, model.spec.sequence_length
+    batch = create_validation_set(spec, 0, CHECK_SAMPLE_COUNT)
+    batch.tokens[-1] = np.arange(length) % spec.vocabulary_size
+    batch.tokens[-2] = spec.vocabulary_size - 1 - batch.tokens[-1]
+    batch.lengths[:] = np.linspace(1 if is_padded else length, length, CHECK_SAMPLE_COUNT)
+    batch.tokens[~batch.create_mask()] = 0
+    return batch
 
 
 def perturb_weights(model: FlatModel) -> Vector:
