@@ -1,3 +1,6 @@
+import gc
+import tracemalloc
+
 import pytest
 from msgspec.structs import replace
 
@@ -112,3 +115,22 @@ def test_unknown_head_gets_no_answer(history, chain, version):
 def test_entry_limit_is_bounded(history, chain):
     with pytest.raises(InvalidInputError, match="limit=1000000"):
         answer_query(history, messages.GetMemberEntries(chain.head, 0, 0, 10**6))
+
+
+def test_reads_of_old_segments_retain_less_than_one_segment(history, chain):
+    def read_segments(history):
+        for version in range(1, 1100, 128):
+            answer_query(history, messages.GetBalances(chain.head, version))
+            answer_query(history, messages.GetRecords(chain.head, version, version + 1))
+        answer_query(history, messages.GetProfile(chain.head, "member-0", 2))
+
+    read_segments(history)
+    new_history = History(history.core, history.store)
+    tracemalloc.start()
+    try:
+        read_segments(new_history)
+        gc.collect()
+        retained_bytes = tracemalloc.get_traced_memory()[0]
+    finally:
+        tracemalloc.stop()
+    assert retained_bytes < sum(map(len, history.read_sealed_segment(1)))

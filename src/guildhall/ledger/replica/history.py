@@ -14,13 +14,15 @@ from guildhall.ledger.store.layout import (
     get_segment_index,
     get_segment_versions,
     list_blob_kinds,
+    locate_records,
 )
 from guildhall.ledger.store.retention import Retention, RetentionPeriod, get_month_ends
-from guildhall.ledger.store.state import LedgerState, advance_state
+from guildhall.ledger.store.state import LedgerState, SnapshotSummary, advance_state
 from guildhall.ledger.store.step_store import StepStore
 
-CACHED_SEGMENT_COUNT = 4
-CACHED_STATE_COUNT = 8
+# Only a sealed segment's record locations and snapshot summary are cached: 19 KB at 400 members. Its records
+# and its decoded snapshot would take 4 MB.
+CACHED_SEGMENT_COUNT = 32
 # Most entry listings, of whichever member, cover the latest steps.
 CACHED_STEP_COUNT = 128
 
@@ -38,9 +40,10 @@ class History:
         # None until update_retention has supplied the policy and the month ends.
         self.retention: Retention | None = None
         self.get_step = functools.lru_cache(CACHED_STEP_COUNT)(self._decode_step)
-        self._get_segment = functools.lru_cache(CACHED_SEGMENT_COUNT)(self.read_sealed_segment)
-        self._get_snapshot = functools.lru_cache(CACHED_STATE_COUNT)(self._read_snapshot)
-        self._get_replayed_state = functools.lru_cache(CACHED_STATE_COUNT)(self._replay_state)
+        self.get_summary = functools.lru_cache(CACHED_SEGMENT_COUNT)(self._read_summary)
+        self._get_locations = functools.lru_cache(CACHED_SEGMENT_COUNT)(
+            lambda segment_index: locate_records(self.read_sealed_segment(segment_index))
+        )
 
     def verify_head(self, head: Head) -> None:
         """Raise UnavailableError unless the committed chain contains head."""
@@ -77,14 +80,17 @@ class History:
         return self.core.get_state(self.core.committed_version)
 
     def get_state(self, model_version: int) -> LedgerState:
-        return self.core.get_state(model_version) or self._get_replayed_state(model_version)
+        return self.core.get_state(model_version) or self._replay_state(model_version)
 
     def get_record(self, model_version: int) -> bytes:
         """Return the encoded record that created model_version."""
         if state := self.core.get_state(model_version):
             return state.encoded_record
         segment_index = get_segment_index(model_version)
-        return self._get_segment(segment_index)[model_version - get_segment_versions(segment_index).start]
+        record_index = model_version - get_segment_versions(segment_index).start
+        if record := self.store.read_record(segment_index, self._get_locations(segment_index)[record_index]):
+            return record
+        raise self._report_damage(segment_index, "records")
 
     def read_blob(self, model_version: int, kind: BlobKind) -> bytes:
         if kind not in list_blob_kinds(model_version):
@@ -98,9 +104,7 @@ class History:
 
     def read_sealed_segment(self, segment_index: int) -> list[bytes]:
         """Read and verify the segment's records and snapshot, bypassing the caches."""
-        if (head := self.store.read_snapshot_head(segment_index)) is None:
-            raise self._report_damage(segment_index, "snapshot")
-        records = self.store.read_sealed_segment(segment_index, head.hash)
+        records = self.store.read_sealed_segment(segment_index, self._read_summary(segment_index).head.hash)
         if records is None:
             raise self._report_damage(segment_index, "records")
         return records
@@ -109,14 +113,15 @@ class History:
         record = decode_record(self.get_record(model_version))
         return record, decode_entries(record.entries)
 
-    def _read_snapshot(self, segment_index: int) -> LedgerState:
-        state = self.store.read_snapshot(segment_index)
-        if state is None:
+    def _read_summary(self, segment_index: int) -> SnapshotSummary:
+        if (summary := self.store.read_snapshot_summary(segment_index)) is None:
             raise self._report_damage(segment_index, "snapshot")
-        return state
+        return summary
 
     def _replay_state(self, model_version: int) -> LedgerState:
-        state = self._get_snapshot(model_version // STEPS_PER_SEGMENT)
+        segment_index = model_version // STEPS_PER_SEGMENT
+        if (state := self.store.read_snapshot(segment_index)) is None:
+            raise self._report_damage(segment_index, "snapshot")
         while state.model_version < model_version:
             state = advance_state(state, self.get_record(state.model_version + 1))
         return state

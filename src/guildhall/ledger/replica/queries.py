@@ -5,6 +5,7 @@ import itertools
 from collections.abc import Callable, Iterator
 
 import numpy as np
+from numpy.typing import NDArray
 
 from guildhall.accounting.balances import encode_balances
 from guildhall.accounting.entries import ENTRY_DTYPE, encode_entries
@@ -15,7 +16,7 @@ from guildhall.errors import IntegrityError, InvalidInputError, NotFoundError
 from guildhall.ledger import replica_messages as messages
 from guildhall.ledger.replica.history import History
 from guildhall.ledger.store.layout import STEPS_PER_SEGMENT, get_segment_index, get_segment_versions
-from guildhall.ledger.store.state import LedgerState, encode_snapshot
+from guildhall.ledger.store.state import LedgerState, SnapshotSummary, encode_snapshot
 
 MAX_ENTRY_LIMIT = 10_000
 
@@ -62,29 +63,34 @@ def _list_records(history: History, head: Head, start_step: int, end_step: int) 
     return [history.get_record(version) for version in versions]
 
 
-def _find_segment_start(history: History, head: Head, predicate: Callable[[LedgerState], bool]) -> int:
-    """Return the first version of the segment in which predicate, which holds at head, becomes true."""
+def _find_segment_start(history: History, head: Head, predicate: Callable[[SnapshotSummary], bool]) -> int:
+    """Return the version after the last snapshot below head at which predicate is false, or 0."""
+    last_version = min(head.model_version - 1, history.core.snapshot_version)
     segment_index = bisect.bisect_left(
-        range(get_segment_index(head.model_version)),
+        range(last_version // STEPS_PER_SEGMENT + 1),
         True,
-        key=lambda index: predicate(history.get_state(index * STEPS_PER_SEGMENT)),
+        key=lambda index: predicate(history.get_summary(index)),
     )
     return get_segment_versions(segment_index).start
 
 
-def _find_profile(history: History, head: Head, member_id: str, profile_version: int) -> Profile:
-    def has_version(state: LedgerState) -> bool:
-        member = state.control.members.get(member_id)
-        return member is not None and member.profile.version >= profile_version
+def _get_counter(counters: NDArray[np.int64], member_index: int) -> int:
+    return int(counters[member_index]) if 0 <= member_index < len(counters) else 0
 
-    current = history.get_state(head.model_version).control.get_member(member_id).profile
+
+def _find_profile(history: History, head: Head, member_id: str, profile_version: int) -> Profile:
+    def has_version(summary: SnapshotSummary) -> bool:
+        return _get_counter(summary.profile_versions, member.index) >= profile_version
+
+    member = history.get_state(head.model_version).control.get_member(member_id)
+    current = member.profile
     if not 0 <= profile_version <= current.version:
         raise NotFoundError(f"member_id={member_id!r} has no profile version={profile_version}")
     if profile_version == current.version:
         return current
     if profile_version == 0:
         return Profile()
-    for version in _get_rest_of_segment(_find_segment_start(history, head, has_version), head.model_version):
+    for version in range(_find_segment_start(history, head, has_version), head.model_version + 1):
         for event in decode_record(history.get_record(version)).events:
             match event.change:
                 case ProfileEdited() as edit if (edit.member_id, edit.version) == (
@@ -118,7 +124,7 @@ def _iterate_member_entries(
         for row in rows:
             worker_index = int(row["worker_index"])
             yield record.step, row, record.workers[worker_index] if worker_index < len(record.workers) else ""
-        if len(rows) == 0 and version % STEPS_PER_SEGMENT == 0:
+        if len(rows) == 0 and version % STEPS_PER_SEGMENT == 0 and version <= history.core.snapshot_version:
             version = _skip_absence(history, head, member_index, version)
         else:
             version += 1
@@ -126,11 +132,13 @@ def _iterate_member_entries(
 
 def _skip_absence(history: History, head: Head, member_index: int, snapshot_version: int) -> int:
     """Return the start of the next segment with an entry of the member, or the version after head."""
+    entry_count = _get_counter(
+        history.get_summary(get_segment_index(snapshot_version)).entry_counts, member_index
+    )
 
-    def count_entries(state: LedgerState) -> int:
-        return int(state.entry_counts[member_index]) if 0 <= member_index < len(state.entry_counts) else 0
+    def has_later_entry(prefix: SnapshotSummary | LedgerState) -> bool:
+        return _get_counter(prefix.entry_counts, member_index) > entry_count
 
-    entry_count = count_entries(history.get_state(snapshot_version))
-    if count_entries(history.get_state(head.model_version)) == entry_count:
+    if not has_later_entry(history.get_state(head.model_version)):
         return head.model_version + 1
-    return _find_segment_start(history, head, lambda state: count_entries(state) > entry_count)
+    return _find_segment_start(history, head, has_later_entry)

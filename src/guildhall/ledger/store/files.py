@@ -15,10 +15,12 @@ TEMPORARY_FILE_LIFETIME_SECONDS = 3600
 logger = logging.getLogger(__name__)
 
 
-def read_file(path: Path) -> bytes:
+def read_file(path: Path, offset: int = 0, size: int = -1) -> bytes:
     """Return the content of path. A missing or unreadable file reads as empty, which fails every checksum."""
     try:
-        return path.read_bytes()
+        with path.open("rb") as file:
+            file.seek(offset)
+            return file.read(size)
     except FileNotFoundError:
         return b""
     except OSError as error:

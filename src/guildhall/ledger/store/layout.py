@@ -8,7 +8,10 @@ import zlib
 from collections.abc import Iterable
 from typing import Literal
 
-from guildhall.accounting.records import CHECKPOINT_INTERVAL, RecordHeader, StepRecord
+import numpy as np
+from numpy.typing import NDArray
+
+from guildhall.accounting.records import CHECKPOINT_INTERVAL, RecordHeader, StepRecord, compute_sha256
 
 # Also the snapshot interval, and so the most records that a read replays.
 STEPS_PER_SEGMENT = 256
@@ -38,6 +41,15 @@ def get_blob_digest(record: StepRecord | RecordHeader, kind: BlobKind) -> str | 
 
 def encode_frames(bodies: Iterable[bytes]) -> bytes:
     return b"".join(FRAME_HEADER.pack(FRAME_MAGIC, len(body), zlib.crc32(body)) + body for body in bodies)
+
+
+def locate_records(records: Iterable[bytes]) -> NDArray[np.void]:
+    """Return the offset in encode_frames(records), the size and the SHA-256 digest of each record."""
+    locations, offset = [], FRAME_HEADER.size
+    for record in records:
+        locations.append((offset, len(record), bytes.fromhex(compute_sha256(record))))
+        offset += len(record) + FRAME_HEADER.size
+    return np.array(locations, [("offset", "i8"), ("size", "i8"), ("digest", "V32")])
 
 
 def decode_frame(data: bytes, offset: int) -> bytes | None:

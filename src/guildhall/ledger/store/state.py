@@ -49,15 +49,25 @@ class LedgerState:
         return self.head.model_version
 
 
+@dataclass(frozen=True, eq=False)
+class SnapshotSummary:
+    """A snapshot's head, and the nondecreasing counters by member index that searches compare."""
+
+    head: Head
+    entry_counts: NDArray[np.int64]
+    profile_versions: NDArray[np.int64]
+
+
 class _SnapshotHeader(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = SNAPSHOT_FORMAT_VERSION
     record: bytes
+    entry_counts: list[int]
+    profile_versions: list[int]
 
 
 class _Snapshot(_SnapshotHeader, frozen=True, kw_only=True):
     control: ControlState
     balances: bytes
-    entry_counts: list[int]
     assets: list[str]
     past_retention: tuple[RetentionPeriod, ...]
 
@@ -104,6 +114,7 @@ def encode_snapshot(state: LedgerState) -> bytes:
         control=state.control,
         balances=encode_balances(state.balances),
         entry_counts=state.entry_counts.tolist(),
+        profile_versions=[member.profile.version for member in state.control.members.values()],
         assets=sorted(state.assets),
         past_retention=state.past_retention,
     )
@@ -122,10 +133,11 @@ def _decode_fields(data: bytes, snapshot_type: type[T]) -> T:
     return snapshot
 
 
-def decode_snapshot_head(data: bytes) -> Head:
+def decode_snapshot_summary(data: bytes) -> SnapshotSummary:
     """Skips the control state, whose decoding holds the interpreter lock for 20 microseconds per member."""
-    encoded_record = _decode_fields(data, _SnapshotHeader).record
-    return create_head(decode_record_header(encoded_record), encoded_record)
+    header = _decode_fields(data, _SnapshotHeader)
+    head = create_head(decode_record_header(header.record), header.record)
+    return SnapshotSummary(head, np.array(header.entry_counts), np.array(header.profile_versions))
 
 
 def decode_snapshot(data: bytes) -> LedgerState:

@@ -12,7 +12,9 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import TypeVar
 
-from guildhall.accounting.records import Head, RecordHeader, StepRecord, compute_sha256
+import numpy as np
+
+from guildhall.accounting.records import RecordHeader, StepRecord, compute_sha256
 from guildhall.errors import IntegrityError, InvalidInputError
 from guildhall.ledger.store.files import FileTree, evict_cached_pages, list_names, read_file
 from guildhall.ledger.store.layout import (
@@ -27,9 +29,15 @@ from guildhall.ledger.store.layout import (
 )
 from guildhall.ledger.store.retention import Retention
 from guildhall.ledger.store.salvage import assemble_chain, find_intact_frames
-from guildhall.ledger.store.state import LedgerState, decode_snapshot, decode_snapshot_head, encode_snapshot
+from guildhall.ledger.store.state import (
+    LedgerState,
+    SnapshotSummary,
+    decode_snapshot,
+    decode_snapshot_summary,
+    encode_snapshot,
+)
 
-Prefix = TypeVar("Prefix", Head, LedgerState)
+Prefix = TypeVar("Prefix", SnapshotSummary, LedgerState)
 
 RECORDS_FILE = "records"
 SNAPSHOT_FILE = "snapshot"
@@ -86,7 +94,14 @@ class StepStore:
     def read_sealed_segment(self, segment_index: int, last_hash: str) -> list[bytes] | None:
         """Return all records of the segment if they form a hash chain that ends in last_hash."""
         record_count = len(get_segment_versions(segment_index))
-        return assemble_chain(self.read_segment(segment_index), last_hash, record_count)
+        records = self.read_segment(segment_index)
+        return records if assemble_chain(records, last_hash, record_count) == records else None
+
+    def read_record(self, segment_index: int, location: np.void) -> bytes | None:
+        """Return one record of a sealed segment. location is a row of locate_records."""
+        path = self._get_directory(segment_index) / RECORDS_FILE
+        record = read_file(path, location["offset"], location["size"])
+        return record if compute_sha256(record) == bytes(location["digest"]).hex() else None
 
     def read_intact_frames(self, segment_index: int) -> list[bytes]:
         """Return what remains of a damaged segment. The caller selects the records by hash."""
@@ -95,8 +110,8 @@ class StepStore:
     def read_snapshot(self, segment_index: int) -> LedgerState | None:
         return self._read_snapshot_file(segment_index, decode_snapshot)
 
-    def read_snapshot_head(self, segment_index: int) -> Head | None:
-        return self._read_snapshot_file(segment_index, decode_snapshot_head)
+    def read_snapshot_summary(self, segment_index: int) -> SnapshotSummary | None:
+        return self._read_snapshot_file(segment_index, decode_snapshot_summary)
 
     def _read_snapshot_file(
         self, segment_index: int, decode_body: Callable[[bytes], Prefix]
@@ -104,7 +119,7 @@ class StepStore:
         for body in decode_frames(read_file(self._get_directory(segment_index) / SNAPSHOT_FILE)):
             with contextlib.suppress(IntegrityError):
                 prefix = decode_body(body)
-                if prefix.model_version == get_segment_versions(segment_index)[-1]:
+                if prefix.head.model_version == get_segment_versions(segment_index)[-1]:
                     return prefix
         return None
 
