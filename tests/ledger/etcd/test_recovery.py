@@ -14,6 +14,11 @@ def create_report(index, generation=1, ledger_id=7, storage_error=None):
     return Report(LogPosition(get_first_term(generation), index, ledger_id), storage_error)
 
 
+def add_sums(report, revision_sums):
+    position = report.position
+    return Report(position, revision_sums=revision_sums, last_indexes={position.term: position.index})
+
+
 SHORT, LONG, LOST = create_report(5), create_report(9), Report(None)
 LONG_BUT_FULL = create_report(9, storage_error="disk full")
 BOOTSTRAP = create_report(1, generation=0)
@@ -27,7 +32,15 @@ FOREIGN = create_report(99, ledger_id=8)
         (3, [LOST, LONG, SHORT], "b"),
         (3, [LONG, LONG, create_report(6, generation=2)], "c"),
         (3, [LONG_BUT_FULL, SHORT, LONG], "c"),
-        (3, [Report(LONG.position, revision_sum=8), Report(LONG.position, revision_sum=9), SHORT], "b"),
+        (3, [add_sums(LONG, {4: 8}), add_sums(LONG, {4: 9}), SHORT], "b"),
+        # The only longest log lacks an old record, then its latest revisions.
+        (3, [add_sums(LONG, {4: 7, 5: 12}), add_sums(SHORT, {4: 9}), create_report(2)], "b"),
+        (3, [add_sums(LONG, {3: 5}), add_sums(SHORT, {3: 5, 4: 9}), create_report(2)], "b"),
+        # A shorter log that is corrupt, old or divergent does not exclude the longest one.
+        (3, [add_sums(LONG, {4: 9, 5: 6}), add_sums(SHORT, {4: 7}), create_report(2)], "a"),
+        (3, [add_sums(LONG, {4: 9}), add_sums(SHORT, {4: 11}), add_sums(SHORT, {4: 9})], "a"),
+        (3, [add_sums(LONG, {40: 40}), add_sums(SHORT, {4: 99}), LOST], "a"),
+        (3, [add_sums(create_report(9, generation=2), {4: 7}), add_sums(SHORT, {4: 9}), LOST], "a"),
         (3, [FOREIGN, LONG, SHORT], "b"),
         (3, [BOOTSTRAP, BOOTSTRAP, SHORT], "c"),
         (3, [BOOTSTRAP] * 3, "a"),

@@ -1,10 +1,13 @@
 """Supervisors in separate processes, with real etcd members."""
 
 import asyncio
+import mmap
 import os
 import re
 import signal
+import struct
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -29,6 +32,20 @@ async def create_snapshots(cluster):
     directories = [cluster.list_member_directories(index)[-1] / SNAPSHOT_PATH for index in cluster.indexes]
     while not all(any(directory.glob("*.snap")) for directory in directories):
         await asyncio.gather(*(cluster.run_transaction([], []) for _ in range(50)))
+
+
+def hide_marker_record(database):
+    """Drop the marker's element from its bbolt leaf pages, which leaves every checksum valid."""
+    data = bytearray(database.read_bytes())
+    for page in {match.start() - match.start() % mmap.PAGESIZE for match in re.finditer(MARKER, data)}:
+        (element_count,) = struct.unpack_from("<H", data, page + 10)
+        # Each row has the flags, the key's offset from that row, the key size and the value size.
+        rows = np.frombuffer(data, "<u4", 4 * element_count, page + 16).reshape(-1, 4)
+        key_offsets = page + 16 * np.arange(1, element_count + 1) + rows[:, 1]
+        index = np.searchsorted(key_offsets, data.index(MARKER, page)) - 1
+        rows[index:-1] = rows[index + 1 :] + np.array([0, 16, 0, 0])
+        struct.pack_into("<H", data, page + 10, element_count - 1)
+    database.write_bytes(data)
 
 
 async def list_members(cluster, index):
@@ -172,6 +189,28 @@ async def test_corrupt_database_is_never_the_seed(cluster):
         await cluster.start_and_wait(0, 1, 2)
         assert "the etcd database is corrupt" in cluster.read_output(0)
         assert (await cluster.run_transaction([], [Get("marker")])).values["marker"].value == MARKER
+
+
+@with_etcd_cluster()
+async def test_hidden_record_in_the_database_of_the_only_longest_log_is_recovered(cluster):
+    await cluster.run_transaction([], [Put("marker", MARKER)])
+    # Enough records that bbolt stores them in a page of their own.
+    await cluster.run_transaction([], [Put(f"key-{index}", b"value") for index in range(30)])
+    await create_snapshots(cluster)
+    leader = await cluster.find_leader()
+    followers = [index for index in cluster.indexes if index != leader]
+    for index in followers:
+        cluster.signal_replica(index, signal.SIGSTOP)
+    with pytest.raises(UnavailableError):
+        await cluster.create_gateway(leader, 1).run_transaction([], [Put("uncommitted", b"")])
+    cluster.kill_replicas(*followers, leader)
+    directories = [cluster.list_member_directories(index)[-1] for index in (leader, *followers)]
+    longest_position, *other_positions = (read_log(directory).position for directory in directories)
+    assert longest_position > max(other_positions)
+
+    hide_marker_record(directories[0] / SNAPSHOT_PATH / "db")
+    await cluster.start_and_wait(0, 1, 2)
+    assert (await cluster.run_transaction([], [Get("marker")])).values["marker"].value == MARKER
 
 
 @with_etcd_cluster()

@@ -27,9 +27,14 @@ MAX_CONNECTIONS_PER_MEMBER = 64
 SCAN_PAGE_KEY_COUNT = 1000
 FIRST_KEY = b"\0"
 GRPC_INVALID_ARGUMENT = 3
+GRPC_OUT_OF_RANGE = 11
 # etcd answers a transaction without writes outside the Raft log, and that answer can be stale after a
 # process pause. Deleting a key that never exists forces it through the log without changing the revision.
 LOG_BARRIER = Delete("~guard/barrier")
+
+
+class CompactedError(UnavailableError):
+    """The requested revision is outside the retained history."""
 
 
 class ResponseHeader(msgspec.Struct):
@@ -108,7 +113,8 @@ class Gateway:
             raise UnavailableError(f"{url}: {error}") from error
         if failure.code == GRPC_INVALID_ARGUMENT or "larger than max" in failure.message:
             raise InvalidInputError(f"etcd refused the request: {failure.message}")
-        raise UnavailableError(f"{url}: {failure.message}")
+        error_type = CompactedError if failure.code == GRPC_OUT_OF_RANGE else UnavailableError
+        raise error_type(f"{url}: {failure.message}")
 
     async def run_transaction(
         self, conditions: Sequence[Condition], success: Sequence[Operation], failure: Sequence[Operation] = ()
@@ -132,13 +138,13 @@ class Gateway:
         status = await self.post_request("maintenance/status", {}, _StatusResponse)
         return status.leader == status.header.member_id
 
-    async def read_local_page(self, start_key: bytes) -> tuple[list[KeyValue], bytes]:
-        """Read a page of the member's own values. Raises IntegrityError if one is corrupt.
+    async def read_local_page(self, start_key: bytes, revision: int = 0) -> tuple[list[KeyValue], bytes]:
+        """Read a page of the member's own values at revision (0: the latest). Raises IntegrityError.
 
         Also returns the start_key of the next page, which is FIRST_KEY after the last page.
         """
         body = {"key": start_key, "range_end": b"\0", "limit": SCAN_PAGE_KEY_COUNT, "serializable": True}
-        page = await self.post_request("kv/range", body, _RangeResponse)
+        page = await self.post_request("kv/range", body | {"revision": revision}, _RangeResponse)
         next_key = page.kvs[-1].key + b"\0" if page.more else FIRST_KEY
         return [_decode_value(stored) for stored in page.kvs], next_key
 

@@ -14,7 +14,7 @@ from guildhall.ledger.etcd.generations import split_cluster_id
 from guildhall.ledger.etcd.guard import MAX_BACKOFF_FACTOR, Inspect, Register, RunMember
 from guildhall.ledger.etcd.membership import MemberReplacement
 from guildhall.ledger.etcd.messages import Report
-from guildhall.ledger.etcd.process import QUOTA_BYTES, create_member_options, run_etcd
+from guildhall.ledger.etcd.process import QUOTA_BYTES, SNAPSHOT_ENTRY_COUNT, create_member_options, run_etcd
 from guildhall.ledger.etcd.quota import resolve_space_alarm
 from guildhall.ledger.etcd.raft_log import RaftLog, create_seed_log
 from guildhall.ledger.etcd.storage import MemberStorage
@@ -50,8 +50,8 @@ class MemberRunner:
         position = log.position if log else None
         try:
             await self._run_on_disk(self._storage.prepare_generation, task.round_id.generation)
-            # Without a snapshot, a seed rebuilds the database from the checksummed log alone.
-            if log and log.snapshot_files:
+            # Until any member can have a snapshot, a seed rebuilds the database from its checksummed log.
+            if log and log.position.generation and log.position.index >= SNAPSHOT_ENTRY_COUNT:
                 return await self._inspect_database(log, task.round_id.generation)
         except (OSError, UnavailableError) as error:
             return Report(position, storage_error=str(error))
@@ -99,12 +99,13 @@ class MemberRunner:
     async def _inspect_database(self, log: RaftLog, generation: int) -> Report:
         directory = await self._run_on_disk(self._storage.create_scratch_directory, isolate_log(log))
         try:
-            return Report(log.position, revision_sum=await verify_database(self._binary, directory))
+            revision_sums = await verify_database(self._binary, directory)
         except IntegrityError as error:
             # This raises OSError if the check failed because the disk filled up meanwhile.
             await self._run_on_disk(self._storage.prepare_generation, generation)
             logger.error("the etcd database is corrupt: %s", error)
             return Report(None)
+        return Report(log.position, revision_sums=revision_sums, last_indexes=log.get_last_indexes())
 
     def _create_directory(self, task: RunMember) -> Path:
         self._storage.prepare_generation(split_cluster_id(task.cluster_id)[1])

@@ -22,9 +22,12 @@ class Report(Struct, frozen=True):
     position: LogPosition | None
     # None if the round's generation is durably promised and the replica can run a new member.
     storage_error: str | None = None
-    # The sum of all keys' mod_revision, or None if the log alone determines the database. Corruption that
-    # hides a record passes the checksums, but lowers this sum below that of an intact copy at position.
-    revision_sum: int | None = None
+    # The sum of all keys' mod_revision at each of the latest revisions; the highest is that at position.
+    # Corruption that hides a record passes the checksums, but lowers the sums. Empty for a short log, which
+    # determines the database alone.
+    revision_sums: dict[int, int] = {}
+    # The log's last index in each term since its snapshot.
+    last_indexes: dict[int, int] = {}
 
 
 class Phase(Enum):

@@ -17,6 +17,8 @@ from guildhall.runtime import exit_with_parent
 QUOTA_BYTES = 2 << 30
 # The ledger reads only current values, so history is kept just long enough to batch the compactions.
 HISTORY_RETENTION_SECONDS = 10
+# A new member replays every membership change since the last snapshot, and each one is expensive.
+SNAPSHOT_ENTRY_COUNT = 500
 RETAINED_OUTPUT_BYTES = 4096
 # With the default of one thread per core, idle Go schedulers take processor time from training.
 MAX_THREAD_COUNT = 1
@@ -54,8 +56,7 @@ def create_member_options(config: LedgerConfig, replica: ReplicaEndpoint) -> dic
         "pre-vote": "true",
         # The check refuses any change for 5 s after a member connects; membership.py has the needed rule.
         "strict-reconfig-check": "false",
-        # A new member replays every membership change since the last snapshot, and each one is expensive.
-        "snapshot-count": 500,
+        "snapshot-count": SNAPSHOT_ENTRY_COUNT,
         "max-snapshots": 3,
         "max-wals": 1,
         "auto-compaction-retention": f"{HISTORY_RETENTION_SECONDS}s",

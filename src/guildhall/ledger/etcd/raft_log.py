@@ -58,6 +58,11 @@ class RaftLog:
         term = self.entries[index].term if self.entries else self.snapshot_term
         return LogPosition(term, index, ledger_id=split_cluster_id(self.cluster_id)[0])
 
+    def get_last_indexes(self) -> dict[int, int]:
+        """Return the last index in each term since the snapshot."""
+        last_indexes = {entry.term: index for index, entry in self.entries.items()}
+        return {self.snapshot_term: self.snapshot_index} | last_indexes
+
     def includes_own_admission(self) -> bool:
         return self.member_id in self.snapshot_member_ids | self._get_changed_ids(_ADD_MEMBER)
 

@@ -1,6 +1,5 @@
 """The coordinator's side of a recovery round, without I/O. docs/recovery.md has the safety argument."""
 
-import math
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 
@@ -47,7 +46,7 @@ def check_participants(topology: Topology, names: Collection[str]) -> None:
 def choose_seed(topology: Topology, reports: Mapping[str, Report]) -> tuple[str, LogPosition]:
     """Return a replica whose log holds every committed entry. Raises RecoveryBlockedError."""
     check_participants(topology, reports)
-    positions = _get_comparable_positions(reports)
+    positions = _exclude_corrupt_databases(reports, _get_comparable_positions(reports))
     needed_names = _join_names(_get_other_names(topology, positions))
     if len(positions) < topology.quorum_size:
         raise RecoveryBlockedError(
@@ -64,11 +63,36 @@ def choose_seed(topology: Topology, reports: Mapping[str, Report]) -> tuple[str,
     if not seed_names or len(reports) - len(errors) < topology.quorum_size:
         causes = _join_names(f"{name} ({error})" for name, error in errors.items())
         raise RecoveryBlockedError(f"recovery needs working storage on {causes}")
-    return max(sorted(seed_names), key=lambda name: _get_completeness(reports[name])), last_position
+    return min(seed_names), last_position
 
 
-def _get_completeness(report: Report) -> float:
-    return math.inf if report.revision_sum is None else report.revision_sum
+def _exclude_corrupt_databases(
+    reports: Mapping[str, Report], positions: Mapping[str, LogPosition]
+) -> dict[str, LogPosition]:
+    """At each replica's position, compare the databases of all logs that contain that position.
+
+    A database holds only committed entries. If it is the one damaged disk, an intact log therefore has the
+    entry of its hidden record, even if that log is shorter. The majority prevails, then the larger sum.
+    """
+    intact_positions = dict(positions)
+    for name, position in sorted(positions.items(), key=lambda item: item[1]):
+        if name in intact_positions and reports[name].revision_sums:
+            revision = max(reports[name].revision_sums)
+            sums = {
+                other: reports[other].revision_sums.get(revision, 0)
+                for other in intact_positions
+                if _covers_position(reports[other], position, revision)
+            }
+            _, expected_sum = max((count, value) for value, count in Counter(sums.values()).items())
+            for other in sums:
+                if sums[other] != expected_sum:
+                    del intact_positions[other]
+    return intact_positions
+
+
+def _covers_position(report: Report, position: LogPosition, revision: int) -> bool:
+    has_entry = report.last_indexes.get(position.term, 0) >= position.index
+    return has_entry and any(reported <= revision for reported in report.revision_sums)
 
 
 def _get_comparable_positions(reports: Mapping[str, Report]) -> dict[str, LogPosition]:

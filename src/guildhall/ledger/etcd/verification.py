@@ -1,18 +1,21 @@
 """Checks a stopped member's database before its log may seed a generation."""
 
 import asyncio
+import contextlib
 import tempfile
 from pathlib import Path
 
 import aiohttp
 
 from guildhall.errors import IntegrityError, UnavailableError
-from guildhall.ledger.etcd.gateway import FIRST_KEY, Gateway
+from guildhall.ledger.etcd.gateway import FIRST_KEY, CompactedError, Gateway
 from guildhall.ledger.etcd.generations import create_cluster_id, derive_member_id
 from guildhall.ledger.etcd.process import EtcdExitedError, EtcdProcess, run_etcd
 from guildhall.ledger.etcd.raft_log import RaftLog, replace_members
 
 TIMEOUT_SECONDS = 60
+# Exceeds the writes that a leader can hold uncommitted: each client waits for its previous one.
+COMPARED_REVISION_COUNT = 32
 POLL_INTERVAL_SECONDS = 0.02
 # etcd requires the form host:port, and uses it as the name of a socket file in its working directory.
 CLIENT_SOCKET_NAME = "client:0"
@@ -34,8 +37,8 @@ def isolate_log(log: RaftLog) -> RaftLog:
     return replace_members(log, cluster_id, member_id, {member_id: PEER_URL})
 
 
-async def verify_database(binary: Path, scratch_directory: Path) -> int:
-    """Run etcd on an isolated copy in scratch_directory, read every value and return Report.revision_sum.
+async def verify_database(binary: Path, scratch_directory: Path) -> dict[int, int]:
+    """Run etcd on an isolated copy in scratch_directory, read every value and return Report.revision_sums.
 
     Raises IntegrityError if etcd cannot load the copy or a checksum differs, and UnavailableError if the
     check ends without a result.
@@ -60,13 +63,27 @@ async def verify_database(binary: Path, scratch_directory: Path) -> int:
         raise UnavailableError(f"the database check exceeded timeout_seconds={TIMEOUT_SECONDS}") from None
 
 
-async def _verify_when_ready(gateway: Gateway, process: EtcdProcess) -> int:
-    start_key, revision_sum = FIRST_KEY, 0
+async def _verify_when_ready(gateway: Gateway, process: EtcdProcess) -> dict[int, int]:
     while True:
         try:
-            values, start_key = await gateway.read_local_page(start_key)
-            revision_sum += sum(value.mod_revision for value in values)
-            if start_key == FIRST_KEY:
-                return revision_sum
+            return await _read_revision_sums(gateway)
         except UnavailableError:
             await process.monitor_exit(POLL_INTERVAL_SECONDS)
+
+
+async def _read_revision_sums(gateway: Gateway) -> dict[int, int]:
+    last_revision = (await gateway.run_transaction((), ())).revision
+    revision_sums = {}
+    with contextlib.suppress(CompactedError):
+        for revision in range(last_revision, 0, -1)[:COMPARED_REVISION_COUNT]:
+            revision_sums[revision] = await _sum_key_revisions(gateway, revision)
+    return revision_sums
+
+
+async def _sum_key_revisions(gateway: Gateway, revision: int) -> int:
+    start_key, revision_sum = FIRST_KEY, 0
+    while True:
+        values, start_key = await gateway.read_local_page(start_key, revision)
+        revision_sum += sum(value.mod_revision for value in values)
+        if start_key == FIRST_KEY:
+            return revision_sum
