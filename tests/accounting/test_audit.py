@@ -23,7 +23,7 @@ from guildhall.accounting.records import Head, compute_sha256, encode_record
 from guildhall.accounting.weights import decode_weights, encode_weights
 from guildhall.errors import IntegrityError, InvalidInputError
 from guildhall.ledger import keys
-from guildhall.ledger.export import stream_export
+from guildhall.ledger.export import stream_credit_export, stream_export
 from guildhall.ledger.transactions import Put
 from tests.support.coroutines import run_async
 from tests.support.memory_ledger import FIRST_MONTH, PARAMETER_SHAPES, MemoryLedger
@@ -244,3 +244,21 @@ def test_other_file_is_refused(tmp_path):
     (tmp_path / "payments.csv").write_text("payout_id,member_id\n")
     with pytest.raises(InvalidInputError, match="is not an export"):
         audit_export(tmp_path / "payments.csv")
+
+
+def test_credit_export_reproduces_the_settlement_without_profiles(ledger, export_ledger, tmp_path):
+    async def read_credit_export():
+        chunks = stream_credit_export(ledger, await ledger.metadata.read_view())
+        return b"".join([chunk async for chunk in chunks])
+
+    path, full_path = tmp_path / "credit.export", export_ledger()
+    path.write_bytes(asyncio.run(read_credit_export()))
+    assert b"deny_all" in full_path.read_bytes()
+    assert b"deny_all" not in path.read_bytes()
+    report, expected = audit_export(path), audit_export(full_path)
+    assert (report.settlements, report.payouts) == (expected.settlements, expected.payouts)
+    assert (report.has_chain, expected.has_chain) == (False, True)
+    frames = list(read_export(path))
+    for index in range(len(frames)):
+        with pytest.raises(IntegrityError):
+            audit_frames(frames[:index] + frames[index + 1 :])

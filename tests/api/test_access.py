@@ -158,6 +158,12 @@ def test_only_the_operator_issues_tokens_of_other_roles(scenario, http, caller, 
     assert response.status_code == (200 if role == caller else 403)
 
 
+@pytest.mark.parametrize("caller", sorted(STAFF))
+def test_export_has_the_control_log_only_for_inspectors(scenario, http, caller):
+    response = send_request(http, "GET", "/v1/export?include_weights=false", scenario.tokens[caller])
+    assert (b"TokenIssued" in response.content) == (caller in INSPECTORS)
+
+
 def test_treasurer_cannot_export_the_validation_set(scenario, http):
     response = send_request(http, "GET", "/v1/export?include_assets=true", scenario.tokens["treasurer"])
     assert_problem(response, 403, "role=treasurer")

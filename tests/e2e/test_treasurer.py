@@ -124,4 +124,5 @@ def test_treasurer_and_auditor_follow_the_documentation(tmp_path):
     offline = runner.run_script(f"guildhall month reproduce {month} ledger.export")
     assert "equals the recorded settlement" in offline.stdout
     assert output.endswith(offline.stdout)
+    assert_refused(runner, "audit ledger.export", "has no hash chain")
     assert runner.remaining_headings == []

@@ -1,30 +1,31 @@
 """Offline verification of an export in one pass. Memory use does not grow with the number of steps."""
 
 import math
-from collections import Counter, deque
-from collections.abc import Iterable
-from itertools import pairwise
+from collections import deque
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
 from guildhall.accounting.balances import Balances, decode_balances
 from guildhall.accounting.control import apply_events
+from guildhall.accounting.credit_audit import CreditAuditor
 from guildhall.accounting.entries import Entries, Status, decode_entries
 from guildhall.accounting.epochs import get_generation
 from guildhall.accounting.export_format import (
     AssetFrame,
     BalancesFrame,
+    EntriesFrame,
     Frame,
     HeaderFrame,
-    SettlementFrame,
+    MembersFrame,
     StepFrame,
+    create_members_frame,
     read_export,
 )
 from guildhall.accounting.fingerprints import Fingerprinter
-from guildhall.accounting.months import Month, find_month, get_next_month
+from guildhall.accounting.months import Month
 from guildhall.accounting.records import (
     GENESIS_STEP,
     Head,
@@ -36,9 +37,6 @@ from guildhall.accounting.records import (
 from guildhall.accounting.settlement import (
     Payout,
     Settlement,
-    compute_settlement,
-    compute_weights,
-    create_payout,
 )
 from guildhall.accounting.verification import verify_entries, verify_fingerprints, verify_successor
 from guildhall.accounting.weights import Vector, decode_weights
@@ -53,11 +51,13 @@ class AuditReport(Struct, frozen=True, kw_only=True):
     months: tuple[Month, ...]
     # By status name, in lower case.
     entry_counts: dict[str, int]
-    event_count: int
+    # False for a credit export, which has entries but no records: the next three fields then do not apply.
+    has_chain: bool = False
+    event_count: int = 0
     # Steps for which the export holds both the parent weights and the resulting weights.
-    fingerprinted_step_count: int
+    fingerprinted_step_count: int = 0
     # The first step after each restore from a backup.
-    restored_steps: list[int]
+    restored_steps: list[int] = []
     # Recomputed from the entries, and equal to the stored ones.
     settlements: dict[str, Settlement]
     # By payout_id.
@@ -80,34 +80,36 @@ def audit_export(path: Path, earlier: AuditReport | None = None) -> AuditReport:
 
 def audit_frames(frames: Iterable[Frame], earlier: AuditReport | None = None) -> AuditReport:
     remaining = iter(frames)
-    header, genesis = next(remaining, None), next(remaining, None)
-    if not (isinstance(header, HeaderFrame) and isinstance(genesis, StepFrame)):
+    header, first = next(remaining, None), next(remaining, None)
+    if not (isinstance(header, HeaderFrame) and isinstance(first, StepFrame | MembersFrame)):
         raise IntegrityError("the export does not start with a header and the genesis record")
-    chain = _Chain(genesis)
-    auditor = _Auditor(header, chain)
-    missing_head = earlier.head if earlier else None
-    for frame in remaining:
-        if chain.head == missing_head:
-            missing_head = None
-        auditor.verify_frame(frame)
-    report = auditor.create_report()
-    if missing_head:
-        raise IntegrityError(f"committed steps were lost: the chain lacks the earlier {missing_head}")
+    source = _Chain(first, earlier.head if earlier else None) if isinstance(first, StepFrame) else first
+    auditor = CreditAuditor(header)
+    balances = _read_steps(remaining, source, auditor)
+    members = source.verify_end(header.head) if isinstance(source, _Chain) else source
+    auditor.verify_totals(members, balances, remaining)
+    report = AuditReport(
+        head=header.head,
+        currency=members.currency,
+        months=header.months,
+        entry_counts={status.name.lower(): int(auditor.status_counts[status]) for status in Status},
+        settlements=auditor.settlements,
+        payouts=auditor.payouts,
+    )
     if earlier:
         _verify_treasury_retained(earlier, report)
-    return report
+    return source.extend_report(report) if isinstance(source, _Chain) else report
 
 
 class _Chain:
     """The state after a verified prefix of the steps."""
 
-    def __init__(self, genesis: StepFrame) -> None:
+    def __init__(self, genesis: StepFrame, earlier_head: Head | None) -> None:
         record = decode_record(genesis.record)
         if (record.step, record.parent_hash) != (GENESIS_STEP, ""):
             raise IntegrityError(f"the first record has step={record.step}; expected the genesis record")
         self.control = apply_events(None, record.events)
-        self.balances = Balances.create_empty()
-        self.status_counts = np.zeros(len(Status), np.int64)
+        self._missing_head = earlier_head
         self.fingerprinted_step_count = 0
         self.restored_steps: list[int] = []
         self._weights: Vector | None = None
@@ -116,7 +118,7 @@ class _Chain:
         self._fingerprinter = Fingerprinter(manifest.seed, parameter_count)
         self._apply_step(genesis, record)
 
-    def append_step(self, frame: StepFrame) -> None:
+    def append_step(self, frame: StepFrame) -> Entries:
         record = decode_record(frame.record)
         verify_successor(self._record, self.head.hash, record)
         if get_generation(record.epoch) != get_generation(self._record.epoch):
@@ -125,19 +127,39 @@ class _Chain:
             self.control = apply_events(self.control, record.events)
         except GuildhallError as error:
             raise IntegrityError(f"step={record.step} pins an invalid event: {error}") from error
-        self._apply_step(frame, record)
+        return self._apply_step(frame, record)
 
-    def _apply_step(self, frame: StepFrame, record: StepRecord) -> None:
+    def verify_end(self, head: Head) -> MembersFrame:
+        """Return the members at head, where the chain must end."""
+        if self.head != head:
+            raise IntegrityError(f"the chain ends at {self.head}; the ledger is at {head}")
+        if self._missing_head:
+            raise IntegrityError(
+                f"committed steps were lost: the chain lacks the earlier {self._missing_head}"
+            )
+        return create_members_frame(self.control)
+
+    def extend_report(self, report: AuditReport) -> AuditReport:
+        return replace(
+            report,
+            has_chain=True,
+            event_count=self.control.sequence,
+            fingerprinted_step_count=self.fingerprinted_step_count,
+            restored_steps=self.restored_steps,
+        )
+
+    def _apply_step(self, frame: StepFrame, record: StepRecord) -> Entries:
         entries = decode_entries(record.entries)
         verify_entries(record, entries, self.control)
         try:
             self._verify_model(frame, record, entries)
         except IntegrityError as error:
             raise IntegrityError(f"step={record.step}: {error}") from error
-        self.balances = self.balances.add_entries(entries)
-        self.status_counts += np.bincount(entries["status"], minlength=len(Status))
         self._record: StepRecord = record
         self.head: Head = create_head(record, frame.record)
+        if self.head == self._missing_head:
+            self._missing_head = None
+        return entries
 
     def _verify_model(self, frame: StepFrame, record: StepRecord, entries: Entries) -> None:
         _verify_digest("weights", frame.weights, record.weights_sha256)
@@ -149,105 +171,27 @@ class _Chain:
             self.fingerprinted_step_count += 1
 
 
-class _Auditor:
-    """Compares the head, balances, settlements and payouts that an export states with its chain."""
-
-    def __init__(self, header: HeaderFrame, chain: _Chain) -> None:
-        self._header = header
-        self._chain = chain
-        _verify_months(header.months, self._chain.control.manifest.first_month, header.head)
-        self._start_steps = {month.start_step for month in header.months}
-        self._boundary_balances = {0: self._chain.balances}
-        self._is_chain_complete = False
-        self._settlements: dict[str, Settlement] = {}
-        self._payouts: dict[str, Payout] = {}
-
-    def verify_frame(self, frame: Frame) -> None:
+def _read_steps(frames: Iterator[Frame], source: _Chain | MembersFrame, auditor: CreditAuditor) -> Balances:
+    """Consume frames up to the balances, and return those."""
+    for frame in frames:
         match frame:
-            case StepFrame() if not self._is_chain_complete:
-                self._chain.append_step(frame)
-                if self._chain.head.model_version in self._start_steps:
-                    self._boundary_balances[self._chain.head.model_version] = self._chain.balances
+            case StepFrame() if isinstance(source, _Chain):
+                step = source.head.model_version
+                auditor.add_entries(step, source.append_step(frame))
+            case EntriesFrame(step, entries) if isinstance(source, MembersFrame):
+                auditor.add_entries(step, decode_entries(entries))
             case AssetFrame(sha256, data):
                 _verify_digest("asset", data, sha256)
             case BalancesFrame(balances):
-                self._complete_chain(decode_balances(balances))
-            case SettlementFrame() if self._is_chain_complete:
-                self._verify_settlement(frame.settlement)
-                _verify_payouts(frame)
-                self._payouts |= {payout.payout_id: payout for payout in frame.payouts}
+                return decode_balances(balances)
             case _:
                 raise IntegrityError(f"the export has a {type(frame).__name__} out of order")
-
-    def create_report(self) -> AuditReport:
-        if not self._is_chain_complete:
-            raise IntegrityError("the export has no balances")
-        for month in self._header.months:
-            if month.is_settled and month.month not in self._settlements:
-                raise IntegrityError(f"the settlement of month={month.month} is missing")
-        return AuditReport(
-            head=self._chain.head,
-            currency=self._chain.control.manifest.currency,
-            months=self._header.months,
-            entry_counts={status.name.lower(): int(self._chain.status_counts[status]) for status in Status},
-            event_count=self._chain.control.sequence,
-            fingerprinted_step_count=self._chain.fingerprinted_step_count,
-            restored_steps=self._chain.restored_steps,
-            settlements=self._settlements,
-            payouts=self._payouts,
-        )
-
-    def _complete_chain(self, balances: Balances) -> None:
-        if self._chain.head != self._header.head:
-            raise IntegrityError(
-                f"the chain ends at {self._chain.head}; the ledger is at {self._header.head}"
-            )
-        for member in self._chain.control.members.values():
-            actual, expected = (
-                balances.get_totals(member.index),
-                self._chain.balances.get_totals(member.index),
-            )
-            if actual != expected:
-                raise IntegrityError(
-                    f"member_id={member.member_id!r} has the balance (credit, penalty)={actual}; "
-                    f"its entries sum to {expected}"
-                )
-        self._is_chain_complete = True
-
-    def _verify_settlement(self, settlement: Settlement) -> None:
-        month = find_month(self._header.months, settlement.month)
-        if month is None or month.end_step is None or not month.is_settled:
-            raise IntegrityError(f"month={settlement.month} has a settlement but is not settled")
-        if month.month in self._settlements:
-            raise IntegrityError(f"month={month.month} has a second settlement")
-        start, end = self._boundary_balances[month.start_step], self._boundary_balances[month.end_step]
-        weights = compute_weights(self._chain.control.members, start, end)
-        expected = compute_settlement(
-            month.month, month.start_step, month.end_step, settlement.revenue_cents, weights
-        )
-        for name in Settlement.__struct_fields__:
-            if getattr(settlement, name) != getattr(expected, name):
-                raise IntegrityError(
-                    f"the settlement of month={month.month} differs from its recomputation in {name}"
-                )
-        self._settlements[month.month] = expected
+    raise IntegrityError("the export has no balances")
 
 
 def _verify_digest(name: str, data: bytes | None, expected: str | None) -> None:
     if data is not None and (actual := compute_sha256(data)) != expected:
         raise IntegrityError(f"{name} sha256={actual}; expected {expected}")
-
-
-def _verify_months(months: tuple[Month, ...], first_month: str, head: Head) -> None:
-    """Verify that consecutive months partition the steps below head."""
-    if not months or (months[0].month, months[0].start_step) != (first_month, 0):
-        raise IntegrityError(f"the months do not start with first_month={first_month} at step=0")
-    for month, successor in pairwise(months):
-        is_contiguous = month.start_step <= successor.start_step == month.end_step
-        if not is_contiguous or successor.month != get_next_month(month.month):
-            raise IntegrityError(f"{successor} does not continue {month}")
-    if months[-1].state != "open" or months[-1].start_step > head.model_version:
-        raise IntegrityError(f"{months[-1]} is not open at model_version={head.model_version}")
 
 
 def _verify_treasury_retained(earlier: AuditReport, report: AuditReport) -> None:
@@ -261,13 +205,3 @@ def _verify_treasury_retained(earlier: AuditReport, report: AuditReport) -> None
     for payout_id, payout in earlier.payouts.items():
         if payout_id not in report.payouts or (payout.is_paid and report.payouts[payout_id] != payout):
             raise IntegrityError(f"the earlier payout_id={payout_id} was lost or replaced")
-
-
-def _verify_payouts(frame: SettlementFrame) -> None:
-    payout_counts = Counter(payout.member_id for payout in frame.payouts)
-    for payout in frame.payouts:
-        if payout_counts[payout.member_id] > 1:
-            raise IntegrityError(f"member_id={payout.member_id!r} has two payouts for month={payout.month}")
-        expected = create_payout(frame.settlement, payout.member_id)
-        if replace(payout, payment_reference=None) != expected:
-            raise IntegrityError(f"{payout} differs from the settlement; expected {expected}")

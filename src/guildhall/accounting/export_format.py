@@ -2,7 +2,8 @@
 
 Frames are in this order: the header; each step from genesis on, followed by the assets that it introduces;
 the balances at the head; the settlements. Settlements are JSON, because cents may exceed 64 bits; the other
-frames are MessagePack.
+frames are MessagePack. A credit export, which reveals no profile, has a MembersFrame instead of the genesis
+and an EntriesFrame instead of each later step.
 """
 
 import hashlib
@@ -14,6 +15,7 @@ from typing import BinaryIO
 import msgspec
 from msgspec import Struct
 
+from guildhall.accounting.control import ControlState
 from guildhall.accounting.months import Month
 from guildhall.accounting.records import Head
 from guildhall.accounting.settlement import Payout, Settlement
@@ -36,6 +38,18 @@ class StepFrame(Struct, frozen=True, tag="step"):
     checkpoint: bytes | None = None
 
 
+class MembersFrame(Struct, frozen=True, tag="members"):
+    # In index order, departed members included.
+    member_ids: tuple[str, ...]
+    currency: str
+    first_month: str
+
+
+class EntriesFrame(Struct, frozen=True, tag="entries"):
+    step: int
+    entries: bytes
+
+
 class AssetFrame(Struct, frozen=True, tag="asset"):
     """A validation set or a probe."""
 
@@ -54,9 +68,13 @@ class SettlementFrame(Struct, frozen=True, tag="settlement"):
     payouts: tuple[Payout, ...]
 
 
-Frame = HeaderFrame | StepFrame | AssetFrame | BalancesFrame | SettlementFrame
+Frame = HeaderFrame | StepFrame | MembersFrame | EntriesFrame | AssetFrame | BalancesFrame | SettlementFrame
 _msgpack_decoder: msgspec.msgpack.Decoder[Frame] = msgspec.msgpack.Decoder(Frame)
 _json_decoder: msgspec.json.Decoder[Frame] = msgspec.json.Decoder(Frame)
+
+
+def create_members_frame(control: ControlState) -> MembersFrame:
+    return MembersFrame(tuple(control.members), control.manifest.currency, control.manifest.first_month)
 
 
 class ExportEncoder:

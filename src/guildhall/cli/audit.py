@@ -7,6 +7,7 @@ import typer
 
 from guildhall.accounting.audit import AuditReport, audit_export
 from guildhall.cli.options import JsonOption, print_json
+from guildhall.errors import InvalidInputError
 
 app = typer.Typer(add_completion=False)
 
@@ -23,6 +24,11 @@ def audit_ledger(
 ) -> None:
     """Verify an exported ledger offline. Exits with status 1 at the first violation."""
     report = audit_export(export_file, audit_export(extends) if extends else None)
+    if not report.has_chain:
+        raise InvalidInputError(
+            f"{export_file} is a treasurer's export, which has no hash chain: "
+            "use `guildhall month reproduce`, or export with an auditor or operator token"
+        )
     if as_json:
         print_json(report)
     else:

@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from guildhall.accounting.export_format import StepFrame, read_export
+from guildhall.accounting.export_format import EntriesFrame, MembersFrame, StepFrame, read_export
 from guildhall.cli.connection import pass_client
 from guildhall.client import Client
 
@@ -23,7 +23,8 @@ def export_ledger(
     weights_from: Annotated[int, typer.Option(min=0, help="First model version to include.")] = 0,
     assets: Annotated[bool, typer.Option(help="Include the validation sets and probes.")] = False,
 ) -> None:
-    """Download the ledger for an offline audit."""
+    """Download the ledger for an offline audit. The treasurer receives its entries and settlements only."""
     client.download_export(output_file, weights_from if weights else None, assets)
-    record_count = sum(isinstance(frame, StepFrame) for frame in read_export(output_file))
+    frames = read_export(output_file)
+    record_count = sum(isinstance(frame, StepFrame | MembersFrame | EntriesFrame) for frame in frames)
     print(f"Wrote {record_count - 1} steps to {output_file} ({output_file.stat().st_size:,} bytes).")

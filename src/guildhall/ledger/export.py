@@ -8,11 +8,13 @@ from guildhall.accounting.export_format import (
     FORMAT_LINE,
     AssetFrame,
     BalancesFrame,
+    EntriesFrame,
     ExportEncoder,
     Frame,
     HeaderFrame,
     SettlementFrame,
     StepFrame,
+    create_members_frame,
 )
 from guildhall.accounting.records import GENESIS_STEP, Head, decode_record
 from guildhall.errors import ExpiredError
@@ -31,9 +33,23 @@ async def stream_export(
     include_assets adds the validation sets and probes.
     """
     view = await ledger.metadata.read_view()
+    async for chunk in _encode_export(
+        ledger, view, _stream_steps(ledger.replicas, view, weights_from, include_assets)
+    ):
+        yield chunk
+
+
+def stream_credit_export(ledger: LedgerClient, view: LedgerView) -> AsyncIterator[bytes]:
+    """Yield what reproduces the settlements of view. It omits the records, which embed the profiles."""
+    return _encode_export(ledger, view, _stream_entries(ledger.replicas, view))
+
+
+async def _encode_export(
+    ledger: LedgerClient, view: LedgerView, step_frames: AsyncIterator[Frame]
+) -> AsyncIterator[bytes]:
     encoder = ExportEncoder()
     yield FORMAT_LINE + encoder.encode_frame(HeaderFrame(view.head, view.months))
-    async for frame in _stream_steps(ledger.replicas, view, weights_from, include_assets):
+    async for frame in step_frames:
         yield encoder.encode_frame(frame)
     balances = await ledger.replicas.get_balances(view.head, view.head.model_version)
     yield encoder.encode_frame(BalancesFrame(encode_balances(balances)))
@@ -50,7 +66,7 @@ async def _stream_steps(
 ) -> AsyncIterator[Frame]:
     head, month_ends = view.head, get_month_ends(view.months)
     retention = RetentionPeriod(view.control.retention, head.model_version)
-    async for data in _stream_records(replicas, head):
+    async for data in _stream_records(replicas, head, GENESIS_STEP):
         record = decode_record(data)
         weights = checkpoint = None
         is_requested = weights_from is not None and record.model_version >= weights_from
@@ -64,8 +80,14 @@ async def _stream_steps(
                 yield AssetFrame(sha256, await replicas.get_asset(sha256))
 
 
-async def _stream_records(replicas: ReplicaClient, head: Head) -> AsyncIterator[bytes]:
-    step = GENESIS_STEP
+async def _stream_entries(replicas: ReplicaClient, view: LedgerView) -> AsyncIterator[Frame]:
+    yield create_members_frame(view.control)
+    async for data in _stream_records(replicas, view.head, step=0):
+        record = decode_record(data)
+        yield EntriesFrame(record.step, record.entries)
+
+
+async def _stream_records(replicas: ReplicaClient, head: Head, step: int) -> AsyncIterator[bytes]:
     while step < head.model_version:
         for record in await replicas.get_records(head, step, head.model_version):
             yield record

@@ -13,7 +13,7 @@ from guildhall.api.access import READERS, STAFF, authorize_caller
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup, PathNumber, QueryNumber
 from guildhall.api.reader import require_committed_step
-from guildhall.ledger.export import stream_export
+from guildhall.ledger.export import stream_credit_export, stream_export
 from guildhall.ledger.training_state import load_training_state
 
 group = OperationGroup("models")
@@ -73,10 +73,13 @@ async def export_ledger(
 ) -> AsyncIterator[bytes]:
     """Stream the ledger for `guildhall audit`, with the retained models from version weights_from on.
 
-    include_assets adds the validation sets and probes, and is refused for the treasurer.
+    include_assets adds the validation sets and probes. The treasurer may read neither those nor profiles, and
+    receives only the entries, balances and settlements that `guildhall month reproduce` needs.
     """
     if include_assets:
         authorize_caller(context.caller, ("operator", "auditor"), member_id=None)
+    if context.caller.role == "treasurer":
+        return stream_credit_export(context.ledger, context.view)
     return stream_export(context.ledger, weights_from if include_weights else None, include_assets)
 
 

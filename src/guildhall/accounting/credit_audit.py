@@ -1,0 +1,118 @@
+"""Compares the balances, settlements and payouts that an export states with its entries."""
+
+from collections import Counter
+from collections.abc import Iterable
+from itertools import pairwise
+
+import numpy as np
+from msgspec.structs import replace
+
+from guildhall.accounting.balances import Balances
+from guildhall.accounting.entries import Entries, Status
+from guildhall.accounting.export_format import (
+    Frame,
+    HeaderFrame,
+    MembersFrame,
+    SettlementFrame,
+)
+from guildhall.accounting.months import Month, find_month, get_next_month
+from guildhall.accounting.records import (
+    Head,
+)
+from guildhall.accounting.settlement import (
+    Payout,
+    Settlement,
+    compute_settlement,
+    compute_weights,
+    create_payout,
+)
+from guildhall.errors import IntegrityError
+
+
+class CreditAuditor:
+    """Call add_entries for each step in order, then verify_totals."""
+
+    def __init__(self, header: HeaderFrame) -> None:
+        self.status_counts = np.zeros(len(Status), np.int64)
+        self.settlements: dict[str, Settlement] = {}
+        self.payouts: dict[str, Payout] = {}
+        self._header = header
+        self._step_count = 0
+        self._balances = Balances.create_empty()
+        self._start_steps = {month.start_step for month in header.months}
+        self._boundary_balances = {0: self._balances}
+
+    def add_entries(self, step: int, entries: Entries) -> None:
+        if step != self._step_count:
+            raise IntegrityError(f"the export has entries of step={step}; expected {self._step_count}")
+        self._step_count += 1
+        self._balances = self._balances.add_entries(entries)
+        self.status_counts += np.bincount(entries["status"], minlength=len(Status))
+        if self._step_count in self._start_steps:
+            self._boundary_balances[self._step_count] = self._balances
+
+    def verify_totals(self, members: MembersFrame, balances: Balances, frames: Iterable[Frame]) -> None:
+        """frames are those after the balances."""
+        _verify_months(self._header.months, members.first_month, self._header.head)
+        self._verify_balances(members, balances)
+        for frame in frames:
+            if not isinstance(frame, SettlementFrame):
+                raise IntegrityError(f"the export has a {type(frame).__name__} out of order")
+            self._verify_settlement(members, frame.settlement)
+            _verify_payouts(frame)
+            self.payouts |= {payout.payout_id: payout for payout in frame.payouts}
+        for month in self._header.months:
+            if month.is_settled and month.month not in self.settlements:
+                raise IntegrityError(f"the settlement of month={month.month} is missing")
+
+    def _verify_balances(self, members: MembersFrame, balances: Balances) -> None:
+        if self._step_count != self._header.head.model_version:
+            raise IntegrityError(
+                f"the export has {self._step_count} steps; the ledger is at {self._header.head}"
+            )
+        for index, member_id in enumerate(members.member_ids):
+            if (actual := balances.get_totals(index)) != (expected := self._balances.get_totals(index)):
+                raise IntegrityError(
+                    f"member_id={member_id!r} has the balance (credit, penalty)={actual}; "
+                    f"its entries sum to {expected}"
+                )
+
+    def _verify_settlement(self, members: MembersFrame, settlement: Settlement) -> None:
+        month = find_month(self._header.months, settlement.month)
+        if month is None or month.end_step is None or not month.is_settled:
+            raise IntegrityError(f"month={settlement.month} has a settlement but is not settled")
+        if month.month in self.settlements:
+            raise IntegrityError(f"month={month.month} has a second settlement")
+        start, end = self._boundary_balances[month.start_step], self._boundary_balances[month.end_step]
+        weights = compute_weights(members.member_ids, start, end)
+        expected = compute_settlement(
+            month.month, month.start_step, month.end_step, settlement.revenue_cents, weights
+        )
+        for name in Settlement.__struct_fields__:
+            if getattr(settlement, name) != getattr(expected, name):
+                raise IntegrityError(
+                    f"the settlement of month={month.month} differs from its recomputation in {name}"
+                )
+        self.settlements[month.month] = expected
+
+
+def _verify_months(months: tuple[Month, ...], first_month: str, head: Head) -> None:
+    """Verify that consecutive months partition the steps below head."""
+    if not months or (months[0].month, months[0].start_step) != (first_month, 0):
+        raise IntegrityError(f"the months do not start with first_month={first_month} at step=0")
+    for month, successor in pairwise(months):
+        is_contiguous = month.start_step <= successor.start_step == month.end_step
+        if not is_contiguous or successor.month != get_next_month(month.month):
+            raise IntegrityError(f"{successor} does not continue {month}")
+    if months[-1].state != "open" or months[-1].start_step > head.model_version:
+        raise IntegrityError(f"{months[-1]} is not open at model_version={head.model_version}")
+
+
+def _verify_payouts(frame: SettlementFrame) -> None:
+    payout_counts = Counter(payout.member_id for payout in frame.payouts)
+    for payout in frame.payouts:
+        if payout_counts[payout.member_id] > 1:
+            raise IntegrityError(f"member_id={payout.member_id!r} has two payouts for month={payout.month}")
+        expected = create_payout(frame.settlement, payout.member_id)
+        if replace(payout, payment_reference=None) != expected:
+            raise IntegrityError(f"{payout} differs from the settlement; expected {expected}")
