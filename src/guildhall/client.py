@@ -187,6 +187,10 @@ class Client:
     def remove_member(self, member_id: str) -> schemas.MemberInfo:
         return self._call("DELETE", _get_member_path(member_id), schemas.MemberInfo)
 
+    def set_sample_limit(self, member_id: str, max_sample_count: int | None) -> schemas.MemberInfo:
+        body = schemas.SampleLimitRequest(max_sample_count)
+        return self._call("PUT", f"{_get_member_path(member_id)}/sample-limit", schemas.MemberInfo, body)
+
     def enroll_node(
         self, member_id: str, node_id: str, csr_pem: str, replace_existing: bool = False
     ) -> schemas.NodeCertificate:

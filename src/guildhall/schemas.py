@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta, Struct
 
-from guildhall.accounting.events import TokenRole
+from guildhall.accounting.events import SampleLimit, TokenRole
 from guildhall.accounting.manifest import Identifier, Manifest, RetentionPolicy, ScoringMethod, TrainingPolicy
 from guildhall.accounting.profiles import Rules
 from guildhall.config import Endpoint
@@ -56,6 +56,12 @@ class TokenRequest(RequestBody, frozen=True):
 
     role: TokenRole
     member_id: Identifier | None = None
+
+
+class SampleLimitRequest(RequestBody, frozen=True):
+    """A null max_sample_count removes the limit."""
+
+    max_sample_count: SampleLimit
 
 
 class EnrollmentRequest(RequestBody, frozen=True):
@@ -266,10 +272,13 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
 
 
 class MemberInfo(Struct, frozen=True, kw_only=True):
+    """sample_count is the sum over the unrevoked nodes, up to the operator's max_sample_count."""
+
     member_id: str
     index: int
     is_enrolled: bool
     sample_count: int
+    max_sample_count: int | None = None
     nodes: dict[str, NodeInfo]
 
 

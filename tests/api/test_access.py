@@ -43,6 +43,7 @@ ALLOWED_CALLERS = {
     "GET /v1/members": STAFF,
     "GET /v1/members/{member_id}": STAFF | {"member"},
     "PUT /v1/members/{member_id}": {"operator"},
+    "PUT /v1/members/{member_id}/sample-limit": {"operator"},
     "DELETE /v1/members/{member_id}": {"operator", "member"},
     "POST /v1/members/{member_id}/nodes/{node_id}/enrollment": {"enrollment"},
     "POST /v1/members/{member_id}/nodes/{node_id}/certificates": {"member"},
@@ -113,6 +114,7 @@ class Scenario:
     def _create_body(self, last_segment):
         bodies = {
             "pause": {"is_paused": False},
+            "sample-limit": {"max_sample_count": None},
             "profile": {"base_version": 0, "rules": []},
             "{name}": {"examples": create_examples("probe", 4), "allow_small_probe": True},
             "validation-set": {"examples": create_examples("validation", 8)},

@@ -103,6 +103,14 @@ def test_existing_token_file_is_not_overwritten(clients, run_command, tmp_path):
     assert (token_file.read_text(), clients["operator"].list_tokens()) == ("earlier token", tokens)
 
 
+def test_sample_limit_applies_until_it_is_removed(clients, run_command):
+    original = clients["operator"].get_member("member-001")
+    assert run_command("member", "limit", "member-001", 7).startswith("7 samples")
+    assert "At most 7 samples" in run_command("member", "show", "--member", "member-001")
+    run_command("member", "limit", "member-001", "--remove")
+    assert clients["operator"].get_member("member-001") == original
+
+
 def test_null_restores_unlimited_retention(run_command):
     run_command("training", "retention", "keep_latest=5000", "keep_month_ends=false", "--yes")
     output = run_command("training", "retention", "keep_latest=null")
@@ -117,6 +125,10 @@ def test_null_restores_unlimited_retention(run_command):
         ("training policy min_quota=9 max_quota=3", "min_quota=9 exceeds max_quota=3"),
         ("member admit Northern", "lower-case"),
         ("member show", "pass --member"),
+        ("member limit member-000", "either max_sample_count or --remove"),
+        ("member limit member-000 5 --remove", "either max_sample_count or --remove"),
+        ("member limit member-000 0", "max_sample_count"),
+        ("member limit absent 5", "member_id='absent' does not exist"),
         ("member remove absent --yes", "member_id='absent' does not exist"),
         ("step show 999999999", "not committed"),
         ("token revoke a", "at least 16 characters"),

@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from guildhall.accounting.entries import Reason, Status
-from guildhall.accounting.events import Event, ProfileEdited
+from guildhall.accounting.events import Event, ProfileEdited, SampleLimitChanged
 from guildhall.accounting.months import Month, get_next_month
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxUpdateNorm
 from guildhall.accounting.records import ScoringSubset
@@ -55,9 +55,13 @@ def run_directory(tmp_path_factory):
 def pin_rules(run, member_index, rules):
     """Make the last step pin a new profile version with rules."""
     run.entries["profile_version"][member_index] += 1
-    version, record = int(run.entries["profile_version"][member_index]), run.record
-    edit = ProfileEdited(run.ledger.member_ids[member_index], version, rules)
-    event = Event(record.control_sequence + 1, edit, run.step, record.begin_revision)
+    version = int(run.entries["profile_version"][member_index])
+    pin_change(run, ProfileEdited(run.ledger.member_ids[member_index], version, rules))
+
+
+def pin_change(run, change):
+    record = run.record
+    event = Event(record.control_sequence + 1, change, run.step, record.begin_revision)
     run.record = replace(record, events=(*record.events, event), control_sequence=event.sequence)
 
 
@@ -100,6 +104,11 @@ def exceed_a_quota(run):
 @expect_detection("check_paths_follow_the_quotas")
 def record_another_batch_size(run):
     run.record = replace(run.record, batch_size=run.record.batch_size - 1)
+
+
+@expect_detection("check_paths_follow_the_quotas")
+def ignore_a_sample_limit(run):
+    pin_change(run, SampleLimitChanged(run.ledger.member_ids[run.list_applied_indexes()[0]], 1))
 
 
 @expect_detection("check_samples_are_used_once")

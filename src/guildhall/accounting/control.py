@@ -38,10 +38,14 @@ class Member(Struct, frozen=True, array_like=True):
     is_enrolled: bool = True
     profile: Profile = Profile()
     nodes: dict[str, Node] = {}
+    # Set by the operator, because nodes report their own sample counts; see journal/incentives.md.
+    max_sample_count: int | None = None
 
     @property
     def sample_count(self) -> int:
-        return sum(node.sample_count for node in self.nodes.values() if node.certificate_serials)
+        """The size from which the member's quota is computed."""
+        reported_count = sum(node.sample_count for node in self.nodes.values() if node.certificate_serials)
+        return min(reported_count, self.max_sample_count or reported_count)
 
     def get_node(self, node_id: str) -> Node:
         if node_id not in self.nodes:
@@ -130,6 +134,8 @@ def _apply_change(state: ControlState, event: events.Event) -> ControlState:
             return _replace_member(state, replace(member, is_enrolled=True))
         case events.MemberRemoved(member_id):
             return _replace_member(state, replace(state.get_enrolled_member(member_id), is_enrolled=False))
+        case events.SampleLimitChanged(member_id, limit):
+            return _replace_member(state, replace(state.get_member(member_id), max_sample_count=limit))
         case events.NodeEnrolled():
             return _enroll_node(state, change)
         case events.NodeDataChanged(member_id, node_id, sample_count, dataset_digest):

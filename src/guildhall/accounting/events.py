@@ -15,6 +15,7 @@ from guildhall.accounting.profiles import Rules
 # An enrollment token authorizes one NodeEnrolled change for its member.
 TokenRole = Literal["member", "treasurer", "operator", "auditor", "enrollment"]
 SampleCount = Annotated[int, Meta(ge=0, le=1 << 40)]
+SampleLimit = Annotated[int, Meta(ge=1, le=1 << 46)] | None
 
 
 class BaseChange(Struct, frozen=True, tag=True):
@@ -33,6 +34,11 @@ class MemberAdmitted(BaseChange, frozen=True):
 
 class MemberRemoved(BaseChange, frozen=True):
     member_id: Identifier
+
+
+class SampleLimitChanged(BaseChange, frozen=True):
+    member_id: Identifier
+    max_sample_count: SampleLimit
 
 
 class NodeEnrolled(BaseChange, frozen=True):
@@ -95,6 +101,7 @@ Change = (
     CooperativeCreated
     | MemberAdmitted
     | MemberRemoved
+    | SampleLimitChanged
     | NodeEnrolled
     | NodeDataChanged
     | ProfileEdited

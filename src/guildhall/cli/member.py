@@ -11,6 +11,7 @@ from guildhall.cli.connection import MemberOption, pass_client, resolve_member_i
 from guildhall.cli.options import JsonOption, YesOption, print_json
 from guildhall.cli.token import create_token_file
 from guildhall.client import Client
+from guildhall.errors import InvalidInputError
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, help="Admit, remove and inspect members.")
 
@@ -42,6 +43,8 @@ def show_member(client: Client, member_id: MemberOption = None, as_json: JsonOpt
         print_json(member)
         return
     print(f"{member.member_id} {'is enrolled' if member.is_enrolled else 'has departed'}.")
+    if member.max_sample_count:
+        print(f"At most {member.max_sample_count:,} samples count toward its quota.")
     table = Table(Column("Node", overflow="fold"), "Certificate", Column("Samples", justify="right"))
     for node in member.nodes.values():
         table.add_row(
@@ -70,6 +73,21 @@ def admit_member(
         client.admit_member(member_id)
         print(client.issue_token("member", member_id).token, file=file)
     print(f"Admitted {member_id}. Its token is in {token_output}.")
+
+
+@app.command("limit")
+@pass_client
+def set_sample_limit(
+    client: Client,
+    member_id: MemberArgument,
+    max_sample_count: Annotated[int | None, typer.Argument(help="The verified number of samples.")] = None,
+    is_removed: Annotated[bool, typer.Option("--remove", help="Accept any reported size again.")] = False,
+) -> None:
+    """Limit the sample count from which a member's quota is computed, whatever its nodes report."""
+    if is_removed != (max_sample_count is None):
+        raise InvalidInputError("pass either max_sample_count or --remove")
+    member = client.set_sample_limit(member_id, max_sample_count)
+    print(f"{member.sample_count:,} samples of {member_id} now count toward its quota.")
 
 
 @app.command("remove")

@@ -11,6 +11,7 @@ from guildhall.accounting.events import (
     NodeDataChanged,
     NodeEnrolled,
     PolicyChanged,
+    SampleLimitChanged,
 )
 from guildhall.config import Endpoint
 from guildhall.learning.planner import compute_quotas
@@ -20,7 +21,14 @@ from guildhall.orchestrator.workers import WorkerPool
 from guildhall.transport.routes import Readiness, Route, Router
 from guildhall.transport.step_messages import RelayNode, StartEpoch, UpdateControl, UpdateRoutes
 
-_QUOTA_CHANGES = (MemberAdmitted, MemberRemoved, NodeEnrolled, NodeDataChanged, PolicyChanged)
+_QUOTA_CHANGES = (
+    MemberAdmitted,
+    MemberRemoved,
+    NodeEnrolled,
+    NodeDataChanged,
+    PolicyChanged,
+    SampleLimitChanged,
+)
 REBALANCE_INTERVAL_SECONDS = 0.5
 
 

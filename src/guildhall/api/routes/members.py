@@ -6,7 +6,7 @@ import msgspec
 
 from guildhall import schemas
 from guildhall.accounting.control import ControlState, Member, Node
-from guildhall.accounting.events import MemberAdmitted, MemberRemoved, NodeEnrolled
+from guildhall.accounting.events import MemberAdmitted, MemberRemoved, NodeEnrolled, SampleLimitChanged
 from guildhall.api.access import PROFILE_READERS, READERS, STAFF
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup, PathNumber
@@ -40,6 +40,15 @@ async def remove_member(context: RequestContext, member_id: str) -> schemas.Memb
     """End a membership. The member's tokens still read its records and request its payouts. Idempotent."""
     context.view.control.get_member(member_id)
     return await _change_membership(context, MemberRemoved(member_id))
+
+
+@group.add_operation("PUT", "/v1/members/{member_id}/sample-limit", ("operator",))
+async def set_sample_limit(
+    context: RequestContext, member_id: str, body: schemas.SampleLimitRequest
+) -> schemas.MemberInfo:
+    """Limit the sample count from which a member's quota is computed, whatever its nodes report."""
+    context.view.control.get_member(member_id)
+    return await _change_membership(context, SampleLimitChanged(member_id, body.max_sample_count))
 
 
 @group.add_operation("GET", "/v1/members/{member_id}/steps/{step}/inputs", PROFILE_READERS, is_bulk=True)
@@ -103,7 +112,7 @@ async def revoke_node(context: RequestContext, member_id: str, node_id: str) -> 
 
 
 async def _change_membership(
-    context: RequestContext, change: MemberAdmitted | MemberRemoved
+    context: RequestContext, change: MemberAdmitted | MemberRemoved | SampleLimitChanged
 ) -> schemas.MemberInfo:
     # The only conflict is that the member is already in the requested state.
     with contextlib.suppress(ConflictError):

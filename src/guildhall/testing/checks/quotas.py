@@ -17,9 +17,11 @@ def check_paths_follow_the_quotas(evidence: Evidence) -> Iterator[str]:
     """A path has its member's quota of samples, or all samples of a smaller node. A revoked node has none."""
     ledger = evidence.ledger
     owners = np.array([ledger.member_indexes[member_id] for member_id, _ in ledger.nodes])
-    for step, node_sizes in _replay_node_sizes(ledger, evidence.workload.preloaded_step_count):
+    for step, node_sizes, sample_limits in _replay_sizes(ledger, evidence.workload.preloaded_step_count):
         member_sizes = np.bincount(owners, node_sizes, len(ledger.member_ids)) * ledger.entry_counts[step]
-        quotas = _apportion_samples(tuple(member_sizes.tolist()), ledger.policies[step])
+        quotas = _apportion_samples(
+            tuple(np.minimum(member_sizes, sample_limits).tolist()), ledger.policies[step]
+        )
         if (batch_size := ledger.steps[step].batch_size) != quotas.sum():
             yield f"{step=} has {batch_size=}; the quotas sum to {quotas.sum()}"
         actual = ledger.entries["sample_count"][step]
@@ -29,8 +31,11 @@ def check_paths_follow_the_quotas(evidence: Evidence) -> Iterator[str]:
             yield f"{description} has sample_count={actual[index]}; expected {expected[index]}"
 
 
-def _replay_node_sizes(ledger: ExportedLedger, start_step: int) -> Iterator[tuple[int, NDArray[np.int64]]]:
-    """Yield each step from start_step on, with its usable sample counts by node index."""
+def _replay_sizes(
+    ledger: ExportedLedger, start_step: int
+) -> Iterator[tuple[int, NDArray[np.int64], NDArray[np.float64]]]:
+    """Yield each step from start_step on, with its usable sample counts by node and its limits by member."""
+    sample_limits = np.full(len(ledger.member_ids), np.inf)
     node_indexes = {node: index for index, node in enumerate(ledger.nodes)}
     sample_counts, is_usable = np.zeros(len(ledger.nodes), np.int64), np.zeros(len(ledger.nodes), bool)
     for record in ledger.records:
@@ -40,8 +45,10 @@ def _replay_node_sizes(ledger: ExportedLedger, start_step: int) -> Iterator[tupl
                     is_usable[node_indexes[member_id, node_id]] = bool(certificate_serials)
                 case events.NodeDataChanged(member_id, node_id, sample_count):
                     sample_counts[node_indexes[member_id, node_id]] = sample_count
+                case events.SampleLimitChanged(member_id, max_sample_count):
+                    sample_limits[ledger.member_indexes[member_id]] = max_sample_count or np.inf
         if record.step >= start_step:
-            yield record.step, sample_counts * is_usable
+            yield record.step, sample_counts * is_usable, sample_limits
 
 
 @functools.lru_cache(maxsize=1)
