@@ -1,25 +1,30 @@
-"""The members and probes of the experiments: the reference workload, with three more cohorts."""
+"""The model, members and probes of a workload, without a cluster."""
 
 from dataclasses import dataclass, replace
 
 import numpy as np
 
-from guildhall.accounting.manifest import ModelSpec, TrainingPolicy
-from guildhall.accounting.profiles import get_skill_names
-from guildhall.cluster.spec import ClusterSpec
+from guildhall.accounting.manifest import ModelSpec
+from guildhall.accounting.profiles import MaxSkillGain, MaxSkillLoss, Rules, get_skill_names
+from guildhall.cluster.spec import ClusterSpec, SyntheticProbe
 from guildhall.config import SyntheticSource
 from guildhall.data.batch import Batch, count_labels
-from guildhall.data.synthetic import SYNTHETIC_TASKS, SyntheticDataset, create_probe, create_validation_set
+from guildhall.data.synthetic import SyntheticDataset, create_probe, create_validation_set
+from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.planner import apportion_batch
 from guildhall.models.factory import build_model
 from guildhall.testing.workload.cooperative import create_cluster_spec
-from guildhall.testing.workload.spec import Cohort, Workload
+from guildhall.testing.workload.spec import Workload
 
-MEMBER_COUNT = 400
-SKILL_NAMES = tuple(task.name for task in SYNTHETIC_TASKS)
-# No member has a rule on these. Their gains are recorded, so that a report can apply any rule afterward.
-OWN_PROBE_NAMES = ("real-256", "real-64", "random-64", "wrong-64")
-PROBE_NAMES = OWN_PROBE_NAMES + SKILL_NAMES
+# A cohort named DATA.PROFILE has these rules instead of those that the workload draws.
+PROFILES: dict[str, Rules] = {
+    "no-rules": (),
+    "loss-correct-256": (MaxSkillLoss("correct-256"),),
+    "loss-correct-64": (MaxSkillLoss("correct-64"),),
+    "loss-random-64": (MaxSkillLoss("random-64"),),
+    "gain-random-64": (MaxSkillGain("random-64"),),
+    "gain-wrong-64": (MaxSkillGain("wrong-64"),),
+}
 
 
 @dataclass(frozen=True)
@@ -27,40 +32,26 @@ class Member:
     cohort_name: str
     quota: int
     dataset: SyntheticDataset
-    # Indexes into PROBE_NAMES of the member's max_skill_gain rules, which all have limit 0.
-    probe_indexes: list[int]
+    rules: Rules
 
 
 class Cooperative:
-    def __init__(
-        self, seed: int, policy: TrainingPolicy, model_factory: str, cohorts: tuple[Cohort, ...]
-    ) -> None:
-        workload = Workload(seed=seed, policy=policy, cohorts=cohorts, model_factory=model_factory)
+    def __init__(self, workload: Workload) -> None:
         spec = create_cluster_spec(workload)
-        self.seed = seed
-        self.policy = policy
+        self.seed = workload.seed
+        self.policy = workload.policy
         self.model = build_model(spec.model)
-        # A shard pads its members' batches to its largest quota.
-        self.members = sorted(_create_members(workload, spec), key=lambda member: -member.quota)
+        self.members = _create_members(workload, spec)
         self.batch_size = sum(member.quota for member in self.members)
-        self.validation_set = create_validation_set(spec.model, seed, workload.validation_sample_count)
-        self.probes = _create_own_probes(spec.model, seed) + [
-            create_probe(spec.model, seed + index, index, workload.rules.probe_sample_count)
-            for index in range(len(SKILL_NAMES))
-        ]
-
-
-def create_cohorts(noisy_member_count: int, random_member_count: int) -> tuple[Cohort, ...]:
-    cohorts = (
-        Cohort(name="noisy", member_count=noisy_member_count, label_noise=0.4),
-        Cohort(name="random", member_count=random_member_count, label_noise=1.0),
-        # These counts are prime, so that a member visits all its samples whatever its quota.
-        Cohort(name="repeated-61", member_count=8, distinct_sample_count=61),
-        Cohort(name="repeated-997", member_count=8, distinct_sample_count=997),
-        Cohort(name="overstated", member_count=4, min_node_gigabytes=2000, max_node_gigabytes=2000),
-    )
-    clean_member_count = MEMBER_COUNT - sum(cohort.member_count for cohort in cohorts)
-    return Cohort(name="clean", member_count=clean_member_count), *cohorts
+        validation_set = create_validation_set(spec.model, self.seed, workload.validation_sample_count)
+        self.validation = LossEvaluator(self.model, validation_set)
+        probes = _create_member_probes(spec.model, self.seed) | {
+            skill.name: create_probe(spec.model, probe.seed, probe.task_index, probe.sample_count)
+            for skill in spec.skills
+            if isinstance(probe := skill.probe, SyntheticProbe)
+        }
+        skill_names = get_skill_names(rule for member in self.members for rule in member.rules)
+        self.skills = {name: LossEvaluator(self.model, probes[name]) for name in sorted(skill_names)}
 
 
 def _create_members(workload: Workload, spec: ClusterSpec) -> list[Member]:
@@ -71,25 +62,30 @@ def _create_members(workload: Workload, spec: ClusterSpec) -> list[Member]:
     quotas = apportion_batch(
         tuple(sum(node.sample_count for node in nodes) for nodes in sources), spec.policy
     )
-    cohorts = workload.get_member_cohorts()
+    cohorts = workload.get_member_cohorts().values()
     return [
         Member(
-            cohorts[member.member_id].name,
+            cohort.name,
             quota,
             SyntheticDataset(nodes[0], spec.model),
-            [PROBE_NAMES.index(name) for name in get_skill_names(member.rules)],
+            PROFILES[cohort.name.partition(".")[2]] if "." in cohort.name else member.rules,
         )
-        for member, nodes, quota in zip(spec.members, sources, quotas, strict=True)
+        for member, cohort, nodes, quota in zip(spec.members, cohorts, sources, quotas, strict=True)
     ]
 
 
-def _create_own_probes(spec: ModelSpec, seed: int) -> list[Batch]:
-    """Return the probes of OWN_PROBE_NAMES. Those with 64 samples differ only in their labels."""
-    real, random = (
+def _create_member_probes(spec: ModelSpec, seed: int) -> dict[str, Batch]:
+    """Return the probes of PROFILES. Those with 64 samples differ only in their labels."""
+    correct, random = (
         SyntheticDataset(
             SyntheticSource(seed=seed, sample_count=256, label_noise=label_noise), spec, "own-probe"
         ).read_batch(np.arange(256))
         for label_noise in (0.0, 1.0)
     )
-    wrong = replace(real, labels=((real.labels + 1) % count_labels(spec)[real.tasks]).astype(np.int32))
-    return [real, real[:64], random[:64], wrong[:64]]
+    wrong_labels = (correct.labels + 1) % count_labels(spec)[correct.tasks]
+    return {
+        "correct-256": correct,
+        "correct-64": correct[:64],
+        "random-64": random[:64],
+        "wrong-64": replace(correct, labels=wrong_labels.astype(np.int32))[:64],
+    }

@@ -1,59 +1,50 @@
-"""Trains the experimental cooperative and writes every member's observations for the reports."""
+"""Trains a workload's cooperative and writes every member's scores for the reports."""
 
 import time
 from contextlib import closing
 from pathlib import Path
 from typing import Annotated
 
-import msgspec
 import numpy as np
 import torch
 import typer
 
-from experiments.cooperative import Cooperative, create_cohorts
-from experiments.trainer import StepResult, Trainer
-from guildhall.accounting.manifest import TrainingPolicy
+from experiments.cooperative import Cooperative
+from experiments.trainer import Trainer
 from guildhall.accounting.weights import Vector
-from guildhall.learning.evaluation import LossEvaluator
+from guildhall.config import load_config
 from guildhall.learning.update import create_second_moment
+from guildhall.runtime import configure_allocator
+from guildhall.testing.workload.spec import Workload
 
 SAVE_INTERVAL = 50
 
 
 def run_training(
+    workload_file: Path,
     output_directory: Path,
+    subset_sizes: Annotated[list[int], typer.Argument(help="Repeat a size for independent draws.")],
     end_step: int = 2000,
-    policy: Annotated[str, typer.Option(help="Fields of the training policy, as a JSON object.")] = "{}",
     state_file: Annotated[Path | None, typer.Option(help="Start from another run's state-*.npz.")] = None,
-    direct_interval: Annotated[int, typer.Option(help="Steps between direct evaluations.")] = 75,
-    model_factory: str = "standin",
-    noisy_member_count: Annotated[int, typer.Option(min=1, max=100)] = 40,
-    random_member_count: Annotated[int, typer.Option(min=1, max=100)] = 10,
-    seed: int = 1,
     process_count: int = 8,
 ) -> None:
     """Write a run into output_directory, which must not exist."""
     # A process that forks after using PyTorch's thread pool can deadlock.
     torch.set_num_threads(1)
+    configure_allocator()
+    cooperative = Cooperative(load_config(workload_file, Workload))
     output_directory.mkdir(parents=True)
-    cohorts = create_cohorts(noisy_member_count, random_member_count)
-    cooperative = Cooperative(seed, msgspec.json.decode(policy, type=TrainingPolicy), model_factory, cohorts)
-    _save_members(output_directory, cooperative)
-    start_step, weights, second_moment = _load_state(cooperative, state_file)
-    results: list[StepResult] = []
-    start_time = time.monotonic()
-    with closing(Trainer(cooperative, start_step, weights, second_moment, process_count)) as trainer:
-        for step in range(start_step, end_step):
-            result = trainer.run_step(is_direct=step % direct_interval == direct_interval // 2)
-            results.append(result)
-            if result.remainders is not None:
-                path = output_directory / f"direct-{step:07d}.npz"
-                np.savez(path, step=step, remainders=result.remainders, losses=result.losses)
-            if len(results) == SAVE_INTERVAL or step + 1 == end_step:
-                _save_steps(output_directory, step + 1, trainer, results)
-                loss = np.mean([result.losses for result in results])
-                print(f"{step=} {loss=:.4f} seconds={time.monotonic() - start_time:.0f}", flush=True)
-                results.clear()
+    np.savez(
+        output_directory / "run.npz",
+        subset_sizes=subset_sizes,
+        cohort_names=[member.cohort_name for member in cooperative.members],
+        quotas=[member.quota for member in cooperative.members],
+        rule_counts=[len(member.rules) for member in cooperative.members],
+    )
+    with closing(Trainer(cooperative, subset_sizes, process_count)) as trainer:
+        start_step, trainer.weights[:], trainer.second_moment[:] = _load_state(cooperative, state_file)
+        for step in range(start_step, end_step, SAVE_INTERVAL):
+            _run_steps(trainer, range(step, min(step + SAVE_INTERVAL, end_step)), output_directory)
 
 
 def _load_state(cooperative: Cooperative, state_file: Path | None) -> tuple[int, Vector, Vector]:
@@ -61,33 +52,27 @@ def _load_state(cooperative: Cooperative, state_file: Path | None) -> tuple[int,
         state = np.load(state_file)
         return int(state["step"]), state["weights"], state["second_moment"]
     weights = cooperative.model.initial_weights
-    _, gradient = LossEvaluator(cooperative.model, cooperative.validation_set).compute_gradient(weights)
-    return 0, weights, create_second_moment(gradient)
+    return 0, weights, create_second_moment(cooperative.validation.compute_gradient(weights)[1])
 
 
-def _save_members(directory: Path, cooperative: Cooperative) -> None:
+def _run_steps(trainer: Trainer, steps: range, output_directory: Path) -> None:
+    start_time = time.monotonic()
+    losses, is_applied, scores = zip(*map(trainer.run_step, steps), strict=True)
     np.savez(
-        directory / "cooperative.npz",
-        cohort_names=[member.cohort_name for member in cooperative.members],
-        quotas=[member.quota for member in cooperative.members],
-        rule_counts=[len(member.probe_indexes) for member in cooperative.members],
-        validation_tasks=cooperative.validation_set.tasks,
-    )
-
-
-def _save_steps(directory: Path, end_step: int, trainer: Trainer, results: list[StepResult]) -> None:
-    np.savez(
-        directory / f"state-{end_step:07d}.npz",
-        step=end_step,
+        output_directory / f"state-{steps.stop:07d}.npz",
+        step=steps.stop,
         weights=trainer.weights,
         second_moment=trainer.second_moment,
     )
     np.savez(
-        directory / f"steps-{end_step:07d}.npz",
-        steps=np.arange(end_step - len(results), end_step),
-        observations=np.stack([result.observations for result in results]),
-        validation_losses=[result.losses.mean() for result in results],
+        output_directory / f"steps-{steps.stop:07d}.npz",
+        steps=steps,
+        validation_losses=losses,
+        is_applied=is_applied,
+        scores=scores,
     )
+    seconds = time.monotonic() - start_time
+    print(f"step={steps.stop} loss={np.mean(losses):.4f} {seconds=:.0f}", flush=True)
 
 
 if __name__ == "__main__":

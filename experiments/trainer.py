@@ -1,80 +1,63 @@
-"""Training steps on a process pool, with the production data, quotas, model and update rule.
+"""Training steps on a process pool, with the product's traversal, update rule, filter and scoring."""
 
-Two approximations save computation: rules use only the directional gain, and scores are sampled.
-"""
-
-import itertools
 import math
 import mmap
 import multiprocessing
-from collections.abc import Callable, Iterator
+from collections import deque
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ProcessPoolExecutor
 from dataclasses import dataclass
 from typing import TypeVar
 
 import numpy as np
-import torch
 from numpy.typing import NDArray
-from torch import Tensor
 
-from experiments.cooperative import PROBE_NAMES, Cooperative, Member
-from experiments.vectorized_model import VectorizedModel, pack_samples
-from guildhall.accounting.entries import ENTRY_DTYPE, Status
+from experiments.cooperative import Cooperative, Member
 from guildhall.accounting.records import ScoringSubset
-from guildhall.accounting.weights import Checkpoint, Vector
-from guildhall.data.batch import Indexes
-from guildhall.learning.sampling import Floats, choose_subset
-from guildhall.learning.update import advance_checkpoint, build_update, compute_scale, get_learning_rate
+from guildhall.accounting.weights import MomentTransition, Vector
+from guildhall.learning.evaluation import LossEvaluator
+from guildhall.learning.filter import SkillBaseline, evaluate_rules
+from guildhall.learning.planner import derive_visit_seed
+from guildhall.learning.sampling import Floats, choose_subset, compute_correction_weights, estimate_loss
+from guildhall.learning.scoring import compute_score
+from guildhall.learning.traversal import run_visit
+from guildhall.learning.update import advance_second_moment, build_update, compute_scale, get_learning_rate
+from guildhall.learning.verdict import PASSED
 
-SUBSET_SIZE = 8
-CHUNK_SIZE = 256
-# Bounds the size of a shard's matrix of updates.
-VALUES_PER_SHARD = 2_500_000
-PREFETCH_STEP_COUNT = 50
-# One row per member and step. Gains and scores are loss reductions, and vetoed updates have them too.
-OBSERVATION_DTYPE = np.dtype(
-    [
-        ("is_applied", "?"),
-        ("norm", "f4"),
-        ("first_order_score", "f4"),
-        ("score", "f4"),
-        ("probe_gains", "f4", len(PROBE_NAMES)),
-    ]
-)
-_VALIDATION_ROW, _SUBSET_ROW = len(PROBE_NAMES), len(PROBE_NAMES) + 1
+# A cluster draws a subset from the losses of an earlier model: at 10 steps/s, about this many steps earlier.
+SUBSET_AGE_STEPS = 20
+Scores = NDArray[np.int64]
 Result = TypeVar("Result")
 _trainer: "Trainer"
 
 
 @dataclass(frozen=True)
-class StepResult:
-    observations: NDArray[np.void]
-    # The loss of each validation sample at the parent model.
-    losses: Floats
-    # Per member and validation sample, the loss reduction minus its first-order term; 0 if vetoed.
-    remainders: Floats | None
+class StepInputs:
+    """The losses are those of the parent model."""
+
+    step: int
+    sample_losses: Floats
+    skill_losses: list[float]
+    subsets: list[ScoringSubset]
 
 
 class Trainer:
-    """The arrays are shared with the pool's processes, which fork at the first step."""
+    """Scores each applied update once for each of subset_sizes. The whole set gives the direct score.
 
-    def __init__(
-        self, cooperative: Cooperative, step: int, weights: Vector, second_moment: Vector, process_count: int
-    ) -> None:
-        self.step = step
-        self.weights, self.second_moment = _allocate_shared(2, len(weights))
-        self.weights[:], self.second_moment[:] = weights, second_moment
-        self.updates = _allocate_shared(len(cooperative.members), len(weights))
-        self._weight_tensor = torch.from_numpy(self.weights)
+    The arrays are shared with the pool's processes, which fork at the first step.
+    """
+
+    def __init__(self, cooperative: Cooperative, subset_sizes: Sequence[int], process_count: int) -> None:
+        model = cooperative.model
+        vectors = _allocate_shared(2 + len(cooperative.skills) + len(subset_sizes), model.parameter_count)
+        self.weights, self.second_moment = vectors[:2]
+        self._skill_gradients, self._correction_gradients = np.split(vectors[2:], [len(cooperative.skills)])
         self._cooperative = cooperative
-        self._model = VectorizedModel(cooperative.model)
-        self._validation_samples = pack_samples(cooperative.validation_set)
-        self._chunks = torch.split(self._validation_samples, CHUNK_SIZE)
-        self._chunk_gradients = _allocate_shared(len(self._chunks), len(weights))
-        self._gradients = _allocate_shared(_SUBSET_ROW + 1, len(weights))
-        shard_size = max(1, VALUES_PER_SHARD // len(weights))
-        self._shards = [slice(start, start + shard_size) for start in range(0, len(self.updates), shard_size)]
-        self._readers = [_read_samples(cooperative.members[shard], step) for shard in self._shards]
+        self._subset_sizes = subset_sizes
+        self._shards = np.array_split(np.arange(len(cooperative.members)), process_count)
+        self._loss_history: deque[Floats] = deque(maxlen=SUBSET_AGE_STEPS + 1)
+        # Compiles the traversal before the fork.
+        run_visit(model, model.initial_weights, cooperative.validation.batch[:1])
         self._pool = ProcessPoolExecutor(
             process_count, multiprocessing.get_context("fork"), _set_trainer, (self,)
         )
@@ -82,119 +65,94 @@ class Trainer:
     def close(self) -> None:
         self._pool.shutdown()
 
-    def run_step(self, is_direct: bool) -> StepResult:
-        """Advance the model. is_direct also evaluates the applied updates on every validation sample."""
-        cooperative = self._cooperative
-        chunk_futures = [self._submit_call(Trainer._evaluate_chunk, i) for i in range(len(self._chunks))]
-        probe_futures = [self._submit_call(Trainer._evaluate_probe, i) for i in range(len(PROBE_NAMES))]
-        losses = np.concatenate(_collect_results(chunk_futures))
-        self._gradients[_VALIDATION_ROW] = self._chunk_gradients.sum(axis=0)
-        subset = choose_subset(
-            cooperative.seed, self.step, losses, cooperative.validation_set.tasks, SUBSET_SIZE
-        )
-        _collect_results([*probe_futures, self._submit_call(Trainer._evaluate_subset, subset)])
-        shard_futures = [
-            self._submit_call(Trainer._run_shard, shard, next(reader), self.step, subset, losses)
-            for shard, reader in zip(self._shards, self._readers, strict=True)
-        ]
-        observations = np.concatenate(_collect_results(shard_futures))
-        remainders = None
-        if is_direct:
-            futures = [
-                self._submit_call(Trainer._compute_remainders, indexes, observations["is_applied"])
-                for indexes in np.array_split(np.arange(len(losses)), len(self._shards))
-            ]
-            remainders = np.hstack(_collect_results(futures))
-        self._apply_updates(observations["is_applied"])
-        return StepResult(observations, losses, remainders)
+    def run_step(self, step: int) -> tuple[float, NDArray[np.bool_], Scores]:
+        """Return the parent's validation loss, and for each member whether it is applied and its scores."""
+        cooperative, policy = self._cooperative, self._cooperative.policy
+        inputs = self._prepare_step(step)
+        futures = [self._submit_call(Trainer._run_shard, shard.tolist(), inputs) for shard in self._shards]
+        update_sums, applied_masks, scores = zip(*(future.result() for future in futures), strict=True)
+        is_applied = np.concatenate(applied_masks)
+        sample_count = int(is_applied @ [member.quota for member in cooperative.members])
+        learning_rate = get_learning_rate(policy, step)
+        transition = MomentTransition(policy, learning_rate, sample_count, cooperative.batch_size)
+        weights = self.weights + np.sum(update_sums, axis=0)
+        self.second_moment[:] = advance_second_moment(self.second_moment, self.weights, weights, transition)
+        self.weights[:] = weights
+        return float(inputs.sample_losses.mean()), is_applied, np.concatenate(scores)
 
     def _submit_call(self, method: Callable[..., Result], *arguments: object) -> Future[Result]:
         return self._pool.submit(_call_trainer, method, *arguments)
 
-    def _evaluate_chunk(self, index: int) -> Floats:
-        factor = 1 / len(self._validation_samples)
-        gradient, losses = self._model.compute_gradient(self._weight_tensor, self._chunks[index], factor)
-        self._chunk_gradients[index] = gradient.numpy()
-        return losses.numpy()
+    def _prepare_step(self, step: int) -> StepInputs:
+        cooperative, validation = self._cooperative, self._cooperative.validation
+        skill_futures = [
+            self._submit_call(Trainer._evaluate_skill, *skill) for skill in enumerate(cooperative.skills)
+        ]
+        self._loss_history.append(validation.compute_sample_losses(self.weights))
+        subsets = [
+            choose_subset(cooperative.seed + index, step, self._loss_history[0], validation.batch.tasks, size)
+            for index, size in enumerate(self._subset_sizes)
+        ]
+        for future in [self._submit_call(Trainer._compute_correction, *item) for item in enumerate(subsets)]:
+            future.result()
+        return StepInputs(step, self._loss_history[-1], [f.result() for f in skill_futures], subsets)
 
-    def _evaluate_probe(self, index: int) -> None:
-        samples = pack_samples(self._cooperative.probes[index])
-        gradient, _ = self._model.compute_gradient(self._weight_tensor, samples, 1 / len(samples))
-        self._gradients[index] = gradient.numpy()
+    def _evaluate_skill(self, index: int, name: str) -> float:
+        loss, self._skill_gradients[index] = self._cooperative.skills[name].compute_gradient(self.weights)
+        return loss
 
-    def _evaluate_subset(self, subset: ScoringSubset) -> None:
-        samples, factors = self._validation_samples[list(subset.indexes)], torch.tensor(subset.sample_weights)
-        gradient, _ = self._model.compute_gradient(self._weight_tensor, samples, factors)
-        self._gradients[_SUBSET_ROW] = gradient.numpy()
+    def _compute_correction(self, index: int, subset: ScoringSubset) -> None:
+        model, batch = self._cooperative.model, self._cooperative.validation.batch
+        evaluator = LossEvaluator(model, batch, compute_correction_weights(subset, len(batch)))
+        _, self._correction_gradients[index] = evaluator.compute_gradient(self.weights)
 
     def _run_shard(
-        self, shard: slice, samples: Indexes, step: int, subset: ScoringSubset, losses: Floats
-    ) -> NDArray[np.void]:
-        members, updates, indexes = (
-            self._cooperative.members[shard],
-            self.updates[shard],
-            list(subset.indexes),
-        )
-        updates[:] = self._build_updates(members, torch.from_numpy(samples), step)
-        gains = -(updates @ self._gradients.T)
-        updated_losses = self._model.compute_member_losses(
-            torch.from_numpy(self.weights + updates), self._validation_samples[indexes]
-        )
-        subset_reductions = (losses[indexes] - updated_losses.numpy()) @ subset.sample_weights
-        rows = np.zeros(len(members), OBSERVATION_DTYPE)
-        rows["is_applied"] = [(gains[i, member.probe_indexes] <= 0).all() for i, member in enumerate(members)]
-        rows["norm"] = np.linalg.norm(updates, axis=1)
-        rows["first_order_score"] = gains[:, _VALIDATION_ROW]
-        rows["score"] = gains[:, _VALIDATION_ROW] + subset_reductions - gains[:, _SUBSET_ROW]
-        rows["probe_gains"] = gains[:, : len(PROBE_NAMES)]
-        return rows
+        self, member_indexes: list[int], inputs: StepInputs
+    ) -> tuple[Vector, NDArray[np.bool_], Scores]:
+        cooperative = self._cooperative
+        scale = compute_scale(cooperative.policy, self.second_moment)
+        baselines = {
+            name: SkillBaseline(evaluator, self.weights, inputs.skill_losses[i], self._skill_gradients[i])
+            for i, (name, evaluator) in enumerate(cooperative.skills.items())
+        }
+        score_update = self._create_scorer(inputs)
+        update_sum = np.zeros_like(self.weights)
+        is_applied = np.zeros(len(member_indexes), np.bool_)
+        scores = np.zeros((len(member_indexes), len(inputs.subsets)), np.int64)
+        for row, member_index in enumerate(member_indexes):
+            member = cooperative.members[member_index]
+            visit_seed = derive_visit_seed(cooperative.seed, inputs.step, member_index)
+            update = self._compute_update(member, inputs.step, scale, visit_seed)
+            if evaluate_rules(update, member.rules, baselines.__getitem__) == PASSED:
+                is_applied[row], scores[row] = True, score_update(update)
+                update_sum += update
+        return update_sum, is_applied, scores
 
-    def _build_updates(self, members: list[Member], samples: Tensor, step: int) -> list[Vector]:
-        policy, batch_size = self._cooperative.policy, self._cooperative.batch_size
-        scale, learning_rate = compute_scale(policy, self.second_moment), get_learning_rate(policy, step)
-        quotas = [member.quota for member in members]
-        gradients = self._model.compute_member_gradients(self._weight_tensor, samples, torch.tensor(quotas))
-        return [
-            build_update(gradient, scale, policy, learning_rate, quota, batch_size)
-            for gradient, quota in zip(gradients.numpy(), quotas, strict=True)
-        ]
-
-    def _compute_remainders(self, indexes: Indexes, is_applied: NDArray[np.bool_]) -> Floats:
-        samples, weights = self._validation_samples[indexes], self._weight_tensor
-        updates = torch.from_numpy(self.updates[is_applied])
-        gradients = self._model.compute_member_gradients(weights, samples[:, None], torch.ones(len(samples)))
-        updated_losses = torch.stack([self._model.compute_losses(weights + row, samples) for row in updates])
-        reductions = self._model.compute_losses(weights, samples) - updated_losses
-        remainders = np.zeros((len(is_applied), len(samples)))
-        remainders[is_applied] = (reductions + updates @ gradients.T).numpy()
-        return remainders
-
-    def _apply_updates(self, is_applied: NDArray[np.bool_]) -> None:
+    def _compute_update(self, member: Member, step: int, scale: Vector, visit_seed: int) -> Vector:
         cooperative, policy = self._cooperative, self._cooperative.policy
-        entries = np.zeros(len(is_applied), ENTRY_DTYPE)
-        entries["status"] = np.where(is_applied, Status.APPLIED, Status.VETOED)
-        entries["sample_count"] = [member.quota for member in cooperative.members]
-        next_weights = self.weights + is_applied.astype(np.float32) @ self.updates
-        checkpoint = Checkpoint(self.second_moment, np.zeros(0, np.int64))
-        learning_rate = get_learning_rate(policy, self.step)
-        self.second_moment[:] = advance_checkpoint(
-            checkpoint, policy, self.weights, next_weights, entries, learning_rate, cooperative.batch_size
-        ).second_moment
-        self.weights[:] = next_weights
-        self.step += 1
+        batch = member.dataset.read_batch(step * member.quota + np.arange(member.quota))
+        gradient = run_visit(cooperative.model, self.weights, batch, visit_seed)
+        learning_rate = get_learning_rate(policy, step)
+        return build_update(gradient, scale, policy, learning_rate, member.quota, cooperative.batch_size)
 
+    def _create_scorer(self, inputs: StepInputs) -> Callable[[Vector], list[int]]:
+        """All subsets share one forward pass over their union."""
+        batch = self._cooperative.validation.batch
+        sample_weights = np.zeros((len(inputs.subsets), len(batch)))
+        for row, subset in zip(sample_weights, inputs.subsets, strict=True):
+            row[list(subset.indexes)] = subset.sample_weights
+        indexes = np.flatnonzero(sample_weights.any(axis=0))
+        evaluator = LossEvaluator(self._cooperative.model, batch[indexes])
+        baseline_losses, union_weights = sample_weights @ inputs.sample_losses, sample_weights[:, indexes]
 
-def _read_samples(members: list[Member], start_step: int) -> Iterator[Indexes]:
-    """Yield each step's packed samples, with shape [len(members), largest quota, column_count]."""
-    quota = max(member.quota for member in members)
-    for step in itertools.count(start_step, PREFETCH_STEP_COUNT):
-        indexes = np.arange(step * quota, (step + PREFETCH_STEP_COUNT) * quota)
-        samples = np.stack([pack_samples(member.dataset.read_batch(indexes)).numpy() for member in members])
-        yield from np.split(samples, PREFETCH_STEP_COUNT, axis=1)
+        def score_update(update: Vector) -> list[int]:
+            losses = union_weights @ evaluator.compute_sample_losses(self.weights + update)
+            return [
+                compute_score(baseline_losses[index], estimate_loss(losses[index], gradient, update))
+                for index, gradient in enumerate(self._correction_gradients)
+            ]
 
-
-def _collect_results(futures: list[Future[Result]]) -> list[Result]:
-    return [future.result() for future in futures]
+        return score_update
 
 
 def _allocate_shared(*shape: int) -> Vector:

@@ -2,36 +2,34 @@ import os
 import re
 import subprocess
 import sys
-from pathlib import Path
 
 import pytest
 
-
-def run_experiment(name, *arguments):
-    return subprocess.check_output(
-        [sys.executable, "-m", f"experiments.{name}", *arguments],
-        cwd=Path(__file__).parents[2],
-        env=os.environ | {"OMP_NUM_THREADS": "1"},
-        text=True,
-    )
+from experiments import incentives, sampled_scoring
+from tests.support.docs import REPOSITORY_DIRECTORY
 
 
 @pytest.fixture(scope="module")
 def run_directory(tmp_path_factory):
     directory = tmp_path_factory.mktemp("experiments") / "run"
-    options = ["--end-step=2", "--direct-interval=2", "--process-count=2"]
-    run_experiment("train", directory, "--model-factory=experiments.pooled_model:create_model", *options)
+    arguments = ["experiments/workloads/strategies.toml", directory, "16", "16", "64", "256"]
+    subprocess.run(
+        [sys.executable, "-m", "experiments.train", *arguments, "--end-step=2", "--process-count=2"],
+        cwd=REPOSITORY_DIRECTORY,
+        env=os.environ | {"OMP_NUM_THREADS": "1"},
+        check=True,
+    )
     return directory
 
 
-def test_scores_of_a_run_agree_with_direct_scores(run_directory):
-    report = run_experiment("incentives", run_directory, "0:2")
-    assert "| clean, 0 rules | 100%" in report
-    # A subset of 8 samples has an expected RMS error of 2% at this model.
-    assert float(re.search(r"error against direct scores \| ([\d.]+)%", report)[1]) < 5
+def test_incentives_report_is_relative_to_clean_members_without_rules(run_directory, capsys):
+    incentives.print_report(run_directory, ["0:2"])
+    report = capsys.readouterr().out
+    assert "| clean, rule_count=0 | 100%" in report
+    assert "| random.loss-correct-256, rule_count=1 |" in report
 
 
-def test_sampling_report_shows_less_error_for_larger_subsets(run_directory):
-    report = run_experiment("sampled_scoring", run_directory, "0:2", "--step-count=20", "--trial-count=1")
-    errors = list(map(float, re.findall(r"/ ([\d.]+)%", re.search("the product.*", report)[0])))
-    assert errors[-1] < errors[0]
+def test_sampling_report_shows_less_error_for_larger_subsets(run_directory, capsys):
+    sampled_scoring.print_report(run_directory, ["0:2"])
+    errors = dict(re.findall(r"^\| (\d+) \|.*, ([\d.]+)%", capsys.readouterr().out, re.MULTILINE))
+    assert float(errors["64"]) < float(errors["16"]) < 5
