@@ -33,3 +33,25 @@ largest error for 12 samples and 23 times for 64. The directional margin is 1e-5
 
 The margins are empirical, not bounds. A deeper model or a smaller probe has larger errors, and MiniLM on 12
 validation samples already comes close to the score tolerance.
+
+## Repeating only some samples
+
+Late in training on clean data, updates hardly change a probe's loss, and 15 to 27% of them fell within the margin. Two
+eager float64 passes then delayed the whole step.
+
+We first meant to scale the margin by the probe's loss. An error in the logits changes a sample's loss in proportion to
+the probability of its wrong labels, and the measured error was at most 4e-6 times the root sum of squares of those
+probabilities, divided by the probe size. But a few uncertain samples dominate that sum, so the largest error stayed
+near 5e-8 while the loss fell tenfold, and a safe margin was no smaller than before.
+
+The filter therefore repeats the most uncertain samples in float64, until the remaining ones could not cross the
+limit with a logit error of 2e-4, 50 times the measured one. Mean CPU time of an update within the margin, with a
+64-sample probe:
+
+| Step | Updates of 200 within the margin | Whole probe | Uncertain samples |
+| --- | --- | --- | --- |
+| 200 | 5 | 35 ms | 18 ms |
+| 600 | 35 | 36 ms | 12 ms |
+| 1,200 | 54 | 39 ms | 13 ms |
+
+All 3,000 verdicts equaled the float64 ones, with limits from 1e-7 to 1e-11 away from the gain.

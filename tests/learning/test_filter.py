@@ -16,13 +16,17 @@ from tests.support.models import create_small_spec
 
 
 class FilterFixture:
-    def __init__(self):
+    def __init__(self, training_step_count=0):
         self.model = build_model(create_small_spec())
         self.weights = self.model.initial_weights
         self.probe = create_probe(self.model.spec, 0, 7, 32)
+        evaluator = LossEvaluator(self.model, self.probe)
+        for _ in range(training_step_count):
+            self.weights = self.weights - np.float32(0.005) * np.sign(
+                evaluator.compute_gradient(self.weights)[1]
+            )
         self.reference = CentralizedModel(self.model)
         self.probe_gradient = self.reference.sum_gradients(self.weights, self.probe) / len(self.probe)
-        evaluator = LossEvaluator(self.model, self.probe)
         baselines = {
             "skill": SkillBaseline(evaluator, self.weights, *evaluator.compute_gradient(self.weights))
         }
@@ -64,6 +68,28 @@ def test_limit_closer_than_float32_error_is_decided_correctly(fixture, seed):
     rule_type = MaxSkillGain if gain > 0 else MaxSkillLoss
     assert fixture.evaluate_rules(update, [rule_type("skill", abs(gain) + 1e-13)]) == PASSED
     assert fixture.evaluate_rules(update, [rule_type("skill", abs(gain) - 1e-13)]).status == Status.VETOED
+
+
+def test_confident_model_repeats_only_some_samples_in_float64(monkeypatch):
+    fixture, sample_counts = FilterFixture(training_step_count=60), []
+    compute_loss = LossEvaluator.compute_loss_float64
+
+    def count_samples(evaluator, weights):
+        sample_counts.append(len(evaluator.batch))
+        return compute_loss(evaluator, weights)
+
+    monkeypatch.setattr(LossEvaluator, "compute_loss_float64", count_samples)
+    # Curvature makes the measured loss of this update exceed the directional one.
+    update = np.float32(1e-3 * np.sign(fixture.probe_gradient))
+    skill_loss = -fixture.compute_gains(update)[1]
+    assert fixture.evaluate_rules(update, [MaxSkillLoss("skill", skill_loss * (1 + 2e-5))]) == PASSED
+    assert 0 < sum(sample_counts) < 2 * len(fixture.probe)
+    for offset in np.logspace(-14, -7, 8):
+        assert fixture.evaluate_rules(update, [MaxSkillLoss("skill", skill_loss + offset)]) == PASSED
+        verdict = fixture.evaluate_rules(update, [MaxSkillLoss("skill", skill_loss - offset)])
+        assert verdict == Verdict(
+            Status.VETOED, Reason.MAX_SKILL_LOSS, 0, pytest.approx(skill_loss, abs=1e-8)
+        )
 
 
 def test_directional_gain_vetoes_an_update_whose_measured_gain_is_negative(fixture):

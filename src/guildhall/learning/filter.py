@@ -6,6 +6,7 @@ import math
 from collections.abc import Callable, Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.profiles import (
@@ -29,6 +30,8 @@ MIN_MEASURED_GAIN_MARGIN = 1e-6
 DIRECTIONAL_GAIN_MARGIN = 1e-5
 # The measured margin of a one-sample probe. Rounding errors shrink with the square root of the sample count.
 SINGLE_SAMPLE_MARGIN = 1.4e-5
+# The margin of one sample's logits, which selects the samples to evaluate again.
+LOGIT_MARGIN = 2e-4
 
 
 def evaluate_rules(
@@ -88,17 +91,38 @@ class SkillBaseline:
         return change
 
     def _compute_measured_change(self, update: Vector, sign: int, limit: float) -> float:
-        loss = self._evaluator.compute_loss(self._weights + update)
+        sample_losses = self._evaluator.compute_sample_losses(self._weights + update)
+        loss = float(sample_losses.mean())
         change = sign * (self._loss - loss)
-        margin = max(MIN_MEASURED_GAIN_MARGIN, SINGLE_SAMPLE_MARGIN / math.sqrt(len(self._evaluator.batch)))
+        margin = max(MIN_MEASURED_GAIN_MARGIN, SINGLE_SAMPLE_MARGIN / math.sqrt(len(sample_losses)))
         if abs(change - limit) < margin * max(1, self._loss, loss):
-            loss = self._evaluator.compute_loss_float64(self._weights.astype(np.float64) + update)
-            return sign * (self._float64_loss - loss)
+            return sign * self._refine_gain(update, sample_losses, sign * limit)
         return change
 
+    def _refine_gain(self, update: Vector, sample_losses: FloatVector, threshold: float) -> float:
+        """Repeat the samples with the largest errors in float64, until the rest cannot cross threshold."""
+        sample_count = len(sample_losses)
+        gains = (self._sample_losses - sample_losses) / sample_count
+        # An error in the logits changes a sample's loss in proportion to the probability of the wrong labels.
+        margins = -np.expm1(-np.maximum(self._sample_losses, sample_losses)) * LOGIT_MARGIN / sample_count
+        float32_rows = np.argsort(margins)
+        # Element k is the combined margin of float32_rows[: k + 1].
+        combined_margins = np.sqrt(np.cumsum(np.square(margins[float32_rows])))
+        while True:
+            row_count = np.searchsorted(combined_margins, abs(gains.sum() - threshold))
+            if row_count >= len(float32_rows):
+                return float(gains.sum())
+            float32_rows, rows = np.split(float32_rows, [row_count])
+            gains[rows] = self._compute_float64_gain(update, rows) / sample_count
+
+    def _compute_float64_gain(self, update: Vector, rows: NDArray[np.intp]) -> float:
+        """Return the mean over rows of the probe."""
+        compute_loss = LossEvaluator(self._evaluator.model, self._evaluator.batch[rows]).compute_loss_float64
+        return compute_loss(self._weights) - compute_loss(self._weights.astype(np.float64) + update)
+
     @functools.cached_property
-    def _float64_loss(self) -> float:
-        return self._evaluator.compute_loss_float64(self._weights)
+    def _sample_losses(self) -> FloatVector:
+        return self._evaluator.compute_sample_losses(self._weights)
 
     @functools.cached_property
     def _float64_gradient(self) -> FloatVector:
