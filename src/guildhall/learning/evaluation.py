@@ -113,7 +113,8 @@ class LossEvaluator:
 
     def _approve_losses(self, weights: Vector) -> bool:
         evaluator = self._parent or self
-        verify_program = functools.partial(evaluator._verify_losses, evaluator._program, weights)
+        program = evaluator._program or evaluator._gradient_program
+        verify_program = functools.partial(evaluator._verify_losses, program, weights)
         return evaluator._loss_check.approve_run(len(self.batch), verify_program)
 
     def _approve_gradient(self, weights: Vector) -> bool:
@@ -128,7 +129,7 @@ class LossEvaluator:
 
     def _verify_losses(self, program: BoundProgram | None, weights: Vector) -> bool:
         if program is None:
-            return True
+            return False
         losses = self._compute_cross_entropies(program.run(weights)[0])
         eager_losses = self._compute_losses(torch.tensor(weights, dtype=torch.float32))
         if norm(losses - eager_losses) <= MAX_SAMPLE_LOSS_DIFFERENCE * len(losses) ** 0.5:

@@ -5,6 +5,7 @@ from torch.nn import functional
 from guildhall.models.compilation.capture import capture_graph
 from guildhall.models.compilation.ir import count_iterations, list_reductions
 from guildhall.models.compilation.stages import MAX_CACHED_ELEMENTS, split_stages
+from guildhall.models.compilation.tail import BLOCKS_PER_GROUP
 from guildhall.models.split import pool_tokens
 
 TOKEN_COUNT = 8
@@ -16,9 +17,13 @@ def capture_stages(function, *samples):
     return split_stages(graph, VECTOR_SIZE, is_single_sample=False)
 
 
+def list_kernels(stages):
+    return stages.main + (stages.tail.kernels if stages.tail else [])
+
+
 def test_elementwise_operators_are_fused_into_the_product():
     stages = capture_stages(lambda w, x: functional.gelu(x @ w + w[0]).mT * 2, torch.ones(1, TOKEN_COUNT, 6))
-    assert len(stages.main) == 1
+    assert len(list_kernels(stages)) == 1
 
 
 @pytest.mark.parametrize("is_padded", [False, True])
@@ -27,8 +32,8 @@ def test_pooling_is_moved_before_the_product(is_padded):
     stages = capture_stages(
         lambda w, x, mask: pool_tokens(x @ w + w[0], mask if is_padded else None), *samples
     )
-    sums = [node for kernel in stages.main for node in list_reductions(kernel.value)]
-    assert max(count_iterations(node.body.axes) for node in sums) == TOKEN_COUNT * 6
+    sums = [node for kernel in list_kernels(stages) for node in list_reductions(kernel.value)]
+    assert max(count_iterations(node.body.axes) for node in sums) == TOKEN_COUNT * 6 * BLOCKS_PER_GROUP
 
 
 def test_gradient_of_pooling_needs_no_product_per_token():

@@ -1,5 +1,5 @@
 """A just-in-time compiler for PyTorch functions of one sample, which runs one sample in each SIMD lane.
 
-capture (with decompositions and lowering) -> stages (with tabulation) -> rewrites ->
-codegen (with tiling) -> program.
+capture (with substitutions, decompositions and lowering) -> stages (with tabulation and tail) ->
+rewrites (with layout) -> codegen (with tiling) -> program.
 """

@@ -41,7 +41,7 @@ GATHER = [
     "call {floats} @llvm.masked.gather({pointers} align 4 {0}, {flags} splat (i1 true), {floats} poison)"
 ]
 ADD_LANE_OFFSETS = ["getelementptr float, {pointers} {0}, {integers} <{1}>"]
-LANE_ADDRESS = ["extractelement {pointers} {0}, i32 {1}"]
+ROW_OFFSET = [*ROW_ADDRESSES[:2], "extractelement {integers} {last}, i32 {0}", "zext i32 {last} to i64"]
 PREFETCH = "call void @llvm.prefetch(ptr {0}, i32 0, i32 3, i32 1)"
 SHUFFLE = ["shufflevector {floats} {0}, {floats} {1}, {integers} <{2}>"]
 SCATTER = "call void @llvm.masked.scatter({floats} {0}, {pointers} align 4 {1}, {flags} splat (i1 true))"

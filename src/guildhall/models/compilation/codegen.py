@@ -21,6 +21,7 @@ from guildhall.models.compilation.ir import (
 from guildhall.models.compilation.tiling import choose_tile, find_transposed_axis, order_loops
 
 _IDENTITIES = {"add": 0.0, "maximum": -math.inf}
+_INTERLEAVED_POINT_COUNT = 4
 # An index within the register tile for each unrolled axis.
 Point = tuple[tuple[Axis, int], ...]
 
@@ -59,15 +60,19 @@ class _KernelWriter:
         # The values and addresses that dominate the current instruction.
         self._values: dict[tuple[Expression, Point], str] = {}
         self._addresses: dict[Access, str] = {}
+        # For each transposed lookup, the offset of each lane's row, followed by those of the next rows.
+        self._row_offsets: dict[Access, list[str]] = {}
 
     def write_function(self) -> str:
         output, value = self._kernel.output, self._kernel.value
         with ExitStack() as loops:
             for axis in order_loops(self._kernel):
+                self._write_invariant_rows()
                 loops.enter_context(self._write_loop(axis))
+            self._write_invariant_rows()
             points = self._list_points(output)
-            for point in points:
-                self._write_store(output, point, self._get_value(value, point))
+            for point, result in zip(points, self._iterate_values(value, points), strict=True):
+                self._write_store(output, point, result)
         parameters = "".join(f", ptr noalias {pointer}" for pointer in self._pointers.values())
         body = "\n".join(self._lines)
         return f"(<{self._block_size} x i1> %is_sample{parameters}) nounwind {{\n{body}\nret void\n}}"
@@ -117,17 +122,29 @@ class _KernelWriter:
         ranges = [[(axis, i) for i in range(size)] for axis, size in self._tile.items() if axis in node.axes]
         return list(itertools.product(*ranges))
 
-    def _get_value(self, node: Expression, point: Point) -> str:
+    def _iterate_values(self, node: Expression, points: Sequence[Point]) -> Iterator[str]:
+        """Yield the value at each point. Those of a group are interleaved, which hides their latencies."""
+        for start in range(0, len(points), _INTERLEAVED_POINT_COUNT):
+            yield from self._get_values(node, points[start : start + _INTERLEAVED_POINT_COUNT])
+
+    def _get_values(self, node: Expression, points: Sequence[Point]) -> list[str]:
+        if isinstance(node, Operation) and self._create_key(node, points[-1]) not in self._values:
+            for operand in node.operands:
+                self._get_values(operand, points)
+        return [self._get_value(node, point) for point in points]
+
+    def _create_key(self, node: Expression, point: Point) -> tuple[Expression, Point]:
         indexes = dict(point)
-        key = (node, tuple((axis, indexes[axis]) for axis in self._tile if axis in node.axes))
+        return node, tuple((axis, indexes[axis]) for axis in self._tile if axis in node.axes)
+
+    def _get_value(self, node: Expression, point: Point) -> str:
+        key = self._create_key(node, point)
         if key not in self._values:
             match node:
                 case Constant(value):
                     self._values[key] = _format_constant(value)
-                case Access(row=Expression() as row) if (
-                    find_transposed_axis(self._kernel, node, self._lane_count) in self._tile
-                ):
-                    self._write_transposed_lookup(node, row)
+                case Access() if node in self._row_offsets:
+                    self._write_transposed_lookup(node)
                 case Access():
                     self._values[key] = self._write_load(node, point)
                 case Operation(operator, operands):
@@ -144,16 +161,18 @@ class _KernelWriter:
 
     def _write_reduction(self, node: Reduction) -> None:
         """Compute node at every point of the tile in one loop, so that the points share their loads."""
-        totals = {}
+        points = self._list_points(node)
         with self._write_loop(node.axis) as accumulators:
-            for point in self._list_points(node):
-                total = accumulator = next(self._names)
-                for index in range(self._tile.get(node.axis, 1)):
-                    term = self._get_value(node.body, (*point, (node.axis, index)))
-                    total = self._write_instructions(assembly.INSTRUCTIONS[node.operator], total, term)
-                accumulators.append((accumulator, _format_constant(_IDENTITIES[node.operator]), total))
-                totals[node, point] = total
-        self._values.update(totals.items())
+            totals = names = list(itertools.islice(self._names, len(points)))
+            for index in range(self._tile.get(node.axis, 1)):
+                terms = self._iterate_values(node.body, [(*point, (node.axis, index)) for point in points])
+                totals = [
+                    self._write_instructions(assembly.INSTRUCTIONS[node.operator], total, term)
+                    for total, term in zip(totals, terms, strict=True)
+                ]
+            identity = _format_constant(_IDENTITIES[node.operator])
+            accumulators += [(name, identity, total) for name, total in zip(names, totals, strict=True)]
+        self._values.update(((node, point), total) for point, total in zip(points, totals, strict=True))
 
     def _write_address(self, access: Access, point: Point) -> str:
         is_interleaved = access.buffer.is_per_sample and not self._kernel.vector_axis
@@ -203,11 +222,21 @@ class _KernelWriter:
     def _format_lane_offsets(self, stride: int) -> str:
         return ", ".join(f"i32 {lane * stride}" for lane in range(self._lane_count))
 
-    def _write_row_addresses(self, load: Access, row: Expression) -> list[str]:
-        operands = self._write_address(load, ()), self._get_value(row, ()), load.row_stride
-        addresses = self._write_instructions(assembly.ROW_ADDRESSES, *operands)
+    def _write_invariant_rows(self) -> None:
+        """Compute the row offsets of each transposed lookup that no further loop changes."""
+        for load in self._kernel.loads:
+            is_transposed = find_transposed_axis(self._kernel, load, self._lane_count) in self._tile
+            if is_transposed and load.row and load.row.axes <= self._counters.keys():
+                self._row_offsets[load] = self._row_offsets.get(load) or self._write_row_offsets(
+                    load.row, load.row_stride
+                )
+
+    def _write_row_offsets(self, row: Expression, row_stride: int) -> list[str]:
+        with self._advance_counters(row.axes):
+            next_rows = self._get_value(row, ())
         return [
-            self._write_instructions(assembly.LANE_ADDRESS, addresses, lane)
+            self._write_instructions(assembly.ROW_OFFSET, lane, rows, row_stride)
+            for rows in (self._get_value(row, ()), next_rows)
             for lane in range(self._lane_count)
         ]
 
@@ -223,14 +252,13 @@ class _KernelWriter:
         yield
         self._counters, self._values, self._addresses = outer_scope
 
-    def _write_transposed_lookup(self, load: Access, row: Expression) -> None:
+    def _write_transposed_lookup(self, load: Access) -> None:
         """Compute load at every point of the tile, which has one axis of lane_count points."""
-        count = self._lane_count
-        vectors = [
-            self._write_instructions(assembly.LOAD_VECTOR, x) for x in self._write_row_addresses(load, row)
-        ]
-        with self._advance_counters(row.axes):
-            self._lines += [assembly.PREFETCH.format(x) for x in self._write_row_addresses(load, row)]
+        count, address = self._lane_count, self._write_address(load, ())
+        templates = ["getelementptr float, ptr {0}, i64 {1}"]
+        addresses = [self._write_instructions(templates, address, x) for x in self._row_offsets[load]]
+        vectors = [self._write_instructions(assembly.LOAD_VECTOR, x) for x in addresses[:count]]
+        self._lines += [assembly.PREFETCH.format(x) for x in addresses[count:]]
         # Each pass exchanges one bit of the vector index with the same bit of the lane index.
         for bit in (1 << shift for shift in range(count.bit_length() - 1)):
             sources = [lane & ~bit | (count if lane & bit else 0) for lane in range(count)]

@@ -14,6 +14,7 @@ from guildhall.models.compilation.ir import Buffer
 from guildhall.models.compilation.native import FloatArray, NativeFunction, Target, allocate_aligned
 from guildhall.models.compilation.stages import split_stages
 from guildhall.models.compilation.tabulation import ROWS_PER_BLOCK
+from guildhall.models.compilation.tail import BLOCKS_PER_GROUP
 
 
 def compile_function(
@@ -47,13 +48,27 @@ class Program:
             parameters = [graph.weights, tables.distinct_tokens, *tables.blocks.values()]
             row_target = Target(1, target.cpu, target.features)
             self._table_function = NativeFunction(stages.table_kernels, parameters, row_target)
-        self.main = NativeFunction(stages.main, [graph.weights, *inputs, *graph.output_shapes], target)
+        self._tail_parameters = stages.tail.parameters if stages.tail else {}
+        # The buffers that each run allocates.
+        self.results = [x for x in graph.output_shapes | self._tail_parameters if x not in inputs]
+        self._main = NativeFunction(stages.main, [graph.weights, *inputs, *self.results], target)
+        if stages.tail:
+            parameters = [graph.weights, *tables.blocks, *self._tail_parameters.values()]
+            self._tail = NativeFunction(stages.tail.kernels, parameters, target)
 
     def bind(self, *samples: NDArray[Any], dropout_seed: int = 0) -> "BoundProgram":
         """Compute what depends only on samples, whose first dimension is the sample count."""
         return BoundProgram(self, [*samples, *self._draw_dropout_masks(len(samples[0]), dropout_seed)])
 
-    def compute_tables(self, arrays: dict[Buffer, FloatArray]) -> dict[Buffer, FloatArray]:
+    def run_stages(self, arrays: dict[Buffer, FloatArray], sample_count: int) -> None:
+        """Compute results from the other buffers in arrays."""
+        arrays = arrays | self._compute_tables(arrays)
+        self._main.run(arrays, sample_count)
+        if self._tail_parameters:
+            groups = {group: arrays[buffer] for buffer, group in self._tail_parameters.items()}
+            self._tail.run(arrays | groups, -(-sample_count // BLOCKS_PER_GROUP))
+
+    def _compute_tables(self, arrays: dict[Buffer, FloatArray]) -> dict[Buffer, FloatArray]:
         """Return the tables for the weights and the distinct tokens in arrays."""
         if not self.tables.blocks:
             return {}
@@ -93,9 +108,9 @@ class BoundProgram:
         program = self._program
         if weights.size != program.weights.size:
             raise InvalidInputError(f"weights has size={weights.size}; expected {program.weights.size}")
-        outputs = {buffer: self._allocate_array(buffer) for buffer in program.output_shapes}
+        outputs = {buffer: self._allocate_array(buffer) for buffer in program.results}
         arrays = {program.weights: np.ascontiguousarray(weights, np.float32), **self._inputs, **outputs}
-        program.main.run(arrays | program.compute_tables(arrays), self._sample_count)
+        program.run_stages(arrays, self._sample_count)
         return [
             outputs[buffer].swapaxes(1, 2).reshape(-1, *shape[1:])[: self._sample_count]
             if buffer.is_per_sample
@@ -108,8 +123,12 @@ class BoundProgram:
             total = allocate_aligned(buffer.size)
             total.fill(0)
             return total
-        array = allocate_aligned(self._block_count * buffer.size * self._program.lane_count)
-        return array.reshape(self._block_count, buffer.size, -1)
+        block_size = buffer.size * self._program.lane_count
+        size = self._block_count * block_size
+        # The tail's last group may extend beyond the last block.
+        array = allocate_aligned(size + -self._block_count % BLOCKS_PER_GROUP * block_size)
+        array[size:] = 0
+        return array[:size].reshape(self._block_count, buffer.size, -1)
 
     def _interleave_samples(self, buffer: Buffer, values: NDArray[Any]) -> FloatArray:
         """Return values as [block_count, buffer.size, lane_count]. Unused lanes repeat the last sample."""

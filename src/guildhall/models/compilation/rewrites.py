@@ -21,6 +21,7 @@ from guildhall.models.compilation.ir import (
     iterate_nodes,
     transform_nodes,
 )
+from guildhall.models.compilation.layout import pad_buffers
 from guildhall.models.compilation.vectorization import vectorize_kernel
 
 # Bounds the code size of a fused kernel and the recursion depth of the passes.
@@ -37,6 +38,8 @@ def optimize_kernels(
     """If is_single_sample, the SIMD lanes hold elements of one sample instead of one sample each."""
     fused = factorize_products(_fuse_kernels(kernels, outputs))
     fused = _fuse_kernels([result for kernel in fused for result in _commute_sums(kernel)], outputs)
+    if not is_single_sample:
+        fused = pad_buffers(fused, outputs)
     vectorized: list[Kernel] = []
     for kernel in fused:
         runs_once = not kernel.output.buffer.is_per_sample and kernel.output.buffer not in outputs

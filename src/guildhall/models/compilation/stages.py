@@ -6,6 +6,7 @@ from guildhall.models.compilation.capture import Graph
 from guildhall.models.compilation.ir import Access, Buffer, Kernel, Operation, Reduction, Source
 from guildhall.models.compilation.rewrites import optimize_kernels, remove_dead_kernels
 from guildhall.models.compilation.tabulation import TokenTables, tabulate_products
+from guildhall.models.compilation.tail import Tail, split_tail
 
 # Bounds the memory of a bound batch at 64 KiB per sample. A larger prefix is recomputed in each run.
 MAX_CACHED_ELEMENTS = 16384
@@ -15,7 +16,7 @@ MAX_CACHED_ELEMENTS = 16384
 class Stages:
     """prefix does not depend on the weights, and computes cached_buffers for main.
 
-    table_kernels run before each run of main, and compute its tables.
+    table_kernels run before each run of main, and compute its tables. tail runs after it.
     """
 
     prefix: list[Kernel]
@@ -23,6 +24,7 @@ class Stages:
     table_kernels: list[Kernel]
     tables: TokenTables
     main: list[Kernel]
+    tail: Tail | None
 
 
 def split_stages(graph: Graph, vector_size: int, is_single_sample: bool) -> Stages:
@@ -45,7 +47,8 @@ def split_stages(graph: Graph, vector_size: int, is_single_sample: bool) -> Stag
         prefix, cached, main = [], [], kernels
     prefix = optimize_kernels(prefix, cached, vector_size, is_single_sample)
     main = optimize_kernels(main, graph.output_shapes, vector_size, is_single_sample)
-    return Stages(prefix, cached, table_kernels, tables, main)
+    main, tail = (main, None) if is_single_sample else split_tail(main, graph.output_shapes)
+    return Stages(prefix, cached, table_kernels, tables, main, tail)
 
 
 def _is_cached(kernel: Kernel) -> bool:

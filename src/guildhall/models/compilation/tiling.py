@@ -14,8 +14,10 @@ from guildhall.models.compilation.ir import (
 
 # The unroll factor of each unrolled axis.
 Tile = dict[Axis, int]
-# Independent accumulators that saturate two FMA units with a latency of four cycles.
-_PIPELINE_DEPTH = 8
+# Two FMA units with a latency of four cycles need 8 independent accumulators, and more to absorb delays.
+_PIPELINE_DEPTH = 10
+# The unroll factor of an innermost loop.
+_UNROLL_FACTOR = 4
 # The cost of loading a vector, relative to an FMA.
 _LOAD_COST = 0.25
 # The cost of broadcasting a scalar, relative to loading a vector, which occupies a whole cache line.
@@ -37,7 +39,7 @@ def choose_tile(kernel: Kernel, lane_count: int, register_count: int) -> Tile:
             return {transposed_axis: lane_count}
     reductions = [node for node in list_reductions(kernel.value) if node.axis is not kernel.vector_axis]
     if not reductions:
-        return {}
+        return {axis: math.gcd(axis.size, _UNROLL_FACTOR) for axis in order_loops(kernel)[-1:]}
     reduction = max(reductions, key=lambda node: count_iterations(node.body.axes))
     loads = list_loads(reduction)
     all_axes = dict.fromkeys([*dict(kernel.output.strides), *(node.axis for node in reductions)])
@@ -56,7 +58,9 @@ def choose_tile(kernel: Kernel, lane_count: int, register_count: int) -> Tile:
 
     tile = min(_list_tiles(kernel, axes, register_count), key=estimate_cost)
     # The operands along the last axis stay in registers, so that axis has the smaller factor.
-    return dict(sorted(tile.items(), key=lambda item: -item[1]))
+    tile = dict(sorted(tile.items(), key=lambda item: -item[1]))
+    is_small_body = not any(child.children for child in reduction.body.children)
+    return tile | {reduction.axis: math.gcd(reduction.axis.size, _UNROLL_FACTOR if is_small_body else 1)}
 
 
 def _list_tiles(kernel: Kernel, axes: list[Axis], register_count: int) -> list[Tile]:
