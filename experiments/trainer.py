@@ -102,8 +102,9 @@ class Trainer:
         return loss
 
     def _compute_correction(self, index: int, subset: ScoringSubset) -> None:
-        model, batch = self._cooperative.model, self._cooperative.validation.batch
-        evaluator = LossEvaluator(model, batch, compute_correction_weights(subset, len(batch)))
+        validation = self._cooperative.validation
+        sample_weights = compute_correction_weights(subset, len(validation.batch))
+        evaluator = LossEvaluator(validation.model, validation.batch, sample_weights, validation)
         _, self._correction_gradients[index] = evaluator.compute_gradient(self.weights)
 
     def _run_shard(
@@ -137,12 +138,12 @@ class Trainer:
 
     def _create_scorer(self, inputs: StepInputs) -> Callable[[Vector], list[int]]:
         """All subsets share one forward pass over their union."""
-        batch = self._cooperative.validation.batch
-        sample_weights = np.zeros((len(inputs.subsets), len(batch)))
+        validation = self._cooperative.validation
+        sample_weights = np.zeros((len(inputs.subsets), len(validation.batch)))
         for row, subset in zip(sample_weights, inputs.subsets, strict=True):
             row[list(subset.indexes)] = subset.sample_weights
         indexes = np.flatnonzero(sample_weights.any(axis=0))
-        evaluator = LossEvaluator(self._cooperative.model, batch[indexes])
+        evaluator = LossEvaluator(validation.model, validation.batch[indexes], parent=validation)
         baseline_losses, union_weights = sample_weights @ inputs.sample_losses, sample_weights[:, indexes]
 
         def score_update(update: Vector) -> list[int]:
