@@ -92,3 +92,28 @@ def test_download_that_the_client_never_reads_is_released(tmp_path, monkeypatch)
             return await is_complete.wait()
 
     assert uvloop.run(wait_for_release())
+
+
+@pytest.mark.parametrize("has_known_token", [False, True])
+def test_connection_limit_closes_only_a_connection_without_a_token(tmp_path, monkeypatch, has_known_token):
+    monkeypatch.setattr(server, "MAX_ANONYMOUS_CONNECTIONS", 1)
+
+    async def send_response(scope, receive, send):
+        scope[server.KNOWN_TOKEN_KEY] = has_known_token
+        await encode_result(None)(scope, receive, send)
+
+    async def is_answered(reader, writer):
+        writer.write(b"GET / HTTP/1.1\r\nHost: api\r\n\r\n")
+        with contextlib.suppress(ConnectionError):
+            return bool(await reader.read(4096))
+        return False
+
+    async def open_two_connections():
+        async with connect_to_server(tmp_path, send_response) as (reader, writer):
+            assert await is_answered(reader, writer)
+            address, context = map(writer.get_extra_info, ("peername", "sslcontext"))
+            new_reader, new_writer = await asyncio.open_connection(*address, ssl=context)
+            with contextlib.closing(new_writer):
+                return await is_answered(new_reader, new_writer), await is_answered(reader, writer)
+
+    assert uvloop.run(open_two_connections()) == (True, has_known_token)

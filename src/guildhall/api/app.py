@@ -4,6 +4,7 @@ import inspect
 
 from fastapi import FastAPI, Response
 
+from guildhall.api.anonymous import AnonymousRequestLimit
 from guildhall.api.context import Services
 from guildhall.api.dashboard import add_dashboard
 from guildhall.api.dispatch import create_endpoint, encode_unavailability, start_deadline
@@ -25,6 +26,7 @@ def create_app(services: Services) -> FastAPI:
     # Without openapi_url FastAPI serves no documentation pages, which would load scripts from other hosts.
     app = FastAPI(title="Guildhall", version="1", description=DESCRIPTION, openapi_url=None)
     add_error_handlers(app)
+    app.add_middleware(AnonymousRequestLimit, lambda: services.ledger.metadata.latest_view)
     for group in GROUPS:
         for operation in group.operations:
             app.add_api_route(
@@ -47,7 +49,7 @@ def _add_public_routes(app: FastAPI, services: Services) -> None:
         """Succeed if this server can give current answers. Needs no token; for load balancers."""
         try:
             async with start_deadline(services):
-                await services.ledger.metadata.read_view()
+                await services.views.read_view()
         except (UnavailableError, TimeoutError) as error:
             return encode_unavailability(services, error)
         return encode_result(ServerHealth("ok"))

@@ -4,10 +4,10 @@ import asyncio
 import contextlib
 import time
 
+from guildhall.api.views import ViewThrottle
 from guildhall.config import Topology
-from guildhall.errors import UnavailableError
+from guildhall.errors import RateLimitError, UnavailableError
 from guildhall.ledger.client import LedgerClient
-from guildhall.ledger.leadership import Leadership
 from guildhall.ledger.replica_messages import ReplicaStatus
 
 POLL_INTERVAL_SECONDS = 0.5
@@ -29,14 +29,13 @@ class ClusterMonitor:
             self.replica_statuses = await self._ledger.replicas.get_statuses()
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
-    async def poll_leader(self, process_name: str) -> None:
+    async def poll_leader(self, views: ViewThrottle) -> None:
         """Run until cancelled. The ledger keeps naming a failed leader until a standby replaces it."""
-        leadership = Leadership(self._ledger.store, process_name)
-        last_leader, change_time = None, time.monotonic()
+        last_revision, change_time = None, time.monotonic()
         while True:
-            with contextlib.suppress(UnavailableError):
-                if (leader := await leadership.read_leader()) != last_leader:
-                    last_leader, change_time = leader, time.monotonic()
+            with contextlib.suppress(UnavailableError, RateLimitError):
+                if (revision := (await views.read_view()).heartbeat_revision) != last_revision:
+                    last_revision, change_time = revision, time.monotonic()
                 self.is_heartbeat_overdue = time.monotonic() - change_time > self._leader_timeout_seconds
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 

@@ -1,6 +1,7 @@
-"""Request rate limits per API token and server. No I/O."""
+"""Request rate limits of one server, per API token or client address. No I/O."""
 
 from collections import OrderedDict
+from collections.abc import Hashable
 from typing import Literal, NamedTuple
 
 from guildhall.accounting.events import TokenIssued
@@ -26,25 +27,32 @@ STAFF_LIMITS: dict[RequestKind, RateLimit] = {
     "write": RateLimit(1000, 5000),
     "bulk": RateLimit(500, 1000),
 }
+ANONYMOUS_LIMIT = RateLimit(20, 300)
 
 
 class RateLimiter:
-    """A token bucket for each API token and kind. Evicting the least recently used bucket refills it."""
+    """Token buckets. Evicting the least recently used bucket refills it."""
 
     def __init__(self) -> None:
         # The remaining requests, and the time at which they were counted.
-        self._buckets: OrderedDict[tuple[str, RequestKind], tuple[float, float]] = OrderedDict()
+        self._buckets: OrderedDict[Hashable, tuple[float, float]] = OrderedDict()
 
     def admit_request(self, caller: TokenIssued, kind: RequestKind, now: float) -> None:
         """Count one request at the monotonic time now, or raise RateLimitError."""
         limit = (STAFF_LIMITS if caller.member_id is None else MEMBER_LIMITS)[kind]
-        key = caller.token_sha256, kind
+        self._count_request((caller.token_sha256, kind), limit, now, f"the token's {kind} requests")
+
+    def admit_anonymous_request(self, address: str, now: float) -> None:
+        description = f"the requests from address={address} without a valid token"
+        self._count_request(address, ANONYMOUS_LIMIT, now, description)
+
+    def _count_request(self, key: Hashable, limit: RateLimit, now: float, description: str) -> None:
         remaining, update_time = self._buckets.get(key, (limit.burst_size, now))
         remaining = min(limit.burst_size, remaining + (now - update_time) * limit.requests_per_second)
         if remaining < 1:
             raise RateLimitError(
-                f"the token exceeded requests_per_second={limit.requests_per_second} and "
-                f"burst_size={limit.burst_size} for {kind} requests"
+                f"{description} exceeded requests_per_second={limit.requests_per_second} and "
+                f"burst_size={limit.burst_size}"
             )
         self._buckets[key] = remaining - 1, now
         self._buckets.move_to_end(key)

@@ -3,12 +3,15 @@
 import asyncio
 import contextlib
 import socket
+from collections import OrderedDict
 from collections.abc import Generator
+from typing import ClassVar
 
 import uvicorn
 from fastapi import FastAPI
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
+from guildhall.api.anonymous import KNOWN_TOKEN_KEY
 from guildhall.api.responses import encode_problem
 from guildhall.config import TlsConfig
 
@@ -17,10 +20,12 @@ KEEP_ALIVE_SECONDS = 75
 WRITE_TIMEOUT_SECONDS = 75
 SHUTDOWN_TIMEOUT_SECONDS = 1
 MAX_HEADER_BYTES = 64 << 10
+# Connections that have not presented a known token. Beyond this the oldest is closed, so new clients connect.
+MAX_ANONYMOUS_CONNECTIONS = 1024
 
 
 class _BoundedHttpProtocol(HttpToolsProtocol):
-    """Limits the size of the headers and the wait for them.
+    """Limits the size of the headers, the wait for them, and the connections without a token.
 
     httptools buffers headers without a bound. uvicorn's keep-alive timer starts only after a response, and
     any received byte cancels it.
@@ -29,6 +34,8 @@ class _BoundedHttpProtocol(HttpToolsProtocol):
     # Bytes received since the last read that contained body data or the end of a request.
     _header_byte_count = 0
     _header_timer: asyncio.TimerHandle
+    # In order of connection.
+    _anonymous_connections: ClassVar[OrderedDict["_BoundedHttpProtocol", None]] = OrderedDict()
 
     def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
         super().connection_made(transport)
@@ -37,9 +44,15 @@ class _BoundedHttpProtocol(HttpToolsProtocol):
         transport.get_extra_info("socket").setsockopt(
             socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * WRITE_TIMEOUT_SECONDS
         )
+        self._anonymous_connections[self] = None
+        if len(self._anonymous_connections) > MAX_ANONYMOUS_CONNECTIONS:
+            oldest, _ = self._anonymous_connections.popitem(last=False)
+            if not oldest._has_known_token():
+                oldest.transport.abort()
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._header_timer.cancel()
+        self._anonymous_connections.pop(self, None)
         super().connection_lost(exc)
 
     def data_received(self, data: bytes | memoryview) -> None:
@@ -73,7 +86,12 @@ class _BoundedHttpProtocol(HttpToolsProtocol):
         self._header_timer.cancel()
         if not self.transport.is_closing():
             self._start_header_timer()
+        if self._has_known_token():
+            self._anonymous_connections.pop(self, None)
         super().on_response_complete()
+
+    def _has_known_token(self) -> bool:
+        return bool(self.cycle and self.cycle.scope.get(KNOWN_TOKEN_KEY))
 
     def _start_header_timer(self) -> None:
         self._header_timer = self.loop.call_later(KEEP_ALIVE_SECONDS, self._close_idle_connection)

@@ -37,6 +37,7 @@ class LedgerView(Struct, frozen=True):
     # In order; the last one is open.
     months: tuple[Month, ...]
     pending_events: tuple[Event, ...] = ()
+    heartbeat_revision: int = 0
 
     @property
     def open_month(self) -> str:
@@ -80,6 +81,8 @@ class MetadataStore:
         load_control_state: Callable[[Head], Awaitable[ControlState]],
         step_slack: int = 0,
     ) -> None:
+        # The result of the last read_view, which may be outdated.
+        self.latest_view: LedgerView | None = None
         self._store = store
         self._load_control_state = load_control_state
         self._step_slack = step_slack
@@ -133,7 +136,7 @@ class MetadataStore:
     async def _read_batch(self, requests: Sequence[None]) -> list[LedgerView]:
         cache, result = await self._refresh_cache()
         head, leader = keys.get_head(result), decode_leader(result)
-        view = LedgerView(
+        view = self.latest_view = LedgerView(
             head=head,
             control=cache.control,
             epoch=leader.epoch,
@@ -142,6 +145,7 @@ class MetadataStore:
             steps_in_flight=keys.decode_number(result, keys.NEXT_STEP) - head.model_version,
             months=cache.calendar.months,
             pending_events=cache.pending_events,
+            heartbeat_revision=leader.heartbeat_revision,
         )
         return [view] * len(requests)
 
