@@ -65,6 +65,15 @@ def configure_allocator() -> None:
     _LIBC.mallopt(_M_ARENA_MAX, 1)
 
 
+def unmap_freed_buffers() -> None:
+    """Override configure_allocator in a process whose large buffers belong to connections, not tensors.
+
+    Each TLS connection reserves 256 KiB and uses little of it. On the heap, peaks would stay resident.
+    """
+    _LIBC.mallopt(_M_MMAP_THRESHOLD, 128 << 10)
+    _LIBC.mallopt(_M_TRIM_THRESHOLD, 1 << 20)
+
+
 def raise_descriptor_limit() -> None:
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))

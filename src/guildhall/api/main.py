@@ -9,13 +9,14 @@ from guildhall.api.server import serve_https
 from guildhall.config import ApiConfig
 from guildhall.ledger.client import LedgerClient
 from guildhall.metrics import start_metrics_server
-from guildhall.runtime import configure_process, run_until_signal
+from guildhall.runtime import configure_process, run_until_signal, unmap_freed_buffers
 from guildhall.transport.certificates import Authority
 
 
 def run_api(config: ApiConfig) -> None:
     """Serve the API until SIGTERM or SIGINT."""
     configure_process(config.name)
+    unmap_freed_buffers()
     start_metrics_server(config)
     run_until_signal(serve_api(config))
 

@@ -18,7 +18,8 @@ logger = logging.getLogger(__name__)
 JSON_MEDIA_TYPE = "application/json"
 BINARY_MEDIA_TYPE = "application/octet-stream"
 MAX_DETAIL_LENGTH = 2000
-DOWNLOAD_CHUNK_BYTES = 256 << 10
+# OpenSSL keeps an output buffer of the largest write for the life of a connection.
+DOWNLOAD_CHUNK_BYTES = 32 << 10
 
 # A cached response would be a stale read.
 _COMMON_HEADERS = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff"}
