@@ -125,3 +125,14 @@ def test_delayed_join_request_does_not_stop_a_later_member():
     guard.handle_registration(cluster_id=1, member_id=5)
     guard.handle_request(delayed_request)
     assert guard.task == RunMember(1, 5)
+
+
+@pytest.mark.parametrize(("serving_names", "expected_task"), [("bc", Wait()), ("b", RunMember(1, 5))])
+def test_stalled_member_is_replaced_only_if_a_quorum_serves_without_it(serving_names, expected_task):
+    guards = {name: Guard(TOPOLOGY, name, "first", promised_generation=1) for name in "abc"}
+    for name, guard in guards.items():
+        guard.handle_registration(cluster_id=1, member_id=5)
+        guard.handle_probe(is_committed=name in serving_names)
+        guards["a"].handle_response(name, GetStatus(), guard.handle_request(GetStatus()))
+    guards["a"].handle_stalled_start()
+    assert guards["a"].task == expected_task

@@ -155,6 +155,11 @@ class Guard:
             self._has_served = True
             self._failure_count = 0
 
+    def handle_stalled_start(self) -> None:
+        """Replace a member that votes but will not serve for seconds, unless a quorum needs its vote."""
+        if len(self._get_serving_clusters()) >= self._topology.quorum_size:
+            self._begin_task(Wait(), Phase.STOPPED)
+
     def handle_task_failure(self) -> None:
         self._failure_count += 1
         self._begin_task(Wait(), Phase.STOPPED)

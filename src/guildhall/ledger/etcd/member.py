@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import AsyncGenerator, Callable
 from concurrent.futures import Executor
+from dataclasses import replace
 from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
@@ -16,7 +17,7 @@ from guildhall.ledger.etcd.membership import MemberReplacement
 from guildhall.ledger.etcd.messages import Report
 from guildhall.ledger.etcd.process import QUOTA_BYTES, SNAPSHOT_ENTRY_COUNT, create_member_options, run_etcd
 from guildhall.ledger.etcd.quota import resolve_space_alarm
-from guildhall.ledger.etcd.raft_log import RaftLog, create_seed_log
+from guildhall.ledger.etcd.raft_log import RaftLog, create_seed_log, is_publication_in_snapshot
 from guildhall.ledger.etcd.storage import MemberStorage
 from guildhall.ledger.etcd.verification import isolate_log, verify_database
 from guildhall.transport.tls import create_tls_context
@@ -26,6 +27,7 @@ Arguments = TypeVarTuple("Arguments")
 
 PROBE_INTERVAL_SECONDS = 0.5
 PROBE_RETRY_SECONDS = 0.05
+STALLED_START_SECONDS = 0.3
 MAINTENANCE_INTERVAL_SECONDS = 10
 MAINTENANCE_TIMEOUT_SECONDS = 60
 
@@ -44,6 +46,8 @@ class MemberRunner:
         self._binary = binary
         self._disk_executor = disk_executor
         self._storage = MemberStorage(config.data_directory)
+        # The member whose start stalled. Its successor is not checked, so that slow starts cannot loop.
+        self._stalled_task: RunMember | None = None
 
     async def inspect_storage(self, task: Inspect) -> Report:
         log = await self._run_on_disk(self._storage.read_log)
@@ -74,7 +78,9 @@ class MemberRunner:
             replacement = MemberReplacement(gateway, self._config.topology, self._replica, task.cluster_id)
             return await replacement.register_member(allow_address_change=allow_address_change)
 
-    async def run_member(self, task: RunMember, handle_probe: Callable[[bool], None]) -> None:
+    async def run_member(
+        self, task: RunMember, handle_probe: Callable[[bool], None], handle_stalled_start: Callable[[], None]
+    ) -> None:
         """Run etcd until it exits or is found corrupt. handle_probe is told whether each probe committed."""
         directory = await self._run_on_disk(self._create_directory, task)
         context = create_tls_context(self._config.tls, is_server=False)
@@ -90,6 +96,9 @@ class MemberRunner:
             has_committed = asyncio.Event()
             gateway = Gateway(session, url, MAINTENANCE_TIMEOUT_SECONDS)
             tasks.create_task(self._maintain_member(gateway, directory, has_committed))
+            tasks.create_task(
+                self._detect_stalled_start(task, directory, has_committed, handle_stalled_start)
+            )
             async for is_committed in self._probe_member(gateway):
                 handle_probe(is_committed)
                 if is_committed:
@@ -110,12 +119,33 @@ class MemberRunner:
     def _create_directory(self, task: RunMember) -> Path:
         self._storage.prepare_generation(split_cluster_id(task.cluster_id)[1])
         if not task.seeded_replicas:
-            return self._storage.create_member_directory(RaftLog(task.cluster_id, task.member_id))
+            return self._storage.create_member_directory(self._create_joining_log(task))
         log = self._storage.read_log()
         if log is None:
             raise IntegrityError("the log became unreadable after it was reported")
         seed_log = create_seed_log(log, task.cluster_id, task.member_id, task.seeded_replicas)
         return self._storage.create_member_directory(seed_log)
+
+    def _create_joining_log(self, task: RunMember) -> RaftLog:
+        """Return an empty log, or the snapshot that a stalled member has just received from this cluster."""
+        if (stalled := self._stalled_task) and (log := self._storage.read_log()):
+            is_reusable = (log.cluster_id, log.member_id) == (task.cluster_id, stalled.member_id)
+            if is_reusable:
+                return replace(log, member_id=task.member_id, entries={})
+        return RaftLog(task.cluster_id, task.member_id)
+
+    async def _detect_stalled_start(
+        self, task: RunMember, directory: Path, has_committed: asyncio.Event, report_stall: Callable[[], None]
+    ) -> None:
+        """etcd serves once it applies its own publication, and waits 6 s or more if a snapshot skips that."""
+        while not (self._stalled_task or has_committed.is_set()):
+            is_skipped = await self._run_on_disk(is_publication_in_snapshot, directory, task.member_id)
+            await asyncio.sleep(STALLED_START_SECONDS if is_skipped else PROBE_RETRY_SECONDS)
+            if is_skipped and not has_committed.is_set():
+                self._stalled_task = task
+                report_stall()
+        await has_committed.wait()
+        self._stalled_task = None
 
     async def _probe_member(self, gateway: Gateway) -> AsyncGenerator[bool]:
         backoff_factor = 1

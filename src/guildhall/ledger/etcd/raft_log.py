@@ -158,6 +158,12 @@ def read_log(member_directory: Path) -> RaftLog:
     return log
 
 
+def is_publication_in_snapshot(member_directory: Path, member_id: int) -> bool:
+    """Return whether a snapshot covers the entry with which the member published its attributes."""
+    key = b"/0/members/%x/attributes" % member_id
+    return any(key in path.read_bytes() for path in (member_directory / SNAPSHOT_PATH).glob("*.snap"))
+
+
 def _find_first_needed_record(wal: WalReader) -> int:
     """Skip the entries that the second-to-last snapshot covers. The last snapshot record may be torn."""
     for snapshot_number in itertools.islice(wal.find_records(RecordType.SNAPSHOT), 1, 2):

@@ -104,6 +104,10 @@ class EtcdSupervisor:
             if self._guard.task is task:
                 self._guard.handle_probe(is_committed)
 
+        def handle_stalled_start() -> None:
+            if self._guard.task is task:
+                self._guard.handle_stalled_start()
+
         logger.info("etcd guard task: %s", task)
         try:
             if isinstance(task, Inspect):
@@ -116,7 +120,7 @@ class EtcdSupervisor:
                 if self._guard.task is task:
                     self._guard.handle_registration(task.cluster_id, member_id)
             elif isinstance(task, RunMember):
-                await self._runner.run_member(task, handle_probe)
+                await self._runner.run_member(task, handle_probe, handle_stalled_start)
         except* (GuildhallError, OSError) as errors:
             logger.warning("etcd guard task %s failed: %s", type(task).__name__, errors.exceptions[0])
             if self._guard.task is task:
