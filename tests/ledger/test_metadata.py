@@ -50,6 +50,18 @@ async def test_read_does_not_share_a_transaction_sent_before_it_started():
 
 
 @run_async
+async def test_append_after_a_read_costs_one_transaction_and_detects_an_outdated_view():
+    ledger = MemoryLedger()
+    other = ledger.create_metadata()
+    await asyncio.gather(ledger.metadata.read_view(), other.read_view())
+    ledger.store.transaction_count = 0
+    await ledger.metadata.append_change(MemberAdmitted("elm"), has_read_view=True)
+    assert ledger.store.transaction_count == 1
+    with pytest.raises(ConflictError, match="already enrolled"):
+        await other.append_change(MemberAdmitted("elm"), has_read_view=True)
+
+
+@run_async
 async def test_cancelled_reader_does_not_affect_the_others():
     ledger = MemoryLedger()
     first, second = (asyncio.create_task(ledger.metadata.read_view()) for _ in range(2))

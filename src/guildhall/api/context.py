@@ -42,7 +42,10 @@ class RequestContext:
     async def append_change(self, change: Change, *preconditions: Precondition) -> Event:
         """Append change unless a precondition refuses it or the caller's token was revoked since view."""
         return await self.ledger.metadata.append_change(
-            change, lambda control: get_unrevoked_token(control, self.caller.token_sha256), *preconditions
+            change,
+            lambda control: get_unrevoked_token(control, self.caller.token_sha256),
+            *preconditions,
+            has_read_view=True,
         )
 
     async def refresh_view(self) -> LedgerView:

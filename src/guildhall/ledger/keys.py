@@ -11,13 +11,15 @@ from guildhall.errors import UnavailableError
 from guildhall.ledger.transactions import Get, KeyValue, TransactionResult
 
 PREFIX = "guildhall/1/"
-HEAD = PREFIX + "head"
-EPOCH = PREFIX + "epoch"
-LEADER = PREFIX + "leader"
+# No key lies between EVENTS and this prefix, so a view reads both as one range.
+FRONTIER = PREFIX + "frontier/"
+HEAD = FRONTIER + "head"
+EPOCH = FRONTIER + "epoch"
+LEADER = FRONTIER + "leader"
 # The lowest step that has not begun in the current epoch.
-NEXT_STEP = PREFIX + "next-step"
+NEXT_STEP = FRONTIER + "next-step"
 # The sequence of the last control event.
-SEQUENCE = PREFIX + "sequence"
+SEQUENCE = FRONTIER + "sequence"
 CALENDAR = PREFIX + "calendar"
 EVENTS = PREFIX + "events/"
 INCARNATIONS = PREFIX + "incarnations/"
@@ -51,6 +53,11 @@ def get_event_key(sequence: int) -> str:
 def create_prefix_read(prefix: str, start_key: str | None = None) -> Get:
     """Return the operation that reads the keys with prefix, from start_key on."""
     return Get(start_key or prefix, prefix[:-1] + chr(ord(prefix[-1]) + 1))
+
+
+def create_view_read(after_sequence: int) -> Get:
+    """Return the operation that reads the events after after_sequence and the keys in FRONTIER."""
+    return create_prefix_read(FRONTIER, get_event_key(after_sequence + 1))
 
 
 def get_required(result: TransactionResult, key: str) -> KeyValue:

@@ -17,11 +17,14 @@ from guildhall.ledger.calendar import decode_calendar, finish_month_end
 from guildhall.ledger.leadership import LeaderStatus, decode_leader
 from guildhall.ledger.transactions import Get, Put, RevisionCondition, TransactionResult, TransactionStore
 
-_VIEW_READS = [Get(key) for key in (keys.HEAD, keys.EPOCH, keys.LEADER, keys.NEXT_STEP, keys.SEQUENCE)]
 # An attempt fails only because another writer's succeeded.
 _MAX_APPEND_ATTEMPTS = 256
 
-_Append = tuple[Change, Sequence[Precondition]]
+
+class _Append(Struct, frozen=True):
+    change: Change
+    preconditions: Sequence[Precondition]
+    has_read_view: bool
 
 
 class LedgerView(Struct, frozen=True):
@@ -87,6 +90,8 @@ class MetadataStore:
         self._load_control_state = load_control_state
         self._step_slack = step_slack
         self._cache: _ViewCache | None = None
+        # The view that the last append extended, and so made outdated.
+        self._appended_view: LedgerView | None = None
         self._reads: Batcher[None, LedgerView] = Batcher(self._read_batch)
         self._appends: Batcher[_Append, Event] = Batcher(self._append_batch, control_log.MAX_APPEND_SIZE)
 
@@ -98,12 +103,17 @@ class MetadataStore:
         """Return a linearizable view. Callers that wait at the same time share one transaction."""
         return await self._reads.submit_request(None)
 
-    async def append_change(self, change: Change, *preconditions: Precondition) -> Event:
+    async def append_change(
+        self, change: Change, *preconditions: Precondition, has_read_view: bool = False
+    ) -> Event:
         """Validate and acknowledge change, atomically with preconditions.
 
         After UnavailableError the change may still take effect, at most once; any other error is a refusal.
+        has_read_view saves a transaction if the caller's request has already called read_view.
         """
-        return await self._appends.submit_request((normalize_change(change), preconditions))
+        return await self._appends.submit_request(
+            _Append(normalize_change(change), preconditions, has_read_view)
+        )
 
     async def read_head(self) -> tuple[int, Head]:
         """Return the current epoch and head without contacting a replica."""
@@ -155,7 +165,7 @@ class MetadataStore:
                 epoch, head = await self.read_head()
                 self._cache = _ViewCache(get_generation(epoch), await self._load_control_state(head))
             cache = self._cache
-            reads = [*_VIEW_READS, control_log.create_event_read(cache.control.sequence)]
+            reads = [keys.create_view_read(cache.control.sequence)]
             is_calendar_unchanged = RevisionCondition(keys.CALENDAR, cache.calendar_revision)
             result = await self._store.run_transaction(
                 [is_calendar_unchanged], reads, [*reads, Get(keys.CALENDAR)]
@@ -168,12 +178,16 @@ class MetadataStore:
                 return cache, result
 
     async def _append_batch(self, appends: Sequence[_Append]) -> list[Event | GuildhallError]:
+        # The append's own condition detects an outdated view.
+        view = self.latest_view if all(append.has_read_view for append in appends) else None
         for _ in range(_MAX_APPEND_ATTEMPTS):
-            view = await self.read_view()
+            if view is None or view is self._appended_view:
+                view = await self.read_view()
             refusals = _find_refusals(view, appends)
-            accepted = [change for index, (change, _) in enumerate(appends) if index not in refusals]
+            accepted = [append.change for index, append in enumerate(appends) if index not in refusals]
             if not accepted:
                 return list(refusals.values())
+            self._appended_view = view
             next_step = view.head.model_version + view.steps_in_flight + self._step_slack
             events = await control_log.append_events(self._store, view.control.sequence, next_step, accepted)
             # A refusal can depend on an earlier change of the batch, so it is final only after the append.
@@ -186,9 +200,9 @@ class MetadataStore:
 def _find_refusals(view: LedgerView, appends: Sequence[_Append]) -> dict[int, GuildhallError]:
     admission = ChangeAdmission(view.control, view.pending_events)
     refusals = {}
-    for index, (change, preconditions) in enumerate(appends):
+    for index, append in enumerate(appends):
         try:
-            admission.admit_change(change, *preconditions)
+            admission.admit_change(append.change, *append.preconditions)
         except GuildhallError as error:
             refusals[index] = error
     return refusals
