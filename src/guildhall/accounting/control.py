@@ -87,7 +87,11 @@ def apply_events(state: ControlState | None, log: Iterable[events.Event]) -> Con
 
     Raises the GuildhallError that explains why a change is invalid, so writers validate by applying.
     """
+    initial = state
     for event in log:
+        if state is not None and state is initial:
+            # _apply_change mutates these tables. A copy per event would make a long log quadratic.
+            state = replace(state, members=dict(state.members), tokens=dict(state.tokens))
         expected_sequence = state.sequence + 1 if state else 1
         if event.sequence != expected_sequence:
             raise IntegrityError(f"event has sequence={event.sequence}; expected {expected_sequence}")
@@ -99,6 +103,9 @@ def apply_events(state: ControlState | None, log: Iterable[events.Event]) -> Con
             )
     if state is None:
         raise IntegrityError("the control log does not start with CooperativeCreated")
+    if initial is not None and state is not initial and state.tokens == initial.tokens:
+        # Replicas hold hundreds of consecutive states, which then share the table.
+        return replace(state, tokens=initial.tokens)
     return state
 
 
@@ -166,13 +173,15 @@ def _apply_change(state: ControlState, event: events.Event) -> ControlState:
                 raise InvalidInputError(f"role={change.role!r} does not allow member_id={change.member_id!r}")
             if change.member_id is not None:
                 state.get_member(change.member_id)
-            return replace(state, tokens=state.tokens | {change.token_sha256: change})
+            state.tokens[change.token_sha256] = change
+            return state
         case events.TokenRevoked(token_sha256):
             return _remove_token(state, token_sha256)
 
 
 def _replace_member(state: ControlState, member: Member) -> ControlState:
-    return replace(state, members=state.members | {member.member_id: member})
+    state.members[member.member_id] = member
+    return state
 
 
 def _replace_node(state: ControlState, member: Member, node: Node) -> ControlState:
@@ -180,13 +189,12 @@ def _replace_node(state: ControlState, member: Member, node: Node) -> ControlSta
 
 
 def _remove_token(state: ControlState, token_sha256: str) -> ControlState:
-    tokens = dict(state.tokens)
-    removed = tokens.pop(token_sha256, None)
+    removed = state.tokens.pop(token_sha256, None)
     if removed is None:
         raise NotFoundError(f"token_sha256={token_sha256} does not exist or is revoked")
-    if removed.role == "operator" and all(token.role != "operator" for token in tokens.values()):
+    if removed.role == "operator" and all(token.role != "operator" for token in state.tokens.values()):
         raise ConflictError(f"token_sha256={token_sha256} is the last operator token; issue another first")
-    return replace(state, tokens=tokens)
+    return state
 
 
 def _enroll_node(state: ControlState, change: events.NodeEnrolled) -> ControlState:
