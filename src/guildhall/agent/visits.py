@@ -2,9 +2,9 @@
 
 import numpy as np
 
+from guildhall.agent.samples import SampleReader
 from guildhall.data.sources import Dataset
 from guildhall.errors import NotFoundError
-from guildhall.learning.planner import get_sample_indexes
 from guildhall.learning.traversal import EncoderPass
 from guildhall.models.flat import FlatModel
 from guildhall.transport.agent_messages import (
@@ -26,7 +26,7 @@ class VisitRunner:
             model.digest, dataset.sample_count, dataset.digest, model.reference_output, region=region
         )
         self._model = model
-        self._dataset = dataset
+        self._samples = SampleReader(dataset)
         self._forward_passes: dict[VisitKey, EncoderPass] = {}
 
     def run_request(self, request: ForwardRequest | BackwardRequest) -> ForwardReply | BackwardReply:
@@ -38,14 +38,9 @@ class VisitRunner:
     def _run_forward(self, request: ForwardRequest) -> ForwardReply:
         shape = (self._model.encoder_parameter_count,)
         weights = decode_tensor("encoder_weights", request.encoder_weights, np.float32, shape)
-        indexes = get_sample_indexes(
-            request.permutation_seed,
-            request.node_index,
-            self._dataset.sample_count,
-            request.sample_start,
-            request.sample_count,
+        batch = self._samples.read_samples(
+            request.permutation_seed, request.node_index, request.sample_start, request.sample_count
         )
-        batch = self._dataset.read_batch(indexes)
         forward_pass = EncoderPass(self._model, weights, batch, request.dropout_seed)
         self._forward_passes = {
             visit: other_pass

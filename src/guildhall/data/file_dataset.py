@@ -62,6 +62,10 @@ class FileDataset:
         records = np.frombuffer(data, self._record_dtype)
         return Batch(**{name: records[name].astype(np.int32) for name in _BATCH_COLUMNS})
 
+    def check_unchanged(self) -> None:
+        for file in self._files:
+            file.read_record(0)
+
     def _read_record(self, index: int) -> bytes:
         if not 0 <= index < self.sample_count:
             raise InvalidInputError(f"index={index} is outside [0, sample_count={self.sample_count})")

@@ -20,6 +20,9 @@ class Dataset(Protocol):
     def read_batch(self, indexes: Indexes) -> Batch:
         """Return the samples at indexes, in that order. Raises DatasetChangedError."""
 
+    def check_unchanged(self) -> None:
+        """Raise DatasetChangedError unless the samples that were read earlier are still current."""
+
 
 def open_dataset(source: SyntheticSource | FileSource, spec: ModelSpec, cache_directory: Path) -> Dataset:
     """Open source. A new or changed file is read in full and indexed in cache_directory."""

@@ -4,6 +4,7 @@ import functools
 import math
 
 import numpy as np
+from numpy.typing import NDArray
 
 from guildhall.accounting.control import ControlState, Member, Node
 from guildhall.accounting.entries import Entries
@@ -71,28 +72,24 @@ def get_sample_indexes(seed: int, node_index: int, node_sample_count: int, start
     """
     # Callers pass fields of entries, and NumPy's fixed-width integers would overflow.
     size, position, end = int(node_sample_count), int(start), int(start) + int(count)
-    indexes: list[int] = []
-    while position < end:
-        pass_index, first_offset = divmod(position, size)
-        key = derive_seed("samples", seed, node_index, pass_index)
-        offsets = range(first_offset, min(size, first_offset + end - position))
-        indexes.extend(_permute_index(key, size, offset) for offset in offsets)
-        position += len(offsets)
-    return np.array(indexes, np.int64)
+    pass_indexes, offsets = np.divmod(np.arange(position, end), size)
+    first_pass = position // size
+    keys = [derive_seed("samples", seed, node_index, index) for index in range(first_pass, end // size + 1)]
+    return _permute_indexes(np.array(keys, np.uint64)[pass_indexes - first_pass], size, offsets)
 
 
-def _permute_index(key: int, size: int, index: int) -> int:
-    """Evaluate a permutation of range(size): a Feistel network with cycle walking."""
+def _permute_indexes(keys: NDArray[np.uint64], size: int, indexes: Indexes) -> Indexes:
+    """Evaluate the permutation of range(size) that each key selects: a Feistel network with cycle walking."""
     # The domain is the next square instead of a power of 4, so that a second iteration is rare.
     radix = math.isqrt(size - 1) + 1
-    while True:
-        left, right = divmod(index, radix)
-        for round_index in range(_FEISTEL_ROUND_COUNT):
-            round_bits = hash_counter(key, right * _FEISTEL_ROUND_COUNT + round_index)
-            left, right = right, (left + round_bits) % radix
-        index = left * radix + right
-        if index < size:
-            return index
+    left, right = np.divmod(indexes.astype(np.uint64), radix)
+    for round_index in range(_FEISTEL_ROUND_COUNT):
+        round_bits = hash_counter(keys, right * _FEISTEL_ROUND_COUNT + round_index)
+        left, right = right, (left + round_bits % radix) % radix
+    results: Indexes = (left * radix + right).astype(np.int64)
+    if (is_outside := results >= size).any():
+        results[is_outside] = _permute_indexes(keys[is_outside], size, results[is_outside])
+    return results
 
 
 def advance_cursors(cursors: Indexes, entries: Entries, node_count: int = 0) -> Indexes:

@@ -1,6 +1,7 @@
 """A kernel sequence as machine code, which processes one block of lane_count samples at a time."""
 
 import ctypes
+import struct
 from collections.abc import Mapping, Sequence
 
 import llvmlite.binding as llvm
@@ -36,7 +37,9 @@ class NativeFunction:
     def __init__(self, kernels: Sequence[Kernel], parameters: Sequence[Buffer], target: Target) -> None:
         buffers = dict.fromkeys(buffer for kernel in kernels for buffer in list_arguments(kernel))
         self._constants = {buffer: buffer.constant for buffer in buffers if buffer.constant is not None}
-        self._constant_addresses = [array.ctypes.data for array in self._constants.values()]
+        self._constant_addresses = b"".join(
+            struct.pack("P", _get_address(x)) for x in self._constants.values()
+        )
         self._parameters = parameters
         assembly, self._workspace_size = _generate_module(kernels, [*parameters, *self._constants], target)
         if (byte_count := 4 * self._workspace_size) > MAX_WORKSPACE_BYTES:
@@ -52,15 +55,23 @@ class NativeFunction:
 
     def run(self, arrays: Mapping[Buffer, FloatArray], sample_count: int) -> None:
         """The array of a per-sample buffer has the shape [block_count, buffer.size, lane_count]."""
-        addresses = [arrays[buffer].ctypes.data for buffer in self._parameters] + self._constant_addresses
-        table, workspace = np.array(addresses, np.uintp), allocate_aligned(self._workspace_size)
-        self._entry_point(table.ctypes.data, workspace.ctypes.data, sample_count)
+        workspace = allocate_aligned(self._workspace_size)
+        addresses = [_get_address(arrays[buffer]) for buffer in self._parameters]
+        table = struct.pack(f"{len(addresses)}P", *addresses) + self._constant_addresses
+        self._entry_point(table, _get_address(workspace), sample_count)
 
 
 def allocate_aligned(size: int) -> FloatArray:
     array = np.empty(size + _CACHE_LINE_FLOATS, np.float32)
-    start = -(array.ctypes.data // array.itemsize) % _CACHE_LINE_FLOATS
+    start = -(_get_address(array) // array.itemsize) % _CACHE_LINE_FLOATS
     return array[start : start + size]
+
+
+def _get_address(array: FloatArray) -> int:
+    """from_buffer is much faster than array.ctypes, but accepts only writable, nonempty arrays."""
+    if array.flags.writeable and array.size:
+        return ctypes.addressof(ctypes.c_char.from_buffer(array.data))
+    return array.ctypes.data
 
 
 def _generate_module(kernels: Sequence[Kernel], external: list[Buffer], target: Target) -> tuple[str, int]:
