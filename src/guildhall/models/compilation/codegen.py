@@ -69,7 +69,6 @@ class _KernelWriter:
             for axis in order_loops(self._kernel):
                 self._write_invariant_rows()
                 loops.enter_context(self._write_loop(axis))
-            self._write_invariant_rows()
             points = self._list_points(output)
             for point, result in zip(points, self._iterate_values(value, points), strict=True):
                 self._write_store(output, point, result)
@@ -143,8 +142,8 @@ class _KernelWriter:
             match node:
                 case Constant(value):
                     self._values[key] = _format_constant(value)
-                case Access() if node in self._row_offsets:
-                    self._write_transposed_lookup(node)
+                case Access(row=Expression() as row) if self._is_transposed(node):
+                    self._write_transposed_lookup(node, row)
                 case Access():
                     self._values[key] = self._write_load(node, point)
                 case Operation(operator, operands):
@@ -222,14 +221,14 @@ class _KernelWriter:
     def _format_lane_offsets(self, stride: int) -> str:
         return ", ".join(f"i32 {lane * stride}" for lane in range(self._lane_count))
 
+    def _is_transposed(self, load: Access) -> bool:
+        return find_transposed_axis(self._kernel, load, self._lane_count) in self._tile
+
     def _write_invariant_rows(self) -> None:
         """Compute the row offsets of each transposed lookup that no further loop changes."""
-        for load in self._kernel.loads:
-            is_transposed = find_transposed_axis(self._kernel, load, self._lane_count) in self._tile
-            if is_transposed and load.row and load.row.axes <= self._counters.keys():
-                self._row_offsets[load] = self._row_offsets.get(load) or self._write_row_offsets(
-                    load.row, load.row_stride
-                )
+        for load in filter(self._is_transposed, self._kernel.loads):
+            if load.row and load.row.axes <= self._counters.keys() and load not in self._row_offsets:
+                self._row_offsets[load] = self._write_row_offsets(load.row, load.row_stride)
 
     def _write_row_offsets(self, row: Expression, row_stride: int) -> list[str]:
         with self._advance_counters(row.axes):
@@ -252,11 +251,12 @@ class _KernelWriter:
         yield
         self._counters, self._values, self._addresses = outer_scope
 
-    def _write_transposed_lookup(self, load: Access) -> None:
+    def _write_transposed_lookup(self, load: Access, row: Expression) -> None:
         """Compute load at every point of the tile, which has one axis of lane_count points."""
         count, address = self._lane_count, self._write_address(load, ())
         templates = ["getelementptr float, ptr {0}, i64 {1}"]
-        addresses = [self._write_instructions(templates, address, x) for x in self._row_offsets[load]]
+        offsets = self._row_offsets.get(load) or self._write_row_offsets(row, load.row_stride)
+        addresses = [self._write_instructions(templates, address, x) for x in offsets]
         vectors = [self._write_instructions(assembly.LOAD_VECTOR, x) for x in addresses[:count]]
         self._lines += [assembly.PREFETCH.format(x) for x in addresses[count:]]
         # Each pass exchanges one bit of the vector index with the same bit of the lane index.
