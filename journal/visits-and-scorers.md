@@ -22,3 +22,14 @@ One option is a ring of shared slots for all scorers, with a checksum of the cop
 chosen one gives each scorer private slots that are rewritten only after it has answered. It costs one
 vector addition per job, which the scorer would have done anyway, and it needs no checksum because the race
 cannot occur. The ring was not built. A silent scorer's jobs are repeated on a sibling.
+
+## Starved scorers
+
+A `SCHED_IDLE` process gets 0.3% of a core that another process wants. With two busy loops beside it on two cores, the
+demo reached fewer than 20 steps in 190 s; alone, it finishes in 37 s. We had documented this as a limit, but a shared
+host or a container is an ordinary place to run the demo.
+
+An unprivileged process cannot raise its priority again. The worker therefore samples each scorer twice a second, and
+replaces one that is runnable for 3 s with under 5% of a core. The replacement lowers its priority after 60 s, so a
+burst of load does not cost request latency for good. The same demo now takes 86 s. Measuring inside the scorer was
+rejected on paper: one starved pass takes 8 s for the stand-in and minutes for a larger model.

@@ -1,6 +1,7 @@
 import asyncio
 import errno
 import itertools
+import os
 import signal
 import time
 from unittest.mock import Mock
@@ -72,3 +73,17 @@ def test_slow_scorer_is_not_hedged_on_itself(monkeypatch):
 def test_scorer_runs_on_a_kernel_without_the_idle_policy(monkeypatch):
     monkeypatch.setattr("os.sched_setscheduler", Mock(side_effect=OSError(errno.EINVAL, "Invalid argument")))
     assert run_tasks_on_one_scorer(1)[0] > 0
+
+
+def test_starved_scorer_is_replaced_at_normal_priority(monkeypatch):
+    worker_niceness = os.nice(0)
+
+    def report_niceness(evaluator, weights):
+        while os.nice(0) > worker_niceness:
+            pass
+        return np.array([os.nice(0)], np.float64)
+
+    monkeypatch.setattr("guildhall.worker.scorer_priority.STARVATION_WINDOW_SECONDS", 0.1)
+    monkeypatch.setattr(psutil.Process, "cpu_times", lambda process: (0.0, 0.0))
+    monkeypatch.setattr(LossEvaluator, "compute_sample_losses", report_niceness)
+    assert run_tasks_on_one_scorer(2) == [worker_niceness] * 2

@@ -1,12 +1,13 @@
 """The scorer process: evaluates the validation loss of weight vectors in shared memory, at low priority."""
 
-import contextlib
 import functools
 import gc
+import math
 import os
 import signal
 import socket
 import struct
+import time
 
 import msgspec
 import numpy as np
@@ -16,8 +17,8 @@ from guildhall.data.batch import Batch, decode_batch
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.models.flat import FlatModel
 from guildhall.runtime import exit_with_parent
+from guildhall.worker.scorer_priority import lower_priority
 
-NICENESS = 19
 # The size of the ScorerRequest that follows.
 REQUEST_HEADER = struct.Struct("<I")
 
@@ -34,14 +35,15 @@ class ScorerRequest(msgspec.Struct, array_like=True):
     gradient_weights: bytes | None
 
 
-def run_scorer(model: FlatModel, slots: Vector, connection: socket.socket, parent_pid: int) -> None:
-    """Answer each request on connection, in order, for the weights in that row of slots."""
+def run_scorer(
+    model: FlatModel, slots: Vector, connection: socket.socket, parent_pid: int, low_priority_time: float
+) -> None:
+    """Answer each request on connection, in order, for the weights in that row of slots.
+
+    The priority is lowered at the first request after low_priority_time, on the monotonic clock.
+    """
     exit_with_parent(parent_pid)
     _detach_from_worker(connection.fileno())
-    os.nice(NICENESS)
-    # Unlike the niceness, this policy yields the core as soon as a traversal needs it. gVisor rejects it.
-    with contextlib.suppress(OSError):
-        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
 
     @functools.lru_cache(maxsize=4)
     def get_evaluator(batch: Batch, rows: tuple[int, ...] | None) -> LossEvaluator:
@@ -51,6 +53,9 @@ def run_scorer(model: FlatModel, slots: Vector, connection: socket.socket, paren
 
     with connection.makefile("rb") as requests:
         while header := requests.read(REQUEST_HEADER.size):
+            if time.monotonic() > low_priority_time:
+                lower_priority()
+                low_priority_time = math.inf
             request = msgspec.msgpack.decode(
                 requests.read(*REQUEST_HEADER.unpack(header)), type=ScorerRequest
             )

@@ -6,6 +6,7 @@ replaced if it stays silent.
 """
 
 import asyncio
+import contextlib
 import logging
 import mmap
 import multiprocessing
@@ -17,6 +18,7 @@ from dataclasses import dataclass
 
 import msgspec
 import numpy as np
+import psutil
 from numpy.typing import NDArray
 
 from guildhall.accounting.weights import Vector
@@ -24,6 +26,7 @@ from guildhall.computation_runner import ComputationRunner
 from guildhall.data.batch import Batch, encode_batch
 from guildhall.models.flat import FlatModel
 from guildhall.worker.scorer import REQUEST_HEADER, ScorerRequest, run_scorer
+from guildhall.worker.scorer_priority import NORMAL_PRIORITY_SECONDS, wait_for_starvation
 
 # The second slot keeps a scorer busy while the worker handles its previous reply.
 SLOT_COUNT = 2
@@ -72,6 +75,7 @@ class ScorerPool:
         self._has_requests = asyncio.Event()
         self._durations: deque[float] = deque([0.0], maxlen=32)
         self._reply_timeout_seconds = INITIAL_REPLY_TIMEOUT_SECONDS
+        self._low_priority_time = 0.0
 
     async def run(self) -> None:
         await asyncio.gather(*(self._supervise_scorer() for _ in range(self._scorer_count)))
@@ -84,25 +88,37 @@ class ScorerPool:
 
     async def _supervise_scorer(self) -> None:
         while True:
-            memory = mmap.mmap(-1, SLOT_COUNT * self._model.initial_weights.nbytes)
-            slots = np.frombuffer(memory, np.float32).reshape(SLOT_COUNT, -1)
-            parent_socket, child_socket = socket.socketpair()
-            process = multiprocessing.get_context("fork").Process(
-                target=run_scorer, args=(self._model, slots, child_socket, os.getpid()), daemon=True
-            )
-            with child_socket:
-                await self._runner.run_computation("fork", process.start)
-            reader, writer = await asyncio.open_unix_connection(sock=parent_socket)
-            sent: deque[_Request] = deque()
-            try:
-                await self._feed_scorer(slots, reader, writer, sent)
-            except (EOFError, OSError) as error:
-                logger.warning("replacing scorer pid=%s: %r", process.pid, error)
-            finally:
-                process.kill()
-                writer.close()
-                self._requeue_requests(sent)
+            await self._run_scorer()
             await asyncio.sleep(RESTART_DELAY_SECONDS)
+
+    async def _run_scorer(self) -> None:
+        """Fork a scorer and send it requests until it fails or is starved."""
+        memory = mmap.mmap(-1, SLOT_COUNT * self._model.initial_weights.nbytes)
+        slots = np.frombuffer(memory, np.float32).reshape(SLOT_COUNT, -1)
+        parent_socket, child_socket = socket.socketpair()
+        arguments = self._model, slots, child_socket, os.getpid(), self._low_priority_time
+        process = multiprocessing.get_context("fork").Process(target=run_scorer, args=arguments, daemon=True)
+        with child_socket:
+            await self._runner.run_computation("fork", process.start)
+        reader, writer = await asyncio.open_unix_connection(sock=parent_socket)
+        sent: deque[_Request] = deque()
+        monitor = asyncio.create_task(self._disconnect_when_starved(process.pid, writer))
+        try:
+            await self._feed_scorer(slots, reader, writer, sent)
+        except (EOFError, OSError) as error:
+            logger.warning("replacing scorer pid=%s: %r", process.pid, error)
+        finally:
+            monitor.cancel()
+            process.kill()
+            writer.close()
+            self._requeue_requests(sent)
+
+    async def _disconnect_when_starved(self, pid: int | None, writer: asyncio.StreamWriter) -> None:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            await wait_for_starvation(psutil.Process(pid))
+            logger.warning("scorer pid=%s is starved, because other processes use every core", pid)
+            self._low_priority_time = time.monotonic() + NORMAL_PRIORITY_SECONDS
+            writer.transport.abort()
 
     async def _feed_scorer(
         self, slots: Vector, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, sent: deque[_Request]
