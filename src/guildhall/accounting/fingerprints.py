@@ -51,4 +51,4 @@ def compute_tolerance(fingerprints: NDArray[np.float32], weights: Vector, differ
 
 
 def _compute_norm(vector: Vector) -> float:
-    return math.sqrt(np.square(vector, dtype=np.float64).sum())
+    return math.sqrt(vector @ vector)

@@ -36,11 +36,10 @@ def list_names(directory: Path) -> set[str]:
         return set()
 
 
-def evict_cached_pages(directory: Path) -> None:
-    """Make the next read of each file in directory reach the disk instead of the page cache."""
-    for name in list_names(directory):
-        with contextlib.suppress(OSError), (directory / name).open("rb") as file:
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+def evict_cached_pages(path: Path) -> None:
+    """Release the file's pages, so that its next read reaches the disk."""
+    with contextlib.suppress(OSError), path.open("rb") as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 class FileTree:

@@ -144,7 +144,10 @@ class StepStore:
         return data if compute_sha256(data) == get_blob_digest(record, kind) else None
 
     def write_blob(self, record: StepRecord, kind: BlobKind, data: bytes) -> None:
-        self._files.replace_file(self._get_blob_path(record.model_version, kind), data)
+        path = self._get_blob_path(record.model_version, kind)
+        self._files.replace_file(path, data)
+        # The next write reuses these pages. In a virtual machine, new ones cost more than the fsync.
+        evict_cached_pages(path)
 
     def list_missing_blobs(self, segment_index: int) -> list[tuple[int, BlobKind]]:
         """Return the model version and kind of each blob of the segment that has no file."""
@@ -167,7 +170,8 @@ class StepStore:
     def prepare_scrub(self, segment_index: int) -> None:
         """Evict the segment's files from the page cache, and delete temporary files that a crash left."""
         directory = self._get_directory(segment_index)
-        evict_cached_pages(directory)
+        for name in list_names(directory):
+            evict_cached_pages(directory / name)
         self._files.delete_temporary_files(directory)
         self._files.mark_changed(directory)
 
