@@ -1,3 +1,7 @@
+import contextlib
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pytest
 import torch
@@ -273,3 +277,19 @@ def test_arrays_of_another_size_are_refused():
         program.bind(SAMPLES[:, 1:].numpy())
     with pytest.raises(InvalidInputError, match="weights has size=90"):
         program.bind(SAMPLES.numpy()).run(WEIGHTS[1:].numpy())
+
+
+def test_concurrent_compilations_do_not_overlap():
+    barrier = threading.Barrier(2, timeout=0.5)
+
+    def multiply_after_barrier(w, x):
+        with contextlib.suppress(threading.BrokenBarrierError):
+            barrier.wait()
+        return [x @ w]
+
+    with ThreadPoolExecutor(2) as executor:
+        list(
+            executor.map(lambda x: compile_function(multiply_after_barrier, WEIGHTS, [x]), SAMPLES[:2, None])
+        )
+    assert barrier.broken
+    assert not torch.compiler.is_compiling()

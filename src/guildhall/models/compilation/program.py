@@ -1,5 +1,6 @@
 """The compiler's interface: a function of one sample, compiled once and run on any number of samples."""
 
+import threading
 from collections.abc import Sequence
 from typing import Any
 
@@ -16,6 +17,10 @@ from guildhall.models.compilation.stages import split_stages
 from guildhall.models.compilation.tabulation import ROWS_PER_BLOCK
 from guildhall.models.compilation.tail import BLOCKS_PER_GROUP
 
+# Capture saves and restores process-wide PyTorch flags. Also, in Python 3.11 a cached_property holds one lock
+# for all instances, so threads that recurse through different expression classes would deadlock.
+_COMPILATION_LOCK = threading.Lock()
+
 
 def compile_function(
     function: TensorFunction,
@@ -28,7 +33,8 @@ def compile_function(
     Each of samples is an example with a first dimension of 1. The program runs lane_count samples at a
     time, by default one per SIMD lane. With lane_count=1, it vectorizes within the sample instead.
     """
-    return Program(capture_graph(function, weights, samples), Target(lane_count))
+    with _COMPILATION_LOCK:
+        return Program(capture_graph(function, weights, samples), Target(lane_count))
 
 
 class Program:
