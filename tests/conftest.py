@@ -1,7 +1,28 @@
+import faulthandler
+import os
+import sys
+
+import pytest
 from hypothesis import settings
 
-from guildhall.runtime import limit_thread_counts
+from guildhall.runtime import exit_with_parent, limit_thread_counts
+
+UNCAPTURED_STDERR_KEY = pytest.StashKey[int]()
 
 limit_thread_counts()
 settings.register_profile("guildhall", derandomize=True, deadline=None, database=None)
 settings.load_profile("guildhall")
+# A forked child inherits the pipe to the xdist controller, which would wait for it after a worker's timeout.
+os.register_at_fork(after_in_child=exit_with_parent)
+
+
+def pytest_configure(config):
+    config.stash[UNCAPTURED_STDERR_KEY] = os.dup(sys.__stderr__.fileno())
+
+
+def pytest_runtest_teardown(item):
+    """Restart the timeout, which pytest cancels when a test fails."""
+    if timeout_seconds := float(item.config.getini("faulthandler_timeout")):
+        faulthandler.dump_traceback_later(
+            timeout_seconds, file=item.config.stash[UNCAPTURED_STDERR_KEY], exit=True
+        )
