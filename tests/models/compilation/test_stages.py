@@ -48,6 +48,18 @@ def test_gradient_of_pooling_needs_no_product_per_token():
     assert max(count_iterations(node.body.axes) for node in sums) == TOKEN_COUNT * 6
 
 
+def test_rows_of_temporary_buffers_are_padded_and_small_kernels_form_the_tail():
+    stages = capture_stages(lambda w, x: (x * w[0, 0]).softmax(2).amax(2) @ w, torch.ones(1, 6, 256))
+    assert [stride for _, stride in stages.main[0].output.strides] == [258, 1]
+    assert stages.tail.kernels[-1].output.buffer.size == 4 * BLOCKS_PER_GROUP
+
+
+def test_products_with_one_matrix_share_its_transposed_copy():
+    graph = capture_graph(lambda w, x: [x @ w.T @ w.T @ w.T], torch.ones(32, 32), [torch.ones(1, 9, 32)])
+    kernels = split_stages(graph, VECTOR_SIZE, is_single_sample=True).main
+    assert sum(not kernel.output.buffer.is_per_sample for kernel in kernels) == 1
+
+
 @pytest.mark.parametrize(("width", "expected_sizes"), [(6, [TOKEN_COUNT * 6]), (MAX_CACHED_ELEMENTS, [])])
 def test_frozen_lookup_is_cached_up_to_the_size_limit(width, expected_sizes):
     table, tokens = torch.ones(3, width), torch.ones(1, TOKEN_COUNT, dtype=torch.int64)

@@ -28,6 +28,16 @@ FUNCTIONS = {
     "one_token": (lambda w, x: embed_tokens(x[:, 2]) @ w.T, 1),
     "pooled_activation": (lambda w, x: (embed_tokens(x) @ w.T).relu().mean(1), 1),
     "strided_columns": (lambda w, x: (embed_tokens(x) @ w.T)[:, :, ::2], 1),
+    "padded_convolution": (
+        lambda w, x: functional.conv1d(embed_tokens(x).mT, w.unfold(0, 3, 1), padding=1),
+        3,
+    ),
+    "gathered_states": (
+        lambda w, x: (
+            embed_tokens(x).tanh().repeat(1, 11, 1).gather(1, x[:, :, None].expand(-1, -1, WIDTH)) @ w.T
+        ),
+        0,
+    ),
     "nonlinear_operand": (lambda w, x: (embed_tokens(x) + embed_tokens(x).tanh()) @ w.T, 0),
     "factor_per_position": (lambda w, x: (embed_tokens(x) * w[:6]) @ w.T, 0),
     "computed_indexes": (lambda w, x: embed_tokens(60 - x) @ w.T, 0),

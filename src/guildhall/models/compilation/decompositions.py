@@ -94,6 +94,16 @@ def _convolve_sequence(
 ) -> Tensor:
     if transposed or x.ndim != 3:
         raise NotImplementedError(f"convolution with transposed={transposed} and shape={tuple(x.shape)}")
+    overlap = (weight.shape[2] - 1) * dilation[0]
+    if padding[0] and stride[0] == 1 and 0 < overlap < x.shape[2]:
+        # The interior then reads x instead of a padded copy, so that its products can be tabulated.
+        start, end = (
+            _pad_constant(x[..., :overlap], [padding[0], 0]),
+            _pad_constant(x[..., -overlap:], [0, padding[0]]),
+        )
+        return torch.cat(
+            [torch.conv1d(part, weight, bias, 1, 0, dilation, groups) for part in (start, x, end)], 2
+        )
     windows = view_windows(x, weight.shape[2], stride[0], padding[0], dilation[0], 0)
     taps = zip(torch.unflatten(weight, 0, (groups, -1)).unbind(-1), windows.unbind(-1), strict=True)
     products = [matrix @ torch.unflatten(inputs, 1, (groups, -1)) for matrix, inputs in taps]

@@ -22,7 +22,7 @@ from guildhall.models.compilation.ir import (
     transform_nodes,
 )
 from guildhall.models.compilation.layout import pad_buffers
-from guildhall.models.compilation.vectorization import vectorize_kernel
+from guildhall.models.compilation.vectorization import merge_equal_copies, vectorize_kernel
 
 # Bounds the code size of a fused kernel and the recursion depth of the passes.
 MAX_INLINED_NODES = 120
@@ -46,7 +46,7 @@ def optimize_kernels(
         vectorized += vectorize_kernel(kernel, vector_size) if is_single_sample or runs_once else [kernel]
     return [
         replace(kernel, value=transform_nodes(kernel.value, partial(_split_long_sum, kernel.vector_axis)))
-        for kernel in vectorized
+        for kernel in merge_equal_copies(vectorized, outputs)
     ]
 
 
@@ -83,7 +83,9 @@ def _inline_producers(kernel: Kernel, producers: dict[Buffer, Kernel]) -> Kernel
             loops = kernel.output.axes | {node.axis for node in reductions if load in iterate_nodes(node)}
             is_shared = kernel.output.buffer.is_per_sample and not load.buffer.is_per_sample
             is_repeated = is_shared or count_iterations(loops) > load.buffer.size
-            if not (is_repeated and producer.value.children):
+            # A reduction over tokens would read only a few columns of a table's row at a time.
+            splits_rows = loops != kernel.output.axes and any(x.row for x in producer.loads)
+            if not (is_repeated and producer.value.children) and not splits_rows:
                 replacements[load] = reindex_producer(producer, load) or load
     return Kernel(kernel.output, transform_nodes(kernel.value, lambda node: replacements.get(node, node)))
 

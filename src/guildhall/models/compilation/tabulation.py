@@ -76,20 +76,24 @@ class _ProductRewriter:
 
     def rewrite_product(self, node: Expression) -> Expression | None:
         match node:
-            case Reduction("add", inner, Operation("mul", (Access() as rows, Access() as matrix))) if (
-                # A product without weights belongs to the cached prefix.
+            # A product without weights belongs to the cached prefix.
+            case Reduction("add", inner, Operation("mul", (Access() as left, Access() as right))) if (
                 find_sources(node) == Source.WEIGHTS | Source.SAMPLES
-                and _is_shared(matrix)
-                and len(matrix.axes) == 2
-                and matrix.axes & rows.axes == {inner}
-                and all(axis.size >= MIN_AXIS_SIZE for axis in matrix.axes)
             ):
-                previous_tables = self.tables
-                try:
-                    return self._distribute_product(rows, matrix, inner, MAX_PRODUCER_DEPTH)
-                except _UnsupportedTermError:
-                    self.tables = previous_tables
+                rows, matrix = (right, left) if _is_shared(left) else (left, right)
+                if _is_shared(matrix) and matrix.axes & rows.axes == {inner}:
+                    return self._tabulate_product(rows, matrix, inner)
         return None
+
+    def _tabulate_product(self, rows: Access, matrix: Access, inner: Axis) -> Expression | None:
+        if len(matrix.axes) != 2 or any(axis.size < MIN_AXIS_SIZE for axis in matrix.axes):
+            return None
+        previous_tables = self.tables
+        try:
+            return self._distribute_product(rows, matrix, inner, MAX_PRODUCER_DEPTH)
+        except _UnsupportedTermError:
+            self.tables = previous_tables
+            return None
 
     def _distribute_product(self, term: Expression, matrix: Access, inner: Axis, depth: int) -> Expression:
         """Return the sum of term * matrix over inner, in a form that has no per-sample reduction."""

@@ -14,8 +14,8 @@ from guildhall.models.compilation.ir import (
 
 # The unroll factor of each unrolled axis.
 Tile = dict[Axis, int]
-# Two FMA units with a latency of four cycles need 8 independent accumulators, and more to absorb delays.
-_PIPELINE_DEPTH = 10
+# Two FMA units with a latency of four cycles need 8 independent accumulators. Exactly 8 lose 6%.
+_PIPELINE_DEPTH = 8.5
 # The unroll factor of an innermost loop.
 _UNROLL_FACTOR = 4
 # The cost of loading a vector, relative to an FMA.

@@ -1,6 +1,7 @@
 """SIMD along a tensor axis, for programs that run one sample at a time. See journal/gradient-passes.md."""
 
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Collection, Hashable, Sequence
 from dataclasses import replace
 
 import numpy as np
@@ -31,10 +32,68 @@ _EXPECTED_SAMPLE_COUNT = 8
 
 def vectorize_kernel(kernel: Kernel, vector_size: int) -> list[Kernel]:
     """Return the cheapest vector form of kernel."""
+    candidates = [
+        [part for member in group for part in _choose_vector_axis(member, vector_size)]
+        for group in ([kernel], _separate_reductions(kernel))
+    ]
+    return [
+        result for part in min(candidates, key=_estimate_total_cost) for result in _transpose_operands(part)
+    ]
+
+
+def merge_equal_copies(kernels: Sequence[Kernel], outputs: Collection[Buffer]) -> list[Kernel]:
+    """Keep one transposed copy of an operand that several kernels read."""
+    store_counts = Counter(kernel.output.buffer for kernel in kernels)
+    copies: dict[Hashable, Buffer] = {}
+    replacements: dict[Buffer, Buffer] = {}
+    for kernel in kernels:
+        store, load = kernel.output, kernel.value
+        if (
+            isinstance(load, Access)
+            and not load.row
+            and store_counts[store.buffer] == 1
+            and store.buffer not in outputs
+        ):
+            layout = tuple(
+                (axis.size, stride, dict(load.strides).get(axis)) for axis, stride in store.strides
+            )
+            if (
+                copy := copies.setdefault(
+                    (load.buffer, load.offset, store.buffer.sources, layout), store.buffer
+                )
+            ) is not store.buffer:
+                replacements[store.buffer] = copy
+
+    def redirect_load(node: Expression) -> Expression:
+        if isinstance(node, Access) and node.buffer in replacements:
+            return replace(node, buffer=replacements[node.buffer])
+        return node
+
+    return [
+        replace(x, value=transform_nodes(x.value, redirect_load))
+        for x in kernels
+        if x.output.buffer not in replacements
+    ]
+
+
+def _separate_reductions(kernel: Kernel) -> list[Kernel]:
+    """Give each reduction its own kernel, so that it can have another vector axis than the others."""
+    kernels: list[Kernel] = []
+
+    def store_reduction(node: Expression) -> Expression:
+        if not isinstance(node, Reduction) or not node.axes <= kernel.output.axes:
+            return node
+        kernels.append(materialize_value(node, [x for x, _ in kernel.output.strides if x in node.axes]))
+        return kernels[-1].output
+
+    value = transform_nodes(kernel.value, store_reduction)
+    return [*kernels, Kernel(kernel.output, value)]
+
+
+def _choose_vector_axis(kernel: Kernel, vector_size: int) -> list[Kernel]:
     candidates = [_split_output_axis(kernel, axis, vector_size) for axis, _ in kernel.output.strides]
     candidates.append([_split_reductions(kernel, vector_size)])
-    parts = min(candidates, key=lambda kernels: sum(map(_estimate_cost, kernels)))
-    return [result for part in parts for result in _transpose_operands(part)]
+    return min(candidates, key=_estimate_total_cost)
 
 
 def _split_output_axis(kernel: Kernel, axis: Axis, vector_size: int) -> list[Kernel]:
@@ -80,7 +139,9 @@ def _transpose_operands(kernel: Kernel) -> list[Kernel]:
     copies: list[Kernel] = []
     replacements: dict[Expression, Expression] = {}
     for load in kernel.loads:
-        if _is_strided(load, kernel) and load.row is None and count_iterations(load.axes) < iteration_count:
+        is_shared = kernel.output.buffer.is_per_sample and not load.buffer.is_per_sample
+        is_repeated = is_shared or count_iterations(load.axes) < iteration_count
+        if _is_strided(load, kernel) and load.row is None and is_repeated:
             # The vector axis is innermost, preceded by the reduced axes.
             axes = sorted(
                 dict(load.strides), key=lambda x: (x is kernel.vector_axis, x not in kernel.output.axes)
@@ -105,6 +166,10 @@ def _copy_constant(values: NDArray[np.float32], load: Access, axes: Sequence[Axi
 
 def _is_strided(access: Access, kernel: Kernel) -> bool:
     return kernel.vector_axis in access.axes and (kernel.vector_axis, 1) not in access.strides
+
+
+def _estimate_total_cost(kernels: Sequence[Kernel]) -> float:
+    return sum(map(_estimate_cost, kernels))
 
 
 def _estimate_cost(kernel: Kernel) -> float:
