@@ -45,6 +45,36 @@ documentation. etcd 3.5 was not run.
 - **Statements** of more than 10,000 steps list 100 step ranges, computed from balances.
 - **A metadata change of a data file** costs one SHA-256 pass instead of a new index.
 
+## A deadlock in `cached_property`
+
+One CI run stopped with 1,536 of 1,544 tests passed, and its 600 s test timeout had no effect. From xdist's
+scheduling, the hung test had to be the eighth from the end of a file, or precede a file of six or seven tests.
+
+We first suspected lost cancellations, because uvloop discards the exception that a timeout signal raises. Closing
+the etcd client while its servers were killed, and stopping replicas at random times, never hung. Neither did
+1,375 tests in a PID namespace with unreaped zombies. These were wrong guesses.
+
+The cause was a test that runs a model's first visits on four threads, so that all four compile it. In Python 3.11,
+`functools.cached_property` holds one lock per property for all instances. Three expression classes define `axes`,
+and each recurses into the others, so two threads could take these locks in opposite orders. The timeout's exception
+then waited forever in `ThreadPoolExecutor.__exit__`. On busy cores, seven loops of that test all deadlocked, after
+113 runs in total. With one lock around `compile_function`, more than 200 runs passed. Workers and agents compile at
+start-up on one thread, so only a caller that compiles on several threads was affected.
+
+A property without a lock would also have removed the deadlock. We chose the lock because capture saves and restores
+the process-wide flag behind `torch.compiler.is_compiling()`, which overlapping captures could leave set.
+
+We then tested each timeout mechanism on a hung uvloop test under `--dist loadfile`:
+
+| Mechanism | Result |
+| --- | --- |
+| pytest-timeout, signal | The test never ends. |
+| pytest-timeout, thread | The worker exits, but its stacks are discarded, and xdist reruns the test on every replacement worker. |
+| pytest's `faulthandler_timeout`, with exit and without worker restarts | Prints the stacks and ends the run. We chose this. |
+
+`tests/conftest.py` covers two remaining cases: a forked child kept the worker's pipe open, and pytest cancels the
+timeout before the teardown of a failed test.
+
 ## Left as they are
 
 - A profile at the probe limit still slows every member's steps. The fix is to evaluate probes in parallel.
