@@ -55,3 +55,6 @@ limit with a logit error of 2e-4, 50 times the measured one. Mean CPU time of an
 | 1,200 | 54 | 39 ms | 13 ms |
 
 All 3,000 verdicts equaled the float64 ones, with limits from 1e-7 to 1e-11 away from the gain.
+
+The float64 gradient still delays about 5% of steps by 50 to 200 ms, so we considered a smaller directional margin. After
+600 steps on clean data, however, the directional error reached 8e-7 on 12 samples and 2e-7 on 64. The margin stays.
