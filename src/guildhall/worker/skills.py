@@ -2,14 +2,17 @@
 
 import asyncio
 import functools
+import itertools
 import logging
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from weakref import WeakKeyDictionary
 
 from guildhall.accounting.profiles import Rule, get_skill_names
 from guildhall.computation_runner import ComputationRunner
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.filter import SkillBaseline
+from guildhall.models.compilation.gradients import get_gradient_program
 from guildhall.models.flat import FlatModel
 from guildhall.worker.actions import StepContext
 from guildhall.worker.assets import MAX_CACHED_ASSETS, AssetLoader
@@ -19,6 +22,8 @@ from guildhall.worker.host_cache import Evaluation, HostCache
 PROBE_FILE_COUNT = 64
 # A file is overwritten after this many steps, which covers every traversal that can be in progress.
 STEP_FILE_COUNT = 3
+# Compiled gradients hold neither the GIL nor the model's lock, so visits and relaying continue beside them.
+GRADIENT_THREAD_COUNT = 2
 
 logger = logging.getLogger(__name__)
 _Tasks = dict[str, asyncio.Task[SkillBaseline | None]]
@@ -33,7 +38,10 @@ class SkillBaselines:
         self._cache = cache
         self._get_evaluator = functools.lru_cache(MAX_CACHED_ASSETS)(functools.partial(LossEvaluator, model))
         self._tasks: WeakKeyDictionary[StepContext, _Tasks] = WeakKeyDictionary()
-        self._claim_lock = asyncio.Lock()
+        self._is_compiled = get_gradient_program(model) is not None
+        self._executor = ThreadPoolExecutor(GRADIENT_THREAD_COUNT, "probe")
+        lock_count = GRADIENT_THREAD_COUNT if self._is_compiled else 1
+        self._claim_locks = itertools.cycle([asyncio.Lock() for _ in range(lock_count)])
 
     def prepare_baselines(self, step: StepContext, skills: Iterable[str]) -> None:
         self._tasks[step] = {skill: asyncio.create_task(self._load_baseline(step, skill)) for skill in skills}
@@ -48,8 +56,10 @@ class SkillBaselines:
         file_index = list(step.control.skills).index(skill) % PROBE_FILE_COUNT
 
         async def compute_gradient() -> Evaluation:
-            kind = "probe gradient", len(probe)
-            return await self._runner.run_computation(kind, lambda: evaluator.compute_gradient(step.weights))
+            compute = functools.partial(evaluator.compute_gradient, step.weights)
+            if self._is_compiled:
+                return await asyncio.wrap_future(self._executor.submit(compute))
+            return await self._runner.run_computation(("probe gradient", len(probe)), compute)
 
         try:
             probe = await self._load_asset(probe_sha256)
@@ -58,7 +68,7 @@ class SkillBaselines:
                 f"probe-{file_index}-{step.key.step % STEP_FILE_COUNT}",
                 f"{step.weights_sha256}:{probe_sha256}",
                 compute_gradient,
-                self._claim_lock,
+                next(self._claim_locks),
             )
         except Exception as error:
             # The model is user code that may raise anything. Only members that name the skill are skipped.
