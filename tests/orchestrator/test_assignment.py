@@ -64,7 +64,7 @@ def test_warming_worker_serves_only_members_that_are_ready_nowhere_else():
     ("growth_seconds", "expected_end"), [(3, 3 + WARM_UP_SECONDS), (99, MAX_WARM_UP_SECONDS)]
 )
 def test_reconnected_worker_warms_up_until_its_agents_have_connected(growth_seconds, expected_end):
-    pool = WorkerPool((), 1)
+    pool = WorkerPool(1)
     for name in NAMES:
         pool.add_connection(name, 0)
     pool.remove_connection("second")

@@ -34,8 +34,7 @@ class Driver:
         control = apply_events(None, decode_record(genesis.record).events)
         state = TrainingState(decode_weights(genesis.weights), decode_checkpoint(genesis.checkpoint), control)
         snapshot = Snapshot(Head(0, compute_sha256(genesis.record), control.sequence), state)
-        workers = [Endpoint(name=name, host=name, port=1) for name in WORKER_NAMES]
-        pool, router = WorkerPool(workers, 1), Router(workers)
+        pool, router = WorkerPool(1), Router(Endpoint(name=name, host=name, port=1) for name in WORKER_NAMES)
         topology = Topology(replicas=(), workers=(), round_trip_seconds=round_trip_seconds)
         pacer = Pacer(OrchestratorConfig(name="leader", tls=None, topology=topology, **settings))
         self.pipeline = Pipeline(

@@ -5,7 +5,7 @@ STATUS = WorkerStatus(1, 6, frozenset(), ())
 
 
 def create_pool(*names):
-    pool = WorkerPool((), failure_timeout_seconds=1)
+    pool = WorkerPool(failure_timeout_seconds=1)
     for name in names:
         pool.add_connection(name, 0)
         pool.statuses[name] = STATUS

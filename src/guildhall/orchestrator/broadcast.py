@@ -43,12 +43,6 @@ def build_relay_trees(
     return tuple(build_node(name) for name in peer_names if name not in relayed_names)
 
 
-def list_deepest_first(trees: Sequence[RelayNode]) -> list[str]:
-    """Return the workers' names, beginning with those whose sums have the most hops to pass."""
-    children = [child for tree in trees for child in tree.children]
-    return (list_deepest_first(children) if children else []) + [tree.name for tree in trees]
-
-
 def broadcast_model(
     key: StepKey,
     trees: Sequence[RelayNode],

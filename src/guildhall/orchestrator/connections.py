@@ -39,7 +39,7 @@ class WorkerConnections:
 
     def __init__(self, config: OrchestratorConfig) -> None:
         self._timeout_seconds = config.topology.failure_timeout_seconds
-        self.pool = WorkerPool(config.topology.workers, self._timeout_seconds)
+        self.pool = WorkerPool(self._timeout_seconds)
         self.listener: WorkerListener | None = None
         self._context = create_tls_context(config.tls, is_server=False)
         self._channel = Channel(msgspec.msgpack.Decoder(WorkerMessage), self._timeout_seconds)

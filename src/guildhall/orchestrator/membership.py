@@ -106,10 +106,7 @@ class Membership:
 
     def _assign_shards(self, now: float) -> None:
         costs = self.pool.load_model.estimate_costs(self.control)
-        avoided_names = self.pool.list_warming_workers(now) | self.pool.slow_hosts.list_avoided_workers(now)
-        candidates = list_candidates(
-            self._routes, self._readiness, avoided_names, self.pool.member_regions, self.pool.worker_regions
-        )
+        candidates = list_candidates(self._routes, self._readiness, self.pool.list_warming_workers(now))
         self.shards = assign_members(
             candidates, costs, self.pool.load_model.estimate_slowdowns(), self.shards
         )

@@ -142,7 +142,7 @@ class Pipeline:
         try:
             match message:
                 case ShardUpdate():
-                    step.record_update(name, message, now)
+                    step.record_update(name, message)
                     self._pool.load_model.finish_traversal(name, step.key.step, now)
                 case SumChunk():
                     step.record_sum_chunk(name, message)
@@ -233,7 +233,7 @@ class Pipeline:
         state, trees, self._next_pin = self._get_latest_state(), membership.build_trees(), None
         key = StepKey(membership.epoch, self.next_step, state.weights_sha256, len(unreduced))
         cursors = unreduced[-1].compute_end_cursors() if unreduced else state.checkpoint.cursors.tolist()
-        step = PendingStep(key, pin, state, cursors, membership.quotas, membership.shards, trees, now)
+        step = PendingStep(key, pin, state, cursors, membership.quotas, membership.shards, trees)
         self._progress_times |= dict.fromkeys(step.awaited_workers - self._get_awaited_workers(), now)
         self._pool.load_model.start_shards(key.step, membership.shard_costs, now)
         self._pending.append(step)
@@ -249,7 +249,6 @@ class Pipeline:
     def _reduce_step(self, step: PendingStep, now: float) -> Iterable[Send]:
         """The workers take turns to evaluate the model, which is sent after the next step's requests."""
         self._on_stage_end(step.key.step, "traversal")
-        self._pool.slow_hosts.record_traversal(step.traversal_seconds, now)
         names = sorted(step.awaited_workers)
         evaluating_worker = names[step.key.step % len(names)]
         request, self._transition = step.reduce_shards(evaluating_worker)

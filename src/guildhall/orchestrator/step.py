@@ -26,7 +26,7 @@ from guildhall.accounting.weights import (
 )
 from guildhall.errors import IntegrityError
 from guildhall.learning.update import advance_checkpoint, count_applied_samples, get_learning_rate
-from guildhall.orchestrator.broadcast import Send, broadcast_model, list_deepest_first
+from guildhall.orchestrator.broadcast import Send, broadcast_model
 from guildhall.transport.relay import ChunkedSum
 from guildhall.transport.step_messages import (
     EvaluateModel,
@@ -76,15 +76,11 @@ class PendingStep:
         quotas: Mapping[str, int],
         shards: Mapping[str, Sequence[str]],
         trees: Sequence[RelayNode],
-        start_time: float,
     ) -> None:
         self.key = key
         # The speculative model; None until reduce_shards.
         self.result: TrainingState | None = None
         self.validation_set = pin.control.validation_set
-        # By worker, the time from start_time to the arrival of its entries.
-        self.traversal_seconds: dict[str, float] = {}
-        self._start_time = start_time
         self._pin = pin
         # Replaced by broadcast_parent, which precedes the reduction.
         self._parent = traversed
@@ -134,23 +130,22 @@ class PendingStep:
                 member_id, self._quotas[member_id], tuple(self._cursors[node.index] for node in nodes)
             )
 
-        for name in list_deepest_first(self._trees):
+        for name, member_ids in self._shards.items():
             request = StartStep(
                 key=self.key,
                 control_sequence=control.sequence,
                 learning_rate=self._learning_rate,
                 batch_size=self._batch_size,
-                plans=tuple(map(build_plan, self._shards[name])),
+                plans=tuple(map(build_plan, member_ids)),
                 scoring_subset=self._pin.scoring_subset,
             )
             yield Send((name,), request)
 
-    def record_update(self, name: str, message: ShardUpdate, now: float) -> None:
+    def record_update(self, name: str, message: ShardUpdate) -> None:
         if name not in self._shards or name in self._entries:
             return
         if len(message.entries) != (expected_size := len(self._shards[name]) * ENTRY_DTYPE.itemsize):
             raise IntegrityError(f"entries have {len(message.entries)} bytes; expected {expected_size}")
-        self.traversal_seconds[name] = now - self._start_time
         self._entries[name] = np.frombuffer(message.entries, ENTRY_DTYPE).copy()
         self._entries[name]["worker_index"] = list(self._shards).index(name)
 

@@ -2,12 +2,9 @@
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Sequence
 from dataclasses import dataclass
 
-from guildhall.config import Endpoint
 from guildhall.orchestrator.assignment import LoadModel
-from guildhall.orchestrator.slow_hosts import SlowHostDetector
 from guildhall.transport.step_messages import WorkerStatus
 
 # After its n-th consecutive failure, a worker must stay connected this long before it receives work again.
@@ -42,13 +39,11 @@ class _FailureHistory:
 class WorkerPool:
     """Outlives epochs and leadership. A worker is live once it has sent a status in the current epoch."""
 
-    def __init__(self, workers: Sequence[Endpoint], failure_timeout_seconds: float) -> None:
+    def __init__(self, failure_timeout_seconds: float) -> None:
         self.connected_names: list[str] = []
         self.statuses: dict[str, WorkerStatus] = {}
         self.member_regions: dict[str, str] = {}
-        self.worker_regions = {worker.name: worker.region for worker in workers}
         self.load_model = LoadModel()
-        self.slow_hosts = SlowHostDetector(workers)
         # The reasons of the last two aborts since a step was committed.
         self.failure_reasons: deque[str] = deque(maxlen=2)
         self._failure_timeout_seconds = failure_timeout_seconds

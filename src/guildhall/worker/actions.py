@@ -22,7 +22,6 @@ class StepContext:
     control: ControlState
     weights: Vector
     weights_sha256: str
-    # Empty with the traversed model, at which no update is built.
     scale: Vector
     learning_rate: float
     batch_size: int

@@ -11,7 +11,6 @@ from guildhall.accounting.entries import Reason
 from guildhall.accounting.events import ProfileEdited
 from guildhall.accounting.manifest import ReferenceOutput
 from guildhall.accounting.records import ScoringSubset
-from guildhall.accounting.weights import Vector
 from guildhall.config import Endpoint
 from guildhall.errors import IntegrityError
 from guildhall.transport import agent_messages, step_messages
@@ -33,7 +32,6 @@ from guildhall.worker.actions import (
 )
 from guildhall.worker.admission import AgentAdmission
 from guildhall.worker.latency import LatencyTracker
-from guildhall.worker.lookahead import LookAhead
 from guildhall.worker.relay import Relay
 from guildhall.worker.sessions import AgentSession, SessionRegistry
 from guildhall.worker.shard import ShardStep, StepRequest
@@ -58,7 +56,6 @@ class WorkerCore:
         self._leader_link: Link | None = None
         self._epoch = 0
         self._relay = Relay()
-        self._look_ahead = LookAhead(self.sessions)
         # Requests that wait for their parent model.
         self._requests: dict[StepKey, StepRequest] = {}
         self._control: ControlState | None = None
@@ -132,7 +129,7 @@ class WorkerCore:
         if session is None or isinstance(message, agent_messages.Hello):
             return []
         if isinstance(message, agent_messages.Pong):
-            self.sessions.record_pong(session, max(0.0, now - message.send_time))
+            self.sessions.record_delay(session, max(0.0, now - message.send_time))
             return []
         if not self.sessions.accept_reply(session, message, now):
             return []
@@ -194,7 +191,6 @@ class WorkerCore:
             if visiting := [traversal for traversal in step.traversals.values() if traversal.needs_visit]:
                 checks = (action for traversal in visiting for action in traversal.check_attempts(now))
                 actions += self._advance_step(key, checks)
-        actions += self._look_ahead.ping_next_nodes(now)
         return [*actions, *self.sessions.ping_slow_nodes(now), *self._send_status()]
 
     def _start_epoch(self, link: Link, message: step_messages.StartEpoch) -> list[Action]:
@@ -217,20 +213,16 @@ class WorkerCore:
         return [CancelJobs()]
 
     def _serve_requests(self, now: float) -> list[Action]:
-        """Start each step whose encoder weights have arrived, and the filters of each whose parent has."""
+        """Start each step whose traversed model has arrived, and the filters of each whose parent has."""
         actions: list[Action] = []
         for key, request in list(self._requests.items()):
-            if key not in self.steps and (weights := self._find_traversed_weights(key)) is not None:
-                actions += self._start_step(request, request.create_traversal_context(weights), now)
+            if key not in self.steps and (model := self._relay.models.get(key.step - key.staleness)):
+                actions += self._start_step(request, request.create_context(model), now)
             if key in self.steps and (model := self._relay.models.get(key.step)):
                 del self._requests[key]
-                actions += self._advance_step(key, self.steps[key].set_parent(model))
+                context = request.create_context(model) if key.staleness else self.steps[key].context
+                actions += self._advance_step(key, self.steps[key].set_parent(context))
         return actions
-
-    def _find_traversed_weights(self, key: StepKey) -> Vector | None:
-        if model := self._relay.models.get(key.step - key.staleness):
-            return model.weights
-        return None if key.staleness else self._relay.get_partial_weights(key, self._encoder_parameter_count)
 
     def _start_step(self, request: StepRequest, context: StepContext, now: float) -> list[Action]:
         encoder_weights = context.weights[: self._encoder_parameter_count].data
@@ -239,7 +231,6 @@ class WorkerCore:
             for plan in request.message.plans
         ]
         self.steps[context.key] = ShardStep(context, request.link, self._relay, traversals)
-        self._look_ahead.set_step(self.steps[context.key])
         self.sessions.latency.update_typical_latency()
         return [action for traversal in traversals for action in traversal.start_visit(now)]
 

@@ -15,15 +15,13 @@ DEADLINE_FACTOR = 4.0
 # A member's history counts up to this much above the typical member's, which bounds how far one member can
 # delay the others.
 MAX_EXCESS_LATENCY_SECONDS = 0.5
-# A node that is merely computing answers a ping within this time and its round trip.
-PING_TIMEOUT_SECONDS = 0.25
 
 
 class LatencyTracker:
     """All durations cover one request and its reply; a visit consists of two such exchanges."""
 
     def __init__(self, min_deadline_seconds: float, max_deadline_seconds: float) -> None:
-        self.min_deadline_seconds = min_deadline_seconds
+        self._min_deadline_seconds = min_deadline_seconds
         self._max_deadline_seconds = max_deadline_seconds
         self._histories: defaultdict[str, deque[float]] = defaultdict(lambda: deque(maxlen=HISTORY_LENGTH))
         self._medians: dict[str, float] = {}
@@ -34,15 +32,12 @@ class LatencyTracker:
     def record_latency(self, member_id: str, latency_seconds: float) -> None:
         history = self._histories[member_id]
         history.append(latency_seconds)
-        # After a pause or partition, many replies are late at once. Counting them would disable hedging.
-        if latency_seconds <= self.get_deadline(member_id):
-            self._recent_latencies.append(latency_seconds)
+        self._recent_latencies.append(latency_seconds)
         self._medians[member_id] = median_low(history)
 
     def update_typical_latency(self) -> None:
         if self._medians:
             self._typical_seconds = median_low(self._medians.values())
-        if self._recent_latencies:
             latencies = sorted(self._recent_latencies)
             self._quantile_seconds = latencies[int(HEDGE_QUANTILE * (len(latencies) - 1))]
 
@@ -57,10 +52,4 @@ class LatencyTracker:
             return self._max_deadline_seconds
         excess_seconds = max(0.0, self._medians.get(member_id, float("inf")) - self._typical_seconds)
         deadline = DEADLINE_FACTOR * (self._typical_seconds + min(excess_seconds, MAX_EXCESS_LATENCY_SECONDS))
-        return min(max(deadline, self.min_deadline_seconds), self._max_deadline_seconds)
-
-    def get_silence_timeout(self, member_id: str) -> float:
-        """Return the seconds after which a request fails if its node does not answer a ping either."""
-        if self._typical_seconds is None:
-            return self._max_deadline_seconds
-        return max(self.min_deadline_seconds, self.get_hedge_delay(member_id) + PING_TIMEOUT_SECONDS)
+        return min(max(deadline, self._min_deadline_seconds), self._max_deadline_seconds)

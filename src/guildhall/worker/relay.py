@@ -10,7 +10,7 @@ from guildhall.accounting.manifest import MAX_STALENESS
 from guildhall.accounting.weights import Vector
 from guildhall.errors import IntegrityError
 from guildhall.learning.update import advance_second_moment
-from guildhall.transport.relay import CHUNK_SIZE, ChunkedSum, decode_chunk, split_vector
+from guildhall.transport.relay import ChunkedSum, decode_chunk, split_vector
 from guildhall.transport.step_messages import ModelChunk, PeerMessage, StartBroadcast, StepKey, SumChunk
 from guildhall.worker.actions import Link, Send
 
@@ -47,13 +47,6 @@ class Relay:
     def discard_steps(self) -> None:
         self.models.clear()
         self._transfers.clear()
-
-    def get_partial_weights(self, key: StepKey, prefix_length: int) -> Vector | None:
-        """Return the array that receives the parent of step key, once it has prefix_length values."""
-        transfer = self._transfers.get(key)
-        if transfer is None or any(index * CHUNK_SIZE < prefix_length for index in transfer.missing_chunks):
-            return None
-        return transfer.vectors[0]
 
     def list_dependent_steps(self, link: Link) -> list[StepKey]:
         """Return the steps that cannot be reduced without more chunks from link."""

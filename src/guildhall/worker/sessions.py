@@ -10,13 +10,10 @@ from guildhall.transport.agent_messages import Hello, Ping, VisitFailed, VisitKe
 from guildhall.transport.step_messages import WorkerStatus
 from guildhall.transport.tls import PeerIdentity
 from guildhall.worker.actions import Link, Reject, Send
-from guildhall.worker.latency import PING_TIMEOUT_SECONDS, LatencyTracker
+from guildhall.worker.latency import LatencyTracker
 
 PING_INTERVAL_SECONDS = 1.0
 MAX_BACKOFF_EXPONENT = 6
-ROUND_TRIP_FACTOR = 2
-# A node's siblings are preferred once its answer to a ping is this late.
-PING_MARGIN_SECONDS = 0.005
 
 
 @dataclass(eq=False)
@@ -24,7 +21,7 @@ class AgentSession:
     link: Link
     peer: PeerIdentity
     hello: Hello
-    # A lower bound on the node's current latency; infinite while the node is excluded from visits.
+    # A lower bound on the node's current latency; infinite from a missed deadline until its next answer.
     delay_seconds: float = 0.0
     consecutive_timeout_count: int = 0
     next_ping_time: float = 0.0
@@ -32,13 +29,6 @@ class AgentSession:
     pending_visit: VisitKey | None = None
     expected_reply_type: type | None = None
     request_time: float = 0.0
-    # When the oldest ping was sent that no message has followed; infinite if there is none.
-    ping_time: float = math.inf
-    # The duration of the latest answered ping.
-    round_trip_seconds: float = 0.0
-
-    def is_ping_overdue(self, now: float, margin_seconds: float = PING_TIMEOUT_SECONDS) -> bool:
-        return now - self.ping_time > ROUND_TRIP_FACTOR * self.round_trip_seconds + margin_seconds
 
     def find_node(self, control: ControlState) -> Node | None:
         """Return the node that control enrolls under this session's certificate."""
@@ -94,17 +84,10 @@ class SessionRegistry:
             VisitFailed,
         ):
             return False
-        session.pending_visit, session.ping_time = None, math.inf
+        session.pending_visit = None
         self.latency.record_latency(session.peer.member_id, now - session.request_time)
-        if math.isfinite(session.delay_seconds):
-            self.record_delay(session, now - session.request_time)
+        self.record_delay(session, now - session.request_time)
         return True
-
-    def record_pong(self, session: AgentSession, round_trip_seconds: float) -> None:
-        """Exclude the node while consecutive answers take longer than min_deadline_seconds."""
-        session.ping_time, session.round_trip_seconds = math.inf, round_trip_seconds
-        is_excluded = min(round_trip_seconds, session.delay_seconds) > self.latency.min_deadline_seconds
-        self.record_delay(session, math.inf if is_excluded else round_trip_seconds)
 
     def record_delay(self, session: AgentSession, delay_seconds: float) -> None:
         self.is_status_stale |= math.isinf(delay_seconds) != math.isinf(session.delay_seconds)
@@ -119,23 +102,14 @@ class SessionRegistry:
         session.next_ping_time = now + PING_INTERVAL_SECONDS * (2**exponent - 1)
         session.consecutive_timeout_count += 1
 
-    def is_responsive(self, session: AgentSession, now: float) -> bool:
-        is_fast = session.delay_seconds < self.latency.get_hedge_delay(session.peer.member_id)
-        return is_fast and not session.is_ping_overdue(now, PING_MARGIN_SECONDS)
-
-    def send_ping(self, session: AgentSession, now: float) -> Send:
-        """ping_slow_nodes repeats the ping until the node answers quickly."""
-        session.ping_time, session.next_ping_time = min(session.ping_time, now), now + PING_INTERVAL_SECONDS
-        self._slow_sessions[session.link] = session
-        return Send(session.link, Ping(now))
-
     def ping_slow_nodes(self, now: float) -> Iterator[Send]:
         for link, session in list(self._slow_sessions.items()):
-            if math.isinf(session.ping_time) and self.is_responsive(session, now):
+            if session.delay_seconds < self.latency.get_hedge_delay(session.peer.member_id):
                 session.delay_seconds = 0.0
                 del self._slow_sessions[link]
             elif now >= session.next_ping_time:
-                yield self.send_ping(session, now)
+                session.next_ping_time = now + PING_INTERVAL_SECONDS
+                yield Send(link, Ping(now))
 
     def build_status(self, epoch: int, control: ControlState) -> WorkerStatus:
         self.is_status_stale = False

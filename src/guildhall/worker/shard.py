@@ -8,7 +8,6 @@ import numpy as np
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.entries import create_entries
 from guildhall.accounting.profiles import get_skill_names
-from guildhall.accounting.weights import Vector
 from guildhall.learning.scoring import compute_score
 from guildhall.learning.update import compute_scale
 from guildhall.transport.step_messages import ShardScores, ShardUpdate, StartStep
@@ -25,13 +24,13 @@ class StepRequest:
     control: ControlState
     message: StartStep
 
-    def create_traversal_context(self, weights: Vector) -> StepContext:
+    def create_context(self, model: ParentModel) -> StepContext:
         return StepContext(
             key=self.message.key,
             control=self.control,
-            weights=weights,
-            weights_sha256=self.message.key.traversed_sha256,
-            scale=weights[:0],
+            weights=model.weights,
+            weights_sha256=model.weights_sha256,
+            scale=compute_scale(self.control.policy, model.second_moment),
             learning_rate=self.message.learning_rate,
             batch_size=self.message.batch_size,
             scoring_subset=self.message.scoring_subset,
@@ -60,12 +59,8 @@ class ShardStep:
     def is_complete(self) -> bool:
         return self._is_update_sent and not self._pending_jobs
 
-    def set_parent(self, model: ParentModel) -> Iterator[Action]:
-        """Allow filtering and scoring, at model."""
-        scale = compute_scale(self.context.control.policy, model.second_moment)
-        context = replace(
-            self.context, weights=model.weights, weights_sha256=model.weights_sha256, scale=scale
-        )
+    def set_parent(self, context: StepContext) -> Iterator[Action]:
+        """Allow filtering and scoring, at the parent model in context."""
         self.context, self._has_parent = context, True
         rules = (rule for traversal in self.traversals.values() for rule in traversal.member.profile.rules)
         yield PrepareSkills(context, frozenset(get_skill_names(rules)))

@@ -2,17 +2,14 @@
 
 import asyncio
 import functools
-import itertools
 import logging
 from collections.abc import Iterable
-from concurrent.futures import ThreadPoolExecutor
 from weakref import WeakKeyDictionary
 
 from guildhall.accounting.profiles import Rule, get_skill_names
 from guildhall.computation_runner import ComputationRunner
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.filter import SkillBaseline
-from guildhall.models.compilation.gradients import get_gradient_program
 from guildhall.models.flat import FlatModel
 from guildhall.worker.actions import StepContext
 from guildhall.worker.assets import MAX_CACHED_ASSETS, AssetLoader
@@ -22,8 +19,6 @@ from guildhall.worker.host_cache import Evaluation, HostCache
 PROBE_FILE_COUNT = 64
 # A file is overwritten after this many steps, which covers every traversal that can be in progress.
 STEP_FILE_COUNT = 3
-# Compiled gradients hold neither the GIL nor the model's lock, so visits and relaying continue beside them.
-GRADIENT_THREAD_COUNT = 2
 
 logger = logging.getLogger(__name__)
 _Tasks = dict[str, asyncio.Task[SkillBaseline | None]]
@@ -38,10 +33,7 @@ class SkillBaselines:
         self._cache = cache
         self._get_evaluator = functools.lru_cache(MAX_CACHED_ASSETS)(functools.partial(LossEvaluator, model))
         self._tasks: WeakKeyDictionary[StepContext, _Tasks] = WeakKeyDictionary()
-        self._is_compiled = get_gradient_program(model) is not None
-        self._executor = ThreadPoolExecutor(GRADIENT_THREAD_COUNT, "probe")
-        lock_count = GRADIENT_THREAD_COUNT if self._is_compiled else 1
-        self._claim_locks = itertools.cycle([asyncio.Lock() for _ in range(lock_count)])
+        self._claim_lock = asyncio.Lock()
 
     def prepare_baselines(self, step: StepContext, skills: Iterable[str]) -> None:
         self._tasks[step] = {skill: asyncio.create_task(self._load_baseline(step, skill)) for skill in skills}
@@ -56,10 +48,8 @@ class SkillBaselines:
         file_index = list(step.control.skills).index(skill) % PROBE_FILE_COUNT
 
         async def compute_gradient() -> Evaluation:
-            compute = functools.partial(evaluator.compute_gradient, step.weights)
-            if self._is_compiled:
-                return await asyncio.wrap_future(self._executor.submit(compute))
-            return await self._runner.run_computation(("probe gradient", len(probe)), compute)
+            kind = "probe gradient", len(probe)
+            return await self._runner.run_computation(kind, lambda: evaluator.compute_gradient(step.weights))
 
         try:
             probe = await self._load_asset(probe_sha256)
@@ -68,7 +58,7 @@ class SkillBaselines:
                 f"probe-{file_index}-{step.key.step % STEP_FILE_COUNT}",
                 f"{step.weights_sha256}:{probe_sha256}",
                 compute_gradient,
-                next(self._claim_locks),
+                self._claim_lock,
             )
         except Exception as error:
             # The model is user code that may raise anything. Only members that name the skill are skipped.

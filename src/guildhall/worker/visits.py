@@ -68,7 +68,6 @@ class MemberTraversal:
         self._is_session_busy = is_session_busy
         self._is_waiting_for_node = False
         self._parent_step: StepContext | None = None
-        self._waiting_trunk_jobs: list[TrunkJob] = []
         self._waiting_job: FilterJob | None = None
 
     @property
@@ -78,11 +77,10 @@ class MemberTraversal:
     def is_visiting(self, session: AgentSession) -> bool:
         return any(attempt.session is session for attempt in self._attempts.values())
 
-    def set_parent(self, step: StepContext) -> Iterator[Action]:
+    def set_parent(self, step: StepContext) -> Iterator[FilterJob]:
         """step has the model to which the update will be applied."""
         self._parent_step = step
-        yield from self._start_trunk_jobs()
-        yield from self._start_filter_job()
+        return self._start_filter_job()
 
     def start_visit(self, now: float) -> Iterator[Action]:
         rules = self.member.profile.rules
@@ -107,8 +105,7 @@ class MemberTraversal:
         if attempt is None or attempt.session is not session:
             return
         if isinstance(reply, ForwardReply):
-            self._waiting_trunk_jobs.append(TrunkJob(attempt.visit, reply))
-            yield from self._start_trunk_jobs()
+            yield TrunkJob(attempt.visit, reply)
         elif isinstance(reply, BackwardReply) and attempt.trunk_gradient is not None:
             session.consecutive_timeout_count = 0
             self._attempts.clear()
@@ -141,21 +138,13 @@ class MemberTraversal:
             elapsed_seconds = now - session.request_time if session.pending_visit else 0.0
             if session.link not in self._sessions.by_link:
                 yield from self._replace_attempt(attempt, Reason.ABSENT, now)
-            elif elapsed_seconds > latency.get_deadline(member_id) or (
-                session.is_ping_overdue(now) and elapsed_seconds > latency.get_silence_timeout(member_id)
-            ):
+            elif elapsed_seconds > latency.get_deadline(member_id):
                 self._sessions.record_timeout(session, now)
                 yield from self._replace_attempt(attempt, Reason.LATE, now)
             elif not attempt.is_hedged and elapsed_seconds > latency.get_hedge_delay(member_id):
                 attempt.is_hedged = True
                 self._sessions.record_delay(session, elapsed_seconds)
                 yield from self._start_attempt(Reason.LATE, now)
-                yield self._sessions.send_ping(session, now)
-
-    def _start_trunk_jobs(self) -> Iterator[TrunkJob]:
-        """A visit starts with the encoder's weights alone. The trunk's arrive with the parent model."""
-        while self._waiting_trunk_jobs and (self._parent_step or self._step.key.staleness):
-            yield self._waiting_trunk_jobs.pop()
 
     def _start_filter_job(self) -> Iterator[FilterJob]:
         if self._parent_step and (job := self._waiting_job):
@@ -170,7 +159,7 @@ class MemberTraversal:
 
     def _start_attempt(self, skip_reason: Reason, now: float) -> Iterator[Action]:
         """Visit the next node. With no node left and no attempt running, skip the member for skip_reason."""
-        choice = self._choose_node(now)
+        choice = self._choose_node()
         self._is_waiting_for_node = choice is not None and self._is_session_busy(choice[1])
         if self._is_waiting_for_node:
             return
@@ -203,13 +192,14 @@ class MemberTraversal:
         )
         yield _send_request(session, request, ForwardReply, now)
 
-    def _choose_node(self, now: float) -> tuple[Node, AgentSession] | None:
+    def _choose_node(self) -> tuple[Node, AgentSession] | None:
         """Return the first untried node that is fast and idle, or else the fastest within the deadline."""
         latency, member_id = self._sessions.latency, self.member.member_id
         other_choices = []
         for node in self._untried_nodes:
             if session := self._sessions.find_session(member_id, node):
-                if self._sessions.is_responsive(session, now) and not self._is_session_busy(session):
+                is_fast = session.delay_seconds < latency.get_hedge_delay(member_id)
+                if is_fast and not self._is_session_busy(session):
                     return node, session
                 if session.delay_seconds <= latency.get_deadline(member_id):
                     other_choices.append((node, session))
