@@ -29,3 +29,11 @@ def test_agents_of_a_member_share_a_region():
     assert [worker.region for worker in placement.topology.workers] == ["east", "north", "west"]
     assert len({(agent.member_id, agent.host.region) for agent in placement.agents}) == 3
     assert {agent.host.region for agent in placement.agents} == {"east", "north", "west"}
+
+
+def test_inventory_sets_the_relay_fan_out():
+    host = HostSpec(name="a", address="a", roles=(*["ledger"] * 3, "orchestrator", "api", "worker", "agent"))
+
+    placement = place_processes(create_synthetic_spec(1, 1), Inventory(hosts=(host,), relay_fan_out=6))
+
+    assert placement.topology.relay_fan_out == 6
