@@ -73,3 +73,13 @@ def test_reconnected_worker_warms_up_until_its_agents_have_connected(growth_seco
     for now in range(100):
         pool.record_status("second", WorkerStatus(1, min(now, growth_seconds), frozenset(), ()), now)
         assert pool.list_warming_workers(now) == ({"second"} if now < expected_end else set())
+
+
+def test_member_is_served_in_its_region_while_it_is_ready_there():
+    routes = dict.fromkeys(["local", "unready", "unlabelled"], NAMES)
+    readiness = {"first": set(routes), "second": {"local", "unlabelled"}}
+    member_regions, worker_regions = {"local": "west", "unready": "west"}, {"first": "east", "second": "west"}
+
+    candidates = list_candidates(routes, readiness, set(), member_regions, worker_regions)
+
+    assert candidates == {"local": ["second"], "unready": ["first"], "unlabelled": list(NAMES)}

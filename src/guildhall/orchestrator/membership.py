@@ -106,7 +106,13 @@ class Membership:
 
     def _assign_shards(self, now: float) -> None:
         costs = self.pool.load_model.estimate_costs(self.control)
-        candidates = list_candidates(self._routes, self._readiness, self.pool.list_warming_workers(now))
+        candidates = list_candidates(
+            self._routes,
+            self._readiness,
+            self.pool.list_warming_workers(now),
+            self.pool.member_regions,
+            self._router.worker_regions,
+        )
         self.shards = assign_members(
             candidates, costs, self.pool.load_model.estimate_slowdowns(), self.shards
         )

@@ -15,6 +15,7 @@ class Router:
 
     def __init__(self, workers: Iterable[Endpoint]) -> None:
         self._workers = {worker.name: worker for worker in workers}
+        self.worker_regions = {name: worker.region for name, worker in self._workers.items()}
         self._rankings: dict[str, list[str]] = {}
 
     def compute_routes(
@@ -29,7 +30,7 @@ class Router:
     def _compute_route(self, member_id: str, region: str | None, readiness: Readiness) -> Route:
         ranking = self._rank_workers(member_id)
         if region:
-            ranking = sorted(ranking, key=lambda name: self._workers[name].region != region)
+            ranking = sorted(ranking, key=lambda name: self.worker_regions[name] != region)
         first = next(name for name in ranking if name in readiness)
         if len(readiness) == 1:
             return (first,)
