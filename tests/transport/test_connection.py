@@ -110,7 +110,10 @@ def test_heartbeats_keep_an_idle_connection_open(link):
             )
             server = await connections.get()
             await asyncio.sleep(4 * channel.idle_timeout_seconds)
-            assert (client.is_closed, server.is_closed, server.peer.name) == (False, False, "client")
+            assert server.peer.name == "client"
+            for sender, receiver in (client, server), (server, client):
+                sender.send_message(message := Message(memoryview(b"data")))
+                assert await receiver.receive_message() == message
 
     uvloop.run(run_scenario())
 
@@ -121,7 +124,6 @@ def test_unsent_output_is_bounded(link):
             for _ in range(64):
                 connection.send_message(Message(memoryview(bytes(1 << 20))))
                 await asyncio.sleep(0)
-            assert connection.is_closed
             with pytest.raises(ConnectionClosedError, match="exceeds max_buffered_bytes"):
                 await connection.receive_message()
 

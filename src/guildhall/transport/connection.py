@@ -75,10 +75,6 @@ class Connection(asyncio.Protocol):
         self._idle_tick_count = 0
         self._timer: asyncio.TimerHandle | None = None
 
-    @property
-    def is_closed(self) -> bool:
-        return self._error is not None
-
     def send_message(self, message: msgspec.Struct) -> None:
         """Queue message without blocking. On a closed connection the message is dropped."""
         self.send_frame(encode_frame(message))
