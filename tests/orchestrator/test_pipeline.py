@@ -36,7 +36,7 @@ class Driver:
         snapshot = Snapshot(Head(0, compute_sha256(genesis.record), control.sequence), state)
         pool, router = WorkerPool(1), Router(Endpoint(name=name, host=name, port=1) for name in WORKER_NAMES)
         topology = Topology(replicas=(), workers=(), round_trip_seconds=round_trip_seconds)
-        pacer = Pacer(OrchestratorConfig(name="leader", tls=None, topology=topology, **settings))
+        self.pacer = pacer = Pacer(OrchestratorConfig(name="leader", tls=None, topology=topology, **settings))
         self.pipeline = Pipeline(
             snapshot, Membership(EPOCH, control, pool, router, {}), pacer, lambda *_: None
         )
@@ -165,6 +165,15 @@ def test_only_short_steps_begin_during_the_traversal_of_their_parent(step_second
     driver.start_step()
 
     assert driver.pipeline.can_begin_step(driver.now) == is_expected
+
+
+def test_depth_returns_to_its_minimum_after_an_abort():
+    driver = Driver()
+    driver.commit_steps(0.1)
+
+    driver.send_message("worker-0", messages.ShardFailed(driver.start_step(), "scorer failure"))
+
+    assert driver.pacer.get_depth_limit(scored_count=0, max_staleness=0) == 2
 
 
 def test_step_that_began_early_starts_with_its_own_pin_when_its_parent_is_reduced():

@@ -32,8 +32,13 @@ class Pacer:
         self._begin_time = now
 
     def record_outcome(self, *, is_productive: bool) -> None:
-        """Note that a step applied an update, or else that it applied none or was aborted."""
+        """Note whether a step applied an update."""
         self._is_productive = is_productive
+
+    def record_abort(self) -> None:
+        """Return to the minimum depth: later traversals would preempt the scoring of the first new step."""
+        self._is_productive = False
+        self._completion_times.clear()
 
     def record_completion(self, now: float) -> None:
         self._completion_times.append(now)

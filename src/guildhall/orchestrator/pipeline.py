@@ -184,7 +184,7 @@ class Pipeline:
             "epoch=%d aborts the steps from step=%d: %s", self.membership.epoch, first_step, reason
         )
         self.abort_reason = self.abort_reason or reason
-        self._pacer.record_outcome(is_productive=False)
+        self._pacer.record_abort()
         while self.next_step > first_step:
             (self._pending or self._scored).pop()
 
