@@ -255,6 +255,20 @@ def test_revocation_rejects_a_connected_agent(worker):
     assert [rejection.link for rejection in worker.list_actions(Reject)] == [("archive", "first")]
 
 
+def test_removed_member_completes_the_step_that_began_before_its_removal(worker):
+    worker.silent_links = links = {("archive", "first"), ("archive", "second")}
+    worker.start_step(1)
+    worker.append_change(events.MemberRemoved("archive"))
+    assert not worker.list_actions(Reject)
+
+    worker.silent_links = set()
+    worker.answer_request(worker.list_actions(ForwardRequest)[0])
+    worker.advance_time(0.05)
+
+    assert worker.get_entries()["status"].tolist() == [Status.APPLIED] * 2
+    assert {rejection.link for rejection in worker.list_actions(Reject)} == links
+
+
 def test_node_with_changed_data_is_reported_and_not_visited(worker):
     worker.connect_agent("new", "archive", "first", "archive-first", Hello("model", 10**9, "changed"))
     worker.start_step(1)

@@ -1,6 +1,6 @@
 """Which agents may keep a session on a worker, and the routes that they are sent. No I/O."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.manifest import Manifest, ReferenceOutput, is_same_output
@@ -46,10 +46,13 @@ class AgentAdmission:
         rejections = () if session.hello.is_preflight else self._sessions.add_session(session)
         return [*rejections, self._send_route(session)]
 
-    def reject_unauthorized_agents(self, control: ControlState) -> Iterator[Reject]:
+    def reject_unauthorized_agents(
+        self, control: ControlState, exempt_member_ids: Container[str] = ()
+    ) -> Iterator[Reject]:
         self._sessions.is_status_stale = True
         for session in list(self._sessions.by_link.values()):
-            if reason := self._find_rejection_reason(session, control):
+            reason = self._find_rejection_reason(session, control)
+            if reason and session.peer.member_id not in exempt_member_ids:
                 self._sessions.remove_session(session.link)
                 yield Reject(session.link, reason)
 

@@ -61,6 +61,7 @@ class WorkerCore:
         self._control: ControlState | None = None
         self._sent_status: step_messages.WorkerStatus | None = None
         self._model_jobs: set[LossJob] = set()
+        self._leaving_member_ids: set[str] = set()
 
     def handle_orchestrator_message(
         self, link: Link, message: step_messages.OrchestratorMessage, now: float
@@ -74,7 +75,7 @@ class WorkerCore:
                 self._control = apply_events(self._control, events)
                 if all(isinstance(event.change, ProfileEdited) for event in events):
                     return []
-                return list(self._admission.reject_unauthorized_agents(self._control))
+                return self._reject_unauthorized_agents(self._control)
             case step_messages.UpdateRoutes(routes):
                 return self._admission.update_routes(routes)
             case step_messages.StartBroadcast() | step_messages.ModelChunk():
@@ -129,7 +130,7 @@ class WorkerCore:
         if session is None or isinstance(message, agent_messages.Hello):
             return []
         if isinstance(message, agent_messages.Pong):
-            self.sessions.record_delay(session, max(0.0, now - message.send_time))
+            self.sessions.record_pong(session, max(0.0, now - message.send_time))
             return []
         if not self.sessions.accept_reply(session, message, now):
             return []
@@ -191,6 +192,8 @@ class WorkerCore:
             if visiting := [traversal for traversal in step.traversals.values() if traversal.needs_visit]:
                 checks = (action for traversal in visiting for action in traversal.check_attempts(now))
                 actions += self._advance_step(key, checks)
+        if self._control and self._leaving_member_ids:
+            actions += self._reject_unauthorized_agents(self._control)
         return [*actions, *self.sessions.ping_slow_nodes(now), *self._send_status()]
 
     def _start_epoch(self, link: Link, message: step_messages.StartEpoch) -> list[Action]:
@@ -204,6 +207,13 @@ class WorkerCore:
         self._relay.parameter_count = sum(map(math.prod, message.control.manifest.parameter_shapes.values()))
         rejections = self._admission.reject_unauthorized_agents(message.control)
         return [*closures, *self._discard_steps(), *rejections, *self._send_status()]
+
+    def _reject_unauthorized_agents(self, control: ControlState) -> list[Action]:
+        """A removed member keeps its agents until the steps that began before the removal have visited it."""
+        member_ids = {plan.member_id for request in self._requests.values() for plan in request.message.plans}
+        member_ids.update(member_id for step in self.steps.values() for member_id in step.traversals)
+        self._leaving_member_ids = {each for each in member_ids if not control.members[each].is_enrolled}
+        return list(self._admission.reject_unauthorized_agents(control, self._leaving_member_ids))
 
     def _discard_steps(self) -> list[Action]:
         self.steps.clear()

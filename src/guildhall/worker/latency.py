@@ -11,17 +11,22 @@ HEDGE_QUANTILE = 0.95
 HEDGE_FACTOR = 1.25
 HEDGE_MARGIN_SECONDS = 0.005
 INITIAL_HEDGE_QUANTILE_SECONDS = 0.1
+# Bounds the quantile relative to the typical latency. A start-up, pause or partition makes many replies late
+# at once, which would otherwise disable hedging until they leave the history.
+MAX_QUANTILE_RATIO = 6.0
 DEADLINE_FACTOR = 4.0
 # A member's history counts up to this much above the typical member's, which bounds how far one member can
 # delay the others.
 MAX_EXCESS_LATENCY_SECONDS = 0.5
+# A node that is merely computing answers a ping within this time.
+PING_TIMEOUT_SECONDS = 0.4
 
 
 class LatencyTracker:
     """All durations cover one request and its reply; a visit consists of two such exchanges."""
 
     def __init__(self, min_deadline_seconds: float, max_deadline_seconds: float) -> None:
-        self._min_deadline_seconds = min_deadline_seconds
+        self.min_deadline_seconds = min_deadline_seconds
         self._max_deadline_seconds = max_deadline_seconds
         self._histories: defaultdict[str, deque[float]] = defaultdict(lambda: deque(maxlen=HISTORY_LENGTH))
         self._medians: dict[str, float] = {}
@@ -39,7 +44,8 @@ class LatencyTracker:
         if self._medians:
             self._typical_seconds = median_low(self._medians.values())
             latencies = sorted(self._recent_latencies)
-            self._quantile_seconds = latencies[int(HEDGE_QUANTILE * (len(latencies) - 1))]
+            limit_seconds = max(MAX_QUANTILE_RATIO * self._typical_seconds, INITIAL_HEDGE_QUANTILE_SECONDS)
+            self._quantile_seconds = min(latencies[int(HEDGE_QUANTILE * (len(latencies) - 1))], limit_seconds)
 
     def get_hedge_delay(self, member_id: str) -> float:
         """Return the seconds after which an unanswered request is repeated on a sibling node."""
@@ -52,4 +58,8 @@ class LatencyTracker:
             return self._max_deadline_seconds
         excess_seconds = max(0.0, self._medians.get(member_id, float("inf")) - self._typical_seconds)
         deadline = DEADLINE_FACTOR * (self._typical_seconds + min(excess_seconds, MAX_EXCESS_LATENCY_SECONDS))
-        return min(max(deadline, self._min_deadline_seconds), self._max_deadline_seconds)
+        return min(max(deadline, self.min_deadline_seconds), self._max_deadline_seconds)
+
+    def get_silence_timeout(self) -> float:
+        """Return the seconds after which a request fails if its node does not answer a ping either."""
+        return self._max_deadline_seconds if self._typical_seconds is None else self.min_deadline_seconds

@@ -10,7 +10,7 @@ from guildhall.transport.agent_messages import Hello, Ping, VisitFailed, VisitKe
 from guildhall.transport.step_messages import WorkerStatus
 from guildhall.transport.tls import PeerIdentity
 from guildhall.worker.actions import Link, Reject, Send
-from guildhall.worker.latency import LatencyTracker
+from guildhall.worker.latency import PING_TIMEOUT_SECONDS, LatencyTracker
 
 PING_INTERVAL_SECONDS = 1.0
 MAX_BACKOFF_EXPONENT = 6
@@ -21,7 +21,7 @@ class AgentSession:
     link: Link
     peer: PeerIdentity
     hello: Hello
-    # A lower bound on the node's current latency; infinite from a missed deadline until its next answer.
+    # A lower bound on the node's current latency; infinite while the node is excluded from visits.
     delay_seconds: float = 0.0
     consecutive_timeout_count: int = 0
     next_ping_time: float = 0.0
@@ -29,6 +29,12 @@ class AgentSession:
     pending_visit: VisitKey | None = None
     expected_reply_type: type | None = None
     request_time: float = 0.0
+    # When the oldest ping was sent that no answer has followed; infinite if there is none.
+    ping_time: float = math.inf
+
+    def send_ping(self, now: float) -> Send:
+        self.ping_time, self.next_ping_time = min(self.ping_time, now), now + PING_INTERVAL_SECONDS
+        return Send(self.link, Ping(now))
 
     def find_node(self, control: ControlState) -> Node | None:
         """Return the node that control enrolls under this session's certificate."""
@@ -84,10 +90,25 @@ class SessionRegistry:
             VisitFailed,
         ):
             return False
-        session.pending_visit = None
+        session.pending_visit, session.ping_time = None, math.inf
         self.latency.record_latency(session.peer.member_id, now - session.request_time)
-        self.record_delay(session, now - session.request_time)
+        if math.isfinite(session.delay_seconds):
+            self.record_delay(session, now - session.request_time)
         return True
+
+    def is_timed_out(self, session: AgentSession, now: float) -> bool:
+        """Return whether the pending request has failed. An unanswered ping shortens the deadline."""
+        member_id = session.peer.member_id
+        timeout_seconds = self.latency.get_deadline(member_id)
+        if now - session.ping_time > PING_TIMEOUT_SECONDS:
+            timeout_seconds = min(timeout_seconds, self.latency.get_silence_timeout())
+        return session.pending_visit is not None and now - session.request_time > timeout_seconds
+
+    def record_pong(self, session: AgentSession, round_trip_seconds: float) -> None:
+        """Exclude the node while consecutive answers take longer than min_deadline_seconds."""
+        session.ping_time = math.inf
+        is_excluded = min(round_trip_seconds, session.delay_seconds) > self.latency.min_deadline_seconds
+        self.record_delay(session, math.inf if is_excluded else round_trip_seconds)
 
     def record_delay(self, session: AgentSession, delay_seconds: float) -> None:
         self.is_status_stale |= math.isinf(delay_seconds) != math.isinf(session.delay_seconds)
@@ -108,8 +129,7 @@ class SessionRegistry:
                 session.delay_seconds = 0.0
                 del self._slow_sessions[link]
             elif now >= session.next_ping_time:
-                session.next_ping_time = now + PING_INTERVAL_SECONDS
-                yield Send(link, Ping(now))
+                yield session.send_ping(now)
 
     def build_status(self, epoch: int, control: ControlState) -> WorkerStatus:
         self.is_status_stale = False

@@ -138,13 +138,14 @@ class MemberTraversal:
             elapsed_seconds = now - session.request_time if session.pending_visit else 0.0
             if session.link not in self._sessions.by_link:
                 yield from self._replace_attempt(attempt, Reason.ABSENT, now)
-            elif elapsed_seconds > latency.get_deadline(member_id):
+            elif self._sessions.is_timed_out(session, now):
                 self._sessions.record_timeout(session, now)
                 yield from self._replace_attempt(attempt, Reason.LATE, now)
             elif not attempt.is_hedged and elapsed_seconds > latency.get_hedge_delay(member_id):
                 attempt.is_hedged = True
                 self._sessions.record_delay(session, elapsed_seconds)
                 yield from self._start_attempt(Reason.LATE, now)
+                yield session.send_ping(now)
 
     def _start_filter_job(self) -> Iterator[FilterJob]:
         if self._parent_step and (job := self._waiting_job):
