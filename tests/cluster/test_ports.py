@@ -20,3 +20,10 @@ def test_block_stays_reserved_after_the_allocating_process_exits():
     first_port = int(subprocess.check_output([sys.executable, "-c", script]))
     with socket.socket() as reservation, pytest.raises(OSError, match="already in use"):
         reservation.bind(("127.0.0.1", first_port - 1))
+
+
+def test_ports_are_outside_the_configured_ephemeral_range(tmp_path, monkeypatch):
+    (range_file := tmp_path / "ip_local_port_range").write_text("16000\t65535\n")
+    monkeypatch.setattr("guildhall.cluster.ports.EPHEMERAL_RANGE_FILE", range_file)
+
+    assert max(allocate_ports(100)) < 16000

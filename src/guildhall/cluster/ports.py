@@ -2,11 +2,13 @@
 
 import random
 import socket
+from pathlib import Path
 
 from guildhall.errors import UnavailableError
 
-# The range ends below Linux's ephemeral ports, so an outgoing connection never takes a stopped server's port.
-PORT_RANGE = range(16384, 32768)
+PORT_RANGE = range(10240, 64000)
+EPHEMERAL_RANGE_FILE = Path("/proc/sys/net/ipv4/ip_local_port_range")
+DEFAULT_EPHEMERAL_RANGE = "32768 60999"
 BLOCK_SIZE = 32
 
 # The first port of each reserved block stays bound until this process exits, which makes other allocators
@@ -19,10 +21,8 @@ def allocate_ports(port_count: int) -> list[int]:
 
     The first port begins a range of BLOCK_SIZE - 1 consecutive reserved ports.
     """
-    block_starts = list(PORT_RANGE[::BLOCK_SIZE])
-    random.SystemRandom().shuffle(block_starts)
     ports: list[int] = []
-    for block_start in block_starts:
+    for block_start in _list_block_starts():
         if len(ports) >= port_count:
             return ports[:port_count]
         if reservation := _bind_port(block_start):
@@ -31,6 +31,15 @@ def allocate_ports(port_count: int) -> list[int]:
             if all(map(_is_port_free, block)):
                 ports += block
     raise UnavailableError(f"fewer than port_count={port_count} loopback ports are free in {PORT_RANGE}")
+
+
+def _list_block_starts() -> list[int]:
+    """Blocks with ephemeral ports come last, because an outgoing connection can take a server's port."""
+    text = EPHEMERAL_RANGE_FILE.read_text() if EPHEMERAL_RANGE_FILE.exists() else DEFAULT_EPHEMERAL_RANGE
+    first_port, last_port = map(int, text.split())
+    block_starts = list(PORT_RANGE[::BLOCK_SIZE])
+    random.SystemRandom().shuffle(block_starts)
+    return sorted(block_starts, key=lambda start: first_port - BLOCK_SIZE < start <= last_port)
 
 
 def _hold_port(reservation: socket.socket) -> None:
