@@ -41,6 +41,12 @@ def mutate_views(w, x):
     return original + states + view.sum(1, keepdim=True)
 
 
+def add_to_row(w, x):
+    states = x * w[0, 0]
+    states[:, 1] += w.flatten()[1:11]
+    return states
+
+
 def mutate_constant(w, x):
     offset = torch.ones(10)
     states = x + offset
@@ -91,6 +97,7 @@ FUNCTIONS = {
     "fully_masked_attention": lambda w, x: compute_attention(w, x, attn_mask=x[:, None, :, :6] > 1),
     "single_head_attention": lambda w, x: functional.scaled_dot_product_attention(x @ w, x, x),
     "mutated_views": mutate_views,
+    "mutated_row": add_to_row,
     "mutated_constant": mutate_constant,
     "convolution": apply_layer(lambda: nn.Conv1d(6, 4, 3, stride=2, padding=2, dilation=2, groups=2)),
     "dilated_convolution": lambda w, x: functional.conv1d(

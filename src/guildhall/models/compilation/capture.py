@@ -149,7 +149,8 @@ class _RecordingMode(TorchDispatchMode):  # type: ignore[no-untyped-call]
         if func._schema.is_mutable:
             return self._record_mutation(name, args, kwargs)
         if name in ELEMENTWISE_OPERATORS or name in LOWERINGS:
-            return self._record_primitive(name, func(*args, **kwargs), args, kwargs)
+            # Rewrites require a result that fills its storage, and that of copy has the layout of a view.
+            return self._record_primitive(name, func(*args, **kwargs).clone(), args, kwargs)
         decomposition = _DECOMPOSITIONS.get(name) or decomposition_table.get(func)
         if decomposition is None:
             raise UnsupportedModelError(f"operator={func} is not supported")
