@@ -31,6 +31,8 @@ Variants ran in random order in 32 processes. The gain is relative to the origin
 
 The new GELU increases rounding errors. When the trunk used it too, the root mean square error of a score on 64 samples rose
 from 2.2e-8 to 2.8e-8, and the maximum to 1.0e-7. The trunk therefore keeps the rational function.
+Whether that helps is unproven: on the weights of another training run, the final AVX2 code gave up to 2.9e-8, and a maximum of
+1.1e-7 among 576 scores on 48 or 64 samples.
 
 A padded convolution is now split into its interior and its edges, so that the interior can use token tables. A lookup is
 no longer fused into pooling, which gained 17 to 22% for a one-layer encoder.
