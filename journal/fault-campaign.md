@@ -118,8 +118,8 @@ simulator seeds, from 7,300,000 on, had no violation in 217,071 steps and 105,31
 
 - **The 3 s target was still missed twice**, by 0.37 and 0.07 s. The standby led 1.6 and 1.2 s after these faults,
   and its first commit took about 1.5 and 1.3 s more, against a median gap of 0.24 s. The guess that this part would
-  shrink with the step time was only half right: steps became eight times faster, and the first step twice. We did not
-  find out why.
+  shrink with the step time was only half right: steps became eight times faster, and the first step twice. The cause was
+  [a hedging delay that earlier faults had raised](orchestrator-failover.md#the-slow-first-step).
 - No fault of a host without the leader caused a takeover. The standby did take over once during start-up, before the
   first step.
 - The largest gap while a compute host returned fell from 8.3 to 2.6 s.

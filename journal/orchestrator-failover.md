@@ -61,3 +61,26 @@ times shorter since the campaign, and we did not measure these two changes by th
 | Its restart, with about 63, 247 and 507 agents | 32, 8, 4 | up to 8.3 | below 0.9, 1.0, 1.0 |
 
 We did not record which host led etcd.
+
+## The slow first step
+
+In the second campaign, a new leader's first commit twice took 1.3 to 1.5 s. Isolated takeovers did not reproduce that:
+they took 0.5 to 0.7 s. Our guesses were a lagging replica and the etcd client's hedging, but no trace showed either.
+
+The logs showed that each slow takeover came 13 s after a fault of a compute host. When such a host returns, all of its
+outstanding replies arrive seconds late. They became the 95th percentile of the workers' latency history, so the hedging
+delay rose to the deadline. A new leader assigns members afresh, the workers meet stragglers that they do not know, and each
+then cost 1 s. Replaying that sequence gave a first commit after 1.3 s, and five more steps of 1.05 s.
+
+The percentile is now limited to 6 times the typical latency. An abort also resets the pipeline depth, because a first
+step's scores took 0.39 s behind later traversals, against 0.2 s on a new leader.
+
+Commit gaps with both changes, on 6 compute hosts with the reference workload and without client traffic. Each fault of
+the leader's host followed one of a compute host by 12 s.
+
+| Host | Fault | Gap, s |
+| --- | --- | --- |
+| Leader's | partition, pause, partition, kill | 2.2, 1.8, 2.1, 2.0 |
+| Compute | pause, one-way partition, partition, pause | 2.3, 1.6, 2.4, 2.5 |
+
+While a compute host is unreachable, single steps still take 1.1 to 1.2 s, presumably for members with no responsive node left.

@@ -71,8 +71,8 @@ changing during runs.
 
 - **A single-process trial was too optimistic.** With 50 updates of 40 samples per step and no rules, the loss at step
   140 was 0.178, 0.179 and 0.230 for staleness 0, 1 and 2, and lower rates only learned more slowly. On the cluster,
-  staleness 2 stayed near the initial loss for 200 steps in two of five runs at the default rate. The cause was not
-  isolated; turning it on only after the first steps is untested.
+  staleness 2 stayed near the initial loss for 200 steps in two of five runs at the default rate. The cause is
+  [the optimizer](#staleness-2-diverges-at-the-default-learning-rate).
 - **The depth limit prevented the overlap.** It allowed 1.5 s of work, of which begin, store and commit took 0.46 s. In
   round 1, a quarter of the steps at staleness 1 did not overlap, and the 0.17 s begin transaction was often on the
   critical path (step 0.50 s, traversal 0.41 s). The minimum depth now includes the staleness and one early begin. Step
@@ -84,6 +84,25 @@ changing during runs.
 - **TCP was not the main cost.** BBR paced some connections at 40 Mbit/s, but CUBIC without slow start after idle changed
   a lossless step only from 0.64 to 0.50 s with regional routes, and from 1.00 to 1.14 s without (samples of 8 s). All
   tabulated runs used CUBIC.
+
+## Staleness 2 diverges at the default learning rate
+
+We suspected a defect in the overlap of steps. A loop in one process reproduces the failure without any worker or
+orchestrator: the reference workload's 400 members and quotas, the product's update rule, directional vetoes, and
+gradients taken from an older entry of a list of models. Three seeds:
+
+| Variant | Loss at step 120 | Cosine of consecutive steps' updates |
+| --- | --- | --- |
+| Staleness 0 | 0.13, 0.16, 0.16 | -0.2 to -0.3 |
+| Staleness 1 | 0.17, 0.19, 0.24 | 0.3 |
+| Staleness 2 | 1.20, 1.40, 1.40 | 0.6 |
+| Staleness 2 without rules | 1.39, 1.39, 1.41 | 0.4 to 0.5 |
+| Staleness 2 from step 60 | 0.25, 0.30, 0.31 | |
+
+With staleness 2 the loss at step 20 was 1.4 to 6.5, above its initial 1.39. Switching at step 60 also raised it, from about
+0.3 to between 0.7 and 1.0, so a lossless warm-up is no remedy. The negative cosine shows that lossless steps already
+overshoot, and a delay lowers the largest stable rate: on a quadratic loss, to 50% for one step and 31% for two. The
+remedy is a lower learning rate.
 
 ## Loss of a region
 

@@ -68,6 +68,4 @@ across regions costs at least one round trip.
 
 ## What remains
 
-[The result](../docs/scaling.md) is 7.2 steps/s on 256 cores, with hosts more than half idle. Not tried: starting visits
-when the encoder's chunks have arrived, keeping slow machines out of the inner nodes, and pinging each member's next
-node one step ahead, so that a new straggler costs no hedge.
+The result was 7.2 steps/s on 256 cores, with hosts more than half idle. [Step barrier](step-barrier.md) continues from there.

@@ -32,4 +32,3 @@ It was reverted. Both variants had at most three steps in flight, so the extra d
 
 - A worker has two scorers, and an idle scorer cannot take another worker's updates. More scorers per worker, or one
   queue per host, would show whether uneven shards cause the idle time.
-- Shorter deadlines for members without a sibling node. With 2,000 such members, a step takes 3.7 s for 1.5 s of work.

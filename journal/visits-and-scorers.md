@@ -16,6 +16,30 @@ Deadlines use the median of a member's last nine exchanges. A mean would let one
 member's hedging delay for many steps. The member's own history counts only up to 0.5 s above the typical
 member's, and the typical latency is included so that an overloaded machine does not make everyone late.
 
+## Members with one node
+
+With 2,000 such members, a step took 3.7 s for 1.5 s of work. We blamed the first deadline of each new straggler, but the
+code had two larger costs. A worker without a history of a member gave it a deadline of over 2 s, and a member moves to such a
+worker exactly when it has timed out on the other. A delayed node also returned as soon as a ping beat that deadline, and then
+held every step for two delays.
+
+Now the hedging delay also triggers a ping, which separates a silent node from one that is computing. A silent node
+fails at `min_deadline_seconds`, and an excluded one returns only when it answers a ping within that time. The price is that
+a node whose round trip exceeds 1 s needs a higher `min_deadline_seconds`.
+
+Steps/s on 8-core virtual machines with client traffic, each pair on one machine with one seed. The changes, including the
+[limit on the hedging delay](orchestrator-failover.md#the-slow-first-step), were measured only together.
+
+| Workload | Before | After |
+| --- | --- | --- |
+| 500 members with one node, straggler episodes of 10 s, direct | 0.38, 0.36, 0.38 | 0.78, 0.47, 0.58 |
+| 100 members, of which 10 answer 200 ms late and 10 with one node 600 ms late, direct | 0.72 | 0.77 |
+| 100 members with five nodes, sampled | 4.4, 4.8, 5.5, 4.8 | 5.7, 4.5, 5.4, 5.7 |
+
+Every run met the participation limits for healthy members, the distant ones included. The first sampled run after the
+change was invalid for its loss, 0.32 at step 120, with a quarter of the reference batch size. A step that meets a new
+straggler without a sibling still takes at least 1 s.
+
 ## Scorer memory
 
 One option is a ring of shared slots for all scorers, with a checksum of the copied tensor in each reply. The
