@@ -20,12 +20,13 @@ class SampleReader:
     def read_samples(self, seed: int, node_index: int, start: int, count: int) -> Batch:
         """Return the samples that get_sample_indexes selects. Raises DatasetChangedError."""
         is_buffered = start in self._positions and start + count - 1 in self._positions
-        if is_buffered and self._sequence == (seed, node_index):
-            self._dataset.check_unchanged()
-        else:
+        if not is_buffered or self._sequence != (seed, node_index):
             read_count = max(count, READ_AHEAD_SAMPLE_COUNT // count * count)
-            indexes = get_sample_indexes(seed, node_index, self._dataset.sample_count, start, read_count)
-            self._samples = self._dataset.read_batch(indexes)
+            self._indexes = get_sample_indexes(
+                seed, node_index, self._dataset.sample_count, start, read_count
+            )
+            self._samples = self._dataset.read_batch(self._indexes)
             self._sequence, self._positions = (seed, node_index), range(start, start + read_count)
         offset = start - self._positions.start
+        self._dataset.check_unchanged(self._indexes[offset : offset + count])
         return self._samples[offset : offset + count]

@@ -62,9 +62,9 @@ class FileDataset:
         records = np.frombuffer(data, self._record_dtype)
         return Batch(**{name: records[name].astype(np.int32) for name in _BATCH_COLUMNS})
 
-    def check_unchanged(self) -> None:
-        for file in self._files:
-            file.read_record(0)
+    def check_unchanged(self, indexes: Indexes) -> None:
+        for file_index in set(np.searchsorted(self._starts, indexes, side="right") - 1):
+            self._files[file_index].read_record(0)
 
     def _read_record(self, index: int) -> bytes:
         if not 0 <= index < self.sample_count:

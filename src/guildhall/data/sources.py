@@ -20,8 +20,8 @@ class Dataset(Protocol):
     def read_batch(self, indexes: Indexes) -> Batch:
         """Return the samples at indexes, in that order. Raises DatasetChangedError."""
 
-    def check_unchanged(self) -> None:
-        """Raise DatasetChangedError unless the samples that were read earlier are still current."""
+    def check_unchanged(self, indexes: Indexes) -> None:
+        """Raise DatasetChangedError unless the samples that were read at indexes are still current."""
 
 
 def open_dataset(source: SyntheticSource | FileSource, spec: ModelSpec, cache_directory: Path) -> Dataset:

@@ -72,7 +72,7 @@ class SyntheticDataset:
             labels=np.where(is_noisy, noisy_label_draw * label_counts, labels).astype(np.int32),
         )
 
-    def check_unchanged(self) -> None:
+    def check_unchanged(self, indexes: Indexes) -> None:
         """Synthetic samples never change."""
 
     def _draw_uniform(self, indexes: Indexes, draw_count: int) -> NDArray[np.float64]:
