@@ -32,7 +32,7 @@ def advance_second_moment(next_weights, statuses):
 
 
 @pytest.mark.parametrize(
-    ("step", "expected"), [(0, 0.003), (120, 0.003), (180, 0.002), (300, 0.0012), (10**6, 0.0012)]
+    ("step", "expected"), [(0, 0.003), (120, 0.003), (180, 0.002), (1200, 0.0003), (10**6, 0.0003)]
 )
 def test_learning_rate_decays_to_its_final_value(step, expected):
     assert get_learning_rate(POLICY, step) == pytest.approx(expected)

@@ -73,7 +73,7 @@ class TrainingPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     # From this step on, the learning rate falls as 1 / step until it is final_learning_rate_ratio times
     # learning_rate. A ratio of 1 keeps it constant. See journal/incentives.md.
     decay_start_step: Annotated[int, Meta(ge=1, le=1 << 48)] = 120
-    final_learning_rate_ratio: Annotated[float, Meta(ge=0.001, le=1)] = 0.4
+    final_learning_rate_ratio: Annotated[float, Meta(ge=0.001, le=1)] = 0.1
     # The norm limit is proportional to this and to learning_rate, and does not decay.
     clip_factor: Annotated[float, Meta(gt=0, le=1e12)] = 0.5
     second_moment_rate: Annotated[float, Meta(gt=0, lt=1)] = 0.05
