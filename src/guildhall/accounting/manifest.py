@@ -82,7 +82,7 @@ class TrainingPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     # the step rate. It is off because each score is then an unbiased estimate and not the exact value. Turn
     # it on when scoring limits the rate and the members accept that; see journal/sampled-scoring.md.
     scoring: ScoringMethod = "direct"
-    scoring_subset_size: Annotated[int, Meta(ge=1, le=1024)] = 48
+    scoring_subset_size: Annotated[int, Meta(ge=1, le=1024)] = 32
 
     def __post_init__(self) -> None:
         if self.min_quota > self.max_quota:
