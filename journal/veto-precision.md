@@ -56,5 +56,9 @@ limit with a logit error of 2e-4, 50 times the measured one. Mean CPU time of an
 
 All 3,000 verdicts equaled the float64 ones, with limits from 1e-7 to 1e-11 away from the gain.
 
+A fixed logit error was wrong for a diverged model, whose errors grow with its logits: at a probe loss of 544, 14 of 24
+limits inside the float32 error got the wrong verdict. A sample's margin is now 2e-4 times its loss, which is never
+below the probability of its wrong labels. The table above predates this change.
+
 The float64 gradient still delays about 5% of steps by 50 to 200 ms, so we considered a smaller directional margin. After
 600 steps on clean data, however, the directional error reached 8e-7 on 12 samples and 2e-7 on 64. The margin stays.

@@ -16,9 +16,9 @@ from tests.support.models import create_small_spec
 
 
 class FilterFixture:
-    def __init__(self, training_step_count=0):
+    def __init__(self, training_step_count=0, weight_factor=1):
         self.model = build_model(create_small_spec())
-        self.weights = self.model.initial_weights
+        self.weights = self.model.initial_weights * weight_factor
         self.probe = create_probe(self.model.spec, 0, 7, 32)
         evaluator = LossEvaluator(self.model, self.probe)
         for _ in range(training_step_count):
@@ -90,6 +90,16 @@ def test_confident_model_repeats_only_some_samples_in_float64(monkeypatch):
         assert verdict == Verdict(
             Status.VETOED, Reason.MAX_SKILL_LOSS, 0, pytest.approx(skill_loss, abs=1e-8)
         )
+
+
+@pytest.mark.parametrize("step_size", [-1e-4, 1e-4])
+def test_limit_within_the_float32_error_of_a_diverged_model_is_decided_correctly(step_size):
+    fixture = FilterFixture(weight_factor=12)
+    update = np.float32(step_size * np.sign(fixture.probe_gradient))
+    gain = max(fixture.compute_gains(update), key=abs)
+    rule_type = MaxSkillGain if gain > 0 else MaxSkillLoss
+    verdicts = [fixture.evaluate_rules(update, [rule_type("skill", abs(gain) + x)]) for x in (1e-6, -1e-6)]
+    assert [verdict == PASSED for verdict in verdicts] == [True, False]
 
 
 def test_directional_gain_vetoes_an_update_whose_measured_gain_is_negative(fixture):

@@ -30,8 +30,8 @@ MIN_MEASURED_GAIN_MARGIN = 1e-6
 DIRECTIONAL_GAIN_MARGIN = 1e-5
 # The measured margin of a one-sample probe. Rounding errors shrink with the square root of the sample count.
 SINGLE_SAMPLE_MARGIN = 1.4e-5
-# The margin of one sample's logits, which selects the samples to evaluate again.
-LOGIT_MARGIN = 2e-4
+# The relative margin of one sample's loss, which selects the samples to evaluate again.
+SAMPLE_LOSS_MARGIN = 2e-4
 
 
 def evaluate_rules(
@@ -103,8 +103,8 @@ class SkillBaseline:
         """Repeat the samples with the largest errors in float64, until the rest cannot cross threshold."""
         sample_count = len(sample_losses)
         gains = (self._sample_losses - sample_losses) / sample_count
-        # An error in the logits changes a sample's loss in proportion to the probability of the wrong labels.
-        margins = -np.expm1(-np.maximum(self._sample_losses, sample_losses)) * LOGIT_MARGIN / sample_count
+        # A small loss bounds its own sensitivity to the logits. A large one grows with them, as errors do.
+        margins = np.maximum(self._sample_losses, sample_losses) * SAMPLE_LOSS_MARGIN / sample_count
         float32_rows = np.argsort(margins)
         # Element k is the combined margin of float32_rows[: k + 1].
         combined_margins = np.sqrt(np.cumsum(np.square(margins[float32_rows])))
