@@ -58,7 +58,8 @@ The cause was a test that runs a model's first visits on four threads, so that a
 `functools.cached_property` holds one lock per property for all instances. Three expression classes define `axes`,
 and each recurses into the others, so two threads could take these locks in opposite orders. The timeout's exception
 then waited forever in `ThreadPoolExecutor.__exit__`. On busy cores, seven loops of that test all deadlocked, after
-113 runs in total. With one lock around `compile_function`, more than 200 runs passed. Workers and agents compile at
+113 runs in total; two loops used a 10 µs thread switch interval. With one lock around `compile_function`, 200 runs
+at that interval passed. Workers and agents compile at
 start-up on one thread, so only a caller that compiles on several threads was affected.
 
 A property without a lock would also have removed the deadlock. We chose the lock because capture saves and restores
