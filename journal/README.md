@@ -35,7 +35,8 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Benchmark harness](benchmark-harness.md) | Load, partitions, power loss and recomputation without root |
 | [Simulator](simulator.md) | Running production coroutines on virtual time |
 | [Fault campaign](fault-campaign.md) | Faults on ten machines: 76 before optimization and 54 after it |
-| [Library assumptions](library-assumptions.md) | Where uvicorn, PyTorch and float32 behaved differently than assumed |
+| [Library assumptions](library-assumptions.md) | Where Python, uvicorn, PyTorch and float32 behaved differently than assumed |
+| [Test suite time](test-suite-time.md) | Where the tests spend CPU time on two cores |
 
 ## Speed and scale
 
