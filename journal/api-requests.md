@@ -22,6 +22,19 @@ give a step number another record.
 
 Reading the body ourselves also puts authentication and the size limit before parsing.
 
+## Requests without a valid token
+
+A limit on all such requests together would let one client exclude health checks and new tokens. A plain limit per address
+would exclude valid clients behind the same proxy. So the limit is per address, and a token in the server's latest view
+bypasses it. A request beyond the limit waits one second, which bounds each connection's rate and lets the background read
+discover a token that another server has just issued.
+
+## The treasurer's export
+
+The treasurer cannot read a profile, but step records embed every edit. Hashing the events separately would keep the chain
+verifiable without them, but rules have so few values that each hash would need a secret salt. The treasurer instead receives
+the entries, which suffice for a settlement, and leaves the chain to the auditor.
+
 ## Wrong guesses
 
 - We expected uvicorn to bound request headers. Its httptools protocol does not, so `api/server.py` does.

@@ -40,13 +40,36 @@ Details that the safety argument needs:
 | --- | --- | --- |
 | A snapshot every 5,000 entries keeps replay cheap. | The soak had recoveries of 31 and 48 s. Entries are cheap, but each replayed membership change is not: over 14 restarts of five replicas, etcd's CPU time per restart grew from 1.6 to 11 s. | A snapshot every 500 entries: a median of 1.6 s, without growth. |
 | Parsing the whole log in Python is fast enough. | 3.5 s for a full 64 MB segment, and the seed parses twice. | Skip records that the second-to-last snapshot covers: 0.49 s. |
-| A checksum in every value detects all database corruption. | Of 300 randomly damaged databases, 120 did not load, 53 failed a checksum, 125 were unaffected and **2 silently lacked keys**. | Among equally long logs, the seed is the one with the largest sum of key revisions. The remaining case is a documented limit. |
-| A rejoined member serves as soon as it has caught up. | Usually after 0.8 s, but at times 6 s later when it receives a snapshot. That equals etcd's timeout for publishing a member's attributes; the cause was not confirmed. | None: commits continue meanwhile. The guard allows a member 10 s. |
+| A checksum in every value detects all database corruption. | Of 300 randomly damaged databases, 120 did not load, 53 failed a checksum, 125 were unaffected and **2 silently lacked keys**. | Among equally long logs, the seed is the one with the largest sum of key revisions. The remaining case is [below](#a-hidden-record-in-the-only-longest-log). |
+| A rejoined member serves as soon as it has caught up. | Usually after 0.8 s, but at times 6 s later when it receives a snapshot. That equals etcd's timeout for publishing a member's attributes. | [Below](#a-publication-that-a-snapshot-skips). |
 | Hedging is cheap. | Found by reading, after stalls on an overloaded machine: each stalled transaction began at the shortest delay and opened about twenty TLS connections. | The delay grows with the whole client's stall. Its own gain was not isolated. |
 | A member that lags can always be replaced. | Found by reading: with one of three replicas down, it may still be the second vote. | It is stopped only while enough replicas for a recovery are reachable. |
 
 The simulation's first liveness failures were errors of its model, which kept dropping most messages after the
 faults had ended.
+
+## A hidden record in the only longest log
+
+A test removes one element from a leaf page of the leader's database, after the leader has appended an entry that no
+follower holds. The key was lost in the next generation. Only the last option was built.
+
+| Option | Assessment |
+| --- | --- |
+| A periodic digest of all keys, written through the log | Leaves the records since the last digest unchecked, and those include the head. |
+| Seeding from a checksummed copy of the database | Has no copy just after a snapshot arrives, and copies corruption of a running member. |
+| **Comparing databases at the end of the shorter log** | A database holds only committed entries, so an intact replica has the hidden record even if its log is shorter. |
+
+Each report has the sum of key revisions at its last 32 revisions, so the round needs no further message. The whole
+inspection took 0.5 s with 40 members.
+
+## A publication that a snapshot skips
+
+etcd opens its client port when it applies the entry that publishes its attributes. If the leader applies that entry
+before it creates the joining member's snapshot, the member never applies it and retries after a timeout. In 12 rejoins,
+exactly the 6 whose snapshot held the attributes took 7.2 to 7.4 s; the others took 1.0 to 1.5 s.
+
+Replacing such a member with another empty one would repeat the race. Its successor therefore starts from the snapshot
+that was just received, and needs only entries. The next 12 rejoins took 0.9 to 1.9 s, three of them with a replacement.
 
 ## Evidence
 

@@ -21,5 +21,5 @@ Versions that only an earlier, stricter policy expired still cost an export one 
   13 s, which is 1% of the copy's duration.
 - An old profile version takes a binary search over 12 snapshots. A separate index would be faster, but it would need its
   own repair.
-- In one of four restarts the etcd member served after 8 s instead of 2, as in [etcd-guard.md](etcd-guard.md). The step store
-  answered after 1.6 s all the same.
+- In one of four restarts the etcd member served after 8 s instead of 2. [etcd-guard.md](etcd-guard.md) has the cause and its
+  later fix.

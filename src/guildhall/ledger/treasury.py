@@ -72,7 +72,7 @@ class Treasury:
         while True:
             await asyncio.sleep(CALENDAR_INTERVAL_SECONDS)
             try:
-                view = await self._metadata.read_view()
+                view = self._metadata.latest_view or await self._metadata.read_view()
                 # Every replica runs this loop, so only those whose own month has ended poll the clocks.
                 if has_calendar_month_ended(
                     view.open_month, view.control.manifest.time_zone, [time.time()], 1

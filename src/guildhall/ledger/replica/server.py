@@ -65,6 +65,7 @@ class ReplicaServer:
         self._sweeper = Sweeper(self._store)
         self._capacity = CapacityMonitor(config.name, config.max_storage_bytes, config.min_free_bytes)
         self._latest_head: Head | None = None
+        self._polled_head: Head | None = None
         self._catch_up_failure: str | None = None
 
     async def run(self, port: int) -> None:
@@ -166,7 +167,10 @@ class ReplicaServer:
                 logger.info("registered incarnation=%d at model_version=%d", incarnation, head.model_version)
 
     async def _poll_head(self) -> None:
-        _, self._latest_head = await self._metadata.read_head()
+        """Read the head from etcd, unless a request has supplied a new one since the last call."""
+        if self._latest_head is self._polled_head:
+            _, self._latest_head = await self._metadata.read_head()
+        self._polled_head = self._latest_head
 
     async def _follow_head(self) -> None:
         if self._latest_head is None:
