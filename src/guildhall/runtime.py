@@ -15,6 +15,7 @@ from typing import Any
 
 import uvloop
 
+HEAP_TRIM_INTERVAL_SECONDS = 30
 _PR_SET_PDEATHSIG = 1
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 _LIBC = ctypes.CDLL(None, use_errno=True)
@@ -72,6 +73,13 @@ def unmap_freed_buffers() -> None:
     """
     _LIBC.mallopt(_M_MMAP_THRESHOLD, 128 << 10)
     _LIBC.mallopt(_M_TRIM_THRESHOLD, 1 << 20)
+
+
+async def trim_heap_periodically() -> None:
+    """Release the free pages between live allocations, which otherwise accumulate. Runs until cancelled."""
+    while True:
+        await asyncio.sleep(HEAP_TRIM_INTERVAL_SECONDS)
+        _LIBC.malloc_trim(0)
 
 
 def raise_descriptor_limit() -> None:

@@ -12,7 +12,7 @@ from guildhall.ledger.etcd.supervisor import EtcdSupervisor
 from guildhall.ledger.replica.server import ReplicaServer
 from guildhall.ledger.replica_client import ReplicaClient
 from guildhall.metrics import start_metrics_server
-from guildhall.runtime import configure_process, run_until_signal
+from guildhall.runtime import configure_process, run_until_signal, trim_heap_periodically
 
 
 def run_ledger(config: LedgerConfig) -> None:
@@ -37,3 +37,4 @@ async def _serve_ledger(config: LedgerConfig, port: int) -> None:
                 tasks.create_task(server.run(port))
                 tasks.create_task(supervisor.run())
                 tasks.create_task(ledger.treasury.run_calendar())
+                tasks.create_task(trim_heap_periodically())
