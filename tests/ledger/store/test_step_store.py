@@ -1,3 +1,4 @@
+import io
 import os
 
 import pytest
@@ -7,10 +8,10 @@ from guildhall.errors import InvalidInputError
 from guildhall.ledger.replica.core import initialize_storage
 from guildhall.ledger.store.layout import (
     STEPS_PER_SEGMENT,
-    decode_frames,
     encode_frames,
     get_segment_index,
     get_segment_versions,
+    read_frames,
 )
 from guildhall.ledger.store.step_store import StepStore
 from tests.support.replica_chain import Chain
@@ -18,6 +19,10 @@ from tests.support.replica_set import corrupt_file, read_store_files
 
 BODIES = [b"first", b"second record", b"third"]
 FRAME_ENDS = [len(encode_frames(BODIES[: count + 1])) for count in range(len(BODIES))]
+
+
+def decode_frames(data):
+    return read_frames(io.BytesIO(data))
 
 
 def test_torn_or_corrupt_frame_keeps_exactly_the_frames_before_it():

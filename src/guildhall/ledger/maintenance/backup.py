@@ -5,6 +5,7 @@ and the store only grows, so an interrupted update leaves the previous backup in
 """
 
 import contextlib
+import io
 from pathlib import Path
 
 import msgspec
@@ -22,10 +23,10 @@ from guildhall.ledger.replica.repair import Repairer
 from guildhall.ledger.replica.writer import Writer
 from guildhall.ledger.replica_client import ReplicaClient
 from guildhall.ledger.store.layout import (
-    decode_frames,
     encode_frames,
     get_segment_index,
     list_blob_kinds,
+    read_frames,
 )
 from guildhall.ledger.store.retention import Retention, get_checkpoint_version
 from guildhall.ledger.store.step_store import StepStore
@@ -82,7 +83,9 @@ def read_manifest(backup_directory: Path) -> BackupManifest:
             f"{backup_directory} is not a completed backup: it has no {MANIFEST_FILE} file"
         )
     try:
-        manifest = msgspec.msgpack.decode(b"".join(decode_frames(path.read_bytes())), type=BackupManifest)
+        manifest = msgspec.msgpack.decode(
+            b"".join(read_frames(io.BytesIO(path.read_bytes()))), type=BackupManifest
+        )
     except msgspec.DecodeError as error:
         raise IntegrityError(f"{path} is damaged: {error}") from error
     if manifest.format_version != BACKUP_FORMAT_VERSION:

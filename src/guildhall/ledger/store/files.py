@@ -1,31 +1,40 @@
 """Durable file operations below one directory, with an account of the space in use."""
 
 import contextlib
+import io
 import logging
 import os
 import time
 from collections import Counter, deque
+from collections.abc import Callable
 from pathlib import Path
+from typing import BinaryIO, TypeVar
 
 from guildhall.durable_files import PRIVATE_FILE_MODE, create_directory, write_file_atomically
 
+T = TypeVar("T")
+
+READ_BUFFER_BYTES = 64 << 10
 # No write lasts this long, so an older temporary file was left by a crash.
 TEMPORARY_FILE_LIFETIME_SECONDS = 3600
 
 logger = logging.getLogger(__name__)
 
 
-def read_file(path: Path, offset: int = 0, size: int = -1) -> bytes:
-    """Return the content of path. A missing or unreadable file reads as empty, which fails every checksum."""
+def parse_file(path: Path, read_content: Callable[[BinaryIO], T], offset: int = 0) -> T:
+    """A missing or unreadable file reads as empty, which fails every checksum."""
     try:
-        with path.open("rb") as file:
+        with path.open("rb", READ_BUFFER_BYTES) as file:
             file.seek(offset)
-            return file.read(size)
-    except FileNotFoundError:
-        return b""
+            return read_content(file)
     except OSError as error:
-        logger.warning("cannot read path=%s: %s", path, error)
-        return b""
+        if not isinstance(error, FileNotFoundError):
+            logger.warning("cannot read path=%s: %s", path, error)
+        return read_content(io.BytesIO())
+
+
+def read_file(path: Path, offset: int = 0, size: int = -1) -> bytes:
+    return parse_file(path, lambda file: file.read(size), offset)
 
 
 def list_names(directory: Path) -> set[str]:

@@ -3,10 +3,11 @@
 A frame is a magic number with the format version, the body length, the body's CRC-32 and the body.
 """
 
+import os
 import struct
 import zlib
 from collections.abc import Iterable
-from typing import Literal
+from typing import BinaryIO, Literal
 
 import numpy as np
 from numpy.typing import NDArray
@@ -63,10 +64,13 @@ def decode_frame(data: bytes, offset: int) -> bytes | None:
     return body if magic == FRAME_MAGIC and 0 < len(body) == size and zlib.crc32(body) == checksum else None
 
 
-def decode_frames(data: bytes) -> list[bytes]:
-    """Return the bodies before the first torn or corrupt frame."""
-    bodies, offset = [], 0
-    while body := decode_frame(data, offset):
+def read_frames(file: BinaryIO) -> list[bytes]:
+    """Return the bodies before the first torn or corrupt frame. One large read would fragment the heap."""
+    bodies, file_size = [], file.seek(0, os.SEEK_END)
+    file.seek(0)
+    while len(header := file.read(FRAME_HEADER.size)) == FRAME_HEADER.size:
+        _, body_size, _ = FRAME_HEADER.unpack(header)
+        if not (body := decode_frame(header + file.read(min(body_size, file_size)), 0)):
+            break
         bodies.append(body)
-        offset += FRAME_HEADER.size + len(body)
     return bodies

@@ -16,16 +16,16 @@ import numpy as np
 
 from guildhall.accounting.records import RecordHeader, StepRecord, compute_sha256
 from guildhall.errors import IntegrityError, InvalidInputError
-from guildhall.ledger.store.files import FileTree, evict_cached_pages, list_names, read_file
+from guildhall.ledger.store.files import FileTree, evict_cached_pages, list_names, parse_file, read_file
 from guildhall.ledger.store.layout import (
     FRAME_HEADER,
     BlobKind,
-    decode_frames,
     encode_frames,
     get_blob_digest,
     get_segment_index,
     get_segment_versions,
     list_blob_kinds,
+    read_frames,
 )
 from guildhall.ledger.store.retention import Retention
 from guildhall.ledger.store.salvage import assemble_chain, find_intact_frames
@@ -66,7 +66,7 @@ class StepStore:
 
     def read_segment(self, segment_index: int) -> list[bytes]:
         """Return the records before the first damaged frame. The caller verifies the chain."""
-        return decode_frames(read_file(self._get_directory(segment_index) / RECORDS_FILE))
+        return parse_file(self._get_directory(segment_index) / RECORDS_FILE, read_frames)
 
     def write_segment(self, segment_index: int, records: Sequence[bytes]) -> None:
         """Make records the content of an open segment, by appending when they extend its content."""
@@ -116,7 +116,7 @@ class StepStore:
     def _read_snapshot_file(
         self, segment_index: int, decode_body: Callable[[bytes], Prefix]
     ) -> Prefix | None:
-        for body in decode_frames(read_file(self._get_directory(segment_index) / SNAPSHOT_FILE)):
+        for body in parse_file(self._get_directory(segment_index) / SNAPSHOT_FILE, read_frames):
             with contextlib.suppress(IntegrityError):
                 prefix = decode_body(body)
                 if prefix.head.model_version == get_segment_versions(segment_index)[-1]:
