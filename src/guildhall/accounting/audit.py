@@ -34,10 +34,7 @@ from guildhall.accounting.records import (
     create_head,
     decode_record,
 )
-from guildhall.accounting.settlement import (
-    Payout,
-    Settlement,
-)
+from guildhall.accounting.settlement import Payout, Settlement
 from guildhall.accounting.verification import verify_entries, verify_fingerprints, verify_successor
 from guildhall.accounting.weights import Vector, decode_weights
 from guildhall.errors import GuildhallError, IntegrityError

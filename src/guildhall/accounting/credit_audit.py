@@ -9,16 +9,9 @@ from msgspec.structs import replace
 
 from guildhall.accounting.balances import Balances
 from guildhall.accounting.entries import Entries, Status
-from guildhall.accounting.export_format import (
-    Frame,
-    HeaderFrame,
-    MembersFrame,
-    SettlementFrame,
-)
+from guildhall.accounting.export_format import Frame, HeaderFrame, MembersFrame, SettlementFrame
 from guildhall.accounting.months import Month, find_month, get_next_month
-from guildhall.accounting.records import (
-    Head,
-)
+from guildhall.accounting.records import Head
 from guildhall.accounting.settlement import (
     Payout,
     Settlement,

@@ -26,7 +26,7 @@ async def serve_api(config: ApiConfig) -> None:
     async with LedgerClient(config.topology, config.tls) as ledger, asyncio.TaskGroup() as tasks:
         services = Services(ledger, config.topology, agent_authority)
         tasks.create_task(services.monitor.poll_replicas())
-        tasks.create_task(services.monitor.poll_leader(services.views))
+        tasks.create_task(services.monitor.poll_leader())
         app = create_app(services)
         # A full garbage collection of the objects from start-up would delay every pending request.
         gc.freeze()

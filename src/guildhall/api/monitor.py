@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import time
 
-from guildhall.api.views import ViewThrottle
 from guildhall.config import Topology
 from guildhall.errors import RateLimitError, UnavailableError
 from guildhall.ledger.client import LedgerClient
@@ -29,12 +28,14 @@ class ClusterMonitor:
             self.replica_statuses = await self._ledger.replicas.get_statuses()
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
-    async def poll_leader(self, views: ViewThrottle) -> None:
+    async def poll_leader(self) -> None:
         """Run until cancelled. The ledger keeps naming a failed leader until a standby replaces it."""
         last_revision, change_time = None, time.monotonic()
         while True:
             with contextlib.suppress(UnavailableError, RateLimitError):
-                if (revision := (await views.read_view()).heartbeat_revision) != last_revision:
+                if (
+                    revision := (await self._ledger.metadata.read_view()).heartbeat_revision
+                ) != last_revision:
                     last_revision, change_time = revision, time.monotonic()
                 self.is_heartbeat_overdue = time.monotonic() - change_time > self._leader_timeout_seconds
             await asyncio.sleep(POLL_INTERVAL_SECONDS)

@@ -138,12 +138,15 @@ class Gateway:
         status = await self.post_request("maintenance/status", {}, _StatusResponse)
         return status.leader == status.header.member_id
 
-    async def read_local_page(self, start_key: bytes, revision: int = 0) -> tuple[list[KeyValue], bytes]:
+    async def read_local_page(
+        self, start_key: bytes, revision: int = 0, end_key: bytes = FIRST_KEY
+    ) -> tuple[list[KeyValue], bytes]:
         """Read a page of the member's own values at revision (0: the latest). Raises IntegrityError.
 
         Also returns the start_key of the next page, which is FIRST_KEY after the last page.
+        end_key is exclusive; FIRST_KEY means no bound.
         """
-        body = {"key": start_key, "range_end": b"\0", "limit": SCAN_PAGE_KEY_COUNT, "serializable": True}
+        body = {"key": start_key, "range_end": end_key, "limit": SCAN_PAGE_KEY_COUNT, "serializable": True}
         page = await self.post_request("kv/range", body | {"revision": revision}, _RangeResponse)
         next_key = page.kvs[-1].key + b"\0" if page.more else FIRST_KEY
         return [_decode_value(stored) for stored in page.kvs], next_key

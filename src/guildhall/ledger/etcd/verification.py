@@ -12,6 +12,7 @@ from guildhall.ledger.etcd.gateway import FIRST_KEY, CompactedError, Gateway
 from guildhall.ledger.etcd.generations import create_cluster_id, derive_member_id
 from guildhall.ledger.etcd.process import EtcdExitedError, EtcdProcess, run_etcd
 from guildhall.ledger.etcd.raft_log import RaftLog, replace_members
+from guildhall.ledger.transactions import KeyValue
 
 TIMEOUT_SECONDS = 60
 # Exceeds the writes that a leader can hold uncommitted: each client waits for its previous one.
@@ -72,18 +73,30 @@ async def _verify_when_ready(gateway: Gateway, process: EtcdProcess) -> dict[int
 
 
 async def _read_revision_sums(gateway: Gateway) -> dict[int, int]:
-    last_revision = (await gateway.run_transaction((), ())).revision
-    revision_sums = {}
-    with contextlib.suppress(CompactedError):
-        for revision in range(last_revision, 0, -1)[:COMPARED_REVISION_COUNT]:
-            revision_sums[revision] = await _sum_key_revisions(gateway, revision)
-    return revision_sums
-
-
-async def _sum_key_revisions(gateway: Gateway, revision: int) -> int:
-    start_key, revision_sum = FIRST_KEY, 0
+    """Only a page that changed is read at every revision, because payout keys accumulate forever."""
+    revision_sums = dict.fromkeys(await _list_recent_revisions(gateway), 0)
+    start_key = FIRST_KEY
     while True:
-        values, start_key = await gateway.read_local_page(start_key, revision)
-        revision_sum += sum(value.mod_revision for value in values)
-        if start_key == FIRST_KEY:
-            return revision_sum
+        latest, end_key = await gateway.read_local_page(start_key)
+        is_unchanged = latest == await _read_range(gateway, start_key, end_key, min(revision_sums))
+        for revision in revision_sums:
+            values = latest if is_unchanged else await _read_range(gateway, start_key, end_key, revision)
+            revision_sums[revision] += sum(value.mod_revision for value in values)
+        if (start_key := end_key) == FIRST_KEY:
+            return revision_sums
+
+
+async def _list_recent_revisions(gateway: Gateway) -> list[int]:
+    revisions = [(await gateway.run_transaction((), ())).revision]
+    with contextlib.suppress(CompactedError):
+        for revision in range(revisions[0], 0, -1)[1:COMPARED_REVISION_COUNT]:
+            await gateway.read_local_page(FIRST_KEY, revision, end_key=b"\1")
+            revisions.append(revision)
+    return revisions
+
+
+async def _read_range(gateway: Gateway, start_key: bytes, end_key: bytes, revision: int) -> list[KeyValue]:
+    values, next_key = await gateway.read_local_page(start_key, revision, end_key)
+    if next_key != FIRST_KEY:
+        values += await _read_range(gateway, next_key, end_key, revision)
+    return values
