@@ -23,6 +23,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Replica repair](replica-repair.md) | Copying the head first and the history later |
 | [etcd guard](etcd-guard.md) | Restarting etcd safely on old, empty or corrupt disks |
 | [Long ledger](long-ledger.md) | Statements and exports at a million steps |
+| [Service memory](service-memory.md) | Slowly filling caches, heap fragmentation and connection buffers |
 | [API requests](api-requests.md) | One linearizable read per request, and msgspec bodies |
 
 ## Fault tolerance and verification

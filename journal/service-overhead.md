@@ -83,3 +83,19 @@ In the last row, 26% of the replicas' time was the kernel zeroing new pages, and
 From 400 to 2,000 members, advancing the state grows from 0.16 to 0.59 ms, the entry check from 0.8 to 6.3 ms (one pass
 over the members, but 1.6 times linear here), a profile edit from 7 to 11 microseconds, and decoding a snapshot from 8 to
 33 ms. Each event copies the member table, so replaying the genesis is quadratic: 0.05 and 0.43 s, and a restart skips it.
+
+## A second pass
+
+The same method without the busy loops, in single runs of 4 to 12 s.
+
+| Change | Gain by itself |
+| --- | --- |
+| An edit appends on the view that authenticated it: two transactions, not three | edit median 25 to 15 ms, slowest 58 to 34 ms |
+| A view is one range read, not six operations | etcd 0.69 to 0.62 cores, with the row above; read p99 stayed at 33 ms |
+| One copy of the member table per batch of events | replaying 2,000 and 10,000 one-node members: 49 to 19 ms, 1,039 to 112 ms |
+| A stored model's pages are released, for the next write | storing 5.6 MB: 73 and 71 to 55 and 61 ms |
+| Norms of the fingerprint tolerance in float32 | 3.0 to 0.3 ms each, at 5.6 MB |
+| A busy replica does not poll the head or the calendar | 1.5 fewer transactions per second each; not measured |
+
+`GOGC=400` and a 2 s backend batch interval again gained nothing. Fragments of 512 KiB saved 4 ms at 5.6 MB, but each costs a
+round trip, so they stay at 4 MiB.
