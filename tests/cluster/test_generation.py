@@ -66,7 +66,7 @@ def test_process_override_takes_precedence_over_role_override(tmp_path):
     assert [config.max_steps_in_flight for config in configs] == [9, 3]
     assert (
         load_config(Host(directories["compute-a"]).get_config_path("worker-0"), WorkerConfig).scorer_count
-        == 4
+        == 8
     )
 
 

@@ -31,8 +31,8 @@ from guildhall.transport.certificates import Credentials
 # The credentials directory as a configuration file refers to it.
 RELATIVE_CREDENTIALS = Path("..", layout.CREDENTIALS_DIRECTORY)
 WORKER_CA_FILE = "worker-ca.crt"
-# A worker hedges the jobs of a paused scorer on a sibling.
-MIN_SCORER_COUNT = 2
+# A worker that has fallen behind can then use the others' idle cores, and a paused scorer has a sibling.
+SCORERS_PER_CORE = 2
 
 
 class HostWriter:
@@ -115,11 +115,10 @@ class HostWriter:
                 )
             case "worker":
                 core_share = math.ceil(self._host.cores / self._host.roles.count("worker"))
-                scorer_count = max(MIN_SCORER_COUNT, core_share)
                 return WorkerConfig(
                     **common_fields,
                     model=self._spec.model,
-                    scorer_count=scorer_count,
+                    scorer_count=SCORERS_PER_CORE * core_share,
                     cache_directory=self._get_data_directory(layout.CACHE_DIRECTORY),
                 )
             case "api":
