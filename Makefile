@@ -4,6 +4,8 @@ BIN := $(VENV)/bin
 PIP_INSTALL := $(BIN)/python -m pip install --disable-pip-version-check --editable
 # Many tests start a cluster, so each pytest worker gets about three cores.
 TEST_WORKERS ?= $(shell $(PYTHON) -c "import os; print(max(1, len(os.sched_getaffinity(0)) // 3))")
+SINGLE_CORE_TESTS := $(addprefix tests/,accounting data learning ledger models orchestrator transport worker testing/simulator)
+PYTEST := $(BIN)/pytest --dist loadfile $(PYTEST_ARGS)
 
 .PHONY: install demo lint format test
 
@@ -32,4 +34,9 @@ format: $(VENV)/.installed-dev
 	$(BIN)/ruff format .
 
 test: install lint
-	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile $(PYTEST_ARGS)
+ifeq ($(TEST_WORKERS),1)
+	$(PYTEST) --numprocesses 2 $(SINGLE_CORE_TESTS)
+	$(PYTEST) --numprocesses 1 $(addprefix --ignore=,$(SINGLE_CORE_TESTS))
+else
+	$(PYTEST) --numprocesses $(TEST_WORKERS)
+endif

@@ -15,7 +15,7 @@ of the suite ran on two pinned cores of a shared 32-core machine. We did not tim
 
 | Option | Result | Conclusion |
 | --- | --- | --- |
-| Two pytest workers for the directories that mostly use one core | 1,142 tests in 368 s instead of 609 s; one run each | The only clear gain |
+| Two pytest workers for the directories that mostly use one core | 1,142 tests in 368 s instead of 609 s; one run each | Adopted below six cores |
 | Precompiled bytecode, for machines that set `PYTHONDONTWRITEBYTECODE` | Two cluster tests: 130, 128 and 143 s, against 124, 125 and 153 s | No measurable gain |
 | That, and a garbage collection threshold of 100,000 during start-up | The same tests: 134, 114 and 129 s | About 6%, within the noise |
 | 4 steps/s instead of 10 in the default test cluster | 44 tests in 300 s instead of 311 s; one run each | Rejected: fewer steps would overlap each request |
