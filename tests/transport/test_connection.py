@@ -148,3 +148,20 @@ def test_unexpected_roles_and_authorities_are_refused(link):
                 await receive_first_message(link.client_context, "worker")
 
     uvloop.run(run_scenario())
+
+
+def test_handshake_that_outlasts_the_server_is_closed(link):
+    async def run_scenario():
+        async with accept_connections(link):
+            reader, writer = await asyncio.open_connection(link.endpoint.host, link.endpoint.port)
+            # Connections are accepted in order, so the server has then accepted the plain one.
+            later = await open_connection(
+                link.endpoint, link.client_context, "ledger", CHANNEL, TIMEOUT_SECONDS
+            )
+            later.close()
+        with contextlib.closing(writer), contextlib.suppress(ConnectionResetError):
+            await writer.start_tls(link.client_context, server_hostname=link.endpoint.host)
+            await asyncio.wait_for(reader.read(), TIMEOUT_SECONDS / 2)
+        assert reader.at_eof() or reader.exception()
+
+    uvloop.run(run_scenario())

@@ -204,14 +204,19 @@ async def serve_connections(
             del tasks[connection]
 
     def start_handler(connection: Connection) -> None:
-        tasks[connection] = asyncio.create_task(run_handler(connection))
+        # A handshake can complete after the server has closed.
+        if serving.cancelled():
+            connection.close()
+        else:
+            tasks[connection] = asyncio.create_task(run_handler(connection))
 
+    serving: asyncio.Future[None] = asyncio.Future()
     tasks: dict[Connection, asyncio.Task[None]] = {}
     server = await asyncio.get_running_loop().create_server(
         lambda: Connection(channels, start_handler), host, port, ssl=context, backlog=LISTEN_BACKLOG
     )
     try:
-        await asyncio.Future()
+        await serving
     finally:
         server.close()
         for task in tasks.values():
