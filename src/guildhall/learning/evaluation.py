@@ -119,13 +119,11 @@ class LossEvaluator:
 
     def _approve_gradient(self, weights: Vector) -> bool:
         def verify_program() -> bool:
-            return LossEvaluator(self.model, self.batch[:GRADIENT_CHECK_SAMPLE_COUNT])._verify_gradient(
-                weights
-            )
+            samples = self.batch[:GRADIENT_CHECK_SAMPLE_COUNT]
+            return LossEvaluator(self.model, samples)._verify_gradient(weights)
 
-        return self._approve_losses(weights) and _get_gradient_check(self.model).approve_run(
-            1, verify_program
-        )
+        check = _get_gradient_check(self.model)
+        return self._approve_losses(weights) and check.approve_run(1, verify_program)
 
     def _verify_losses(self, program: BoundProgram | None, weights: Vector) -> bool:
         if program is None:

@@ -48,21 +48,12 @@ def merge_equal_copies(kernels: Sequence[Kernel], outputs: Collection[Buffer]) -
     replacements: dict[Buffer, Buffer] = {}
     for kernel in kernels:
         store, load = kernel.output, kernel.value
-        if (
-            isinstance(load, Access)
-            and not load.row
-            and store_counts[store.buffer] == 1
-            and store.buffer not in outputs
-        ):
-            layout = tuple(
-                (axis.size, stride, dict(load.strides).get(axis)) for axis, stride in store.strides
-            )
-            if (
-                copy := copies.setdefault(
-                    (load.buffer, load.offset, store.buffer.sources, layout), store.buffer
-                )
-            ) is not store.buffer:
-                replacements[store.buffer] = copy
+        is_temporary = store_counts[store.buffer] == 1 and store.buffer not in outputs
+        if is_temporary and isinstance(load, Access) and not load.row:
+            layout = [(axis.size, stride, dict(load.strides).get(axis)) for axis, stride in store.strides]
+            key = load.buffer, load.offset, store.buffer.sources, *layout
+            if copies.setdefault(key, store.buffer) is not store.buffer:
+                replacements[store.buffer] = copies[key]
 
     def redirect_load(node: Expression) -> Expression:
         if isinstance(node, Access) and node.buffer in replacements:
