@@ -33,9 +33,8 @@ class ClusterMonitor:
         last_revision, change_time = None, time.monotonic()
         while True:
             with contextlib.suppress(UnavailableError, RateLimitError):
-                if (
-                    revision := (await self._ledger.metadata.read_view()).heartbeat_revision
-                ) != last_revision:
+                revision = (await self._ledger.metadata.read_view()).heartbeat_revision
+                if revision != last_revision:
                     last_revision, change_time = revision, time.monotonic()
                 self.is_heartbeat_overdue = time.monotonic() - change_time > self._leader_timeout_seconds
             await asyncio.sleep(POLL_INTERVAL_SECONDS)

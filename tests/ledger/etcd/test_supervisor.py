@@ -6,6 +6,7 @@ import os
 import re
 import signal
 import struct
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -14,7 +15,8 @@ from msgspec.structs import replace
 from guildhall.errors import UnavailableError
 from guildhall.ledger.etcd.bootstrap import write_bootstrap
 from guildhall.ledger.etcd.raft_log import SNAPSHOT_PATH, WAL_PATH, read_log
-from guildhall.ledger.transactions import Get, Put
+from guildhall.ledger.etcd.verification import _read_revision_sums
+from guildhall.ledger.transactions import Delete, Get, Put
 from tests.support.etcd import (
     COUNTER_KEY,
     create_replica_endpoint,
@@ -211,6 +213,16 @@ async def test_hidden_record_in_the_database_of_the_only_longest_log_is_recovere
     hide_marker_record(directories[0] / SNAPSHOT_PATH / "db")
     await cluster.start_and_wait(0, 1, 2)
     assert (await cluster.run_transaction([], [Get("marker")])).values["marker"].value == MARKER
+
+
+@with_etcd_cluster()
+async def test_revision_sums_do_not_depend_on_the_page_size(cluster):
+    for index in range(40):
+        await cluster.run_transaction([], [Put(f"key-{index:02}", b"")])
+    await cluster.run_transaction([], [Delete("key-05", "key-30")])
+    expected = await _read_revision_sums(cluster.create_gateway(0, 60))
+    with patch("guildhall.ledger.etcd.gateway.SCAN_PAGE_KEY_COUNT", 3):
+        assert await _read_revision_sums(cluster.create_gateway(0, 60)) == expected
 
 
 @with_etcd_cluster()

@@ -5,7 +5,6 @@ and the store only grows, so an interrupted update leaves the previous backup in
 """
 
 import contextlib
-import io
 from pathlib import Path
 
 import msgspec
@@ -83,9 +82,8 @@ def read_manifest(backup_directory: Path) -> BackupManifest:
             f"{backup_directory} is not a completed backup: it has no {MANIFEST_FILE} file"
         )
     try:
-        manifest = msgspec.msgpack.decode(
-            b"".join(read_frames(io.BytesIO(path.read_bytes()))), type=BackupManifest
-        )
+        with path.open("rb") as file:
+            manifest = msgspec.msgpack.decode(b"".join(read_frames(file)), type=BackupManifest)
     except msgspec.DecodeError as error:
         raise IntegrityError(f"{path} is damaged: {error}") from error
     if manifest.format_version != BACKUP_FORMAT_VERSION:
