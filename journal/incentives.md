@@ -8,9 +8,9 @@ labels earn at most 10% of clean data per sample, and clean members are still pa
 With a constant learning rate, both held for 800 steps and then failed: in steps 1,500 to 2,000, **random labels earned 11
 times as much as clean data** (6.7 times with a second seed).
 
-## Method
+## First method: a substitute model
 
-The [experiments](../experiments/README.md) train 400 members with 4,096 samples per step and the reference workload's 360
+The experiments of commit 06fba1b trained 400 members with 4,096 samples per step and the reference workload's 360
 rules. About 3 cores were available, too few for 2,000 steps of the stand-in transformer. Long runs therefore use a *pooled
 model* with 12,480 parameters, and the transformer ran 700 steps. Variants branch from shared checkpoints. Seed 1 unless stated.
 
@@ -54,7 +54,7 @@ Wrong guesses:
 - The ratio of summed sampled to direct scores, the first check of the method, ranged from 0.3 to 3. Penalties almost cancel
   credits within a step, so its denominator is near zero.
 
-## Choice
+## First choice: ratio 0.4
 
 The rate is 0.003 until step 120 and reaches 0.0012 at step 300. The norm limit stays fixed, so one member can never move
 the model further than before. The clipped share settles at 22% on the pooled model and 15% on the transformer, whose loss at
@@ -93,13 +93,49 @@ The tolerance grows with the norm of the weights, which went from 29.5 to 31.3 i
 after a million steps, where 99% of updates would still be 9 times the tolerance. That is an extrapolation. With little noise,
 1% of updates have a norm below 3e-5, which is near the tolerance, and 1% of scores are below 1.4e-7.
 
+## Measurement on the transformer
+
+With compiled passes, 2,000 steps of the transformer take under a CPU hour. In these runs members really hold their rules, the
+product's filter evaluates them, and scores are sampled on 16 validation samples. With 50 noisy members, ratio 0.4 held for 3,000 steps.
+**With 5 it failed, which the pooled model had not shown:** in steps 1,000 to 2,000, scored directly, random labels earned
+1,317% without any rule and 925% with one, and 20 of 153 clean members without rules earned nothing.
+
+Variants with 5 noisy members, branched from that run at step 600 or 1,000. Parentheses give the net score when it is negative.
+
+| Policy | Steps | Random | With a rule on 256 correct samples | Clean score per sample | Loss |
+| --- | --- | --- | --- | --- | --- |
+| Ratio 0.4 | 650-750 | 0% (-71%) | 343% | 2.8e-6 | 0.073 |
+| Ratio 0.1, `clip_factor` 0.125 | 650-750 | 0% (-173%) | 326% | 6.5e-7 | 0.069 |
+| Ratio 0.4, `clip_factor` 1.5 | 650-750 | 0% (-4,043%) | 0% (-112%) | 1.9e-6 | 0.065 |
+| Ratio 0.2 | 650-750 | 0% (-1,760%) | 70% (-8%) | 1.1e-6 | 0.064 |
+| Ratio 0.1 | 650-750 | 0% (-5,736%) | 0% (-377%) | 5.6e-7 | 0.065 |
+| Ratio 0.4 | 1,000-1,450 | 658% | 701% | 8.4e-7 | 0.059 |
+| Ratio 0.2 | 1,000-1,450 | 0% (-1,978%) | 3% (-79%) | 5.2e-7 | 0.056 |
+| Ratio 0.1 | 1,000-1,450 | 0% (-6,019%) | 0% (-238%) | 3.5e-7 | 0.058 |
+
+The second row shows that what matters is the norm limit relative to the learning rate, and not the rate itself.
+
+## Current choice: ratio 0.1
+
+The rate now falls until step 1,200; steps before 300 are unchanged. Ratio 0.2 is marginal, and `clip_factor` 1.5 would triple
+how far one member can move the model. [The manual](../docs/credit-and-settlement.md#what-data-earns) has the results.
+
+- The reference workload's loss in steps 900 to 1,000 rises from 0.100 to 0.156. In branches from step 850, ratios 0.2 and 0.1
+  both gave 0.152. Held-out accuracy was 98.6% at both 0.4 and 0.1, and mean confidence fell from 94% to 88%.
+- The smallest applied update of one late step was 45 times the fingerprint tolerance on the reference workload (62 at ratio
+  0.4), and 2.1 times with little noise (1.3).
+
+**Overstated sizes** are a matter of trust, so the operator can now set a sample limit per member. A lower default `max_quota`
+would also limit honest large members, and shrink the batch of every cooperative with fewer members.
+
 ## What remains
 
-- **Repeated data earns as much as new data.** Late scores pay for offsetting other members' noise, which 61 correct samples
-  do as well as 100 GB. No policy above changes this.
-- **Overstating size triples pay**, up to `max_quota`. Sizes are self-reported. A lower default would also shrink the batch
-  of every cooperative with fewer members.
-- **Random labels with a real probe exceed the target** in a window that includes the transformer's first 50 steps, and in a
-  cooperative with little noise. No further limit on rules was added: the member would earn more by repeating its probe as
-  training data, and its agent could withhold the same updates without any rule.
-- Ratio 0.4 was tuned on these models and is close to one that fails. Nothing was run beyond 3,000 steps.
+- **Repeated data earns half to all of the pay of new data.** Late scores pay for offsetting other members' noise, which a few
+  correct samples do almost as well as 100 GB. No policy above prevents this.
+- **Overstating size multiplies pay by 2.8** for a member without a sample limit, and new members have none.
+- **Random labels with a correct probe exceed the target** in windows that include the first 100 steps, where they earn 72 to 74%
+  and scores are at least 10 times as large as after step 1,000. With little noise they are paid until about step 1,000. No further
+  limit on rules was added: the member would earn about as much by repeating its probe as training data, and its agent could
+  withhold the same updates without any rule.
+- The transformer ran with one seed, and ratio 0.1 for only 2,000 steps.
+  Ratios 0.5 and 0.4 also passed at first, and failed in a longer or different run.

@@ -14,9 +14,9 @@ L_S   = sum over S of loss / (validation_sample_count * inclusion_probability)
 
 This is unbiased for any positive inclusion probabilities. The decision is which to use, and the size of `S`.
 
-## Method
+## First method: resampling
 
-The [experiments](../experiments/README.md) record first-order scores in every step, and every update's remainder on every
+The experiments of commit 06fba1b recorded first-order scores in every step, and every update's remainder on every
 validation sample once in 100 steps. **The payout distances are resampled from these, not measured on 1,000 directly scored
 steps:** each step takes the remainders of a random directly evaluated step. The transformer's 400 steps are repeated to
 make 1,000. Reusing remainders favors the rotating subset; the correlation of two steps' remainders, 75 steps apart, was only 0.1.
@@ -49,7 +49,7 @@ The cost assumes 0.3 ms per update and 0.04 ms per sample, and excludes the vali
 | The same at a constant learning rate | 16% | 1.6% | **0.50%** |
 | The same with the default policy, and 4 members with label noise instead of 50 | 14% | 1.5% | **0.45%** |
 
-## Choice
+## First choice
 
 48 samples, drawn systematically without replacement, stratified by task, with probability proportional to
 `(p + 0.25) (1 - p)` plus 2% of its mean. Probabilities are capped at 1, so the whole set gives the direct score. The step
@@ -63,3 +63,44 @@ records the indexes and weights, because float32 losses, and so the draw, differ
 
 **The target is missed when net scores are small**, as in the last two rows, where clean members earn a tenth as much per
 sample. 64 samples still give 0.36 to 0.39%. That is one reason why `direct` is the default.
+
+## Measurement on 1,000 directly scored steps
+
+Compiled passes made it affordable to score every update both ways. [The manual](../docs/sampled-scoring.md#accuracy) has the
+results for the current defaults. The reference workload under the policy of the tables above (`final_learning_rate_ratio`
+0.4), as the mean and the worst of four draws:
+
+| Subset size | 16 | 32 | 48 |
+| --- | --- | --- | --- |
+| Resampled, steps 300-700 | 0.064% | 0.037% | 0.032% |
+| Measured, steps 0-1,000 | 0.130%, 0.166% | 0.084%, 0.086% | 0.066%, 0.067% |
+| Measured, steps 300-1,000 | 0.112%, 0.115% | 0.079%, 0.084% | 0.062%, 0.069% |
+| Measured, steps 0-1,000, ratio 0.1 | 0.114%, 0.150% | 0.073%, 0.076% | 0.058%, 0.058% |
+
+**The resampled distances were about half the measured ones, and 16 samples miss the target.** The estimate for little label
+noise was accurate: 0.45%, against a measured 0.47%.
+
+Attempts to improve the estimator, as the RMS error at size 48 relative to the product's design. They use all remainders of
+four steps between 420 and 440. Losses are 20 steps old unless stated.
+
+| Design | 50 members with label noise | 5 members |
+| --- | --- | --- |
+| Uniform | 2.71 | 4.04 |
+| Importance `1 - p` | 1.11 | 1.22 |
+| Importance to the power 0.8 | 1.10 | 0.89 |
+| Offset of 10% instead of 2% | 1.03 | 1.03 |
+| Ordered by loss instead of task | 1.07 | 1.04 |
+| Importance averaged over up to 10 models | 0.99 | 0.83 |
+| Losses 1, 3 and 8 steps old | 1.00, 0.99, 0.99 | 1.07, 0.72, 1.03 |
+| Losses of the parent model | 0.89 | 0.47 |
+| Each sample's true RMS remainder, which is unknown | 0.67 | 0.34 |
+
+None was adopted. The parent's losses would put a validation pass before every step, and averaging needs state across steps.
+Both gain little on the reference workload, and neither gives the factor of 5 that little noise needs at this size. A larger
+subset does: few samples are uncertain there, and 128 reduced the error to 0.16.
+
+## Current choice
+
+32 samples: the smallest measured size that meets the target in every draw, under both policies. The float32 error of such a
+score against float64 was largest at step 50, with an RMS of 2.7e-8 and a maximum of 8.4e-8 (200 scores at each of six steps
+from 0 to 1,000). The benchmark allows 2e-7. Little noise was not scored directly at ratio 0.1.
