@@ -84,7 +84,7 @@ timeout before the teardown of a failed test.
 - An invalid forward reply does not advance the node's cursor, so a sample that always overflows blocks that node.
 - The open segment, at most the latest few hundred steps, is not merged: it needs one intact copy.
 - The treasurer's export contains profiles. Removing them would break the hash chain that an offline reproduction
-  verifies. The manuals state it.
+  verifies. Since fixed: the treasurer receives the entries without the records.
 - Requests without a valid token have no rate limit. They share one ledger read, and a limit per address would
-  penalize members behind one proxy.
+  penalize members behind one proxy. Since [fixed](api-requests.md#requests-without-a-valid-token).
 - Indexing uses one core, once per file content.

@@ -104,3 +104,6 @@ subset does: few samples are uncertain there, and 128 reduced the error to 0.16.
 32 samples: the smallest measured size that meets the target in every draw, under both policies. The float32 error of such a
 score against float64 was largest at step 50, with an RMS of 2.7e-8 and a maximum of 8.4e-8 (200 scores at each of six steps
 from 0 to 1,000). The benchmark allows 2e-7. Little noise was not scored directly at ratio 0.1.
+
+A wider search found less margin. Over six seeds and steps 12 to 45, with 1.44 million pairs of an update and a subset,
+the largest error was 1.8e-7 for 32 samples and 1.4e-7 for 48 (AVX-512). A smaller subset would probably exceed 2e-7.
