@@ -7,7 +7,18 @@ from tests.support.centralized import compute_relative_error
 from tests.support.cluster import run_cluster, wait_for_steps
 from tests.support.models import create_small_spec
 from tests.support.replay import STEP_TOLERANCE, RecordedRun, list_applied_entries
-from tests.support.training import create_training_spec, wait_for_members
+from tests.support.training import create_training_spec, wait_for_entry
+
+
+def wait_for_nodes(cluster):
+    """An agent that starts before the workers can stay in its reconnection backoff for more than 60 steps."""
+    for node_id in cluster.list_names("agent"):
+        member_id = node_id.partition("-node-")[0]
+        wait_for_entry(
+            cluster,
+            member_id,
+            lambda entry, node_id=node_id: any(visit.node_id == node_id for visit in entry.path),
+        )
 
 
 @pytest.mark.parametrize("cut", ["pooled", "token"])
@@ -16,7 +27,7 @@ def test_each_of_fifty_steps_follows_an_independent_centralized_run(tmp_path, cu
     spec = create_training_spec(4, nodes_per_member=2, model=create_small_spec(cut=cut), policy=policy)
     spec.overrides["agent"] = {"allow_token_activations": cut == "token"}
     with run_cluster(tmp_path, spec) as cluster:
-        wait_for_members(cluster)
+        wait_for_nodes(cluster)
         wait_for_steps(cluster, 60)
         run = RecordedRun(cluster, spec)
 
