@@ -54,6 +54,7 @@ demo reached fewer than 20 steps in 190 s; alone, it finishes in 37 s. We had do
 host or a container is an ordinary place to run the demo.
 
 An unprivileged process cannot raise its priority again. The worker therefore samples each scorer twice a second, and
-replaces one that is runnable for 3 s with under 5% of a core. The replacement lowers its priority after 60 s, so a
+replaces one that is runnable for 3 s while it and the worker use under 15% of a core. Without the worker's share, a long
+traversal also counted as starvation. The replacement lowers its priority after 60 s, so a
 burst of load does not cost request latency for good. The same demo now takes 86 s. Measuring inside the scorer was
 rejected on paper: one starved pass takes 8 s for the stand-in and minutes for a larger model.
