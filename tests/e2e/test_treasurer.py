@@ -93,7 +93,7 @@ def test_treasurer_and_auditor_follow_the_documentation(tmp_path):
         replacements = {
             "2027-01": month,
             "https://api-0.example.org:8443,https://api-1.example.org:8443": ",".join(status.api_urls),
-            "service-ca.pem": status.ca_file,
+            "service-ca.crt": status.ca_file,
             "treasurer.token": status.token_files["treasurer"],
         }
         runner = DocumentRunner("docs/treasurer.md", tmp_path, replacements)
