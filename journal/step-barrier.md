@@ -72,6 +72,17 @@ The long steps had one cause: a verdict near its limit was repeated in float64 f
 That held the last worker in half of the traced steps. [Repeating only the uncertain samples](veto-precision.md) removed
 most of it. With that, faster kernels and fan-out 6, one valid run with client traffic gave 8.6 steps/s.
 
+**That rate did not reproduce.** The [full series](../docs/scaling.md) at commit 2f2161a gave 6.8 to 7.1 steps/s on 256
+cores. The table compares its means with the series before this work. Each series had other machines and the versions did
+not alternate, so it shows neither a gain nor a loss at 256 cores.
+
+| Cores | Direct, before | After | Sampled, before | After |
+| --- | --- | --- | --- | --- |
+| 32 | 2.44 | 2.63 | 3.52 | 3.47 |
+| 64 | 4.90 | 5.82 | 5.43 | 6.07 |
+| 128 | 6.55 | 6.43 | 6.45 | 6.89 |
+| 256 | 7.16 | 6.90 | 6.57 | 7.00 |
+
 ## What remains
 
 15 steps/s allows 67 ms. The last worker's model and the way back take about 55 ms on this network, before any visit.
