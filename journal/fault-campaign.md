@@ -6,7 +6,8 @@ The fault tests run on one machine, where partitions and power loss are emulated
 kernel. They cannot show what happens when a replica, an etcd member, the leader and an API server fail together,
 or when a real file system drops etcd's unsynchronized writes.
 
-The first campaign follows. The [second](#second-campaign-after-optimization) repeats it on the optimized code.
+The first campaign follows. The [second](#second-campaign-after-optimization) repeats it on the optimized code, and the
+[third](#third-campaign) after the failover fixes.
 
 ## Set-up
 
@@ -99,8 +100,8 @@ ledger was exported from the running cluster, 77 s after the last power loss of 
 ## Second campaign, after optimization
 
 Commit bd33288, on machines of the same sizes (8 cores for the client) with 4 workers per compute host, seed
-3640427132, 907 s. [Fault tolerance](../docs/fault-tolerance.md) has the method, every fault's figures and the
-30-minute stability run. Independent draws had been uneven, so each pair of host and fault occurred once in each of two
+3640427132, 907 s. The method is that of [Fault tolerance](../docs/fault-tolerance.md).
+Independent draws had been uneven, so each pair of host and fault occurred once in each of two
 shuffled rounds: 48 faults of one host, and 6 of several. Old, corrupt and empty disks were new, and the export began
 22 s after a power loss of all replicas.
 
@@ -135,3 +136,28 @@ Comparing the documented promises with the checks found three omissions, each no
 
 Still not covered on separate machines: five replicas, skew of a majority of clocks, and faults under sampled scoring
 or bounded staleness.
+
+## Third campaign
+
+Commit 2f2161a, with the second campaign's machine sizes and kinds of fault, in a new order.
+[Fault tolerance](../docs/fault-tolerance.md) has every figure. The export now followed a final power loss of all replicas.
+**No violation.** The only errors in the logs were the two reports of the etcd data that we had corrupted.
+
+| Largest commit gap, s | Second campaign | Third |
+| --- | --- | --- |
+| Core host with the leader | 3.4 | 2.97 |
+| Other core host | 1.2 | 1.2 |
+| Compute host | 2.96 | 5.1 |
+| Power loss of all replicas | 7.4 | 8.1 |
+
+- All ten failovers met the 3 s target, one by only 0.03 s. Their median hardly changed, from 2.25 to 2.2 s.
+- **A returning compute host caused the longest gap again.** Killing it cost 1.5 s. The 5.1 s gap began 12 s after its
+  restart, when its workers had opened their ports, and ended 0.8 s after its last agent was forked. No step was aborted,
+  and handshakes between its own workers timed out, so the host was probably saturated. Four steps then committed within
+  0.2 s, which suggests that they had waited for scores, but no scorer was reported as starved. The cause is not confirmed.
+  The other three restarts of a compute host had gaps of at most 2.6 s.
+- The end of a partition can cost as much as its start. After a compute host's partition healed, two consecutive gaps
+  lasted 2.2 and 2.6 s.
+
+The earlier 30-minute run, at commit 6d31f7f, committed 2.97 steps/s with a commit gap p99 of 0.51 s and an edit p99 of
+122 ms. This one committed 3.50, with 0.64 s and 75 ms. A replica's resident memory ended at 110 to 121 MiB instead of 154.
