@@ -32,8 +32,6 @@ from guildhall.worker.scorer_priority import NORMAL_PRIORITY_SECONDS, wait_for_s
 SLOT_COUNT = 2
 MIN_HEDGE_SECONDS = 0.5
 HEDGE_FACTOR = 10
-# The kernel can leave a scorer on a busy core. Its jobs are also repeated after this many replies per sibling.
-HEDGE_REPLY_COUNT = 2
 INITIAL_REPLY_TIMEOUT_SECONDS = 60.0
 RESTART_DELAY_SECONDS = 0.2
 
@@ -78,9 +76,6 @@ class ScorerPool:
         self._durations: deque[float] = deque([0.0], maxlen=32)
         self._reply_timeout_seconds = INITIAL_REPLY_TIMEOUT_SECONDS
         self._low_priority_time = 0.0
-        self._reply_count = 0
-        # For each awaited scorer, the value of _reply_count at which to repeat its requests.
-        self._hedges: dict[asyncio.StreamReader, tuple[int, deque[_Request]]] = {}
 
     async def run(self) -> None:
         await asyncio.gather(*(self._supervise_scorer() for _ in range(self._scorer_count)))
@@ -169,7 +164,6 @@ class ScorerPool:
         start_time = time.monotonic()
         hedge_seconds = max(MIN_HEDGE_SECONDS, HEDGE_FACTOR * min(self._durations))
         hedge_timer = asyncio.get_running_loop().call_later(hedge_seconds, self._requeue_requests, sent)
-        self._hedges[reader] = self._reply_count + HEDGE_REPLY_COUNT * (self._scorer_count - 1), sent
         try:
             async with asyncio.timeout(self._reply_timeout_seconds):
                 reply = await reader.readexactly(sent[0].task.loss_count * np.float64().itemsize)
@@ -179,11 +173,6 @@ class ScorerPool:
             raise
         finally:
             hedge_timer.cancel()
-            del self._hedges[reader]
-        self._reply_count += 1
-        for reply_count, requests in self._hedges.values():
-            if reply_count == self._reply_count:
-                self._requeue_requests(requests)
         self._durations.append(time.monotonic() - start_time)
         return np.frombuffer(reply)
 
