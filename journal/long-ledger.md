@@ -15,6 +15,19 @@ Snapshots every 256 steps met the targets unchanged. Two operations that repeat 
 
 Versions that only an earlier, stricter policy expired still cost an export one request each.
 
+## Bulk operations
+
+Measured before the replicas' caches were reduced, on 4 cores that other work overloaded two- to threefold:
+
+| Measure | Result |
+| --- | --- |
+| etcd | a database of 0.1 MB; 123 MB with its preallocated log |
+| An old profile version | median 258 and 404 ms in 2 runs of 10 reads |
+| Replica start with an empty disk, until it serves | 1.9 s |
+| Background copy of old records, under 200 reads/s | 960 steps/s over 13 s, or about 17 minutes in all |
+| Export | 43 to 77 MB/s over the first 6 s, or 2 to 4 minutes in all |
+| Audit without weights | 1,000 steps per CPU second over the first 5,000, or about 17 minutes in all |
+
 ## Left as it is
 
 - A replica checks every segment's file names when it starts. With an empty disk, the background copy began only after

@@ -3,6 +3,8 @@
 On two cores the suite took an estimated 75 minutes, and CI allows 90. We sampled each process's CPU time while parts
 of the suite ran on two pinned cores of a shared 32-core machine. We did not time the whole suite.
 
+With the change below, the suite's parts sum to 56 minutes on core pairs of a less busy machine.
+
 ## Where the time goes
 
 - Tests without a full cluster use one core on average. Cluster tests use 1.6 to 1.7.
