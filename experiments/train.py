@@ -11,8 +11,8 @@ import typer
 
 from experiments.cooperative import Cooperative
 from experiments.trainer import Trainer
-from guildhall.accounting.weights import Vector
 from guildhall.config import load_config
+from guildhall.formats.weights import Vector
 from guildhall.learning.update import create_second_moment
 from guildhall.runtime import configure_allocator
 from guildhall.testing.workload.spec import Workload

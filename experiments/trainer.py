@@ -14,7 +14,8 @@ from numpy.typing import NDArray
 
 from experiments.cooperative import Cooperative, Member
 from guildhall.accounting.records import ScoringSubset
-from guildhall.accounting.weights import MomentTransition, Vector
+from guildhall.formats.weights import Vector
+from guildhall.formats.wire.step_messages import MomentTransition
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.filter import SkillBaseline, evaluate_rules
 from guildhall.learning.planner import derive_visit_seed

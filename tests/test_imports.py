@@ -12,10 +12,12 @@ SOURCE_DIRECTORY = Path(guildhall.__file__).parent
 # import only that component and those of lower layers.
 LAYERS = (
     ("computation_runner", "durable_files", "errors", "exception_groups", "runtime", "tokens"),
+    ("formats",),
     ("accounting", "output_directory", "problems"),
     ("config",),
-    ("data", "metrics"),
+    ("data", "formats.wire", "metrics"),
     ("models", "schemas", "transport"),
+    ("backends",),
     ("client", "learning"),
     ("ledger", "statements"),
     ("agent", "api", "ledger.replica", "member", "orchestrator", "worker"),

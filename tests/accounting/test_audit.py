@@ -20,8 +20,8 @@ from guildhall.accounting.export_format import (
 )
 from guildhall.accounting.profiles import DenyAll
 from guildhall.accounting.records import Head, compute_sha256, encode_record
-from guildhall.accounting.weights import decode_weights, encode_weights
 from guildhall.errors import IntegrityError, InvalidInputError
+from guildhall.formats.weights import decode_weights, encode_weights
 from guildhall.ledger import keys
 from guildhall.ledger.export import stream_credit_export, stream_export
 from guildhall.ledger.transactions import Put

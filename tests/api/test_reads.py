@@ -6,8 +6,8 @@ import pytest
 
 from guildhall.accounting.audit import audit_export
 from guildhall.accounting.manifest import RetentionPolicy
-from guildhall.accounting.weights import decode_checkpoint
 from guildhall.errors import ConflictError, ExpiredError, NotFoundError
+from guildhall.formats.weights import decode_checkpoint
 from tests.support.api import open_http, send_request
 from tests.support.waiting import wait_until
 

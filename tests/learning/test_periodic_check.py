@@ -4,12 +4,12 @@ import numpy as np
 import pytest
 import torch
 
+from guildhall.backends.compilation.forward import get_forward_program
+from guildhall.backends.compilation.gradients import get_gradient_program
 from guildhall.data.synthetic import create_validation_set
 from guildhall.learning import evaluation
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.periodic_check import PeriodicCheck
-from guildhall.models.compilation.forward import get_forward_program
-from guildhall.models.compilation.gradients import get_gradient_program
 from tests.support.architectures import create_model
 from tests.support.centralized import compute_relative_error
 from tests.support.models import TEXT_SPEC, PoolingEncoder

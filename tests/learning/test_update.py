@@ -4,8 +4,8 @@ import pytest
 
 from guildhall.accounting.entries import Status, create_entries
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.weights import Checkpoint
 from guildhall.errors import InvalidInputError
+from guildhall.formats.weights import Checkpoint
 from guildhall.learning.update import (
     advance_checkpoint,
     build_update,

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from torch import nn
 
 from guildhall.accounting.manifest import is_same_output
-from guildhall.accounting.weights import encode_weights
 from guildhall.errors import InvalidInputError
+from guildhall.formats.weights import encode_weights
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
 from guildhall.models.standin import create_standin

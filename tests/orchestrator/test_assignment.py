@@ -1,8 +1,8 @@
 import pytest
 
+from guildhall.formats.wire.step_messages import WorkerStatus
 from guildhall.orchestrator.assignment import LoadModel, assign_members, list_candidates
 from guildhall.orchestrator.workers import MAX_WARM_UP_SECONDS, WARM_UP_SECONDS, WorkerPool
-from guildhall.transport.step_messages import WorkerStatus
 
 NAMES = ("first", "second")
 

@@ -8,8 +8,9 @@ from guildhall.accounting.control import apply_events
 from guildhall.accounting.entries import Status, create_entries, decode_entries
 from guildhall.accounting.events import Event, MemberRemoved, PauseChanged, ProfileEdited
 from guildhall.accounting.records import Head, compute_sha256, decode_record
-from guildhall.accounting.weights import decode_checkpoint, decode_weights
 from guildhall.config import Endpoint, OrchestratorConfig, Topology
+from guildhall.formats.weights import decode_checkpoint, decode_weights
+from guildhall.formats.wire import step_messages as messages
 from guildhall.orchestrator import pipeline as pipeline_module
 from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.pacing import Pacer
@@ -17,7 +18,6 @@ from guildhall.orchestrator.pipeline import Pipeline, Snapshot
 from guildhall.orchestrator.step import TrainingState
 from guildhall.orchestrator.workers import WorkerPool
 from guildhall.testing.simulator.model import PARAMETER_COUNT, create_genesis
-from guildhall.transport import step_messages as messages
 from guildhall.transport.routes import Router
 
 EPOCH = 3

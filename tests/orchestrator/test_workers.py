@@ -1,5 +1,5 @@
+from guildhall.formats.wire.step_messages import WorkerStatus
 from guildhall.orchestrator.workers import WorkerPool
-from guildhall.transport.step_messages import WorkerStatus
 
 STATUS = WorkerStatus(1, 6, frozenset(), ())
 

@@ -7,7 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from guildhall.agent.main import run_agent
-from guildhall.transport.agent_messages import BackwardReply, ForwardReply, Pong
+from guildhall.formats.wire.agent_messages import BackwardReply, ForwardReply, Pong
 
 DEADLINE_SECONDS = 4.0
 

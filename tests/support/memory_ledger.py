@@ -13,8 +13,8 @@ from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.manifest import Manifest, ModelSpec, Task, TrainingPolicy
 from guildhall.accounting.profiles import DenyAll
 from guildhall.accounting.records import Head, StepRecord, compute_sha256, create_head, encode_record
-from guildhall.accounting.weights import decode_weights, encode_weights
 from guildhall.errors import ExpiredError, FencedError
+from guildhall.formats.weights import decode_weights, encode_weights
 from guildhall.ledger import keys
 from guildhall.ledger.leadership import Leadership
 from guildhall.ledger.metadata import MetadataStore

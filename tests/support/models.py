@@ -8,9 +8,9 @@ from torch.utils.checkpoint import checkpoint
 
 from guildhall.accounting.manifest import ModelSpec, Task
 from guildhall.accounting.records import compute_sha256
-from guildhall.accounting.weights import encode_weights
 from guildhall.data.batch import Batch
 from guildhall.data.synthetic import SYNTHETIC_TASKS, create_validation_set
+from guildhall.formats.weights import encode_weights
 from guildhall.models.export import ExportMetadata
 from guildhall.models.factory import build_model
 from guildhall.models.split import SplitModel, pool_tokens

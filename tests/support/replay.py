@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from guildhall.accounting.weights import decode_weights
 from guildhall.data.batch import Batch, decode_batch
 from guildhall.data.sources import open_dataset
+from guildhall.formats.weights import decode_weights
 from guildhall.learning.planner import get_sample_indexes
 from guildhall.models.factory import build_model
 from tests.support.centralized import (

@@ -19,7 +19,7 @@ from guildhall.accounting.records import (
     decode_record,
     encode_record,
 )
-from guildhall.accounting.weights import Checkpoint, encode_checkpoint, encode_weights
+from guildhall.formats.weights import Checkpoint, encode_checkpoint, encode_weights
 from guildhall.learning.update import advance_checkpoint
 
 VALIDATION_SET = b"validation samples"

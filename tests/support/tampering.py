@@ -17,7 +17,7 @@ from guildhall.accounting.records import (
     decode_record,
     encode_record,
 )
-from guildhall.accounting.weights import decode_checkpoint, decode_weights, encode_weights
+from guildhall.formats.weights import decode_checkpoint, decode_weights, encode_weights
 from guildhall.testing.checks.evidence import Evidence
 from guildhall.testing.checks.ledger import ExportedLedger
 from guildhall.testing.checks.recomputation import create_step_inputs, list_recorded_entries, recompute_steps

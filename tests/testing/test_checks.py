@@ -9,7 +9,7 @@ from guildhall.accounting.events import Event, ProfileEdited, SampleLimitChanged
 from guildhall.accounting.months import Month, get_next_month
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxUpdateNorm
 from guildhall.accounting.records import ScoringSubset
-from guildhall.accounting.weights import Checkpoint, decode_checkpoint, encode_checkpoint
+from guildhall.formats.weights import Checkpoint, decode_checkpoint, encode_checkpoint
 from guildhall.schemas import ProfileReceipt
 from guildhall.testing.checks.evidence import Evidence
 from guildhall.testing.checks.progress import Participation, find_learning_shortfalls

@@ -6,10 +6,17 @@ from guildhall.accounting.control import apply_events
 from guildhall.accounting.entries import ENTRY_DTYPE, Reason, Status
 from guildhall.accounting.manifest import Manifest, ModelSpec, Task, TrainingPolicy
 from guildhall.accounting.profiles import DenyAll
+from guildhall.formats.wire import agent_messages, step_messages
+from guildhall.formats.wire.agent_messages import (
+    BackwardReply,
+    ForwardReply,
+    ForwardRequest,
+    Hello,
+    Ping,
+    Pong,
+)
+from guildhall.formats.wire.step_messages import MemberPlan, ShardScores, ShardUpdate, StepKey, WorkerStatus
 from guildhall.learning.verdict import PASSED
-from guildhall.transport import agent_messages, step_messages
-from guildhall.transport.agent_messages import BackwardReply, ForwardReply, ForwardRequest, Hello, Ping, Pong
-from guildhall.transport.step_messages import MemberPlan, ShardScores, ShardUpdate, StepKey, WorkerStatus
 from guildhall.transport.tls import PeerIdentity
 from guildhall.worker.actions import FilterJob, FilterResult, LossJob, Reject, Send, TrunkJob, TrunkResult
 from guildhall.worker.core import WorkerCore

@@ -2,8 +2,8 @@ import math
 
 import pytest
 
-from guildhall.transport.agent_messages import Hello, VisitFailed, VisitKey
-from guildhall.transport.step_messages import StepKey
+from guildhall.formats.wire.agent_messages import Hello, VisitFailed, VisitKey
+from guildhall.formats.wire.step_messages import StepKey
 from guildhall.transport.tls import PeerIdentity
 from guildhall.worker.latency import LatencyTracker
 from guildhall.worker.sessions import AgentSession, SessionRegistry

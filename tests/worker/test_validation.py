@@ -6,7 +6,7 @@ import pytest
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.accounting.records import ScoringSubset
 from guildhall.data.synthetic import SYNTHETIC_TASKS, create_validation_set
-from guildhall.transport.step_messages import StepKey
+from guildhall.formats.wire.step_messages import StepKey
 from guildhall.worker.actions import LossJob
 from guildhall.worker.host_cache import HostCache
 from guildhall.worker.validation import ValidationLosses

@@ -36,8 +36,8 @@ from guildhall.accounting.records import (
 )
 from guildhall.accounting.settlement import Payout, Settlement
 from guildhall.accounting.verification import verify_entries, verify_fingerprints, verify_successor
-from guildhall.accounting.weights import Vector, decode_weights
 from guildhall.errors import GuildhallError, IntegrityError
+from guildhall.formats.weights import Vector, decode_weights
 
 
 class AuditReport(Struct, frozen=True, kw_only=True):

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.accounting.entries import FINGERPRINT_SIZE
-from guildhall.accounting.weights import Vector
+from guildhall.formats.weights import Vector
 
 _FLOAT32_UNIT_ROUNDOFF = 2.0**-24
 # By Hoeffding's inequality, a sum with random signs exceeds 8 times its L2 norm with probability < 3e-14.

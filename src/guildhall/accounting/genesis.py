@@ -8,7 +8,7 @@ from guildhall.accounting.control import apply_events
 from guildhall.accounting.entries import create_entries, encode_entries
 from guildhall.accounting.events import Change, Event
 from guildhall.accounting.records import GENESIS_STEP, StepPayload, StepRecord, compute_sha256, encode_record
-from guildhall.accounting.weights import Checkpoint, Vector, encode_checkpoint, encode_weights
+from guildhall.formats.weights import Checkpoint, Vector, encode_checkpoint, encode_weights
 
 
 def create_genesis_payload(

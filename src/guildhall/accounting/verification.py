@@ -8,8 +8,8 @@ from guildhall.accounting.epochs import get_generation
 from guildhall.accounting.fingerprints import Fingerprinter, compute_tolerance
 from guildhall.accounting.profiles import VETO_REASONS, DenyAll
 from guildhall.accounting.records import GENESIS_STEP, StepRecord
-from guildhall.accounting.weights import Vector
 from guildhall.errors import IntegrityError
+from guildhall.formats.weights import Vector
 
 # An enum attribute lookup costs more than the rest of an entry's check.
 _APPLIED, _VETOED, _SKIPPED, _NO_REASON = map(

@@ -5,13 +5,13 @@ import logging
 
 from guildhall.agent.service import AgentService, ReplyInterceptor
 from guildhall.agent.visits import VisitRunner
+from guildhall.backends.compilation.gradients import get_encoder_programs
 from guildhall.computation_runner import ComputationRunner
 from guildhall.config import AgentConfig
 from guildhall.data.sources import Dataset, DatasetChangedError, open_dataset
 from guildhall.data.synthetic import create_validation_set
 from guildhall.errors import GuildhallError
 from guildhall.learning.traversal import EncoderPass
-from guildhall.models.compilation.gradients import get_encoder_programs
 from guildhall.models.disclosure import check_disclosure
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel

@@ -11,10 +11,17 @@ from guildhall.computation_runner import ComputationRunner
 from guildhall.config import AgentConfig, Endpoint
 from guildhall.data.sources import DatasetChangedError
 from guildhall.errors import GuildhallError
+from guildhall.formats.wire.agent_messages import (
+    BackwardRequest,
+    ForwardRequest,
+    Ping,
+    Pong,
+    Route,
+    VisitFailed,
+)
+from guildhall.formats.wire.step_messages import Message
 from guildhall.transport.agent_handshake import connect_to_worker, receive_request
-from guildhall.transport.agent_messages import BackwardRequest, ForwardRequest, Ping, Pong, Route, VisitFailed
 from guildhall.transport.connection import Connection
-from guildhall.transport.step_messages import Message
 
 # Receiving pauses while this many requests are unanswered.
 MAX_CONCURRENT_REQUESTS = 32

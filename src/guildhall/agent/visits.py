@@ -5,9 +5,7 @@ import numpy as np
 from guildhall.agent.samples import SampleReader
 from guildhall.data.sources import Dataset
 from guildhall.errors import NotFoundError
-from guildhall.learning.traversal import EncoderPass
-from guildhall.models.flat import FlatModel
-from guildhall.transport.agent_messages import (
+from guildhall.formats.wire.agent_messages import (
     BackwardReply,
     BackwardRequest,
     ForwardReply,
@@ -15,6 +13,8 @@ from guildhall.transport.agent_messages import (
     Hello,
     VisitKey,
 )
+from guildhall.learning.traversal import EncoderPass
+from guildhall.models.flat import FlatModel
 from guildhall.transport.tensors import decode_tensor
 
 

@@ -9,13 +9,13 @@ from numpy.typing import NDArray
 from torch import Tensor
 from torch.nn import functional
 
-from guildhall.accounting.weights import Vector
+from guildhall.backends.compilation.forward import bind_forward_program
+from guildhall.backends.compilation.gradients import get_gradient_program
+from guildhall.backends.compilation.program import BoundProgram
 from guildhall.data.batch import Batch, count_labels, validate_batch
 from guildhall.errors import InvalidInputError
+from guildhall.formats.weights import Vector
 from guildhall.learning.periodic_check import PeriodicCheck
-from guildhall.models.compilation.forward import bind_forward_program
-from guildhall.models.compilation.gradients import get_gradient_program
-from guildhall.models.compilation.program import BoundProgram
 from guildhall.models.flat import FlatModel
 
 # Bounds memory, and keeps a small model's intermediate tensors in the CPU cache.

@@ -17,7 +17,7 @@ from guildhall.accounting.profiles import (
     MaxUpdateNorm,
     Rule,
 )
-from guildhall.accounting.weights import Vector
+from guildhall.formats.weights import Vector
 from guildhall.learning.evaluation import FloatVector, LossEvaluator
 from guildhall.learning.vectors import compute_dot_product, compute_norm
 from guildhall.learning.verdict import PASSED, Verdict

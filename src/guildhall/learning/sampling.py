@@ -8,9 +8,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.accounting.records import ScoringSubset
-from guildhall.accounting.weights import Vector
 from guildhall.data.batch import IntArray
 from guildhall.data.hashing import derive_seed
+from guildhall.formats.weights import Vector
 from guildhall.learning.vectors import compute_dot_product
 
 Floats = NDArray[np.float64]

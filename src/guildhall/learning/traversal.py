@@ -6,16 +6,16 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from guildhall.accounting.weights import Vector
-from guildhall.data.batch import Batch, IntArray, validate_targets
-from guildhall.errors import InvalidInputError
-from guildhall.models.compilation.gradients import (
+from guildhall.backends.compilation.gradients import (
     backpropagate_gradient,
     differentiate_trunk,
     get_encoder_programs,
     get_trunk_program,
 )
-from guildhall.models.compilation.verification import run_eagerly
+from guildhall.backends.compilation.verification import run_eagerly
+from guildhall.data.batch import Batch, IntArray, validate_targets
+from guildhall.errors import InvalidInputError
+from guildhall.formats.weights import Vector
 from guildhall.models.flat import FlatModel
 
 # Activations or their gradient, with shape [sample_count, *cut_shape].

@@ -6,8 +6,9 @@ import numpy as np
 
 from guildhall.accounting.entries import Entries, Status
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.weights import Checkpoint, MomentTransition, Vector
 from guildhall.errors import InvalidInputError
+from guildhall.formats.weights import Checkpoint, Vector
+from guildhall.formats.wire.step_messages import MomentTransition
 from guildhall.learning.planner import advance_cursors
 from guildhall.learning.vectors import compute_norm
 

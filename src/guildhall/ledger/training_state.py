@@ -5,7 +5,7 @@ import asyncio
 from guildhall.accounting.control import apply_events
 from guildhall.accounting.entries import decode_entries
 from guildhall.accounting.records import Head, decode_record
-from guildhall.accounting.weights import Checkpoint, Vector, decode_checkpoint, decode_weights
+from guildhall.formats.weights import Checkpoint, Vector, decode_checkpoint, decode_weights
 from guildhall.learning.update import advance_checkpoint
 from guildhall.ledger.replica_client import ReplicaClient
 from guildhall.ledger.store.retention import get_checkpoint_version

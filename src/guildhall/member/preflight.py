@@ -10,6 +10,7 @@ from guildhall.config import AgentConfig, Endpoint, FileSource, TlsConfig
 from guildhall.data.examples import stream_examples
 from guildhall.data.tokenizer import load_tokenizer
 from guildhall.errors import GuildhallError, InvalidInputError, UnavailableError
+from guildhall.formats.wire.agent_messages import Hello
 from guildhall.member.checks import Check
 from guildhall.member.credentials import read_identity
 from guildhall.member.node_data import open_node_dataset
@@ -17,7 +18,6 @@ from guildhall.models.disclosure import check_disclosure
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
 from guildhall.transport.agent_handshake import CONNECT_TIMEOUT_SECONDS, connect_to_worker, receive_request
-from guildhall.transport.agent_messages import Hello
 from guildhall.transport.connection import PROTOCOL_VERSION, Connection, ConnectionClosedError, ProtocolError
 from guildhall.transport.tls import create_tls_context
 

@@ -5,12 +5,12 @@ from collections.abc import Sequence
 
 from guildhall import schemas
 from guildhall.accounting.profiles import Rule, get_skill_names
-from guildhall.accounting.weights import Vector
 from guildhall.client import Client
 from guildhall.config import AgentConfig
 from guildhall.data.batch import Batch, decode_batch
 from guildhall.data.sources import Dataset, DatasetChangedError
 from guildhall.errors import InvalidInputError
+from guildhall.formats.weights import Vector
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.filter import SkillBaseline, evaluate_rules
 from guildhall.learning.planner import derive_visit_seed, get_sample_indexes

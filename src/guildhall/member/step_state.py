@@ -6,9 +6,9 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 
 from guildhall.accounting.records import compute_sha256
-from guildhall.accounting.weights import Vector, decode_checkpoint, decode_weights
 from guildhall.client import Client
 from guildhall.errors import IntegrityError
+from guildhall.formats.weights import Vector, decode_checkpoint, decode_weights
 from guildhall.schemas import Entry, Step, StepInputs
 
 # Each prefetched step holds up to three vectors of the model's size.

@@ -8,11 +8,11 @@ import numpy as np
 from guildhall.accounting.entries import Status
 from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.profiles import DenyAll, Rules
-from guildhall.accounting.weights import Vector
 from guildhall.client import Client
 from guildhall.config import AgentConfig
 from guildhall.data.sources import DatasetChangedError
 from guildhall.errors import NotFoundError
+from guildhall.formats.weights import Vector
 from guildhall.learning.verdict import Verdict
 from guildhall.member.checks import Check, create_check
 from guildhall.member.recomputation import UpdateRecomputer

@@ -7,9 +7,9 @@ import msgspec
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.accounting.records import compute_sha256
-from guildhall.accounting.weights import Vector, decode_weights
 from guildhall.config import load_config
 from guildhall.errors import ConflictError, IntegrityError
+from guildhall.formats.weights import Vector, decode_weights
 
 METADATA_FILE_NAME = "model.toml"
 WEIGHTS_FILE_NAME = "weights.safetensors"

@@ -16,9 +16,9 @@ from torch import Tensor, nn
 from torch.nn import functional
 
 from guildhall.accounting.manifest import ModelSpec, ReferenceOutput
-from guildhall.accounting.weights import Vector
 from guildhall.data.batch import Batch, IntArray, count_labels
 from guildhall.data.synthetic import create_validation_set
+from guildhall.formats.weights import Vector
 from guildhall.models.precision import Float64Mode
 from guildhall.models.split import SplitModel
 from guildhall.models.tensors import compute_model_digest, list_trainable_parameters

@@ -3,16 +3,17 @@
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
-from guildhall.accounting.weights import MomentTransition, Vector
 from guildhall.config import Endpoint
-from guildhall.transport.relay import split_vector
-from guildhall.transport.step_messages import (
+from guildhall.formats.weights import Vector
+from guildhall.formats.wire.step_messages import (
     ModelChunk,
+    MomentTransition,
     OrchestratorMessage,
     RelayNode,
     StartBroadcast,
     StepKey,
 )
+from guildhall.transport.relay import split_vector
 
 
 @dataclass(frozen=True)

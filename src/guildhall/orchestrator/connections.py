@@ -8,6 +8,7 @@ from typing import Protocol
 import msgspec
 
 from guildhall.config import Endpoint, OrchestratorConfig
+from guildhall.formats.wire.step_messages import WorkerMessage
 from guildhall.orchestrator.broadcast import Send
 from guildhall.orchestrator.metrics import CONNECTED_WORKERS
 from guildhall.orchestrator.workers import WorkerPool
@@ -18,7 +19,6 @@ from guildhall.transport.connection import (
     encode_frame,
     open_connection,
 )
-from guildhall.transport.step_messages import WorkerMessage
 from guildhall.transport.tls import create_tls_context
 
 RECONNECT_DELAY_SECONDS = 0.1

@@ -10,6 +10,7 @@ from guildhall.accounting.control import ControlState
 from guildhall.accounting.events import NodeDataChanged
 from guildhall.config import Endpoint
 from guildhall.errors import ConflictError, GuildhallError, IntegrityError, UnavailableError
+from guildhall.formats.wire.step_messages import WorkerMessage
 from guildhall.ledger.leadership import Leadership
 from guildhall.ledger.metadata import MetadataStore
 from guildhall.orchestrator.connections import WorkerConnections
@@ -19,7 +20,6 @@ from guildhall.orchestrator.pacing import Pacer
 from guildhall.orchestrator.pipeline import Pipeline, Snapshot
 from guildhall.orchestrator.storage import RETRY_DELAY_SECONDS, LedgerWriter
 from guildhall.transport.routes import Router
-from guildhall.transport.step_messages import WorkerMessage
 
 TICK_SECONDS = 0.05
 # How often the control log is read while no step begins, and how often data changes are appended to it.

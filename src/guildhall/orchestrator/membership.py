@@ -14,12 +14,12 @@ from guildhall.accounting.events import (
     SampleLimitChanged,
 )
 from guildhall.config import Endpoint
+from guildhall.formats.wire.step_messages import RelayNode, StartEpoch, UpdateControl, UpdateRoutes
 from guildhall.learning.planner import compute_quotas
 from guildhall.orchestrator.assignment import Shards, assign_members, list_candidates
 from guildhall.orchestrator.broadcast import Send, build_relay_trees
 from guildhall.orchestrator.workers import WorkerPool
 from guildhall.transport.routes import Readiness, Route, Router
-from guildhall.transport.step_messages import RelayNode, StartEpoch, UpdateControl, UpdateRoutes
 
 _QUOTA_CHANGES = (
     MemberAdmitted,

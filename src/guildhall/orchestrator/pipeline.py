@@ -14,15 +14,10 @@ from itertools import chain
 
 from guildhall.accounting.events import Event
 from guildhall.accounting.records import Head, StepPayload, compute_sha256
-from guildhall.accounting.weights import MomentTransition
 from guildhall.errors import IntegrityError
-from guildhall.orchestrator.broadcast import Send
-from guildhall.orchestrator.membership import Membership
-from guildhall.orchestrator.pacing import Pacer
-from guildhall.orchestrator.step import PendingStep, Pin, TrainingState
-from guildhall.orchestrator.subsets import SubsetQueue
-from guildhall.transport.step_messages import (
+from guildhall.formats.wire.step_messages import (
     ModelLoss,
+    MomentTransition,
     ShardFailed,
     ShardScores,
     ShardUpdate,
@@ -31,6 +26,11 @@ from guildhall.transport.step_messages import (
     WorkerMessage,
     WorkerStatus,
 )
+from guildhall.orchestrator.broadcast import Send
+from guildhall.orchestrator.membership import Membership
+from guildhall.orchestrator.pacing import Pacer
+from guildhall.orchestrator.step import PendingStep, Pin, TrainingState
+from guildhall.orchestrator.subsets import SubsetQueue
 
 # A commit group exceeds this size only if it consists of one step.
 MAX_GROUP_BYTES = 16 << 20

@@ -17,21 +17,18 @@ from guildhall.accounting.records import (
     compute_sha256,
     encode_record,
 )
-from guildhall.accounting.weights import (
+from guildhall.errors import IntegrityError
+from guildhall.formats.weights import (
     Checkpoint,
-    MomentTransition,
     Vector,
     encode_checkpoint,
     encode_weights,
 )
-from guildhall.errors import IntegrityError
-from guildhall.learning.update import advance_checkpoint, count_applied_samples, get_learning_rate
-from guildhall.orchestrator.broadcast import Send, broadcast_model
-from guildhall.transport.relay import ChunkedSum
-from guildhall.transport.step_messages import (
+from guildhall.formats.wire.step_messages import (
     EvaluateModel,
     MemberPlan,
     ModelLoss,
+    MomentTransition,
     RelayNode,
     ShardScores,
     ShardUpdate,
@@ -39,6 +36,9 @@ from guildhall.transport.step_messages import (
     StepKey,
     SumChunk,
 )
+from guildhall.learning.update import advance_checkpoint, count_applied_samples, get_learning_rate
+from guildhall.orchestrator.broadcast import Send, broadcast_model
+from guildhall.transport.relay import ChunkedSum
 
 
 class TrainingState:

@@ -4,8 +4,8 @@ import math
 from collections import defaultdict, deque
 from dataclasses import dataclass
 
+from guildhall.formats.wire.step_messages import WorkerStatus
 from guildhall.orchestrator.assignment import LoadModel
-from guildhall.transport.step_messages import WorkerStatus
 
 # After its n-th consecutive failure, a worker must stay connected this long before it receives work again.
 BACKOFF_SECONDS = (0.0, 2.0, 4.0, 8.0, 16.0, 32.0, 60.0)

@@ -4,7 +4,7 @@ import msgspec
 
 from guildhall.config import Endpoint, TlsConfig
 from guildhall.errors import PermissionDeniedError
-from guildhall.transport.agent_messages import (
+from guildhall.formats.wire.agent_messages import (
     AGENT_IDLE_TIMEOUT_SECONDS,
     BackwardRequest,
     ForwardRequest,

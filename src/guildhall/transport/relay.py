@@ -4,9 +4,9 @@ from collections.abc import Hashable, Iterable, Iterator, Sequence
 
 import numpy as np
 
-from guildhall.accounting.weights import Vector
 from guildhall.config import Endpoint, Topology
 from guildhall.errors import IntegrityError
+from guildhall.formats.weights import Vector
 
 # A worker forwards one chunk of this many float32 values while it receives the next.
 CHUNK_SIZE = 36 << 10

@@ -5,10 +5,10 @@ from dataclasses import dataclass
 
 from guildhall.accounting.control import ControlState, Member
 from guildhall.accounting.records import ScoringSubset
-from guildhall.accounting.weights import Vector
+from guildhall.formats.weights import Vector
+from guildhall.formats.wire.agent_messages import ForwardReply
+from guildhall.formats.wire.step_messages import Message, StepKey
 from guildhall.learning.verdict import Verdict
-from guildhall.transport.agent_messages import ForwardReply
-from guildhall.transport.step_messages import Message, StepKey
 
 # The driver's handle for one connection.
 Link = Hashable

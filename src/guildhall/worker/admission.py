@@ -6,7 +6,7 @@ from guildhall.accounting.control import ControlState
 from guildhall.accounting.manifest import Manifest, ReferenceOutput, is_same_output
 from guildhall.config import Endpoint
 from guildhall.errors import IntegrityError
-from guildhall.transport.agent_messages import Route
+from guildhall.formats.wire.agent_messages import Route
 from guildhall.worker.actions import Action, Reject, Send
 from guildhall.worker.sessions import AgentSession, SessionRegistry
 

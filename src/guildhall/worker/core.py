@@ -13,8 +13,8 @@ from guildhall.accounting.manifest import ReferenceOutput
 from guildhall.accounting.records import ScoringSubset
 from guildhall.config import Endpoint
 from guildhall.errors import IntegrityError
-from guildhall.transport import agent_messages, step_messages
-from guildhall.transport.step_messages import ShardFailed, StepKey
+from guildhall.formats.wire import agent_messages, step_messages
+from guildhall.formats.wire.step_messages import ShardFailed, StepKey
 from guildhall.transport.tls import PeerIdentity
 from guildhall.worker.actions import (
     Action,

@@ -18,7 +18,7 @@ from pathlib import Path
 import google_crc32c
 import numpy as np
 
-from guildhall.accounting.weights import Vector
+from guildhall.formats.weights import Vector
 
 FORMAT_VERSION = 1
 POLL_INTERVAL_SECONDS = 0.002

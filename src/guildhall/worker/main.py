@@ -1,10 +1,10 @@
 """Entry point of a worker process."""
 
+from guildhall.backends.compilation.forward import preload_forward_programs
+from guildhall.backends.compilation.gradients import get_gradient_program, get_trunk_program
 from guildhall.config import WorkerConfig
 from guildhall.ledger.replica_client import ReplicaClient
 from guildhall.metrics import start_metrics_server
-from guildhall.models.compilation.forward import preload_forward_programs
-from guildhall.models.compilation.gradients import get_gradient_program, get_trunk_program
 from guildhall.models.factory import build_model
 from guildhall.runtime import configure_process, run_until_signal
 from guildhall.worker.assets import create_asset_loader

@@ -8,9 +8,9 @@ from collections.abc import Callable, Iterable
 import msgspec
 
 from guildhall.config import Topology
+from guildhall.formats.wire.step_messages import PeerMessage
 from guildhall.transport.connection import Channel, Connection, ConnectionClosedError, open_connection
 from guildhall.transport.relay import compute_relay_parents
-from guildhall.transport.step_messages import PeerMessage
 from guildhall.worker.actions import Action
 from guildhall.worker.core import WorkerCore
 

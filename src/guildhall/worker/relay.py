@@ -7,11 +7,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from guildhall.accounting.manifest import MAX_STALENESS
-from guildhall.accounting.weights import Vector
 from guildhall.errors import IntegrityError
+from guildhall.formats.weights import Vector
+from guildhall.formats.wire.step_messages import ModelChunk, PeerMessage, StartBroadcast, StepKey, SumChunk
 from guildhall.learning.update import advance_second_moment
 from guildhall.transport.relay import ChunkedSum, decode_chunk, split_vector
-from guildhall.transport.step_messages import ModelChunk, PeerMessage, StartBroadcast, StepKey, SumChunk
 from guildhall.worker.actions import Link, Send
 
 

@@ -12,8 +12,8 @@ import time
 import msgspec
 import numpy as np
 
-from guildhall.accounting.weights import Vector
 from guildhall.data.batch import Batch, decode_batch
+from guildhall.formats.weights import Vector
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.models.flat import FlatModel
 from guildhall.runtime import exit_with_parent

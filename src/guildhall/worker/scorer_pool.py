@@ -21,9 +21,9 @@ import numpy as np
 import psutil
 from numpy.typing import NDArray
 
-from guildhall.accounting.weights import Vector
 from guildhall.computation_runner import ComputationRunner
 from guildhall.data.batch import Batch, encode_batch
+from guildhall.formats.weights import Vector
 from guildhall.models.flat import FlatModel
 from guildhall.worker.scorer import REQUEST_HEADER, ScorerRequest, run_scorer
 from guildhall.worker.scorer_priority import NORMAL_PRIORITY_SECONDS, wait_for_starvation

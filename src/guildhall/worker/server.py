@@ -12,11 +12,16 @@ from prometheus_client import Counter, Gauge
 from guildhall.computation_runner import ComputationRunner
 from guildhall.config import WorkerConfig
 from guildhall.errors import GuildhallError
+from guildhall.formats.wire.agent_messages import (
+    AGENT_IDLE_TIMEOUT_SECONDS,
+    Hello,
+    MessageFromAgent,
+    Rejection,
+)
+from guildhall.formats.wire.step_messages import OrchestratorMessage, StartStep
 from guildhall.models.flat import FlatModel
 from guildhall.models.tensors import count_dense_parameters
-from guildhall.transport.agent_messages import AGENT_IDLE_TIMEOUT_SECONDS, Hello, MessageFromAgent, Rejection
 from guildhall.transport.connection import Channel, Connection, ProtocolError, serve_connections
-from guildhall.transport.step_messages import OrchestratorMessage, StartStep
 from guildhall.transport.tls import create_tls_context
 from guildhall.worker.actions import (
     Action,

@@ -6,8 +6,8 @@ from dataclasses import dataclass
 
 from guildhall.accounting.control import ControlState, Node
 from guildhall.accounting.events import NodeDataChanged
-from guildhall.transport.agent_messages import Hello, Ping, VisitFailed, VisitKey, VisitReply
-from guildhall.transport.step_messages import WorkerStatus
+from guildhall.formats.wire.agent_messages import Hello, Ping, VisitFailed, VisitKey, VisitReply
+from guildhall.formats.wire.step_messages import WorkerStatus
 from guildhall.transport.tls import PeerIdentity
 from guildhall.worker.actions import Link, Reject, Send
 from guildhall.worker.latency import PING_TIMEOUT_SECONDS, LatencyTracker

@@ -8,9 +8,9 @@ import numpy as np
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.entries import create_entries
 from guildhall.accounting.profiles import get_skill_names
+from guildhall.formats.wire.step_messages import ShardScores, ShardUpdate, StartStep
 from guildhall.learning.scoring import compute_score
 from guildhall.learning.update import compute_scale
-from guildhall.transport.step_messages import ShardScores, ShardUpdate, StartStep
 from guildhall.worker.actions import Action, FilterResult, Link, LossJob, PrepareSkills, Send, StepContext
 from guildhall.worker.relay import ParentModel, Relay
 from guildhall.worker.visits import MemberTraversal

@@ -11,10 +11,8 @@ from dataclasses import dataclass, replace
 from guildhall.accounting.control import Node
 from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.profiles import DenyAll
-from guildhall.accounting.weights import Vector
-from guildhall.learning.planner import derive_visit_seed, order_nodes
-from guildhall.learning.verdict import Verdict
-from guildhall.transport.agent_messages import (
+from guildhall.formats.weights import Vector
+from guildhall.formats.wire.agent_messages import (
     BackwardReply,
     BackwardRequest,
     ForwardReply,
@@ -22,7 +20,9 @@ from guildhall.transport.agent_messages import (
     VisitKey,
     VisitReply,
 )
-from guildhall.transport.step_messages import MemberPlan
+from guildhall.formats.wire.step_messages import MemberPlan
+from guildhall.learning.planner import derive_visit_seed, order_nodes
+from guildhall.learning.verdict import Verdict
 from guildhall.worker.actions import (
     Action,
     FilterJob,

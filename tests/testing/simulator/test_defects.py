@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.weights import Checkpoint
+from guildhall.formats.weights import Checkpoint
 from guildhall.ledger import keys
 from guildhall.ledger.leadership import Leadership
 from guildhall.ledger.replica import payloads

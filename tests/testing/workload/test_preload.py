@@ -1,8 +1,8 @@
 import pytest
 
 from guildhall.accounting.entries import decode_entries
-from guildhall.accounting.weights import decode_checkpoint
 from guildhall.errors import ConflictError
+from guildhall.formats.weights import decode_checkpoint
 from guildhall.ledger.maintenance.initialize import initialize_replica
 from guildhall.ledger.replica.payloads import PayloadVerifier
 from guildhall.ledger.store.state import advance_state

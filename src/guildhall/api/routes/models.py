@@ -8,11 +8,11 @@ from typing import Annotated
 from fastapi import Query
 
 from guildhall import schemas
-from guildhall.accounting.weights import encode_checkpoint
 from guildhall.api.access import READERS, STAFF, authorize_caller
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup, PathNumber, QueryNumber
 from guildhall.api.reader import require_committed_step
+from guildhall.formats.weights import encode_checkpoint
 from guildhall.ledger.export import stream_credit_export, stream_export
 from guildhall.ledger.training_state import load_training_state
 

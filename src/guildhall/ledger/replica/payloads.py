@@ -8,8 +8,8 @@ from guildhall.accounting.entries import decode_entries
 from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.records import StepPayload, StepRecord, compute_sha256
 from guildhall.accounting.verification import verify_entries, verify_fingerprints, verify_successor
-from guildhall.accounting.weights import Vector, decode_weights
 from guildhall.errors import IntegrityError
+from guildhall.formats.weights import Vector, decode_weights
 from guildhall.ledger.store.layout import BlobKind, get_blob_digest, list_blob_kinds
 from guildhall.ledger.store.state import LedgerState
 

@@ -19,10 +19,10 @@ from guildhall.accounting.export_format import Frame, StepFrame
 from guildhall.accounting.manifest import MAX_STALENESS
 from guildhall.accounting.profiles import Profile
 from guildhall.accounting.records import CHECKPOINT_INTERVAL
-from guildhall.accounting.weights import decode_checkpoint, decode_weights
 from guildhall.config import SyntheticSource
 from guildhall.data.batch import decode_batch
 from guildhall.errors import InvalidInputError
+from guildhall.formats.weights import decode_checkpoint, decode_weights
 from guildhall.runtime import configure_allocator
 from guildhall.testing.checks.evidence import Evidence
 from guildhall.testing.checks.ledger import ExportedLedger

@@ -7,8 +7,8 @@ import numpy as np
 
 from guildhall.agent.connector import Connector
 from guildhall.config import Endpoint
+from guildhall.formats.wire import agent_messages as messages
 from guildhall.testing.simulator import model
-from guildhall.transport import agent_messages as messages
 from guildhall.transport.agent_handshake import AGENT_CHANNEL, receive_request
 from guildhall.transport.connection import Connection, open_connection
 

@@ -11,7 +11,7 @@ from guildhall.accounting.entries import Status, decode_entries
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profiles import DenyAll, MaxUpdateNorm, Rules
 from guildhall.accounting.records import StepPayload, StepRecord, decode_record
-from guildhall.accounting.weights import decode_checkpoint, decode_weights
+from guildhall.formats.weights import decode_checkpoint, decode_weights
 from guildhall.testing.simulator import model
 from guildhall.testing.simulator.loop import ViolationError
 from guildhall.testing.simulator.model import Floats

@@ -11,13 +11,18 @@ from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.profiles import MaxUpdateNorm
 from guildhall.config import Topology
+from guildhall.formats.wire.agent_messages import (
+    AGENT_IDLE_TIMEOUT_SECONDS,
+    Hello,
+    MessageFromAgent,
+    Rejection,
+)
+from guildhall.formats.wire.step_messages import OrchestratorMessage
 from guildhall.learning.update import build_update
 from guildhall.learning.verdict import PASSED, Verdict
 from guildhall.testing.simulator import model
 from guildhall.testing.simulator.network import Process
-from guildhall.transport.agent_messages import AGENT_IDLE_TIMEOUT_SECONDS, Hello, MessageFromAgent, Rejection
 from guildhall.transport.connection import Channel, Connection, serve_connections
-from guildhall.transport.step_messages import OrchestratorMessage
 from guildhall.worker import actions
 from guildhall.worker.core import WorkerCore
 from guildhall.worker.latency import LatencyTracker

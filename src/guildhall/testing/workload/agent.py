@@ -8,13 +8,13 @@ from msgspec.structs import replace
 
 from guildhall.agent.main import run_agent
 from guildhall.config import AgentConfig, load_config
+from guildhall.formats.wire.agent_messages import BackwardReply
+from guildhall.formats.wire.step_messages import Message
 from guildhall.testing.faults.hooks import Breakpoint, HookState, install_clock_hook, register_process
 from guildhall.testing.recording.history import read_clock
 from guildhall.testing.workload.launch import get_host_directory
 from guildhall.testing.workload.spec import WORKLOAD_FILE, Workload
 from guildhall.testing.workload.stragglers import ABSENT, StragglerSchedule
-from guildhall.transport.agent_messages import BackwardReply
-from guildhall.transport.step_messages import Message
 
 
 class ReplyFaults:

@@ -26,8 +26,8 @@ from guildhall.accounting.events import Event, RetentionChanged
 from guildhall.accounting.manifest import RetentionPolicy
 from guildhall.accounting.profiles import DenyAll
 from guildhall.accounting.records import CHECKPOINT_INTERVAL, Head, compute_sha256, encode_record
-from guildhall.accounting.weights import Checkpoint, decode_checkpoint, encode_checkpoint
 from guildhall.errors import ConflictError, InvalidInputError
+from guildhall.formats.weights import Checkpoint, decode_checkpoint, encode_checkpoint
 from guildhall.learning.planner import advance_cursors, compute_quotas
 from guildhall.learning.update import get_learning_rate
 from guildhall.ledger import keys

@@ -1,0 +1,1 @@
+"""Execution of a model: eager PyTorch, or compiled machine code."""

@@ -1,0 +1,140 @@
+"""A kernel sequence as machine code, which processes one block of lane_count samples at a time."""
+
+import ctypes
+import struct
+from collections.abc import Mapping, Sequence
+
+import llvmlite.binding as llvm
+import numpy as np
+from numpy.typing import NDArray
+
+from guildhall.backends.compilation.codegen import generate_kernel, list_arguments
+from guildhall.backends.compilation.ir import Buffer, Kernel, UnsupportedModelError
+
+FloatArray = NDArray[np.float32]
+# With larger intermediate results, memory traffic cancels the gain over eager execution.
+MAX_WORKSPACE_BYTES = 128 * 2**20
+_CACHE_LINE_FLOATS = 16
+# ctypes releases the GIL during each call.
+_ENTRY_POINT = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_void_p, ctypes.c_int32)
+
+
+class Target:
+    """A CPU type, by default this machine's. lane_count defaults to the width of its vector registers."""
+
+    def __init__(self, lane_count: int | None = None, cpu: str | None = None, features: str = "") -> None:
+        self.cpu = cpu or llvm.get_host_cpu_name()
+        self.features = features if cpu else llvm.get_host_cpu_features().flatten()
+        flags = self.features.split(",")
+        self.vector_size = 16 if "+avx512f" in flags else 8 if "+avx" in flags else 4
+        self.lane_count = min(lane_count or self.vector_size, self.vector_size)
+        self.register_count = 32 if "+avx512f" in flags or "+neon" in flags else 16
+
+
+class NativeFunction:
+    """Thread-safe. The caller supplies the buffers in parameters; the others are constant or temporary."""
+
+    def __init__(self, kernels: Sequence[Kernel], parameters: Sequence[Buffer], target: Target) -> None:
+        buffers = dict.fromkeys(buffer for kernel in kernels for buffer in list_arguments(kernel))
+        self._constants = {buffer: buffer.constant for buffer in buffers if buffer.constant is not None}
+        self._constant_addresses = b"".join(
+            struct.pack("P", _get_address(x)) for x in self._constants.values()
+        )
+        self._parameters = parameters
+        assembly, self._workspace_size = _generate_module(kernels, [*parameters, *self._constants], target)
+        if (byte_count := 4 * self._workspace_size) > MAX_WORKSPACE_BYTES:
+            raise UnsupportedModelError(f"workspace_bytes={byte_count} exceeds {MAX_WORKSPACE_BYTES}")
+        llvm.initialize_native_target()
+        llvm.initialize_native_asmprinter()
+        machine = llvm.Target.from_default_triple().create_target_machine(
+            target.cpu, target.features, reloc="pic", codemodel="small", jit=True
+        )
+        self._engine = llvm.create_mcjit_compiler(llvm.parse_assembly(assembly), machine)
+        self._engine.finalize_object()
+        self._entry_point = _ENTRY_POINT(self._engine.get_function_address("run"))
+
+    def run(self, arrays: Mapping[Buffer, FloatArray], sample_count: int) -> None:
+        """The array of a per-sample buffer has the shape [block_count, buffer.size, lane_count]."""
+        workspace = allocate_aligned(self._workspace_size)
+        addresses = [_get_address(arrays[buffer]) for buffer in self._parameters]
+        table = struct.pack(f"{len(addresses)}P", *addresses) + self._constant_addresses
+        self._entry_point(table, _get_address(workspace), sample_count)
+
+
+def allocate_aligned(size: int) -> FloatArray:
+    array = np.empty(size + _CACHE_LINE_FLOATS, np.float32)
+    start = -(_get_address(array) // array.itemsize) % _CACHE_LINE_FLOATS
+    return array[start : start + size]
+
+
+def _get_address(array: FloatArray) -> int:
+    """from_buffer is much faster than array.ctypes, but accepts only writable, nonempty arrays."""
+    if array.flags.writeable and array.size:
+        return ctypes.addressof(ctypes.c_char.from_buffer(array.data))
+    return array.ctypes.data
+
+
+def _generate_module(kernels: Sequence[Kernel], external: list[Buffer], target: Target) -> tuple[str, int]:
+    """Return the assembly of run(addresses of external, workspace, sample_count), and the workspace size."""
+    lane_count = target.lane_count
+    block_kernels = [k for k in kernels if k.output.buffer.is_per_sample or k.output.buffer in external]
+    block_buffers = {kernel.output.buffer for kernel in block_kernels}
+    scalar_kernels = [kernel for kernel in kernels if kernel.output.buffer not in block_buffers]
+    offsets, workspace_size = _plan_workspace(scalar_kernels, block_kernels, external, lane_count)
+    pointers = {buffer: f"%buffer{index}" for index, buffer in enumerate([*external, *offsets])}
+    setup = [f"{pointers[b]} = getelementptr float, ptr %workspace, i64 {n}" for b, n in offsets.items()]
+    loop = []
+    for index, buffer in enumerate(external):
+        name = pointers[buffer]
+        setup += [f"{name}.entry = getelementptr ptr, ptr %table, i64 {index}"]
+        setup += [f"{name} = load ptr, ptr {name}.entry"]
+        if buffer.is_per_sample:
+            loop += [f"{name}.block = getelementptr [{buffer.size} x float], ptr {name}, i32 %start"]
+            pointers[buffer] = f"{name}.block"
+    # Repeated layers generate equal text and therefore share one function.
+    functions: dict[str, str] = {}
+    calls = (setup, scalar_kernels, 1, "poison"), (loop, block_kernels, lane_count, "%is_sample")
+    for lines, group, width, mask in calls:
+        for kernel in group:
+            is_summed = group is block_kernels and not kernel.output.buffer.is_per_sample
+            code = generate_kernel(kernel, width, target.register_count, is_summed)
+            name = functions.setdefault(code, f"@kernel{len(functions)}")
+            arguments = "".join(f", ptr {pointers[buffer]}" for buffer in list_arguments(kernel))
+            lines.append(f"call void {name}(<{width} x i1> {mask}{arguments})")
+    lines = [
+        *(f"define internal void {name}{code}" for code, name in functions.items()),
+        "define void @run(ptr %table, ptr %workspace, i32 %sample_count) nounwind {\nentry:",
+        *setup,
+        "br label %block\nblock:\n%start = phi i32 [0, %entry], [%next, %block]",
+        f"%is_sample = call <{lane_count} x i1> @llvm.get.active.lane.mask(i32 %start, i32 %sample_count)",
+        *loop,
+        f"%next = add i32 %start, {lane_count}\n%is_running = icmp ult i32 %next, %sample_count",
+        "br i1 %is_running, label %block, label %end\nend:\nret void\n}",
+    ]
+    return "\n".join(lines), workspace_size
+
+
+def _plan_workspace(
+    scalar_kernels: Sequence[Kernel], block_kernels: Sequence[Kernel], external: list[Buffer], lane_count: int
+) -> tuple[dict[Buffer, int], int]:
+    """Return the offset of each temporary buffer and the total size. Reuse keeps a block in the L2 cache."""
+    last_readers = {load.buffer: kernel for kernel in block_kernels for load in kernel.loads}
+    offsets: dict[Buffer, int] = {}
+    live_ranges: dict[Buffer, tuple[int, int]] = {}
+    total_size = 0
+    for kernel in (*scalar_kernels, *block_kernels):
+        buffer = kernel.output.buffer
+        if buffer not in offsets and buffer not in external:
+            size = buffer.size * (lane_count if buffer.is_per_sample else 1)
+            size += -size % _CACHE_LINE_FLOATS
+            offset = 0
+            for start, end in sorted(live_ranges.values()):
+                if offset + size <= start:
+                    break
+                offset = end
+            offsets[buffer], live_ranges[buffer] = offset, (offset, offset + size)
+            total_size = max(total_size, offset + size)
+        for load in kernel.loads:
+            if load.buffer.is_per_sample and last_readers[load.buffer] is kernel:
+                live_ranges.pop(load.buffer, None)
+    return offsets, total_size

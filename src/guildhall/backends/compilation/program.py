@@ -1,0 +1,150 @@
+"""The compiler's interface: a function of one sample, compiled once and run on any number of samples."""
+
+import threading
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+
+from guildhall.backends.compilation.capture import Graph, TensorFunction, capture_graph
+from guildhall.backends.compilation.ir import Buffer
+from guildhall.backends.compilation.native import FloatArray, NativeFunction, Target, allocate_aligned
+from guildhall.backends.compilation.stages import split_stages
+from guildhall.backends.compilation.tabulation import ROWS_PER_BLOCK
+from guildhall.backends.compilation.tail import BLOCKS_PER_GROUP
+from guildhall.errors import InvalidInputError
+
+# Capture saves and restores process-wide PyTorch flags. Also, in Python 3.11 a cached_property holds one lock
+# for all instances, so threads that recurse through different expression classes would deadlock.
+_COMPILATION_LOCK = threading.Lock()
+
+
+def compile_function(
+    function: TensorFunction,
+    weights: Tensor,
+    samples: Sequence[Tensor],
+    lane_count: int | None = None,
+) -> "Program":
+    """Compile function(weights, *samples), or raise UnsupportedModelError.
+
+    Each of samples is an example with a first dimension of 1. The program runs lane_count samples at a
+    time, by default one per SIMD lane. With lane_count=1, it vectorizes within the sample instead.
+    """
+    with _COMPILATION_LOCK:
+        return Program(capture_graph(function, weights, samples), Target(lane_count))
+
+
+class Program:
+    """Thread-safe, and usable in forked processes."""
+
+    def __init__(self, graph: Graph, target: Target) -> None:
+        stages = split_stages(graph, target.vector_size, is_single_sample=target.lane_count == 1)
+        self.lane_count = target.lane_count
+        self.weights, self.samples, self.output_shapes = graph.weights, graph.samples, graph.output_shapes
+        self.cached_buffers = stages.cached_buffers
+        self.dropout_masks = graph.dropout_masks
+        inputs = [*graph.samples, *graph.dropout_masks, *stages.cached_buffers]
+        self.prefix = NativeFunction(stages.prefix, inputs, target)
+        self.tables = tables = stages.tables
+        if tables.blocks:
+            inputs = [*inputs, tables.row_indexes, *tables.blocks]
+            parameters = [graph.weights, tables.distinct_tokens, *tables.blocks.values()]
+            row_target = Target(1, target.cpu, target.features)
+            self._table_function = NativeFunction(stages.table_kernels, parameters, row_target)
+        self._tail_parameters = stages.tail.parameters if stages.tail else {}
+        # The buffers that each run allocates.
+        self.results = [x for x in graph.output_shapes | self._tail_parameters if x not in inputs]
+        self._main = NativeFunction(stages.main, [graph.weights, *inputs, *self.results], target)
+        if stages.tail:
+            parameters = [graph.weights, *tables.blocks, *self._tail_parameters.values()]
+            self._tail = NativeFunction(stages.tail.kernels, parameters, target)
+
+    def bind(self, *samples: NDArray[Any], dropout_seed: int = 0) -> "BoundProgram":
+        """Compute what depends only on samples, whose first dimension is the sample count."""
+        return BoundProgram(self, [*samples, *self._draw_dropout_masks(len(samples[0]), dropout_seed)])
+
+    def run_stages(self, arrays: dict[Buffer, FloatArray], sample_count: int) -> None:
+        """Compute results from the other buffers in arrays."""
+        arrays = arrays | self._compute_tables(arrays)
+        self._main.run(arrays, sample_count)
+        if self._tail_parameters:
+            groups = {group: arrays[buffer] for buffer, group in self._tail_parameters.items()}
+            self._tail.run(arrays | groups, -(-sample_count // BLOCKS_PER_GROUP))
+
+    def _compute_tables(self, arrays: dict[Buffer, FloatArray]) -> dict[Buffer, FloatArray]:
+        """Return the tables for the weights and the distinct tokens in arrays."""
+        if not self.tables.blocks:
+            return {}
+        block_count = len(arrays[self.tables.distinct_tokens]) // ROWS_PER_BLOCK
+        outputs = {block: allocate_aligned(block_count * block.size) for block in self.tables.blocks.values()}
+        self._table_function.run(arrays | outputs, block_count)
+        return {table: outputs[block] for table, block in self.tables.blocks.items()}
+
+    def _draw_dropout_masks(self, sample_count: int, seed: int) -> list[FloatArray]:
+        """Return the masks that eager execution draws after torch.manual_seed(seed)."""
+        if not self.dropout_masks:
+            return []
+        generator = torch.Generator().manual_seed(seed)
+        masks = []
+        for buffer, (keep_probability, outer_size) in self.dropout_masks.items():
+            mask = torch.empty(outer_size, sample_count, buffer.size // outer_size)
+            masks.append(mask.bernoulli_(keep_probability, generator=generator).numpy().swapaxes(0, 1))
+        return masks
+
+
+class BoundProgram:
+    def __init__(self, program: Program, samples: Sequence[NDArray[Any]]) -> None:
+        self._program = program
+        self._sample_count = len(samples[0])
+        self._block_count = -(-self._sample_count // program.lane_count)
+        self._inputs = {buffer: self._allocate_array(buffer) for buffer in program.cached_buffers}
+        for buffer, values in zip([*program.samples, *program.dropout_masks], samples, strict=True):
+            self._inputs[buffer] = self._interleave_samples(buffer, values)
+        if (tables := program.tables).blocks:
+            tokens, row_indexes = np.unique(samples[0].astype(np.float32), return_inverse=True)
+            self._inputs[tables.distinct_tokens] = np.pad(tokens, (0, -len(tokens) % ROWS_PER_BLOCK))
+            self._inputs[tables.row_indexes] = self._interleave_samples(tables.row_indexes, row_indexes)
+        if program.cached_buffers:
+            program.prefix.run(self._inputs, self._sample_count)
+
+    def run(self, weights: FloatArray) -> list[FloatArray]:
+        program = self._program
+        if weights.size != program.weights.size:
+            raise InvalidInputError(f"weights has size={weights.size}; expected {program.weights.size}")
+        outputs = {buffer: self._allocate_array(buffer) for buffer in program.results}
+        arrays = {program.weights: np.ascontiguousarray(weights, np.float32), **self._inputs, **outputs}
+        program.run_stages(arrays, self._sample_count)
+        return [
+            outputs[buffer].swapaxes(1, 2).reshape(-1, *shape[1:])[: self._sample_count]
+            if buffer.is_per_sample
+            else outputs[buffer]
+            for buffer, shape in program.output_shapes.items()
+        ]
+
+    def _allocate_array(self, buffer: Buffer) -> FloatArray:
+        if not buffer.is_per_sample:
+            total = allocate_aligned(buffer.size)
+            total.fill(0)
+            return total
+        block_size = buffer.size * self._program.lane_count
+        size = self._block_count * block_size
+        # The tail's last group may extend beyond the last block.
+        array = allocate_aligned(size + -self._block_count % BLOCKS_PER_GROUP * block_size)
+        array[size:] = 0
+        return array[:size].reshape(self._block_count, buffer.size, -1)
+
+    def _interleave_samples(self, buffer: Buffer, values: NDArray[Any]) -> FloatArray:
+        """Return values as [block_count, buffer.size, lane_count]. Unused lanes repeat the last sample."""
+        if len(values) != self._sample_count or values[:1].size != buffer.size:
+            raise InvalidInputError(
+                f"samples have shape={values.shape}; expected {self._sample_count} of size {buffer.size}"
+            )
+        if self._program.lane_count == 1:
+            return np.array(values, np.float32, order="C")
+        indexes = np.arange(self._block_count * self._program.lane_count).reshape(self._block_count, -1)
+        array = self._allocate_array(buffer)
+        array[:] = values.reshape(len(values), -1).take(indexes, axis=0, mode="clip").swapaxes(1, 2)
+        return array

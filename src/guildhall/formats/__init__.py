@@ -1,0 +1,1 @@
+"""Stored and wire formats, each with its own version."""

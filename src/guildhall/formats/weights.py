@@ -1,0 +1,44 @@
+"""Stored forms of a model version and of the state that training resumes from."""
+
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+import numpy as np
+import safetensors.numpy
+from numpy.typing import NDArray
+
+# Trainable parameters, or a gradient or update of them, concatenated in sorted name order.
+Vector = NDArray[np.float32]
+
+
+@dataclass(frozen=True)
+class Checkpoint:
+    """Optimizer and planner state at one model version. RECORD_FORMAT_VERSION covers its encoding."""
+
+    second_moment: Vector
+    # Samples consumed so far, by node index. Nodes beyond the end of the array have consumed none.
+    cursors: NDArray[np.int64]
+
+
+def encode_weights(weights: Vector, parameter_shapes: Mapping[str, tuple[int, ...]]) -> bytes:
+    """Return weights as a safetensors file with one named tensor per parameter."""
+    tensors, offset = {}, 0
+    for name, shape in sorted(parameter_shapes.items()):
+        size = math.prod(shape)
+        tensors[name] = weights[offset : offset + size].reshape(shape)
+        offset += size
+    return safetensors.numpy.save(tensors)
+
+
+def decode_weights(data: bytes) -> Vector:
+    tensors = safetensors.numpy.load(data)
+    return np.concatenate([tensors[name].ravel() for name in sorted(tensors)])
+
+
+def encode_checkpoint(checkpoint: Checkpoint) -> bytes:
+    return safetensors.numpy.save(vars(checkpoint))
+
+
+def decode_checkpoint(data: bytes) -> Checkpoint:
+    return Checkpoint(**safetensors.numpy.load(data))

@@ -1,0 +1,94 @@
+"""Messages between an agent and a worker. The agent dials; tensors are raw little-endian bytes.
+
+No message names a member or node: the worker takes both from the agent's certificate.
+"""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from guildhall.accounting.events import SampleCount
+from guildhall.accounting.manifest import ReferenceOutput
+from guildhall.config import Endpoint, Region
+from guildhall.formats.wire.step_messages import Message, StepKey
+
+# Long, because thousands of connections carry heartbeats and visit timers detect failures sooner.
+AGENT_IDLE_TIMEOUT_SECONDS = 40.0
+Digest = Annotated[str, Meta(max_length=128)]
+
+
+class VisitKey(Struct, frozen=True, array_like=True):
+    step_key: StepKey
+    attempt: int
+
+
+class Hello(Message, frozen=True):
+    """The agent's first message. Answered by Route or Rejection."""
+
+    model_digest: Digest
+    sample_count: SampleCount
+    dataset_digest: Digest
+    reference_output: ReferenceOutput = ()
+    # Asks only for the answer: the worker opens no session, so a running agent keeps its own.
+    is_preflight: bool = False
+    region: Region = ""
+
+
+class ForwardReply(Message, frozen=True):
+    """Per sample: float32 cut activations, an int32 task index and an int32 label index."""
+
+    visit: VisitKey
+    activations: memoryview
+    tasks: memoryview
+    labels: memoryview
+
+
+class BackwardReply(Message, frozen=True):
+    visit: VisitKey
+    encoder_gradient: memoryview
+
+
+class VisitFailed(Message, frozen=True):
+    """The agent cannot complete the visit. The cause stays in the agent's log."""
+
+    visit: VisitKey
+
+
+class Pong(Message, frozen=True):
+    send_time: float
+
+
+class Route(Message, frozen=True):
+    """The workers to stay connected to. Empty while the worker does not know them."""
+
+    workers: tuple[Endpoint, ...]
+
+
+class Rejection(Message, frozen=True):
+    reason: str
+
+
+class ForwardRequest(Message, frozen=True):
+    visit: VisitKey
+    permutation_seed: int
+    dropout_seed: int
+    node_index: int
+    sample_start: int
+    sample_count: Annotated[int, Meta(ge=1, le=65535)]
+    encoder_weights: memoryview
+
+
+class BackwardRequest(Message, frozen=True):
+    visit: VisitKey
+    cut_gradient: memoryview
+
+
+class Ping(Message, frozen=True):
+    """Measures whether a slow node has recovered. Pong echoes send_time."""
+
+    send_time: float
+
+
+VisitReply = ForwardReply | BackwardReply | VisitFailed
+MessageFromAgent = Hello | VisitReply | Pong
+MessageToAgent = Route | Rejection | ForwardRequest | BackwardRequest | Ping

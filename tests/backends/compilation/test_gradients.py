@@ -1,0 +1,101 @@
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from guildhall.backends.compilation.gradients import (
+    get_encoder_programs,
+    get_gradient_program,
+    get_trunk_program,
+)
+from guildhall.backends.compilation.verification import perturb_weights
+from guildhall.data.batch import Batch
+from guildhall.data.synthetic import create_validation_set
+from guildhall.learning.evaluation import LossEvaluator
+from guildhall.learning.traversal import run_visit
+from guildhall.models.factory import build_model
+from tests.support.architectures import MODELS, BranchingEncoder, SampleCountEncoder, create_model
+from tests.support.centralized import CentralizedModel, compute_relative_error
+from tests.support.models import PoolingEncoder, create_padded_batch, create_small_spec
+
+EAGER_GRADIENTS = {"trainable_embedding"}
+# The pretrained encoder exceeds MAX_ENCODER_PARAMETERS.
+EAGER_ENCODERS = EAGER_GRADIENTS | {"pretrained"}
+
+
+class MaskPresenceEncoder(PoolingEncoder):
+    def forward(self, tokens, mask):
+        return super().forward(tokens, mask) * (2 if mask is None else 1)
+
+
+def compute_gradient_errors(model, weights, batch):
+    """Return the relative errors of a visit in training mode, and of the loss gradient."""
+    reference = CentralizedModel(model)
+    loss_gradient = LossEvaluator(model, batch).compute_gradient(weights)[1] * len(batch)
+    return [
+        compute_relative_error(
+            run_visit(model, weights, batch, 7), reference.sum_gradients(weights, batch, 7)
+        ),
+        compute_relative_error(loss_gradient, reference.sum_gradients(weights, batch, None)),
+    ]
+
+
+@pytest.mark.parametrize("name", MODELS)
+def test_gradients_are_compiled_and_match_centralized_backpropagation(name):
+    model = MODELS[name]()
+    assert get_trunk_program(model) is not None
+    assert (get_encoder_programs(model) is None) == (name in EAGER_ENCODERS)
+    assert (get_gradient_program(model) is None) == (name in EAGER_GRADIENTS)
+    for batch in create_validation_set(model.spec, 0, 1), create_padded_batch(model.spec, 0, 19):
+        assert max(compute_gradient_errors(model, perturb_weights(model), batch)) < 1e-5
+
+
+@pytest.mark.parametrize(
+    ("encoder_type", "reason"),
+    [
+        (BranchingEncoder, "is not supported"),
+        (SampleCountEncoder, "relative_error"),
+    ],
+)
+def test_unsupported_encoder_runs_eagerly_with_a_logged_reason(encoder_type, reason, caplog):
+    model = create_model(encoder_type)
+    batch = create_validation_set(model.spec, 0, 9)
+    assert max(compute_gradient_errors(model, perturb_weights(model), batch)) < 1e-5
+    assert reason in caplog.text
+
+
+def test_encoder_that_depends_on_the_presence_of_a_mask_runs_eagerly():
+    model = create_model(MaskPresenceEncoder)
+    assert get_encoder_programs(model) is None
+    assert get_gradient_program(model) is None
+
+
+def test_gradient_of_confident_predictions_keeps_its_relative_precision():
+    model = create_model(PoolingEncoder)
+    samples, weights = create_validation_set(model.spec, 0, 9), model.initial_weights.copy()
+    batch = Batch(samples.tokens, samples.lengths, tasks=np.zeros(9, np.int32), labels=np.zeros(9, np.int32))
+    # The trunk's bias for label 0, whose probability then rounds to 1 in float32.
+    weights[model.encoder_parameter_count] = 20
+    assert max(compute_gradient_errors(model, weights, batch)) < 1e-5
+
+
+def test_gradient_with_signed_sample_weights_matches_float64():
+    model = build_model(create_small_spec())
+    evaluator = LossEvaluator(model, create_padded_batch(model.spec, 0, 70), np.linspace(-1, 2, 70))
+    loss, gradient = evaluator.compute_gradient(model.initial_weights)
+    expected_loss, expected_gradient = evaluator.compute_gradient_float64(model.initial_weights)
+    assert loss == pytest.approx(expected_loss, rel=1e-6)
+    assert compute_relative_error(gradient, expected_gradient) < 2e-6
+
+
+def test_compilation_of_the_standin_does_not_import_sympy():
+    script = """
+import sys
+from guildhall.backends.compilation.gradients import get_gradient_program
+from guildhall.models.factory import build_model
+from tests.support.models import create_small_spec
+sys.exit(get_gradient_program(build_model(create_small_spec())) is None or "sympy" in sys.modules)
+"""
+    assert subprocess.run([sys.executable, "-c", script], cwd=Path(__file__).parents[3]).returncode == 0
