@@ -17,10 +17,11 @@ from guildhall.accounting.records import ScoringSubset
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire.step_messages import MomentTransition
 from guildhall.learning.evaluation import LossEvaluator
-from guildhall.learning.filter import SkillBaseline, evaluate_rules
+from guildhall.learning.filter import evaluate_rules
 from guildhall.learning.planner import derive_visit_seed
 from guildhall.learning.sampling import Floats, choose_subset, compute_correction_weights, estimate_loss
 from guildhall.learning.scoring import compute_score
+from guildhall.learning.skill_baseline import SkillBaseline
 from guildhall.learning.traversal import run_visit
 from guildhall.learning.update import advance_second_moment, build_update, compute_scale, get_learning_rate
 from guildhall.learning.verdict import PASSED

@@ -7,7 +7,8 @@ from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxSkillLoss, MaxUpdateNorm
 from guildhall.data.synthetic import create_probe, create_validation_set
 from guildhall.learning.evaluation import LossEvaluator
-from guildhall.learning.filter import SkillBaseline, evaluate_rules
+from guildhall.learning.filter import evaluate_rules
+from guildhall.learning.skill_baseline import SkillBaseline
 from guildhall.learning.traversal import run_visit
 from guildhall.learning.verdict import PASSED, Verdict
 from guildhall.models.factory import build_model

@@ -12,8 +12,9 @@ from guildhall.data.sources import Dataset, DatasetChangedError
 from guildhall.errors import InvalidInputError
 from guildhall.formats.weights import Vector
 from guildhall.learning.evaluation import LossEvaluator
-from guildhall.learning.filter import SkillBaseline, evaluate_rules
+from guildhall.learning.filter import evaluate_rules
 from guildhall.learning.planner import derive_visit_seed, get_sample_indexes
+from guildhall.learning.skill_baseline import SkillBaseline
 from guildhall.learning.traversal import run_visit
 from guildhall.learning.update import build_update, compute_scale
 from guildhall.learning.verdict import Verdict

@@ -8,7 +8,8 @@ import numpy as np
 from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.errors import InvalidInputError
-from guildhall.learning.filter import SkillBaseline, evaluate_rules
+from guildhall.learning.filter import evaluate_rules
+from guildhall.learning.skill_baseline import SkillBaseline
 from guildhall.learning.traversal import run_trunk
 from guildhall.learning.update import build_update
 from guildhall.learning.verdict import Verdict

@@ -9,7 +9,7 @@ from weakref import WeakKeyDictionary
 from guildhall.accounting.profiles import Rule, get_skill_names
 from guildhall.computation_runner import ComputationRunner
 from guildhall.learning.evaluation import LossEvaluator
-from guildhall.learning.filter import SkillBaseline
+from guildhall.learning.skill_baseline import SkillBaseline
 from guildhall.models.flat import FlatModel
 from guildhall.worker.actions import StepContext
 from guildhall.worker.assets import MAX_CACHED_ASSETS, AssetLoader
