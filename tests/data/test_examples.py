@@ -94,3 +94,24 @@ def test_text_is_normalized_padded_and_truncated():
     assert batch.lengths.tolist() == (batch.tokens > 0).sum(1).tolist() == [4, 4, 8, 3]
     assert batch.tokens[0].tolist() == batch.tokens[1].tolist()
     assert (batch.tasks.tolist(), batch.labels.tolist()) == ([1] * 4, [2] * 4)
+
+
+@pytest.mark.parametrize("delimiter", "\t,")
+@pytest.mark.parametrize("template", ["{text}|{task}|{label}", "{task}|{label}|{text}"])
+def test_literal_quotes_that_join_rows_are_refused(tmp_path, template, delimiter):
+    rows = [("text", "task", "label"), ('"Big', "stars", "1"), ("ok", "stars", "2"), ('27"', "stars", "2")]
+    lines = [template.format(text=text, task=task, label=label) for text, task, label in rows]
+    (tmp_path / "rows.tsv").write_text("\n".join(lines).replace("|", delimiter))
+
+    with pytest.raises(InvalidInputError, match="line 2: a double quote joins 3 lines"):
+        read_examples(tmp_path / "rows.tsv", TEXT_SPEC)
+
+
+def test_parquet_page_with_a_wrong_checksum_is_refused(tmp_path):
+    path = tmp_path / "rows.parquet"
+    table = pyarrow.Table.from_pylist([asdict(example) for example in EXAMPLES])
+    pyarrow.parquet.write_table(table, path, compression="none", write_page_checksum=True)
+    path.write_bytes(path.read_bytes().replace(b"fine", b"poor"))
+
+    with pytest.raises(InvalidInputError, match="checksum"):
+        read_examples(path, TEXT_SPEC)

@@ -85,8 +85,16 @@ def stream_examples(path: Path, spec: ModelSpec) -> Iterator[Example]:
     Raises InvalidInputError that names the file and line, also if the file has no example.
     """
     validator, example_count = _ExampleValidator(spec), 0
+
+    def is_example(values: dict[str, object]) -> bool:
+        try:
+            _parse_row(spec, validator, "", values)
+        except InvalidInputError:
+            return False
+        return True
+
     try:
-        for location, values in read_rows(path):
+        for location, values in read_rows(path, is_example):
             yield _parse_row(spec, validator, location, values)
             example_count += 1
     except InvalidInputError as error:

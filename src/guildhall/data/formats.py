@@ -19,16 +19,23 @@ PARQUET_BATCH_ROW_COUNT = 256
 
 # A location such as "line 7", and the values of those COLUMN_NAMES that are present.
 Row = tuple[str, dict[str, object]]
+# Returns whether the values of a row are a valid example.
+RowPredicate = Callable[[dict[str, object]], bool]
 
 
-def read_rows(path: Path) -> Iterator[Row]:
+def read_rows(path: Path, is_example: RowPredicate) -> Iterator[Row]:
     """Yield the nonempty rows of path, in the format that its extension names.
 
     Raises InvalidInputError with the location; the caller adds the path.
     """
-    read_format = _READERS.get(path.suffix.lower())
+    readers: dict[str, Callable[[Path], Iterator[Row]]] = {
+        **dict.fromkeys((".jsonl", ".ndjson", ".json"), _read_json_lines),
+        **dict.fromkeys((".csv", ".tsv"), functools.partial(_read_csv, is_example=is_example)),
+        ".parquet": _read_parquet,
+    }
+    read_format = readers.get(path.suffix.lower())
     if read_format is None:
-        raise InvalidInputError(f"expected a file whose extension is one of {', '.join(_READERS)}")
+        raise InvalidInputError(f"expected a file whose extension is one of {', '.join(readers)}")
     try:
         yield from read_format(path)
     except OSError as error:
@@ -49,16 +56,32 @@ def _read_json_lines(path: Path) -> Iterator[Row]:
         yield location, {name: values[index] for name, index in _find_columns(location, tuple(record))}
 
 
-def _read_csv(path: Path) -> Iterator[Row]:
+def _read_csv(path: Path, is_example: RowPredicate) -> Iterator[Row]:
     csv.field_size_limit(MAX_LINE_CHARACTERS)
     lines = _read_lines(path)
     header_line_number, delimiter, header = _find_csv_header(lines)
     columns = _find_columns(f"line {header_line_number}", tuple(header))
     column_count = max(index for index, name in enumerate(header) if name.strip()) + 1
-    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)
+    record_lines: list[str] = []
+
+    def record_line(line: str) -> str:
+        record_lines.append(line)
+        return line
+
+    def is_literal_example(line: str) -> bool:
+        cells = line.split(delimiter)
+        return len(cells) >= column_count and is_example({name: cells[index] for name, index in columns})
+
+    reader = csv.reader(map(record_line, lines), delimiter=delimiter, skipinitialspace=True, strict=True)
     location = f"line {header_line_number + 1}"
     try:
         for cells in reader:
+            if len(record_lines) > 1 and sum(map(is_literal_example, record_lines)) > 1:
+                raise InvalidInputError(
+                    f"{location}: a double quote joins {len(record_lines)} lines that may be separate rows; "
+                    "put double quotes around each text that contains one, and write that one twice"
+                )
+            record_lines.clear()
             if any(cell.strip() for cell in cells[column_count:]):
                 raise InvalidInputError(
                     f"{location}: has {len(cells)} fields, but the header has {column_count}; "
@@ -89,7 +112,9 @@ def _read_parquet(path: Path) -> Iterator[Row]:
 
     try:
         with path.open("rb") as stream:
-            file = pyarrow.parquet.ParquetFile(stream, buffer_size=1 << 20, pre_buffer=False)
+            file = pyarrow.parquet.ParquetFile(
+                stream, buffer_size=1 << 20, pre_buffer=False, page_checksum_verification=True
+            )
             names = file.schema_arrow.names
             columns = {name: names[index] for name, index in _find_columns("schema", tuple(names))}
             batches = file.iter_batches(PARQUET_BATCH_ROW_COUNT, columns=columns.values(), use_threads=False)
@@ -130,13 +155,3 @@ def _find_columns(location: str, names: tuple[str, ...]) -> list[tuple[str, int]
 
 def _normalize_column_name(name: str) -> str:
     return name.strip().lower()
-
-
-_READERS: dict[str, Callable[[Path], Iterator[Row]]] = {
-    ".jsonl": _read_json_lines,
-    ".ndjson": _read_json_lines,
-    ".json": _read_json_lines,
-    ".csv": _read_csv,
-    ".tsv": _read_csv,
-    ".parquet": _read_parquet,
-}
