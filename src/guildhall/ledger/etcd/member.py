@@ -15,8 +15,8 @@ from guildhall.ledger.etcd.generations import split_cluster_id
 from guildhall.ledger.etcd.guard import MAX_BACKOFF_FACTOR, Inspect, Register, RunMember
 from guildhall.ledger.etcd.membership import MemberReplacement
 from guildhall.ledger.etcd.messages import Report
-from guildhall.ledger.etcd.process import QUOTA_BYTES, SNAPSHOT_ENTRY_COUNT, create_member_options, run_etcd
-from guildhall.ledger.etcd.quota import resolve_space_alarm
+from guildhall.ledger.etcd.process import SNAPSHOT_ENTRY_COUNT, create_member_options, run_etcd
+from guildhall.ledger.etcd.quota import deactivate_space_alarms
 from guildhall.ledger.etcd.raft_log import RaftLog, create_seed_log, is_publication_in_snapshot
 from guildhall.ledger.etcd.storage import MemberStorage
 from guildhall.ledger.etcd.verification import isolate_log, verify_database
@@ -40,7 +40,6 @@ class MemberRunner:
     def __init__(
         self, config: LedgerConfig, replica: ReplicaEndpoint, binary: Path, disk_executor: Executor
     ) -> None:
-        self.pause_reason: str | None = None
         self._config = config
         self._replica = replica
         self._binary = binary
@@ -170,10 +169,7 @@ class MemberRunner:
         while True:
             try:
                 _, start_key = await gateway.read_local_page(start_key)
-                is_writable = await resolve_space_alarm(gateway, QUOTA_BYTES)
-                self.pause_reason = (
-                    None if is_writable else f"the keys in etcd exceed quota_bytes={QUOTA_BYTES}"
-                )
+                await deactivate_space_alarms(gateway)
             except UnavailableError as error:
                 logger.debug("etcd maintenance is postponed: %s", error)
             await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)

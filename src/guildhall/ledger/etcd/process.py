@@ -12,9 +12,9 @@ from pathlib import Path
 from guildhall.config import LedgerConfig, ReplicaEndpoint
 from guildhall.errors import UnavailableError
 from guildhall.ledger.etcd.gateway import format_address, get_client_url
+from guildhall.ledger.etcd.quota import UNLIMITED_QUOTA_BYTES
 from guildhall.runtime import exit_with_parent
 
-QUOTA_BYTES = 2 << 30
 # The ledger reads only current values, so history is kept just long enough to batch the compactions.
 HISTORY_RETENTION_SECONDS = 10
 # A new member replays every membership change since the last snapshot, and each one is expensive.
@@ -60,7 +60,7 @@ def create_member_options(config: LedgerConfig, replica: ReplicaEndpoint) -> dic
         "max-snapshots": 3,
         "max-wals": 1,
         "auto-compaction-retention": f"{HISTORY_RETENTION_SECONDS}s",
-        "quota-backend-bytes": QUOTA_BYTES,
+        "quota-backend-bytes": UNLIMITED_QUOTA_BYTES,
     }
 
 

@@ -41,7 +41,7 @@ class EtcdSupervisor:
     @property
     def pause_reason(self) -> str | None:
         """Why etcd cannot commit until a named replica returns or the operator acts; otherwise None."""
-        return self._guard.pause_reason or self._runner.pause_reason
+        return self._guard.pause_reason
 
     @property
     def _tick_seconds(self) -> float:
