@@ -3,10 +3,17 @@ groups:
   - name: guildhall
     rules:
       - alert: ProcessDown
-        expr: up{job="guildhall"} == 0
+        # A role without targets has no series, which would also silence every alert on its metrics.
+        expr: >-
+          up{job="guildhall"} == 0
+          or absent(up{job="guildhall", role="ledger"})
+          or absent(up{job="guildhall", role="orchestrator"})
+          or absent(up{job="guildhall", role="worker"})
+          or absent(up{job="guildhall", role="api"})
         for: 1m
       - alert: NoCommits
-        expr: sum(rate(guildhall_committed_steps_total[2m])) == 0
+        # The counter has no series while all orchestrators are down.
+        expr: (sum(rate(guildhall_committed_steps_total[2m])) or vector(0)) == 0
         for: 3m
       - alert: RepeatedFailover
         expr: sum(increase(guildhall_epochs_total[10m])) > 10
@@ -20,5 +27,7 @@ groups:
         expr: guildhall_ledger_seconds_until_full < 86400
         for: 10m
       - alert: ApiUnavailable
-        expr: sum by (process) (rate(guildhall_api_request_seconds_count{status="503"}[2m])) > 0
+        expr: >-
+          sum by (process) (rate(guildhall_api_request_seconds_count{status="503"}[2m])) > 0
+          or absent(up{job="guildhall", role="api"} == 1)
         for: 3m
