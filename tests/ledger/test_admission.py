@@ -3,7 +3,7 @@ import pytest
 from guildhall.accounting import events
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain
 from guildhall.errors import InvalidInputError, RateLimitError
-from guildhall.ledger.admission import MAX_PENDING_EVENTS, MAX_PENDING_PROFILE_EDITS, ChangeAdmission
+from guildhall.ledger.admission import MAX_PENDING_EVENTS, MAX_PENDING_EVENTS_PER_MEMBER, ChangeAdmission
 from tests.support.memory_ledger import MemoryLedger
 
 TOKEN_SHA256 = "0" * 64
@@ -38,12 +38,15 @@ def test_full_log_admits_each_protective_change_once(full_admission, exempt_chan
 
 def test_profile_edits_of_one_member_do_not_fill_the_log():
     admission = ChangeAdmission(MemoryLedger().control, [])
-    for version in range(1, MAX_PENDING_PROFILE_EDITS + 1):
+    for version in range(1, MAX_PENDING_EVENTS_PER_MEMBER + 1):
         admission.admit_change(events.ProfileEdited("alder", version, ()))
     with pytest.raises(RateLimitError):
-        admission.admit_change(events.ProfileEdited("alder", MAX_PENDING_PROFILE_EDITS + 1, ()))
+        admission.admit_change(events.ProfileEdited("alder", MAX_PENDING_EVENTS_PER_MEMBER + 1, ()))
+    with pytest.raises(RateLimitError):
+        admission.admit_change(events.TokenIssued(TOKEN_SHA256, "member", "alder"))
     admission.admit_change(events.MemberAdmitted("elm"))
     admission.admit_change(events.ProfileEdited("birch", 1, ()))
+    admission.admit_change(events.ProfileEdited("birch", 2, ()))
 
 
 def test_profile_with_too_many_probe_samples_is_refused():

@@ -46,6 +46,7 @@ class RequestContext:
             lambda control: get_unrevoked_token(control, self.caller.token_sha256),
             *preconditions,
             has_read_view=True,
+            is_by_staff=self.caller.member_id is None,
         )
 
     async def refresh_view(self) -> LedgerView:

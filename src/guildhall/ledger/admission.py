@@ -7,13 +7,14 @@ import msgspec
 
 from guildhall.accounting import events
 from guildhall.accounting.control import ControlState, apply_events
-from guildhall.accounting.profiles import DenyAll
 from guildhall.errors import InvalidInputError, RateLimitError
+from guildhall.ledger.restrictions import is_finite_restriction
 
 MAX_CHANGE_BYTES = 8192
 # An event is pending until a committed step embeds it, so pending events accumulate while training pauses.
 MAX_PENDING_EVENTS = 16384
 MAX_PENDING_PROFILE_EDITS = 2048
+MAX_PENDING_EVENTS_PER_MEMBER = 512
 
 # Receives the state directly before a change, and raises a GuildhallError to refuse the change.
 Precondition = Callable[[ControlState], object]
@@ -34,12 +35,20 @@ def normalize_change(change: events.Change) -> events.Change:
         raise InvalidInputError(f"{name} is invalid: {error}") from error
 
 
+def get_member_id(change: events.Change) -> str | None:
+    """Return the member that change concerns, if any."""
+    if isinstance(change, events.SkillRegistered):
+        return change.owner_id
+    return getattr(change, "member_id", None)
+
+
 class ChangeAdmission:
     """Validates consecutive changes against control and the limits on pending events."""
 
     def __init__(self, control: ControlState, pending_events: Sequence[events.Event]) -> None:
         self._control = control
         self._pending_count = len(pending_events)
+        self._member_counts = Counter(get_member_id(event.change) for event in pending_events)
         self._edit_counts = Counter(
             event.change.member_id
             for event in pending_events
@@ -51,32 +60,31 @@ class ChangeAdmission:
         for check_precondition in preconditions:
             check_precondition(self._control)
         control = apply_events(self._control, [events.Event(self._control.sequence + 1, change)])
-        is_full = self._pending_count >= MAX_PENDING_EVENTS or (
-            isinstance(change, events.ProfileEdited)
-            and self._edit_counts.total() >= MAX_PENDING_PROFILE_EDITS
-        )
-        if is_full and not self._is_exempt(change):
+        if self._is_full(change) and not self._is_exempt(change):
             raise RateLimitError(
                 f"pending_event_count={self._pending_count} changes are waiting for the next step; "
                 f"retry this {type(change).__name__} after training has resumed"
             )
         self._control = control
         self._pending_count += 1
+        self._member_counts[get_member_id(change)] += 1
         if isinstance(change, events.ProfileEdited):
             self._edit_counts[change.member_id] += 1
+
+    def _is_full(self, change: events.Change) -> bool:
+        member_id = get_member_id(change)
+        is_edit = isinstance(change, events.ProfileEdited)
+        return (
+            self._pending_count >= MAX_PENDING_EVENTS
+            or (member_id is not None and self._member_counts[member_id] >= MAX_PENDING_EVENTS_PER_MEMBER)
+            or (is_edit and self._edit_counts.total() >= MAX_PENDING_PROFILE_EDITS)
+        )
 
     def _is_exempt(self, change: events.Change) -> bool:
         """Exempt changes cannot repeat without a limited change in between, so the log stays bounded."""
         match change:
             case events.PauseChanged(is_paused=False):
                 return self._control.is_paused
-            case events.TokenRevoked() | events.MemberRemoved():
+            case events.ProfileEdited(member_id) if self._edit_counts[member_id] == 0:
                 return True
-            case events.NodeEnrolled(member_id, node_id, certificate_serials):
-                node = self._control.get_member(member_id).nodes.get(node_id)
-                return node is not None and set(certificate_serials) < set(node.certificate_serials)
-            case events.ProfileEdited(member_id, _, rules):
-                current_rules = self._control.get_member(member_id).profile.rules
-                adds_deny_all = DenyAll() in rules and DenyAll() not in current_rules
-                return adds_deny_all or self._edit_counts[member_id] == 0
-        return False
+        return is_finite_restriction(self._control, change)

@@ -1,5 +1,6 @@
 """Linearizable reads of the ledger's metadata, and changes to the control log."""
 
+import functools
 from collections.abc import Awaitable, Callable, Sequence
 
 from msgspec import Struct
@@ -11,10 +12,11 @@ from guildhall.accounting.months import Month
 from guildhall.accounting.records import Head
 from guildhall.errors import GuildhallError, RateLimitError
 from guildhall.ledger import control_log, keys
-from guildhall.ledger.admission import ChangeAdmission, Precondition, normalize_change
+from guildhall.ledger.admission import ChangeAdmission, Precondition, get_member_id, normalize_change
 from guildhall.ledger.batching import Batcher
 from guildhall.ledger.calendar import decode_calendar, finish_month_end
 from guildhall.ledger.leadership import LeaderStatus, decode_leader
+from guildhall.ledger.record_budget import RecordBudget, check_budget, measure_change
 from guildhall.ledger.transactions import Get, Put, RevisionCondition, TransactionResult, TransactionStore
 
 # An attempt fails only because another writer's succeeded.
@@ -86,6 +88,7 @@ class MetadataStore:
     ) -> None:
         # The result of the last read_view, which may be outdated.
         self.latest_view: LedgerView | None = None
+        self.record_budget = RecordBudget(store)
         self._store = store
         self._load_control_state = load_control_state
         self._step_slack = step_slack
@@ -104,16 +107,25 @@ class MetadataStore:
         return await self._reads.submit_request(None)
 
     async def append_change(
-        self, change: Change, *preconditions: Precondition, has_read_view: bool = False
+        self,
+        change: Change,
+        *preconditions: Precondition,
+        has_read_view: bool = False,
+        is_by_staff: bool = False,
     ) -> Event:
         """Validate and acknowledge change, atomically with preconditions.
 
         After UnavailableError the change may still take effect, at most once; any other error is a refusal.
         has_read_view saves a transaction if the caller's request has already called read_view.
+        Unless is_by_staff, change counts toward the record budget of the member that it names.
         """
-        return await self._appends.submit_request(
-            _Append(normalize_change(change), preconditions, has_read_view)
-        )
+        change = normalize_change(change)
+        member_id = get_member_id(change)
+        if is_by_staff or member_id is None:
+            return await self._appends.submit_request(_Append(change, preconditions, has_read_view))
+        async with self.record_budget.charge_bytes(member_id, measure_change(change)) as used_bytes:
+            preconditions += (functools.partial(check_budget, member_id, used_bytes, change),)
+            return await self._appends.submit_request(_Append(change, preconditions, has_read_view))
 
     async def read_head(self) -> tuple[int, Head]:
         """Return the current epoch and head without contacting a replica."""

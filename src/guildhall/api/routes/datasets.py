@@ -109,11 +109,17 @@ async def _append_disjoint_samples(
                 counterpart = decode_batch(await context.ledger.replicas.get_asset(sha256))
                 await _require_disjoint(skill_name, samples, counterpart)
                 checked_assets.add(sha256)
-        await context.ledger.replicas.put_asset(encode_batch(samples))
+        await _store_asset(context, encode_batch(samples))
         with contextlib.suppress(_UncheckedAssetError):
             await context.append_change(change, require_checked_assets)
             return
         await context.refresh_view()
+
+
+async def _store_asset(context: RequestContext, data: bytes) -> None:
+    if context.caller.member_id is not None:
+        await context.ledger.metadata.record_budget.charge_asset(context.caller.member_id, len(data))
+    await context.ledger.replicas.put_asset(data)
 
 
 def _list_counterparts(

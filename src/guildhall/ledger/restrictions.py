@@ -1,0 +1,40 @@
+"""Recognizes the changes by which a member withdraws consent or access, which limits must not refuse."""
+
+from msgspec.structs import asdict
+
+from guildhall.accounting import events
+from guildhall.accounting.control import ControlState
+from guildhall.accounting.profiles import DenyAll, Rule
+
+
+def is_finite_restriction(control: ControlState, change: events.Change) -> bool:
+    """Return whether change restricts control in a way that can repeat only a bounded number of times."""
+    match change:
+        case events.TokenRevoked() | events.MemberRemoved():
+            return True
+        case events.NodeEnrolled(member_id, node_id, certificate_serials):
+            node = control.get_member(member_id).nodes.get(node_id)
+            return node is not None and set(certificate_serials) < set(node.certificate_serials)
+        case events.ProfileEdited(member_id, _, rules):
+            current_rules = control.get_member(member_id).profile.rules
+            return DenyAll() not in current_rules and (DenyAll() in rules or set(current_rules) < set(rules))
+    return False
+
+
+def is_tighter_profile(control: ControlState, change: events.Change) -> bool:
+    """Return whether change is an edit that keeps every rule, and adds one or lowers a limit."""
+    if not isinstance(change, events.ProfileEdited):
+        return False
+    current_rules = control.get_member(change.member_id).profile.rules
+    return _implies_rules(change.rules, current_rules) and not _implies_rules(current_rules, change.rules)
+
+
+def _implies_rules(rules: tuple[Rule, ...], other_rules: tuple[Rule, ...]) -> bool:
+    return all(any(_implies_rule(rule, other) for rule in rules) for other in other_rules)
+
+
+def _implies_rule(rule: Rule, other: Rule) -> bool:
+    return type(rule) is type(other) and all(
+        value <= getattr(other, name) if name == "limit" else value == getattr(other, name)
+        for name, value in asdict(rule).items()
+    )
