@@ -3,16 +3,22 @@
 from dataclasses import dataclass, replace
 
 import numpy as np
+from msgspec import structs
 
+from experiments.agents import Agent
+from guildhall.accounting.control import ControlState, apply_events
 from guildhall.accounting.manifest import ModelSpec
-from guildhall.accounting.profiles import MaxSkillGain, MaxSkillLoss, Rules, get_skill_names
-from guildhall.cluster.spec import ClusterSpec, SyntheticProbe
+from guildhall.accounting.profiles import MaxSkillGain, MaxSkillLoss, Profile, Rules
+from guildhall.accounting.records import compute_sha256, decode_record
+from guildhall.cluster.genesis import create_genesis
+from guildhall.cluster.spec import CooperativeSpec
 from guildhall.config import SyntheticSource
-from guildhall.data.batch import Batch, count_labels
-from guildhall.data.synthetic import SyntheticDataset, create_probe, create_validation_set
+from guildhall.data.batch import Batch, count_labels, decode_batch
+from guildhall.data.synthetic import SyntheticDataset
+from guildhall.formats.weights import Checkpoint, decode_checkpoint
 from guildhall.learning.evaluation import LossEvaluator
-from guildhall.learning.planner import apportion_batch
 from guildhall.models.factory import build_model
+from guildhall.models.flat import FlatModel
 from guildhall.testing.workload.cooperative import create_cluster_spec
 from guildhall.testing.workload.spec import Workload
 
@@ -28,53 +34,53 @@ PROFILES: dict[str, Rules] = {
 
 
 @dataclass(frozen=True)
-class Member:
-    cohort_name: str
-    quota: int
-    dataset: SyntheticDataset
-    rules: Rules
-
-
 class Cooperative:
-    def __init__(self, workload: Workload) -> None:
-        spec = create_cluster_spec(workload)
-        self.seed = workload.seed
-        self.policy = workload.policy
-        self.model = build_model(spec.model)
-        self.members = _create_members(workload, spec)
-        self.batch_size = sum(member.quota for member in self.members)
-        validation_set = create_validation_set(spec.model, self.seed, workload.validation_sample_count)
-        self.validation = LossEvaluator(self.model, validation_set)
-        probes = _create_member_probes(spec.model, self.seed) | {
-            skill.name: create_probe(spec.model, probe.seed, probe.task_index, probe.sample_count)
-            for skill in spec.skills
-            if isinstance(probe := skill.probe, SyntheticProbe)
-        }
-        skill_names = get_skill_names(rule for member in self.members for rule in member.rules)
-        self.skills = {name: LossEvaluator(self.model, probes[name]) for name in sorted(skill_names)}
+    """control and checkpoint are those of model version 0. agents may include members that join later."""
+
+    model: FlatModel
+    control: ControlState
+    checkpoint: Checkpoint
+    validation: LossEvaluator
+    skills: dict[str, LossEvaluator]
+    agents: dict[str, Agent]
 
 
-def _create_members(workload: Workload, spec: ClusterSpec) -> list[Member]:
-    """A member's nodes have the same distribution, so its first node supplies all samples."""
-    sources = [
-        [node for node in member.nodes if isinstance(node, SyntheticSource)] for member in spec.members
-    ]
-    quotas = apportion_batch(
-        tuple(sum(node.sample_count for node in nodes) for nodes in sources), spec.policy
+def create_cooperative(spec: CooperativeSpec) -> Cooperative:
+    """Each member whose first node is synthetic gets an unmodified agent."""
+    node_ids = (node_id for member in spec.members for node_id in member.get_node_sources())
+    genesis = create_genesis(spec, dict.fromkeys(node_ids, "serial"), ())
+    control = apply_events(None, decode_record(genesis.payload.record).events)
+    model = build_model(spec.model)
+    assets = {compute_sha256(data): LossEvaluator(model, decode_batch(data)) for data in genesis.assets}
+    return Cooperative(
+        model=model,
+        control=control,
+        checkpoint=decode_checkpoint(genesis.payload.checkpoint or b""),
+        validation=assets[control.validation_set],
+        skills={name: assets[skill.probe] for name, skill in control.skills.items()},
+        agents={
+            member.member_id: Agent(SyntheticDataset(source, spec.model))
+            for member in spec.members
+            for source in member.nodes[:1]
+            if isinstance(source, SyntheticSource)
+        },
     )
-    cohorts = workload.get_member_cohorts().values()
-    return [
-        Member(
-            cohort.name,
-            quota,
-            SyntheticDataset(nodes[0], spec.model),
-            PROFILES[cohort.name.partition(".")[2]] if "." in cohort.name else member.rules,
-        )
-        for member, cohort, nodes, quota in zip(spec.members, cohorts, sources, quotas, strict=True)
-    ]
 
 
-def _create_member_probes(spec: ModelSpec, seed: int) -> dict[str, Batch]:
+def create_workload_cooperative(workload: Workload) -> Cooperative:
+    """Return the cooperative of workload, with the rules of PROFILES, whose probes are not registered."""
+    cooperative = create_cooperative(create_cluster_spec(workload))
+    members = cooperative.control.members
+    for member_id, cohort in workload.get_member_cohorts().items():
+        if profile_name := cohort.name.partition(".")[2]:
+            profile = Profile(1, PROFILES[profile_name])
+            members[member_id] = structs.replace(members[member_id], profile=profile)
+    for name, probe in create_member_probes(cooperative.model.spec, workload.seed).items():
+        cooperative.skills[name] = LossEvaluator(cooperative.model, probe)
+    return cooperative
+
+
+def create_member_probes(spec: ModelSpec, seed: int) -> dict[str, Batch]:
     """Return the probes of PROFILES. Those with 64 samples differ only in their labels."""
     correct, random = (
         SyntheticDataset(

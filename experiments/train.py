@@ -9,11 +9,13 @@ import numpy as np
 import torch
 import typer
 
-from experiments.cooperative import Cooperative
+from experiments.cooperative import create_workload_cooperative
+from experiments.scoring import Scorer
 from experiments.trainer import Trainer
+from guildhall.accounting.entries import Status
 from guildhall.config import load_config
-from guildhall.formats.weights import Vector
-from guildhall.learning.update import create_second_moment
+from guildhall.formats.weights import decode_checkpoint, encode_checkpoint
+from guildhall.learning.planner import compute_quotas
 from guildhall.runtime import configure_allocator
 from guildhall.testing.workload.spec import Workload
 
@@ -32,47 +34,49 @@ def run_training(
     # A process that forks after using PyTorch's thread pool can deadlock.
     torch.set_num_threads(1)
     configure_allocator()
-    cooperative = Cooperative(load_config(workload_file, Workload))
+    workload = load_config(workload_file, Workload)
+    cooperative = create_workload_cooperative(workload)
     output_directory.mkdir(parents=True)
     np.savez(
         output_directory / "run.npz",
         subset_sizes=subset_sizes,
-        cohort_names=[member.cohort_name for member in cooperative.members],
-        quotas=[member.quota for member in cooperative.members],
-        rule_counts=[len(member.rules) for member in cooperative.members],
+        cohort_names=[cohort.name for cohort in workload.get_member_cohorts().values()],
+        quotas=list(compute_quotas(cooperative.control).values()),
+        rule_counts=[len(member.profile.rules) for member in cooperative.control.members.values()],
     )
-    with closing(Trainer(cooperative, subset_sizes, process_count)) as trainer:
-        start_step, trainer.weights[:], trainer.second_moment[:] = _load_state(cooperative, state_file)
+    scorer = Scorer(cooperative.validation, workload.seed, subset_sizes)
+    with closing(Trainer(cooperative, scorer, process_count)) as trainer:
+        start_step = _load_state(trainer, state_file) if state_file else 0
         for step in range(start_step, end_step, SAVE_INTERVAL):
             _run_steps(trainer, range(step, min(step + SAVE_INTERVAL, end_step)), output_directory)
 
 
-def _load_state(cooperative: Cooperative, state_file: Path | None) -> tuple[int, Vector, Vector]:
-    if state_file:
-        state = np.load(state_file)
-        return int(state["step"]), state["weights"], state["second_moment"]
-    weights = cooperative.model.initial_weights
-    return 0, weights, create_second_moment(cooperative.validation.compute_gradient(weights)[1])
+def _load_state(trainer: Trainer, state_file: Path) -> int:
+    """Return the next step."""
+    state = np.load(state_file)
+    trainer.weights = state["weights"]
+    trainer.checkpoint = decode_checkpoint(state["checkpoint"].tobytes())
+    return int(state["step"])
 
 
 def _run_steps(trainer: Trainer, steps: range, output_directory: Path) -> None:
     start_time = time.monotonic()
-    losses, is_applied, scores = zip(*map(trainer.run_step, steps), strict=True)
+    results = [trainer.run_step(step) for step in steps]
     np.savez(
         output_directory / f"state-{steps.stop:07d}.npz",
         step=steps.stop,
         weights=trainer.weights,
-        second_moment=trainer.second_moment,
+        checkpoint=np.frombuffer(encode_checkpoint(trainer.checkpoint), np.uint8),
     )
     np.savez(
         output_directory / f"steps-{steps.stop:07d}.npz",
         steps=steps,
-        validation_losses=losses,
-        is_applied=is_applied,
-        scores=scores,
+        validation_losses=[result.validation_loss for result in results],
+        is_applied=[result.entries["status"] == Status.APPLIED for result in results],
+        scores=[result.scores for result in results],
     )
     seconds = time.monotonic() - start_time
-    print(f"step={steps.stop} loss={np.mean(losses):.4f} {seconds=:.0f}", flush=True)
+    print(f"step={steps.stop} loss={results[-1].validation_loss:.4f} {seconds=:.0f}", flush=True)
 
 
 if __name__ == "__main__":

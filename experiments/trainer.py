@@ -1,171 +1,202 @@
-"""Training steps on a process pool, with the product's traversal, update rule, filter and scoring."""
+"""Drives the product's step functions without a cluster: quotas, visits, filters, entries and checkpoints."""
 
-import math
-import mmap
+import functools
 import multiprocessing
-from collections import deque
-from collections.abc import Callable, Sequence
-from concurrent.futures import Future, ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
-from typing import TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
-from experiments.cooperative import Cooperative, Member
-from guildhall.accounting.records import ScoringSubset
-from guildhall.formats.weights import Vector
-from guildhall.formats.wire.step_messages import MomentTransition
-from guildhall.learning.evaluation import LossEvaluator
+from experiments.agents import VisitContext
+from experiments.cooperative import Cooperative
+from experiments.scoring import Scorer, ScoringInputs
+from guildhall.accounting.control import Member, apply_events
+from guildhall.accounting.entries import Entries, Reason, Status, create_entries
+from guildhall.accounting.events import Change, Event
+from guildhall.accounting.profiles import get_skill_names
+from guildhall.formats.weights import Checkpoint, Vector
+from guildhall.learning.contribution import (
+    FilterResult,
+    UpdateParameters,
+    filter_gradient,
+    record_filter_result,
+)
 from guildhall.learning.filter import evaluate_rules
-from guildhall.learning.planner import derive_visit_seed
-from guildhall.learning.sampling import Floats, choose_subset, compute_correction_weights, estimate_loss
-from guildhall.learning.scoring import compute_score
+from guildhall.learning.planner import compute_quotas, derive_visit_seed, get_sample_indexes
 from guildhall.learning.skill_baseline import SkillBaseline
-from guildhall.learning.traversal import run_visit
-from guildhall.learning.update import advance_second_moment, build_update, compute_scale, get_learning_rate
-from guildhall.learning.verdict import PASSED
+from guildhall.learning.traversal import EncoderPass, run_trunk, run_visit
+from guildhall.learning.update import advance_checkpoint, compute_scale, get_learning_rate
+from guildhall.learning.verdict import Verdict
 
-# A cluster draws a subset from the losses of an earlier model: at 10 steps/s, about this many steps earlier.
-SUBSET_AGE_STEPS = 20
+# Shape [member_count, len(subset_sizes)].
 Scores = NDArray[np.int64]
-Result = TypeVar("Result")
-_trainer: "Trainer"
+_runner: "ShardRunner"
+
+
+@dataclass(frozen=True, eq=False)
+class StepPlan(UpdateParameters):
+    """What the orchestrator sends, and what the workers of a host compute once."""
+
+    step: int
+    weights: Vector
+    checkpoint: Checkpoint
+    quotas: dict[str, int]
+    probe_results: dict[str, tuple[float, Vector]]
+    scoring: ScoringInputs
 
 
 @dataclass(frozen=True)
-class StepInputs:
-    """The losses are those of the parent model."""
+class ShardResult:
+    update_sum: Vector
+    entries: Entries
+    scores: Scores
 
-    step: int
-    sample_losses: Floats
-    skill_losses: list[float]
-    subsets: list[ScoringSubset]
+
+@dataclass(frozen=True)
+class StepResult:
+    """entries have the scores of the first subset. validation_loss is that of the parent model."""
+
+    validation_loss: float
+    entries: Entries
+    scores: Scores
 
 
 class Trainer:
-    """Scores each applied update once for each of subset_sizes. The whole set gives the direct score.
+    """The orchestrator's part. A process_count above 1 forks at the first step; call close afterwards."""
 
-    The arrays are shared with the pool's processes, which fork at the first step.
-    """
-
-    def __init__(self, cooperative: Cooperative, subset_sizes: Sequence[int], process_count: int) -> None:
-        model = cooperative.model
-        vectors = _allocate_shared(2 + len(cooperative.skills) + len(subset_sizes), model.parameter_count)
-        self.weights, self.second_moment = vectors[:2]
-        self._skill_gradients, self._correction_gradients = np.split(vectors[2:], [len(cooperative.skills)])
+    def __init__(self, cooperative: Cooperative, scorer: Scorer, process_count: int = 1) -> None:
+        self.control = cooperative.control
+        self.weights = cooperative.model.initial_weights
+        self.checkpoint = cooperative.checkpoint
         self._cooperative = cooperative
-        self._subset_sizes = subset_sizes
-        self._shards = np.array_split(np.arange(len(cooperative.members)), process_count)
-        self._loss_history: deque[Floats] = deque(maxlen=SUBSET_AGE_STEPS + 1)
+        self._scorer = scorer
+        self._runner = ShardRunner(cooperative, scorer, process_count)
         # Compiles the traversal before the fork.
-        run_visit(model, model.initial_weights, cooperative.validation.batch[:1])
-        self._pool = ProcessPoolExecutor(
-            process_count, multiprocessing.get_context("fork"), _set_trainer, (self,)
-        )
+        run_visit(cooperative.model, self.weights, cooperative.validation.batch[:1])
+        # One executor per shard keeps each agent in one process. This process runs shard 0.
+        self._executors = [
+            ProcessPoolExecutor(1, multiprocessing.get_context("fork"), _set_runner, (self._runner,))
+            for _ in range(1, process_count)
+        ]
 
     def close(self) -> None:
-        self._pool.shutdown()
+        for executor in self._executors:
+            executor.shutdown()
 
-    def run_step(self, step: int) -> tuple[float, NDArray[np.bool_], Scores]:
-        """Return the parent's validation loss, and for each member whether it is applied and its scores."""
-        cooperative, policy = self._cooperative, self._cooperative.policy
-        inputs = self._prepare_step(step)
-        futures = [self._submit_call(Trainer._run_shard, shard.tolist(), inputs) for shard in self._shards]
-        update_sums, applied_masks, scores = zip(*(future.result() for future in futures), strict=True)
-        is_applied = np.concatenate(applied_masks)
-        sample_count = int(is_applied @ [member.quota for member in cooperative.members])
-        learning_rate = get_learning_rate(policy, step)
-        transition = MomentTransition(policy, learning_rate, sample_count, cooperative.batch_size)
-        weights = self.weights + np.sum(update_sums, axis=0)
-        self.second_moment[:] = advance_second_moment(self.second_moment, self.weights, weights, transition)
-        self.weights[:] = weights
-        return float(inputs.sample_losses.mean()), is_applied, np.concatenate(scores)
+    def apply_change(self, change: Change, step: int) -> None:
+        """Append change to the control log. step is the next to run."""
+        self.control = apply_events(self.control, [Event(self.control.sequence + 1, change, step)])
 
-    def _submit_call(self, method: Callable[..., Result], *arguments: object) -> Future[Result]:
-        return self._pool.submit(_call_trainer, method, *arguments)
+    def run_step(self, step: int) -> StepResult:
+        plan = self._plan_step(step)
+        futures = [each.submit(_run_shard, index, plan) for index, each in enumerate(self._executors, 1)]
+        shards = [self._runner.run_shard(0, plan), *(future.result() for future in futures)]
+        entries = np.concatenate([shard.entries for shard in shards])
+        order = np.argsort(entries["member_index"])
+        entries = entries[order]
+        self.weights = plan.weights + np.sum([shard.update_sum for shard in shards], axis=0)
+        self.checkpoint = advance_checkpoint(
+            plan.checkpoint,
+            plan.control.policy,
+            plan.weights,
+            self.weights,
+            entries,
+            plan.learning_rate,
+            plan.batch_size,
+        )
+        scores = np.concatenate([shard.scores for shard in shards])[order]
+        return StepResult(float(plan.scoring.sample_losses.mean()), entries, scores)
 
-    def _prepare_step(self, step: int) -> StepInputs:
-        cooperative, validation = self._cooperative, self._cooperative.validation
-        skill_futures = [
-            self._submit_call(Trainer._evaluate_skill, *skill) for skill in enumerate(cooperative.skills)
+    def _plan_step(self, step: int) -> StepPlan:
+        quotas = compute_quotas(self.control)
+        rules = (rule for member in self.control.list_enrolled_members() for rule in member.profile.rules)
+        return StepPlan(
+            control=self.control,
+            scale=compute_scale(self.control.policy, self.checkpoint.second_moment),
+            learning_rate=get_learning_rate(self.control.policy, step),
+            batch_size=sum(quotas.values()),
+            step=step,
+            weights=self.weights,
+            checkpoint=self.checkpoint,
+            quotas=quotas,
+            probe_results={
+                name: self._cooperative.skills[name].compute_gradient(self.weights)
+                for name in get_skill_names(rules)
+            },
+            scoring=self._scorer.prepare_step(step, self.weights),
+        )
+
+
+@dataclass(frozen=True)
+class ShardRunner:
+    """The worker's part. A member's first node supplies all of its samples."""
+
+    cooperative: Cooperative
+    scorer: Scorer
+    shard_count: int
+
+    def run_shard(self, shard_index: int, plan: StepPlan) -> ShardResult:
+        members = [
+            member
+            for member in plan.control.list_enrolled_members()
+            if member.index % self.shard_count == shard_index
         ]
-        self._loss_history.append(validation.compute_sample_losses(self.weights))
-        subsets = [
-            choose_subset(cooperative.seed + index, step, self._loss_history[0], validation.batch.tasks, size)
-            for index, size in enumerate(self._subset_sizes)
-        ]
-        for future in [self._submit_call(Trainer._compute_correction, *item) for item in enumerate(subsets)]:
-            future.result()
-        return StepInputs(step, self._loss_history[-1], [f.result() for f in skill_futures], subsets)
-
-    def _evaluate_skill(self, index: int, name: str) -> float:
-        loss, self._skill_gradients[index] = self._cooperative.skills[name].compute_gradient(self.weights)
-        return loss
-
-    def _compute_correction(self, index: int, subset: ScoringSubset) -> None:
-        validation = self._cooperative.validation
-        sample_weights = compute_correction_weights(subset, len(validation.batch))
-        evaluator = LossEvaluator(validation.model, validation.batch, sample_weights, validation)
-        _, self._correction_gradients[index] = evaluator.compute_gradient(self.weights)
-
-    def _run_shard(
-        self, member_indexes: list[int], inputs: StepInputs
-    ) -> tuple[Vector, NDArray[np.bool_], Scores]:
-        cooperative = self._cooperative
-        scale = compute_scale(cooperative.policy, self.second_moment)
         baselines = {
-            name: SkillBaseline(evaluator, self.weights, inputs.skill_losses[i], self._skill_gradients[i])
-            for i, (name, evaluator) in enumerate(cooperative.skills.items())
+            name: SkillBaseline(self.cooperative.skills[name], plan.weights, *result)
+            for name, result in plan.probe_results.items()
         }
-        score_update = self._create_scorer(inputs)
-        update_sum = np.zeros_like(self.weights)
-        is_applied = np.zeros(len(member_indexes), np.bool_)
-        scores = np.zeros((len(member_indexes), len(inputs.subsets)), np.int64)
-        for row, member_index in enumerate(member_indexes):
-            member = cooperative.members[member_index]
-            visit_seed = derive_visit_seed(cooperative.seed, inputs.step, member_index)
-            update = self._compute_update(member, inputs.step, scale, visit_seed)
-            if evaluate_rules(update, member.rules, baselines.__getitem__) == PASSED:
-                is_applied[row], scores[row] = True, score_update(update)
-                update_sum += update
-        return update_sum, is_applied, scores
+        score_update = self.scorer.bind_step(plan.scoring, plan.weights)
+        update_sum = np.zeros_like(plan.weights)
+        entries = create_entries(len(members))
+        scores = np.zeros((len(members), len(self.scorer.subset_sizes)), np.int64)
+        for member, entry, member_scores in zip(members, entries, scores, strict=True):
+            entry["member_index"] = member.index
+            entry["profile_version"] = member.profile.version
+            result = self._visit_member(member, entry, plan, baselines)
+            record_filter_result(entry, result)
+            if result.update is not None:
+                member_scores[:] = score_update(result.update)
+                update_sum += result.update
+        entries["score"] = scores[:, 0]
+        return ShardResult(update_sum, entries, scores)
 
-    def _compute_update(self, member: Member, step: int, scale: Vector, visit_seed: int) -> Vector:
-        cooperative, policy = self._cooperative, self._cooperative.policy
-        batch = member.dataset.read_batch(step * member.quota + np.arange(member.quota))
-        gradient = run_visit(cooperative.model, self.weights, batch, visit_seed)
-        learning_rate = get_learning_rate(policy, step)
-        return build_update(gradient, scale, policy, learning_rate, member.quota, cooperative.batch_size)
+    def _visit_member(
+        self, member: Member, entry: np.void, plan: StepPlan, baselines: dict[str, SkillBaseline]
+    ) -> FilterResult:
+        """Also write the path to entry."""
+        if not plan.quotas[member.member_id]:
+            return FilterResult(Verdict(Status.SKIPPED, Reason.NO_DATA))
+        node = next(iter(member.nodes.values()))
+        cursors = plan.checkpoint.cursors
+        entry["node_index"] = node.index
+        entry["sample_start"] = sample_start = cursors[node.index] if node.index < len(cursors) else 0
+        entry["sample_count"] = sample_count = min(plan.quotas[member.member_id], node.sample_count)
 
-    def _create_scorer(self, inputs: StepInputs) -> Callable[[Vector], list[int]]:
-        """All subsets share one forward pass over their union."""
-        validation = self._cooperative.validation
-        sample_weights = np.zeros((len(inputs.subsets), len(validation.batch)))
-        for row, subset in zip(sample_weights, inputs.subsets, strict=True):
-            row[list(subset.indexes)] = subset.sample_weights
-        indexes = np.flatnonzero(sample_weights.any(axis=0))
-        evaluator = LossEvaluator(validation.model, validation.batch[indexes], parent=validation)
-        baseline_losses, union_weights = sample_weights @ inputs.sample_losses, sample_weights[:, indexes]
-
-        def score_update(update: Vector) -> list[int]:
-            losses = union_weights @ evaluator.compute_sample_losses(self.weights + update)
-            return [
-                compute_score(baseline_losses[index], estimate_loss(losses[index], gradient, update))
-                for index, gradient in enumerate(self._correction_gradients)
-            ]
-
-        return score_update
-
-
-def _allocate_shared(*shape: int) -> Vector:
-    return np.frombuffer(mmap.mmap(-1, 4 * math.prod(shape)), np.float32).reshape(shape)
-
-
-def _set_trainer(trainer: Trainer) -> None:
-    global _trainer
-    _trainer = trainer
+        model = self.cooperative.model
+        agent = self.cooperative.agents[member.member_id]
+        seed = plan.control.manifest.seed
+        visit_seed = derive_visit_seed(seed, plan.step, member.index)
+        context = VisitContext(plan.step, model, plan.weights, plan.scale)
+        indexes = get_sample_indexes(seed, node.index, node.sample_count, sample_start, sample_count)
+        batch = agent.read_batch(context, indexes)
+        encoder_pass = EncoderPass(model, plan.weights[: model.encoder_parameter_count], batch, visit_seed)
+        activations = agent.send_activations(context, encoder_pass.activations)
+        cut_gradient, gradient = run_trunk(
+            model, plan.weights, activations, batch.tasks, batch.labels, visit_seed
+        )
+        encoder_gradient = agent.send_gradient(context, encoder_pass.run_backward(cut_gradient))
+        gradient[: model.encoder_parameter_count] += encoder_gradient
+        evaluate_profile = functools.partial(
+            evaluate_rules, rules=member.profile.rules, get_baseline=baselines.__getitem__
+        )
+        return filter_gradient(plan, gradient, sample_count, evaluate_profile)
 
 
-def _call_trainer(method: Callable[..., Result], *arguments: object) -> Result:
-    return method(_trainer, *arguments)
+def _set_runner(runner: ShardRunner) -> None:
+    global _runner
+    _runner = runner
+
+
+def _run_shard(shard_index: int, plan: StepPlan) -> ShardResult:
+    return _runner.run_shard(shard_index, plan)

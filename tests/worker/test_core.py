@@ -16,9 +16,10 @@ from guildhall.formats.wire.agent_messages import (
     Pong,
 )
 from guildhall.formats.wire.step_messages import MemberPlan, ShardScores, ShardUpdate, StepKey, WorkerStatus
+from guildhall.learning.contribution import FilterResult
 from guildhall.learning.verdict import PASSED
 from guildhall.transport.tls import PeerIdentity
-from guildhall.worker.actions import FilterJob, FilterResult, LossJob, Reject, Send, TrunkJob, TrunkResult
+from guildhall.worker.actions import FilterJob, LossJob, Reject, Send, TrunkJob, TrunkResult
 from guildhall.worker.core import WorkerCore
 from guildhall.worker.latency import LatencyTracker
 

@@ -8,23 +8,19 @@ from guildhall.accounting.records import ScoringSubset
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire.agent_messages import ForwardReply
 from guildhall.formats.wire.step_messages import Message, StepKey
-from guildhall.learning.verdict import Verdict
+from guildhall.learning.contribution import UpdateParameters
 
 # The driver's handle for one connection.
 Link = Hashable
 
 
 @dataclass(frozen=True, eq=False)
-class StepContext:
+class StepContext(UpdateParameters):
     """Everything that a step pinned when it began, with its traversed model or with its parent model."""
 
     key: StepKey
-    control: ControlState
     weights: Vector
     weights_sha256: str
-    scale: Vector
-    learning_rate: float
-    batch_size: int
     scoring_subset: ScoringSubset | None
 
 
@@ -84,15 +80,6 @@ class FilterJob:
     visit: Visit
     trunk_gradient: Vector
     encoder_gradient: memoryview
-
-
-@dataclass(frozen=True, eq=False)
-class FilterResult:
-    """update and fingerprint are set if and only if the update passed."""
-
-    verdict: Verdict
-    update: Vector | None = None
-    fingerprint: Vector | None = None
 
 
 @dataclass(frozen=True, eq=False)

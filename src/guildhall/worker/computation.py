@@ -6,16 +6,15 @@ import logging
 import numpy as np
 
 from guildhall.accounting.entries import Reason, Status
-from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.errors import InvalidInputError
+from guildhall.learning.contribution import FilterResult, filter_gradient
 from guildhall.learning.filter import evaluate_rules
 from guildhall.learning.skill_baseline import SkillBaseline
 from guildhall.learning.traversal import run_trunk
-from guildhall.learning.update import build_update
 from guildhall.learning.verdict import Verdict
 from guildhall.models.flat import FlatModel
 from guildhall.transport.tensors import decode_tensor
-from guildhall.worker.actions import FilterJob, FilterResult, TrunkJob, TrunkResult, Visit
+from guildhall.worker.actions import FilterJob, TrunkJob, TrunkResult, Visit
 
 logger = logging.getLogger(__name__)
 
@@ -23,7 +22,6 @@ logger = logging.getLogger(__name__)
 class ShardComputation:
     def __init__(self, model: FlatModel) -> None:
         self._model = model
-        self._get_fingerprinter = functools.lru_cache(1)(Fingerprinter)
 
     def run_trunk_job(self, job: TrunkJob) -> TrunkResult | None:
         """Return None if the agent's reply is invalid."""
@@ -46,26 +44,17 @@ class ShardComputation:
         """A rule whose skill is missing from baselines blocks the update."""
         visit, step, encoder_size = job.visit, job.visit.step, self._model.encoder_parameter_count
         gradient = job.trunk_gradient
+        evaluate_profile = functools.partial(
+            evaluate_rules, rules=visit.member.profile.rules, get_baseline=baselines.__getitem__
+        )
         try:
             gradient[:encoder_size] += decode_tensor(
                 "encoder_gradient", job.encoder_gradient, np.float32, (encoder_size,)
             )
-            update = build_update(
-                gradient,
-                step.scale,
-                step.control.policy,
-                step.learning_rate,
-                visit.sample_count,
-                step.batch_size,
-            )
+            return filter_gradient(step, gradient, visit.sample_count, evaluate_profile)
         except InvalidInputError as error:
             _log_invalid_reply(visit, error)
             return FilterResult(Verdict(Status.SKIPPED, Reason.INVALID))
-        verdict = evaluate_rules(update, visit.member.profile.rules, baselines.__getitem__)
-        if verdict.status != Status.APPLIED:
-            return FilterResult(verdict)
-        fingerprinter = self._get_fingerprinter(step.control.manifest.seed, update.size)
-        return FilterResult(verdict, update, fingerprinter.compute_fingerprint(update))
 
 
 def _log_invalid_reply(visit: Visit, error: InvalidInputError) -> None:

@@ -15,13 +15,13 @@ from guildhall.config import Endpoint
 from guildhall.errors import IntegrityError
 from guildhall.formats.wire import agent_messages, step_messages
 from guildhall.formats.wire.step_messages import ShardFailed, StepKey
+from guildhall.learning.contribution import FilterResult
 from guildhall.transport.tls import PeerIdentity
 from guildhall.worker.actions import (
     Action,
     CancelJobs,
     Close,
     FilterJob,
-    FilterResult,
     Link,
     LossJob,
     ModelLossJob,

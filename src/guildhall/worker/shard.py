@@ -9,9 +9,10 @@ from guildhall.accounting.control import ControlState
 from guildhall.accounting.entries import create_entries
 from guildhall.accounting.profiles import get_skill_names
 from guildhall.formats.wire.step_messages import ShardScores, ShardUpdate, StartStep
+from guildhall.learning.contribution import FilterResult, record_filter_result
 from guildhall.learning.scoring import compute_score
 from guildhall.learning.update import compute_scale
-from guildhall.worker.actions import Action, FilterResult, Link, LossJob, PrepareSkills, Send, StepContext
+from guildhall.worker.actions import Action, Link, LossJob, PrepareSkills, Send, StepContext
 from guildhall.worker.relay import ParentModel, Relay
 from guildhall.worker.visits import MemberTraversal
 
@@ -116,11 +117,8 @@ class ShardStep:
                 entry["node_index"], entry["attempt"] = visit.node_index, visit.attempt
                 entry["sample_start"], entry["sample_count"] = visit.sample_start, visit.sample_count
             if result := traversal.result:
-                entry["status"], entry["reason"] = result.verdict.status, result.verdict.reason
-                entry["rule_index"] = result.verdict.rule_index
-                entry["measurement"] = result.verdict.measurement
+                record_filter_result(entry, result)
                 if result.update is not None:
-                    entry["fingerprint"] = result.fingerprint
                     update_sum += result.update
         yield from self._relay.add_own_sum(self.context.key, update_sum)
         yield Send(self._leader_link, ShardUpdate(self.context.key, entries.tobytes()))

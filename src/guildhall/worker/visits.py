@@ -21,12 +21,12 @@ from guildhall.formats.wire.agent_messages import (
     VisitReply,
 )
 from guildhall.formats.wire.step_messages import MemberPlan
+from guildhall.learning.contribution import FilterResult
 from guildhall.learning.planner import derive_visit_seed, order_nodes
 from guildhall.learning.verdict import Verdict
 from guildhall.worker.actions import (
     Action,
     FilterJob,
-    FilterResult,
     Send,
     StepContext,
     TrunkJob,

@@ -1,6 +1,7 @@
 """Drives the production WorkerCore, and computes its jobs for the simulated model in a random order."""
 
 import asyncio
+import functools
 import ssl
 from collections.abc import Iterable
 
@@ -8,9 +9,9 @@ import msgspec
 import numpy as np
 
 from guildhall.accounting.entries import Reason, Status
-from guildhall.accounting.fingerprints import Fingerprinter
-from guildhall.accounting.profiles import MaxUpdateNorm
+from guildhall.accounting.profiles import MaxUpdateNorm, Rules
 from guildhall.config import Topology
+from guildhall.formats.weights import Vector
 from guildhall.formats.wire.agent_messages import (
     AGENT_IDLE_TIMEOUT_SECONDS,
     Hello,
@@ -18,7 +19,7 @@ from guildhall.formats.wire.agent_messages import (
     Rejection,
 )
 from guildhall.formats.wire.step_messages import OrchestratorMessage
-from guildhall.learning.update import build_update
+from guildhall.learning.contribution import FilterResult, filter_gradient
 from guildhall.learning.verdict import PASSED, Verdict
 from guildhall.testing.simulator import model
 from guildhall.testing.simulator.network import Process
@@ -49,7 +50,6 @@ class SimulatedWorker:
             topology.workers, model.MODEL_DIGEST, model.FEATURE_COUNT, LatencyTracker(1.0, 3.0)
         )
         self._peers = PeerConnections(topology, self._core, self._perform_actions)
-        self._fingerprinter = Fingerprinter(model.SEED, model.PARAMETER_COUNT)
 
     async def run(self, context: ssl.SSLContext) -> None:
         timeout_seconds = self._topology.failure_timeout_seconds
@@ -109,25 +109,28 @@ class SimulatedWorker:
             case actions.TrunkJob():
                 return self._core.handle_trunk_result(job, _run_trunk(job), self._process.time())
             case actions.FilterJob():
-                return self._core.handle_filter_result(job, self._filter_update(job))
+                return self._core.handle_filter_result(job, _filter_update(job))
             case actions.LossJob() if self._random.random() < self._failure_probability:
                 return self._core.handle_job_failure(job.key, "simulated scorer failure")
             case actions.LossJob():
                 weights = job.weights.astype(np.float64) + (0 if job.update is None else job.update)
                 return self._core.handle_loss(job, model.compute_validation_loss(weights))
 
-    def _filter_update(self, job: actions.FilterJob) -> actions.FilterResult:
-        visit, step, gradient = job.visit, job.visit.step, job.trunk_gradient.copy()
-        gradient[: model.FEATURE_COUNT] = np.frombuffer(job.encoder_gradient)
-        policy = step.control.policy
-        update = build_update(
-            gradient, step.scale, policy, step.learning_rate, visit.sample_count, step.batch_size
-        )
-        norm = float(np.linalg.norm(update))
-        for index, rule in enumerate(visit.member.profile.rules):
-            if isinstance(rule, MaxUpdateNorm) and norm > rule.limit:
-                return actions.FilterResult(Verdict(Status.VETOED, Reason.MAX_UPDATE_NORM, index, norm))
-        return actions.FilterResult(PASSED, update, self._fingerprinter.compute_fingerprint(update))
+
+def _filter_update(job: actions.FilterJob) -> FilterResult:
+    visit = job.visit
+    gradient = job.trunk_gradient.copy()
+    gradient[: model.FEATURE_COUNT] = np.frombuffer(job.encoder_gradient)
+    evaluate_profile = functools.partial(_evaluate_rules, visit.member.profile.rules)
+    return filter_gradient(visit.step, gradient, visit.sample_count, evaluate_profile)
+
+
+def _evaluate_rules(rules: Rules, update: Vector) -> Verdict:
+    norm = float(np.linalg.norm(update))
+    for index, rule in enumerate(rules):
+        if isinstance(rule, MaxUpdateNorm) and norm > rule.limit:
+            return Verdict(Status.VETOED, Reason.MAX_UPDATE_NORM, index, norm)
+    return PASSED
 
 
 def _run_trunk(job: actions.TrunkJob) -> actions.TrunkResult:
