@@ -1,0 +1,109 @@
+"""The samples that a step draws from the validation pool, and their evaluation at the step's parent model.
+
+The pool consists of two fixed halves, and a draw takes half of its samples from each. Comparing the halves'
+gradients then shows how much a score depends on the choice of samples, with no additional pass.
+
+Call order for one step: select_samples, split_draw, one PartEvaluation per part, combine_parts. See
+journal/validation-pool.md.
+"""
+
+import functools
+import itertools
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS
+from guildhall.accounting.validation_draw import ValidationDraw
+from guildhall.data.batch import Batch, Indexes
+from guildhall.data.hashing import hash_counter
+from guildhall.formats.weights import Vector
+from guildhall.learning.vectors import compute_dot_product
+
+# Stored draws are expanded with this key, so it must never change.
+HALVES_KEY = 0x68616C766573
+
+
+@dataclass(frozen=True, eq=False)
+class PartEvaluation:
+    """The loss of each sample of one part of a draw, and the gradient of their mean."""
+
+    losses: NDArray[np.float64]
+    gradient: Vector
+
+
+@dataclass(frozen=True, eq=False)
+class DrawEvaluation:
+    """The loss of each sample of a draw, and the gradient of their mean."""
+
+    losses: NDArray[np.float64]
+    gradient: Vector
+    # The gradient of the first half's mean loss minus that of the second half's.
+    half_difference_gradient: Vector
+
+
+def select_samples(pool: Batch, draw: ValidationDraw | None) -> Batch:
+    """Return the samples on which a step is scored. A step without a draw uses the whole pool."""
+    return pool if draw is None else pool[expand_draw(draw, len(pool))]
+
+
+def expand_draw(draw: ValidationDraw, pool_size: int) -> Indexes:
+    """Return distinct rows of the pool. Of n rows, the first n // 2 belong to the pool's first half."""
+    sample_count = min(draw.sample_count, pool_size)
+    first_half, second_half = _split_pool(pool_size)
+    first_rows = _choose_rows(draw.seed, first_half, sample_count // 2)
+    second_rows = _choose_rows(draw.seed, second_half, sample_count - sample_count // 2)
+    return np.concatenate([first_rows, second_rows])
+
+
+def split_draw(sample_count: int, parts_per_half: int = 1) -> list[slice]:
+    """Return consecutive nonempty parts of a draw's samples, none of which spans both halves."""
+    middle = sample_count // 2
+    boundaries = {
+        start + (end - start) * index // parts_per_half
+        for start, end in ((0, middle), (middle, sample_count))
+        for index in range(parts_per_half + 1)
+    }
+    return [slice(start, end) for start, end in itertools.pairwise(sorted(boundaries))]
+
+
+def combine_parts(parts: Sequence[PartEvaluation]) -> DrawEvaluation:
+    """parts must be in the order of split_draw. A draw of one sample has no halves to compare."""
+    losses = np.concatenate([part.losses for part in parts])
+    middle = len(losses) // 2
+    half_totals = np.zeros((2, len(parts[0].gradient)), np.float32)
+    start = 0
+    for part in parts:
+        half_totals[int(start >= middle)] += len(part.losses) * part.gradient
+        start += len(part.losses)
+    first_total, second_total = half_totals
+    gradient = (first_total + second_total) / len(losses)
+    if middle == 0:
+        return DrawEvaluation(losses, gradient, np.zeros_like(gradient))
+    return DrawEvaluation(losses, gradient, first_total / middle - second_total / (len(losses) - middle))
+
+
+def compute_half_difference(half_difference_gradient: Vector, update: Vector) -> float:
+    """Return the score of update on the first half of a draw minus that on the second, to first order."""
+    return -compute_dot_product(half_difference_gradient, update) * SCORE_UNITS_PER_LOSS
+
+
+@functools.lru_cache(maxsize=4)
+def _split_pool(pool_size: int) -> tuple[Indexes, Indexes]:
+    """The halves are pseudorandom, because the order of a file often follows its tasks or labels."""
+    rows = np.arange(pool_size)
+    first_half = _choose_rows(HALVES_KEY, rows, pool_size // 2)
+    return first_half, np.delete(rows, first_half)
+
+
+def _choose_rows(key: int, rows: Indexes, row_count: int) -> Indexes:
+    """Return the row_count rows with the smallest hashes, in ascending order.
+
+    Unlike NumPy's generators, hash_counter is the same in every version. It is injective, so no hashes tie.
+    """
+    if row_count >= len(rows):
+        return rows
+    hashes = hash_counter(np.array([key], np.uint64), rows.astype(np.uint64))
+    return np.sort(rows[np.argpartition(hashes, row_count)[:row_count]])
