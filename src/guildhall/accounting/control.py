@@ -57,7 +57,9 @@ class ControlState(Struct, frozen=True, kw_only=True):
     sequence: int
     manifest: Manifest
     policy: TrainingPolicy
+    # The SHA-256 of the pool on which updates are scored, and of the samples that only report progress.
     validation_set: str
+    held_out_set: str | None = None
     retention: RetentionPolicy = RetentionPolicy()
     is_paused: bool = False
     # In index order, departed members included.
@@ -162,6 +164,8 @@ def _apply_change(state: ControlState, event: events.Event) -> ControlState:
             return _register_skill(state, change)
         case events.ValidationSetReplaced(validation_set):
             return replace(state, validation_set=validation_set)
+        case events.HeldOutSetReplaced(held_out_set):
+            return replace(state, held_out_set=held_out_set)
         case events.PolicyChanged(policy):
             return replace(state, policy=policy)
         case events.RetentionChanged(retention):

@@ -75,6 +75,10 @@ class ValidationSetReplaced(BaseChange, frozen=True):
     validation_set: Sha256
 
 
+class HeldOutSetReplaced(BaseChange, frozen=True):
+    held_out_set: Sha256
+
+
 class PolicyChanged(BaseChange, frozen=True):
     policy: TrainingPolicy
 
@@ -107,6 +111,7 @@ Change = (
     | ProfileEdited
     | SkillRegistered
     | ValidationSetReplaced
+    | HeldOutSetReplaced
     | PolicyChanged
     | RetentionChanged
     | PauseChanged
@@ -126,11 +131,13 @@ class Event(Struct, frozen=True):
 
 
 def list_event_assets(log: Iterable[Event]) -> list[str]:
-    """Return the SHA-256 of each validation set and probe that the events name, in order."""
+    """Return the SHA-256 of each validation pool, held-out set and probe that the events name, in order."""
     digests = []
     for event in log:
         if isinstance(event.change, CooperativeCreated | ValidationSetReplaced):
             digests.append(event.change.validation_set)
+        elif isinstance(event.change, HeldOutSetReplaced):
+            digests.append(event.change.held_out_set)
         elif isinstance(event.change, SkillRegistered):
             digests.append(event.change.probe)
     return digests
