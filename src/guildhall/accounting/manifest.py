@@ -55,6 +55,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     first_month: str
     time_zone: str = "UTC"
     currency: str = "USD"
+    # The held-out loss is measured at model versions that are multiples of this. It follows the model's cost.
+    held_out_interval: Annotated[int, Meta(ge=1)] = 1
 
 
 class TrainingPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -85,9 +87,6 @@ class TrainingPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     scoring_subset_size: Annotated[int, Meta(ge=1, le=1024)] = 32
     # Each step draws this many samples from the validation pool.
     validation_draw_size: Annotated[int, Meta(ge=2, le=65536)] = 1024
-    # The held-out loss is measured at every model version that is a multiple of this; None means 1.
-    # A new cooperative replaces None with a value that follows its model's cost.
-    held_out_interval: Annotated[int, Meta(ge=1, le=1024)] | None = None
 
     def __post_init__(self) -> None:
         if self.min_quota > self.max_quota:

@@ -42,4 +42,4 @@ def get_held_out_samples(control: ControlState) -> tuple[str, ValidationDraw | N
 
 def is_held_out_loss_due(control: ControlState, step: int) -> bool:
     """Return whether step measures its model's loss. Otherwise its record repeats that of its parent."""
-    return (step + 1) % (control.policy.held_out_interval or 1) == 0
+    return (step + 1) % control.manifest.held_out_interval == 0

@@ -82,7 +82,8 @@ def combine_parts(parts: Sequence[PartEvaluation]) -> DrawEvaluation:
     gradient = (first_total + second_total) / len(losses)
     if middle == 0:
         return DrawEvaluation(losses, gradient, np.zeros_like(gradient))
-    return DrawEvaluation(losses, gradient, first_total / middle - second_total / (len(losses) - middle))
+    difference = np.subtract(first_total / middle, second_total / (len(losses) - middle))
+    return DrawEvaluation(losses, gradient, difference)
 
 
 def compute_half_difference(half_difference_gradient: Vector, update: Vector) -> float:
