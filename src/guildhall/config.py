@@ -8,6 +8,8 @@ import msgspec
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.errors import InvalidInputError
+from guildhall.formats.migrations import migrate_config
+from guildhall.formats.versions import CONFIG_FORMAT, StoredFormat
 
 T = TypeVar("T")
 # The operator's name for a group of nearby hosts; "" if there is none.
@@ -171,18 +173,31 @@ class AgentConfig(Settings, frozen=True, kw_only=True):
     allow_embedding_gradients: bool = False
 
 
-def load_config(path: Path, config_type: type[T]) -> T:
-    """Read a TOML file as config_type. Raises InvalidInputError naming the file and the key."""
+def load_config(path: Path, config_type: type[T], stored_format: StoredFormat = CONFIG_FORMAT) -> T:
+    """Read a TOML file as config_type. A file without the key format_version has version 1.
+
+    Raises InvalidInputError naming the file and the key, or UnsupportedFormatError.
+    """
 
     def decode_path(_: type, value: str) -> Path:
         return Path(os.path.abspath(path.parent / Path(value).expanduser()))
 
     try:
-        return msgspec.toml.decode(path.read_text("utf-8-sig"), type=config_type, dec_hook=decode_path)
+        fields = msgspec.toml.decode(path.read_text("utf-8-sig"))
+        version = fields.pop("format_version", 1)
+        stored_format.check_version(version, path)
+        if stored_format == CONFIG_FORMAT and version == 1:
+            migrate_config(fields)
+        return msgspec.convert(fields, config_type, str_keys=True, dec_hook=decode_path)
     except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
         raise InvalidInputError(f"{path}: {error}") from error
 
 
-def write_config(path: Path, config: msgspec.Struct) -> None:
+def write_config(path: Path, config: msgspec.Struct, stored_format: StoredFormat = CONFIG_FORMAT) -> None:
     """Write config as TOML. Paths are written as given, so relative ones must be relative to the file."""
-    path.write_bytes(msgspec.toml.encode(config, enc_hook=os.fspath))
+    path.write_bytes(encode_config(config, stored_format))
+
+
+def encode_config(config: msgspec.Struct, stored_format: StoredFormat) -> bytes:
+    fields = msgspec.to_builtins(config, str_keys=True, enc_hook=os.fspath)
+    return msgspec.toml.encode({"format_version": stored_format.version} | fields)

@@ -39,3 +39,7 @@ class FencedError(GuildhallError):
 
 class IntegrityError(GuildhallError):
     """Stored or received data violates a ledger invariant."""
+
+
+class UnsupportedFormatError(GuildhallError):
+    """Data has a format version that this release cannot read. It is intact, so nothing may repair it."""

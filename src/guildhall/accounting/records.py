@@ -1,16 +1,16 @@
 """Step records and the hash chain that links them."""
 
 import hashlib
-from typing import TypeVar
 
 import msgspec
 from msgspec import Struct
 
 from guildhall.accounting.events import Event
 from guildhall.accounting.manifest import ScoringMethod
-from guildhall.errors import IntegrityError
+from guildhall.formats.documents import decode_document
+from guildhall.formats.records import decode_stored_record
+from guildhall.formats.versions import RECORD_FORMAT
 
-RECORD_FORMAT_VERSION = 1
 # The genesis record creates model version 0. It has events and a checkpoint, no entries and parent_hash "".
 GENESIS_STEP = -1
 # A model version that is a multiple of this carries a checkpoint; later optimizer states are replayed.
@@ -29,7 +29,8 @@ class ScoringSubset(Struct, frozen=True, array_like=True):
 class StepRecord(Struct, frozen=True, kw_only=True):
     """The permanent record of one step. The step's hash is the SHA-256 of its encoding."""
 
-    format_version: int = RECORD_FORMAT_VERSION
+    # As stored. The default of a field that version 1 lacks is its value in those records.
+    format_version: int = RECORD_FORMAT.version
     step: int
     parent_hash: str
     epoch: int
@@ -72,9 +73,6 @@ class RecordHeader(Struct, frozen=True, kw_only=True):
     checkpoint_sha256: str | None
 
 
-Record = TypeVar("Record", StepRecord, RecordHeader)
-
-
 class StepPayload(Struct, frozen=True):
     """What a majority of replicas must store before a step commits."""
 
@@ -109,20 +107,9 @@ def encode_record(record: StepRecord) -> bytes:
 
 
 def decode_record(data: bytes) -> StepRecord:
-    return _decode_fields(data, StepRecord)
+    """Migrates an earlier format version, so hash data itself, not the encoding of the result."""
+    return decode_stored_record(data, StepRecord)
 
 
 def decode_record_header(data: bytes) -> RecordHeader:
-    return _decode_fields(data, RecordHeader)
-
-
-def _decode_fields(data: bytes, record_type: type[Record]) -> Record:
-    try:
-        record = msgspec.msgpack.decode(data, type=record_type)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise IntegrityError(f"step record cannot be decoded: {error}") from error
-    if record.format_version != RECORD_FORMAT_VERSION:
-        raise IntegrityError(
-            f"step={record.step} has format_version={record.format_version}; expected {RECORD_FORMAT_VERSION}"
-        )
-    return record
+    return decode_document(data, RecordHeader, RECORD_FORMAT)

@@ -2,7 +2,6 @@
 
 import ssl
 from pathlib import Path
-from typing import Literal
 
 import httpx
 
@@ -10,6 +9,7 @@ from guildhall.accounting.events import TokenRole
 from guildhall.client import Client
 from guildhall.config import ServiceConfig, Settings, load_config
 from guildhall.errors import NotFoundError
+from guildhall.formats.versions import ADMIN_DIRECTORY_FORMAT
 
 ADMIN_DIRECTORY = "admin"
 DEPLOYMENT_FILE = "deployment.toml"
@@ -22,7 +22,6 @@ PROBE_TIMEOUT_SECONDS = 2.0
 
 
 class DeploymentManifest(Settings, frozen=True, kw_only=True):
-    format_version: Literal[1]
     api_urls: tuple[str, ...]
     # The founding members.
     member_ids: tuple[str, ...]
@@ -35,7 +34,7 @@ def get_token_path(admin_directory: Path, role_or_member_id: str) -> Path:
 class AdminDirectory:
     def __init__(self, directory: Path) -> None:
         self.directory = directory.absolute()
-        manifest = load_config(self.directory / DEPLOYMENT_FILE, DeploymentManifest)
+        manifest = load_config(self.directory / DEPLOYMENT_FILE, DeploymentManifest, ADMIN_DIRECTORY_FORMAT)
         self.api_urls = manifest.api_urls
         self.member_ids = manifest.member_ids
         self.ca_file = self.directory / SERVICE_CA_FILE

@@ -17,6 +17,7 @@ from guildhall.cluster.seeding import Genesis
 from guildhall.cluster.spec import CooperativeSpec
 from guildhall.config import ServiceConfig, TlsConfig, write_config
 from guildhall.errors import InvalidInputError
+from guildhall.formats.versions import ADMIN_DIRECTORY_FORMAT
 from guildhall.output_directory import create_output_directory
 from guildhall.transport.certificates import Authority, write_secret
 
@@ -121,8 +122,8 @@ def _write_addresses(
     operator_config = ServiceConfig(name="operator", tls=tls, topology=placement.topology)
     write_config(directory / admin.OPERATOR_CONFIG_FILE, operator_config)
 
-    manifest = admin.DeploymentManifest(format_version=1, api_urls=placement.api_urls, member_ids=member_ids)
-    write_config(directory / admin.DEPLOYMENT_FILE, manifest)
+    manifest = admin.DeploymentManifest(api_urls=placement.api_urls, member_ids=member_ids)
+    write_config(directory / admin.DEPLOYMENT_FILE, manifest, ADMIN_DIRECTORY_FORMAT)
 
     targets = [
         {

@@ -26,6 +26,7 @@ from guildhall.config import (
     write_config,
 )
 from guildhall.errors import InvalidInputError
+from guildhall.formats.versions import HOST_DIRECTORY_FORMAT
 from guildhall.transport.certificates import Credentials
 
 # The credentials directory as a configuration file refers to it.
@@ -72,8 +73,8 @@ class HostWriter:
             genesis_file = self._directory / layout.GENESIS_FILE
             genesis_file.touch(mode=0o600)
             genesis_file.write_bytes(msgspec.msgpack.encode(genesis))
-        manifest = layout.HostManifest(format_version=1, data_directory=self._data_directory, roles=roles)
-        write_config(self._directory / layout.HOST_FILE, manifest)
+        manifest = layout.HostManifest(data_directory=self._data_directory, roles=roles)
+        write_config(self._directory / layout.HOST_FILE, manifest, HOST_DIRECTORY_FORMAT)
 
     def _write_authorities(self) -> None:
         directory, agent_authority = self._credentials_directory, self._credentials.agent_authority

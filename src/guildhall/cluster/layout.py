@@ -5,6 +5,7 @@ from typing import Literal
 
 from guildhall.config import Settings, load_config
 from guildhall.errors import NotFoundError
+from guildhall.formats.versions import HOST_DIRECTORY_FORMAT
 
 Role = Literal["ledger", "orchestrator", "worker", "api", "agent"]
 
@@ -17,7 +18,6 @@ DEFAULT_DATA_DIRECTORY = Path("data")
 
 
 class HostManifest(Settings, frozen=True, kw_only=True):
-    format_version: Literal[1]
     # The parent of each process's data directory.
     data_directory: Path
     # By process name.
@@ -32,7 +32,7 @@ class HostLayout:
                 f"directory={directory} has no {HOST_FILE}; "
                 "create it with `guildhall cluster init` or `guildhall deploy generate`"
             )
-        self._manifest = load_config(self.directory / HOST_FILE, HostManifest)
+        self._manifest = load_config(self.directory / HOST_FILE, HostManifest, HOST_DIRECTORY_FORMAT)
         self.genesis_file = self.directory / GENESIS_FILE
         self.log_directory = self.directory / "logs"
         self.run_directory = self.directory / "run"

@@ -1,5 +1,6 @@
 """Stored forms of a model version and of the state that training resumes from."""
 
+import json
 import math
 from collections.abc import Mapping
 from dataclasses import dataclass
@@ -8,13 +9,15 @@ import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
 
+from guildhall.formats.versions import CHECKPOINT_FORMAT
+
 # Trainable parameters, or a gradient or update of them, concatenated in sorted name order.
 Vector = NDArray[np.float32]
 
 
 @dataclass(frozen=True)
 class Checkpoint:
-    """Optimizer and planner state at one model version. RECORD_FORMAT_VERSION covers its encoding."""
+    """Optimizer and planner state at one model version. An array that version 1 lacks needs a default."""
 
     second_moment: Vector
     # Samples consumed so far, by node index. Nodes beyond the end of the array have consumed none.
@@ -37,8 +40,15 @@ def decode_weights(data: bytes) -> Vector:
 
 
 def encode_checkpoint(checkpoint: Checkpoint) -> bytes:
-    return safetensors.numpy.save(vars(checkpoint))
+    return safetensors.numpy.save(vars(checkpoint), {"format_version": str(CHECKPOINT_FORMAT.version)})
 
 
 def decode_checkpoint(data: bytes) -> Checkpoint:
+    CHECKPOINT_FORMAT.check_version(int(_decode_metadata(data).get("format_version", "1")))
     return Checkpoint(**safetensors.numpy.load(data))
+
+
+def _decode_metadata(data: bytes) -> dict[str, str]:
+    """The safetensors library reads metadata only from a path. An 8-byte length precedes the JSON header."""
+    header_size = int.from_bytes(data[:8], "little")
+    return dict(json.loads(data[8 : 8 + header_size]).get("__metadata__", {}))

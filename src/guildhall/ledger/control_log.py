@@ -7,6 +7,7 @@ import msgspec
 
 from guildhall.accounting.events import Change, Event
 from guildhall.errors import UnavailableError
+from guildhall.formats.events import decode_stored_event, encode_stored_event
 from guildhall.ledger import keys
 from guildhall.ledger.transactions import (
     Delete,
@@ -33,9 +34,6 @@ class _StoredEvent(msgspec.Struct, frozen=True, array_like=True):
     effective_step: int
 
 
-_decoder = msgspec.msgpack.Decoder(_StoredEvent)
-
-
 def create_event_read(after_sequence: int) -> Get:
     return keys.create_prefix_read(keys.EVENTS, keys.get_event_key(after_sequence + 1))
 
@@ -49,7 +47,7 @@ def decode_events(result: TransactionResult) -> tuple[Event, ...]:
     """Return the events that result contains, in order, with the revisions that acknowledged them."""
     events = []
     for key in sorted(key for key in result.values if key.startswith(keys.EVENTS)):
-        stored = _decoder.decode(result.values[key].value)
+        stored = decode_stored_event(result.values[key].value, _StoredEvent)
         sequence = int(key.removeprefix(keys.EVENTS))
         events.append(Event(sequence, stored.change, stored.effective_step, result.values[key].mod_revision))
     return tuple(events)
@@ -77,7 +75,8 @@ async def append_events(
                 raise
             continue
         if first := result.values.get(first_key):
-            return decode_events(result) if _decoder.decode(first.value).append_id == append_id else None
+            is_own_append = decode_stored_event(first.value, _StoredEvent).append_id == append_id
+            return decode_events(result) if is_own_append else None
         if keys.decode_number(result, keys.SEQUENCE) != after_sequence:
             break  # The deciding event was already trimmed.
         next_step = keys.decode_number(result, keys.NEXT_STEP)
@@ -89,7 +88,7 @@ async def _run_append(
 ) -> TransactionResult:
     last_sequence = after_sequence + len(stored_events)
     writes = [
-        Put(keys.get_event_key(sequence), msgspec.msgpack.encode(stored))
+        Put(keys.get_event_key(sequence), encode_stored_event(stored))
         for sequence, stored in enumerate(stored_events, after_sequence + 1)
     ]
     event_read = Get(keys.get_event_key(after_sequence + 1), keys.get_event_key(last_sequence + 1))

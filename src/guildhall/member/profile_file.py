@@ -13,6 +13,7 @@ from guildhall.accounting.profiles import Rules
 from guildhall.config import Settings, load_config
 from guildhall.durable_files import write_file_atomically
 from guildhall.errors import ConflictError, InvalidInputError
+from guildhall.formats.versions import PROFILE_FILE_FORMAT
 
 MAX_FILE_BYTES = 1 << 16
 
@@ -61,7 +62,7 @@ def read_draft(path: Path) -> ProfileDraft:
     if (size := path.stat().st_size) > MAX_FILE_BYTES:
         raise InvalidInputError(f"{path}: has {size} bytes; a profile file may have {MAX_FILE_BYTES}")
     try:
-        return load_config(path, ProfileDraft)
+        return load_config(path, ProfileDraft, PROFILE_FILE_FORMAT)
     except RecursionError as error:
         raise InvalidInputError(f"{path}: arrays or tables are nested too deeply") from error
     except InvalidInputError as error:

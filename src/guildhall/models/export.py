@@ -1,14 +1,14 @@
 """A committed model version as a directory that can be used without the cluster."""
 
 from pathlib import Path
-from typing import Literal
 
 import msgspec
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.accounting.records import compute_sha256
-from guildhall.config import load_config
+from guildhall.config import encode_config, load_config
 from guildhall.errors import ConflictError, IntegrityError
+from guildhall.formats.versions import MODEL_EXPORT_FORMAT
 from guildhall.formats.weights import Vector, decode_weights
 
 METADATA_FILE_NAME = "model.toml"
@@ -16,7 +16,6 @@ WEIGHTS_FILE_NAME = "weights.safetensors"
 
 
 class ExportMetadata(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    format_version: Literal[1] = 1
     model_version: int
     weights_sha256: str
     model_digest: str
@@ -28,7 +27,7 @@ def write_model_export(directory: Path, metadata: ExportMetadata, weights: bytes
     _verify_weights(directory, metadata, weights)
     files = {
         directory / WEIGHTS_FILE_NAME: weights,
-        directory / METADATA_FILE_NAME: msgspec.toml.encode(metadata),
+        directory / METADATA_FILE_NAME: encode_config(metadata, MODEL_EXPORT_FORMAT),
     }
     for path in files:
         if path.exists():
@@ -39,7 +38,7 @@ def write_model_export(directory: Path, metadata: ExportMetadata, weights: bytes
 
 
 def read_model_export(directory: Path) -> tuple[ExportMetadata, Vector]:
-    metadata = load_config(directory / METADATA_FILE_NAME, ExportMetadata)
+    metadata = load_config(directory / METADATA_FILE_NAME, ExportMetadata, MODEL_EXPORT_FORMAT)
     weights = (directory / WEIGHTS_FILE_NAME).read_bytes()
     _verify_weights(directory, metadata, weights)
     return metadata, decode_weights(weights)

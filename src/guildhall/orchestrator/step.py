@@ -146,7 +146,9 @@ class PendingStep:
             return
         if len(message.entries) != (expected_size := len(self._shards[name]) * ENTRY_DTYPE.itemsize):
             raise IntegrityError(f"entries have {len(message.entries)} bytes; expected {expected_size}")
-        self._entries[name] = np.frombuffer(message.entries, ENTRY_DTYPE).copy()
+        entries = np.frombuffer(message.entries, ENTRY_DTYPE).copy()
+        entries["lag"][entries["sample_count"] > 0] = self.key.staleness
+        self._entries[name] = entries
         self._entries[name]["worker_index"] = list(self._shards).index(name)
 
     def record_sum_chunk(self, name: str, message: SumChunk) -> None:

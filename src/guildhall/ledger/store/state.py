@@ -1,9 +1,7 @@
 """Everything that a prefix of the chain implies. A snapshot is the stored form of one such state."""
 
-import zlib
 from collections.abc import Iterator
 from dataclasses import dataclass
-from typing import TypeVar
 
 import msgspec
 import numpy as np
@@ -22,11 +20,9 @@ from guildhall.accounting.records import (
     decode_record_header,
 )
 from guildhall.errors import IntegrityError
+from guildhall.formats.snapshots import decode_snapshot_header, decode_stored_snapshot, encode_stored_snapshot
+from guildhall.formats.versions import SNAPSHOT_FORMAT
 from guildhall.ledger.store.retention import RetentionPeriod
-
-SNAPSHOT_FORMAT_VERSION = 1
-
-T = TypeVar("T", bound="_SnapshotHeader")
 
 
 @dataclass(frozen=True, kw_only=True, eq=False)
@@ -59,7 +55,7 @@ class SnapshotSummary:
 
 
 class _SnapshotHeader(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: int = SNAPSHOT_FORMAT_VERSION
+    format_version: int = SNAPSHOT_FORMAT.version
     record: bytes
     entry_counts: list[int]
     profile_versions: list[int]
@@ -118,30 +114,18 @@ def encode_snapshot(state: LedgerState) -> bytes:
         assets=sorted(state.assets),
         past_retention=state.past_retention,
     )
-    return zlib.compress(msgspec.msgpack.encode(snapshot), level=1)
-
-
-def _decode_fields(data: bytes, snapshot_type: type[T]) -> T:
-    try:
-        snapshot = msgspec.msgpack.decode(zlib.decompress(data), type=snapshot_type)
-    except (zlib.error, msgspec.DecodeError) as error:
-        raise IntegrityError(f"snapshot cannot be decoded: {error}") from error
-    if snapshot.format_version != SNAPSHOT_FORMAT_VERSION:
-        raise IntegrityError(
-            f"snapshot has format_version={snapshot.format_version}; expected {SNAPSHOT_FORMAT_VERSION}"
-        )
-    return snapshot
+    return encode_stored_snapshot(snapshot)
 
 
 def decode_snapshot_summary(data: bytes) -> SnapshotSummary:
     """Skips the control state, whose decoding holds the interpreter lock for 20 microseconds per member."""
-    header = _decode_fields(data, _SnapshotHeader)
+    header = decode_snapshot_header(data, _SnapshotHeader)
     head = create_head(decode_record_header(header.record), header.record)
     return SnapshotSummary(head, np.array(header.entry_counts), np.array(header.profile_versions))
 
 
 def decode_snapshot(data: bytes) -> LedgerState:
-    snapshot = _decode_fields(data, _Snapshot)
+    snapshot = decode_stored_snapshot(data, _Snapshot)
     record = decode_record(snapshot.record)
     return LedgerState(
         head=create_head(record, snapshot.record),

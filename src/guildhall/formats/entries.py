@@ -1,0 +1,97 @@
+"""The stored form of entries: a magic number, a version byte and a zlib stream of the columns.
+
+Version 1 is the bare zlib stream, which cannot start with the magic number.
+"""
+
+import zlib
+
+import numpy as np
+from numpy.typing import NDArray
+
+from guildhall.errors import IntegrityError
+from guildhall.formats.versions import ENTRIES_FORMAT
+
+FINGERPRINT_SIZE = 4
+
+ENTRY_DTYPE = np.dtype(
+    [
+        ("member_index", "<u4"),
+        ("status", "u1"),
+        ("reason", "u1"),
+        ("profile_version", "<u4"),
+        # Zero unless the entry is applied.
+        ("score", "<i8"),
+        ("fingerprint", "<f4", (FINGERPRINT_SIZE,)),
+        # For a vetoed entry: the rejecting rule's position in the profile, and the value that it measured.
+        ("rule_index", "u1"),
+        ("measurement", "<f4"),
+        # The path: positions [sample_start, sample_start + sample_count) of the node's permuted sample
+        # sequence. sample_count is 0 when no visit completed. worker_index refers to StepRecord.workers.
+        ("node_index", "<u4"),
+        ("sample_start", "<i8"),
+        ("sample_count", "<u2"),
+        ("attempt", "u1"),
+        ("worker_index", "<u2"),
+        # The gradient was computed at model version step - lag. Zero when no visit completed.
+        ("lag", "u1"),
+    ]
+)
+_VERSION_1_DTYPE = np.dtype(
+    [
+        ("member_index", "<u4"),
+        ("status", "u1"),
+        ("reason", "u1"),
+        ("profile_version", "<u4"),
+        ("score", "<i8"),
+        ("fingerprint", "<f4", (4,)),
+        ("rule_index", "u1"),
+        ("measurement", "<f4"),
+        ("node_index", "<u4"),
+        ("sample_start", "<i8"),
+        ("sample_count", "<u2"),
+        ("attempt", "u1"),
+        ("worker_index", "<u2"),
+    ]
+)
+# The value of a later column in version 1 entries, if it is not zero.
+_VERSION_1_VALUES: dict[str, float] = {}
+_MAGIC = b"GHE"
+_HEADER = _MAGIC + bytes([ENTRIES_FORMAT.version])
+
+Entries = NDArray[np.void]
+
+
+def create_entries(row_count: int) -> Entries:
+    return np.zeros(row_count, ENTRY_DTYPE)
+
+
+def encode_entries(entries: Entries) -> bytes:
+    columns = b"".join(entries[name].tobytes() for name in ENTRY_DTYPE.names or ())
+    return _HEADER + zlib.compress(columns, level=1)
+
+
+def decode_entries(data: bytes) -> Entries:
+    """Return ENTRY_DTYPE rows, whichever version data has."""
+    if data.startswith(_MAGIC) and len(data) >= len(_HEADER):
+        ENTRIES_FORMAT.check_version(data[len(_MAGIC)])
+        return _decode_columns(data[len(_HEADER) :], ENTRY_DTYPE)
+    entries = _decode_columns(data, _VERSION_1_DTYPE)
+    for name, value in _VERSION_1_VALUES.items():
+        entries[name] = value
+    return entries
+
+
+def _decode_columns(data: bytes, stored_dtype: np.dtype[np.void]) -> Entries:
+    try:
+        columns = zlib.decompress(data)
+    except zlib.error as error:
+        raise IntegrityError(f"entries cannot be decompressed: {error}") from error
+    row_count, remainder = divmod(len(columns), stored_dtype.itemsize)
+    if remainder:
+        raise IntegrityError(f"entries have {len(columns)} bytes, not a multiple of {stored_dtype.itemsize}")
+    entries = create_entries(row_count)
+    offset = 0
+    for name in stored_dtype.names or ():
+        entries[name] = np.frombuffer(columns, stored_dtype[name], row_count, offset)
+        offset += row_count * stored_dtype[name].itemsize
+    return entries

@@ -1,0 +1,25 @@
+"""The stored form of a step record. Its bytes are hashed into the chain, so they are never rewritten."""
+
+from typing import TypeVar
+
+from guildhall.formats.documents import decode_document
+from guildhall.formats.entries import decode_entries, encode_entries
+from guildhall.formats.migrations import Fields, migrate_policy
+from guildhall.formats.versions import RECORD_FORMAT
+
+T = TypeVar("T")
+
+
+def decode_stored_record(data: bytes, record_type: type[T]) -> T:
+    """A field of record_type that the stored version lacks gets its default."""
+    return decode_document(data, record_type, RECORD_FORMAT, _migrate_record)
+
+
+def _migrate_record(record: Fields) -> None:
+    for event in record["events"]:
+        migrate_policy(event["change"])
+    # Version 1 has one lag for the whole step.
+    if lag := record["staleness"]:
+        entries = decode_entries(record["entries"])
+        entries["lag"][entries["sample_count"] > 0] = lag
+        record["entries"] = encode_entries(entries)
