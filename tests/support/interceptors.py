@@ -41,7 +41,7 @@ def run_faulty_agent(config):
     """Inject the fault that the agent's member_id names."""
     member_id = config.name.removesuffix("-node-0")
 
-    async def intercept_reply(reply):
+    async def intercept_reply(request, reply):
         if member_id == "duplicating":
             return [reply, reply]
         if isinstance(reply, Pong) or not is_faulty_step(reply.visit.step_key.step):
@@ -60,7 +60,7 @@ def run_jittering_agent(config):
     """Delay each reply by a random time, so that the arrival order differs from step to step."""
     generator = random.Random(config.name)
 
-    async def intercept_reply(reply):
+    async def intercept_reply(request, reply):
         await asyncio.sleep(generator.uniform(0, 0.03))
         return [reply]
 

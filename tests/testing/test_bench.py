@@ -35,7 +35,7 @@ def workload_file(tmp_path):
         service=Service(overrides=overrides),
         stragglers=Stragglers(absent_fraction=0, delayed_fraction=0),
         cohorts=(
-            Cohort(member_count=3, nodes_per_member=2),
+            Cohort(member_count=3, nodes_per_member=2, jitter_seconds=0.002, upload_megabits_per_second=200),
             Cohort(name="invalid", member_count=1, nodes_per_member=1, invalid_reply_fraction=0.5),
             Cohort(name="temporary", member_count=1, nodes_per_member=1, join_seconds=1, leave_seconds=6),
         ),
@@ -58,6 +58,8 @@ def test_local_run_is_valid_until_its_history_shows_a_lost_step(tmp_path, worklo
     assert (summary["member_count"], summary["agent_process_count"]) == (5, 8)
     assert all(summary[name] > 0 for name in SUMMARY_FIGURES)
     assert "Seed: 7" in text
+    expected = {name: summary[name] for name in ("steps_to_loss_target", "seconds_to_loss_target")}
+    assert run_bench("loss-target", output)[0] == expected
 
     history = (output / "history.jsonl").read_text()
     (output / "history.jsonl").write_text('"model_version":9'.join(history.rsplit('"model_version":', 1)))

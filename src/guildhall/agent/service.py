@@ -26,8 +26,8 @@ from guildhall.transport.connection import Connection
 # Receiving pauses while this many requests are unanswered.
 MAX_CONCURRENT_REQUESTS = 32
 
-# Maps an outgoing reply to the messages to send instead.
-ReplyInterceptor = Callable[[Message], Awaitable[Sequence[Message]]]
+# Maps a request and its reply to the messages to send instead of that reply.
+ReplyInterceptor = Callable[[Message, Message], Awaitable[Sequence[Message]]]
 
 logger = logging.getLogger(__name__)
 
@@ -69,7 +69,7 @@ class AgentService:
         self, connection: Connection, request: ForwardRequest | BackwardRequest | Ping
     ) -> None:
         reply = await self._compute_reply(request)
-        for message in await self._intercept_reply(reply) if self._intercept_reply else [reply]:
+        for message in await self._intercept_reply(request, reply) if self._intercept_reply else [reply]:
             connection.send_message(message)
         self._request_limit.release()
 

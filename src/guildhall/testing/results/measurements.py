@@ -11,6 +11,7 @@ from guildhall.testing.checks.evidence import Evidence, Times
 from guildhall.testing.checks.profiles import find_last_step_below_version
 from guildhall.testing.checks.progress import HEALTHY_AFTER_SECONDS
 from guildhall.testing.recording.history import FaultRecord, Operation
+from guildhall.testing.results.loss_target import LossTargetResult, measure_loss_target
 
 
 class FaultImpact(Struct, frozen=True, kw_only=True):
@@ -39,6 +40,7 @@ class Measurements(Struct, frozen=True, kw_only=True):
     max_steps_in_flight: int
     initial_loss: float
     final_loss: float
+    loss_target: LossTargetResult
     fault_impacts: list[FaultImpact]
 
 
@@ -46,6 +48,9 @@ def measure_run(evidence: Evidence, counted_steps: NDArray[np.intp]) -> Measurem
     ledger, start_time, end_time = evidence.ledger, evidence.interval.start_time, evidence.interval.end_time
     gaps = _list_commit_gaps(evidence, start_time, end_time)
     reads, edits = _list_outcomes(evidence)
+    first_step = evidence.workload.preloaded_step_count
+    losses = [record.validation_loss for record in ledger.steps[first_step:]]
+    commit_times = evidence.commit_times[first_step:].tolist()
     return Measurements(
         duration_seconds=end_time - start_time,
         counted_step_count=len(counted_steps),
@@ -64,6 +69,7 @@ def measure_run(evidence: Evidence, counted_steps: NDArray[np.intp]) -> Measurem
         max_steps_in_flight=max(status.steps_in_flight for _, status in evidence.statuses),
         initial_loss=ledger.records[0].validation_loss,
         final_loss=ledger.records[-1].validation_loss,
+        loss_target=measure_loss_target(losses, commit_times, evidence.interval),
         fault_impacts=[_measure_fault(evidence, fault, reads, edits) for fault in evidence.faults],
     )
 

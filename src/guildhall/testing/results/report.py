@@ -65,6 +65,7 @@ def _encode_summary(report: Report) -> str:
         "member_count": len(workload.get_member_cohorts()),
         "agent_process_count": workload.count_agents(),
         "scoring": workload.policy.scoring,
+        **msgspec.structs.asdict(report.measurements.loss_target),
         "seed": workload.seed,
     }
     return msgspec.json.encode(summary).decode()

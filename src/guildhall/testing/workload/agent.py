@@ -13,6 +13,7 @@ from guildhall.formats.wire.step_messages import Message
 from guildhall.testing.faults.hooks import Breakpoint, HookState, install_clock_hook, register_process
 from guildhall.testing.recording.history import read_clock
 from guildhall.testing.workload.launch import get_host_directory
+from guildhall.testing.workload.network import AgentLink
 from guildhall.testing.workload.spec import WORKLOAD_FILE, Workload
 from guildhall.testing.workload.stragglers import ABSENT, StragglerSchedule
 
@@ -22,13 +23,17 @@ class ReplyFaults:
         self._state = state
         self._workload = workload
         self._node_id = node_id
-        self._cohort = workload.get_member_cohorts()[node_id.rpartition("-node-")[0]]
+        member_id = node_id.rpartition("-node-")[0]
+        self._cohort = workload.get_member_cohorts()[member_id]
+        self._link = AgentLink(workload, member_id, node_id)
         self._schedule = StragglerSchedule(workload, node_id)
 
-    async def intercept_reply(self, reply: Message) -> Sequence[Message]:
-        delay_seconds = self._schedule.get_delay(read_clock()) + self._cohort.latency_seconds
+    async def intercept_reply(self, request: Message, reply: Message) -> Sequence[Message]:
+        now = read_clock()
+        delay_seconds = self._schedule.get_delay(now)
         if delay_seconds == ABSENT:
             return []
+        delay_seconds += self._link.compute_delay(request, reply, now)
         if delay_seconds:
             await asyncio.sleep(delay_seconds)
         if isinstance(reply, BackwardReply):

@@ -59,7 +59,14 @@ class Cohort(Settings, frozen=True, kw_only=True):
     label_noise: Fraction = 0.0
     distinct_sample_count: PositiveInt | None = None
     invalid_reply_fraction: Fraction = 0.0
+    # Each member's round trip is log-normal, with this median and this standard deviation of its logarithm.
     latency_seconds: Seconds = 0.0
+    latency_sigma: Annotated[float, Meta(ge=0, le=3)] = 0.0
+    # The mean of an exponentially distributed delay that is added to each round trip.
+    jitter_seconds: Seconds = 0.0
+    # For each node. None is unlimited.
+    download_megabits_per_second: PositiveFloat | None = None
+    upload_megabits_per_second: PositiveFloat | None = None
     # Offsets from the start of the timed interval.
     join_seconds: Seconds | None = None
     leave_seconds: Seconds | None = None

@@ -1,0 +1,44 @@
+"""The simulated connection between one agent and the service."""
+
+import math
+
+import msgspec
+
+from guildhall.testing.workload.spec import Workload
+
+BYTES_PER_MEGABIT = 125_000
+
+
+class _Direction:
+    """Transmits one message at a time, so that concurrent visits share the bandwidth."""
+
+    def __init__(self, megabits_per_second: float | None) -> None:
+        self._megabits_per_second = megabits_per_second
+        self._idle_time = -math.inf
+
+    def transmit_message(self, message: msgspec.Struct, now: float) -> float:
+        """Return the time at which the last byte of message is transmitted."""
+        if self._megabits_per_second is None:
+            return now
+        megabits = len(msgspec.msgpack.encode(message)) / BYTES_PER_MEGABIT
+        self._idle_time = max(self._idle_time, now) + megabits / self._megabits_per_second
+        return self._idle_time
+
+
+class AgentLink:
+    """All nodes of a member have the same latency. Each has its own bandwidth and jitter."""
+
+    def __init__(self, workload: Workload, member_id: str, node_id: str) -> None:
+        cohort = workload.get_member_cohorts()[member_id]
+        factor = workload.create_generator("latency", member_id).lognormvariate(0, cohort.latency_sigma)
+        self.latency_seconds = cohort.latency_seconds * factor
+        self._jitter_seconds = cohort.jitter_seconds
+        self._jitter_generator = workload.create_generator("jitter", node_id)
+        self._download = _Direction(cohort.download_megabits_per_second)
+        self._upload = _Direction(cohort.upload_megabits_per_second)
+
+    def compute_delay(self, request: msgspec.Struct, reply: msgspec.Struct, now: float) -> float:
+        """Return the seconds that the link adds to an exchange whose reply is ready at now."""
+        end_time = self._upload.transmit_message(reply, self._download.transmit_message(request, now))
+        jitter_seconds = self._jitter_seconds * self._jitter_generator.expovariate(1.0)
+        return end_time - now + self.latency_seconds + jitter_seconds
