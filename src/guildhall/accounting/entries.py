@@ -33,7 +33,7 @@ class Status(enum.IntEnum):
 
 
 class Reason(enum.IntEnum):
-    """Why a member was skipped (1 to 5) or which rule type vetoed it (6 to 9)."""
+    """Why a member was skipped (SKIP_REASONS), or which rule type vetoed it."""
 
     NONE = 0
     ABSENT = 1
@@ -45,3 +45,20 @@ class Reason(enum.IntEnum):
     MAX_SKILL_LOSS = 7
     MAX_UPDATE_NORM = 8
     DENY_ALL = 9
+    PROFILE_COST = 10
+    ALL_EXCLUDED = 11
+    EXCLUDE_TASK = 12
+    MAX_TOTAL_SKILL_GAIN = 13
+
+
+SKIP_REASONS = frozenset(
+    {
+        Reason.ABSENT,
+        Reason.LATE,
+        Reason.INVALID,
+        Reason.NO_DATA,
+        Reason.RULE_ERROR,
+        Reason.PROFILE_COST,
+        Reason.ALL_EXCLUDED,
+    }
+)

@@ -87,6 +87,8 @@ class TrainingPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     scoring_subset_size: Annotated[int, Meta(ge=1, le=1024)] = 32
     # Each step draws this many samples from the validation pool.
     validation_draw_size: Annotated[int, Meta(ge=2, le=65536)] = 1024
+    # A member whose rules have more probe samples in total contributes less often; see profile_cost.py.
+    probe_sample_budget: Annotated[int, Meta(ge=64, le=1 << 17)] = 768
 
     def __post_init__(self) -> None:
         if self.min_quota > self.max_quota:

@@ -31,6 +31,7 @@ class DenyAll(Struct, frozen=True, tag="deny_all", forbid_unknown_fields=True):
 
 
 Rule = MaxSkillGain | MaxSkillLoss | MaxUpdateNorm | DenyAll
+SkillRule = MaxSkillGain | MaxSkillLoss
 Rules = Annotated[tuple[Rule, ...], Meta(max_length=MAX_RULE_COUNT)]
 VETO_REASONS = {
     MaxSkillGain: Reason.MAX_SKILL_GAIN,
@@ -49,4 +50,4 @@ class Profile(Struct, frozen=True):
 
 
 def get_skill_names(rules: Iterable[Rule]) -> set[str]:
-    return {rule.skill for rule in rules if isinstance(rule, MaxSkillGain | MaxSkillLoss)}
+    return {rule.skill for rule in rules if isinstance(rule, SkillRule)}

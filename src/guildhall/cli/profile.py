@@ -69,6 +69,7 @@ def preview_file(
     _print_coverage(preview)
     if preview.evaluated_count:
         _print_cost(preview, draft)
+    _print_period(profile_edits.get_contribution_period(client, draft.rules))
 
 
 @app.command("apply")
@@ -130,6 +131,15 @@ def _print_receipt(receipt: Receipt, as_json: bool) -> None:
         print("No rules: every update passes.")
     for skill, probe in receipt.probes.items():
         print(f"Probe of {skill}: SHA-256 {probe}")
+    _print_period(receipt.contribution_period)
+
+
+def _print_period(period: int) -> None:
+    if period > 1:
+        print(
+            f"These rules are expensive to evaluate, so you contribute and earn in only 1 of {period} steps. "
+            "Use fewer skill rules or smaller probes to contribute more often."
+        )
 
 
 def _print_coverage(preview: "Preview") -> None:

@@ -12,6 +12,7 @@ from guildhall.errors import IntegrityError
 from guildhall.formats.versions import ENTRIES_FORMAT
 
 FINGERPRINT_SIZE = 4
+MAX_TOTAL_RULE_COUNT = 4
 
 ENTRY_DTYPE = np.dtype(
     [
@@ -34,6 +35,12 @@ ENTRY_DTYPE = np.dtype(
         ("worker_index", "<u2"),
         # The gradient was computed at model version step - lag. Zero when no visit completed.
         ("lag", "u1"),
+        # The rows of the path that the node omitted. Unless that is 0, exclusion_version is the profile
+        # version of the request, whose exclude_task rules selected them.
+        ("excluded_count", "<u2"),
+        ("exclusion_version", "<u4"),
+        # For an applied entry: its gain under each max_total_skill_gain rule, in profile order.
+        ("skill_gains", "<i8", (MAX_TOTAL_RULE_COUNT,)),
     ]
 )
 _VERSION_1_DTYPE = np.dtype(
@@ -63,6 +70,11 @@ Entries = NDArray[np.void]
 
 def create_entries(row_count: int) -> Entries:
     return np.zeros(row_count, ENTRY_DTYPE)
+
+
+def count_used_samples(entries: Entries) -> NDArray[np.uint16]:
+    """Return the number of samples from which each entry's gradient was computed."""
+    return np.asarray(entries["sample_count"] - entries["excluded_count"])
 
 
 def encode_entries(entries: Entries) -> bytes:

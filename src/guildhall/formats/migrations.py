@@ -22,7 +22,10 @@ class Migration:
 
 # Lists every new field of TrainingPolicy, whose own defaults are those of a new cooperative.
 POLICY_MIGRATION = Migration(
-    added={},
+    added={
+        # Release 0.1.0 had no budget, which let one profile stall every member.
+        "probe_sample_budget": 768,
+    },
     removed=(),
 )
 # By table name, where "" is the top level. A cooperative file describes a new cooperative, so its policy

@@ -6,6 +6,7 @@ import msgspec
 
 from guildhall.accounting.control import ControlState, validate_rules
 from guildhall.accounting.events import SkillRegistered
+from guildhall.accounting.profile_cost import compute_contribution_period
 from guildhall.accounting.profiles import Profile, Rule, Rules, get_skill_names
 from guildhall.client import Client
 from guildhall.errors import ConflictError, InvalidInputError, UnavailableError
@@ -24,6 +25,8 @@ class Receipt(msgspec.Struct, frozen=True, kw_only=True):
     effective_step: int
     rules: Rules
     probes: dict[str, str]
+    # Under the current policy, the member contributes in one of this many steps.
+    contribution_period: int = 1
 
 
 def describe_rule(rule: Rule) -> str:
@@ -48,21 +51,30 @@ def get_receipt(client: Client, member_id: str, version: int | None = None) -> R
         effective_step=profile.effective_step,
         rules=profile.rules,
         probes={skill.name: skill.probe for skill in client.list_skills() if skill.name in skill_names},
+        contribution_period=get_contribution_period(client, profile.rules),
     )
 
 
 def validate_draft(client: Client, draft: ProfileDraft) -> None:
     """Raise the InvalidInputError with which the service would refuse the draft's rules."""
+    validate_rules(_get_visible_state(client), draft.member_id, draft.rules)
+
+
+def get_contribution_period(client: Client, rules: Rules) -> int:
+    """Return N such that valid rules let their member contribute in one of every N steps."""
+    return compute_contribution_period(_get_visible_state(client), rules)
+
+
+def _get_visible_state(client: Client) -> ControlState:
     cooperative = client.get_cooperative()
     skills = msgspec.convert(client.list_skills(), list[SkillRegistered], from_attributes=True)
-    visible_state = ControlState(
+    return ControlState(
         sequence=0,
         manifest=cooperative.manifest,
         policy=cooperative.policy,
         validation_set=cooperative.validation_set,
         skills={skill.name: skill for skill in skills},
     )
-    validate_rules(visible_state, draft.member_id, draft.rules)
 
 
 def find_removed_rules(current: Profile, draft: ProfileDraft) -> list[Rule]:

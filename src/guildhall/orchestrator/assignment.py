@@ -7,8 +7,9 @@ from statistics import median
 
 import numpy as np
 
-from guildhall.accounting.control import ControlState
+from guildhall.accounting.control import ControlState, Member
 from guildhall.accounting.entries import Entries, Status
+from guildhall.accounting.profile_cost import compute_contribution_period
 from guildhall.transport.routes import Readiness, Route
 
 # Costs are in units of one visit; see journal/member-assignment.md.
@@ -72,7 +73,7 @@ class LoadModel:
         self._pass_rates = np.concatenate([self._pass_rates, new_rates])
         scoring_costs = (SCORING_COSTS[control.policy.scoring] * self._pass_rates).tolist()
         return {
-            member_id: 1 + RULE_COST * len(member.profile.rules) + scoring_costs[member.index]
+            member_id: 1 + _estimate_rule_cost(control, member) + scoring_costs[member.index]
             for member_id, member in control.members.items()
         }
 
@@ -84,6 +85,11 @@ class LoadModel:
             for name, seconds in self._seconds_per_cost.items()
             if typical
         }
+
+
+def _estimate_rule_cost(control: ControlState, member: Member) -> float:
+    rules = member.profile.rules
+    return RULE_COST * len(rules) / compute_contribution_period(control, rules)
 
 
 def list_candidates(

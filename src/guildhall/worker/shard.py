@@ -63,7 +63,8 @@ class ShardStep:
     def set_parent(self, context: StepContext) -> Iterator[Action]:
         """Allow filtering and scoring, at the parent model in context."""
         self.context, self._has_parent = context, True
-        rules = (rule for traversal in self.traversals.values() for rule in traversal.member.profile.rules)
+        undecided = (traversal for traversal in self.traversals.values() if not traversal.result)
+        rules = (rule for traversal in undecided for rule in traversal.member.profile.rules)
         yield PrepareSkills(context, frozenset(get_skill_names(rules)))
         for traversal in self.traversals.values():
             yield from traversal.set_parent(context)

@@ -12,6 +12,8 @@ from guildhall.testing.workload.stragglers import StragglerSchedule
 HEALTHY_AFTER_SECONDS = 5.0
 MIN_MEMBER_FRACTION = 0.99
 MIN_STEP_FRACTION = 0.95
+# These follow from the member's profile, so they count as vetoes do.
+PROFILE_SKIP_REASONS = (Reason.PROFILE_COST, Reason.ALL_EXCLUDED)
 LOSS_TARGET_VERSION = 120
 
 Mask = NDArray[np.bool_]
@@ -33,7 +35,9 @@ class Participation:
         )
         self._end_times = commit_times[self.steps]
         self._is_healthy = self._compute_health() & (ledger.entry_counts[self.steps] > 0)
-        self._is_missed = self._is_healthy & (ledger.entries["status"][self.steps] == Status.SKIPPED)
+        entries = ledger.entries[self.steps]
+        is_own_choice = np.isin(entries["reason"], PROFILE_SKIP_REASONS)
+        self._is_missed = self._is_healthy & (entries["status"] == Status.SKIPPED) & ~is_own_choice
         self._is_complete = self._compute_fractions(slice(None), axis=1) >= MIN_MEMBER_FRACTION
         self._has_fault = np.zeros(len(self.steps), bool)
         for fault in evidence.faults:

@@ -7,11 +7,9 @@ from itertools import pairwise
 import numpy as np
 
 from guildhall.accounting import events
-from guildhall.accounting.entries import Reason, Status
+from guildhall.accounting.entries import SKIP_REASONS, Status
 from guildhall.testing.checks.evidence import Check, Evidence
 from guildhall.testing.checks.ledger import get_revision_order
-
-SKIP_REASONS = (Reason.ABSENT, Reason.LATE, Reason.INVALID, Reason.NO_DATA, Reason.RULE_ERROR)
 
 
 def check_steps_form_one_chain(evidence: Evidence) -> Iterator[str]:
@@ -46,7 +44,7 @@ def check_only_applied_entries_have_credit(evidence: Evidence) -> Iterator[str]:
 def check_skipped_entries_have_reasons(evidence: Evidence) -> Iterator[str]:
     ledger = evidence.ledger
     is_skipped = (ledger.entries["status"] == Status.SKIPPED) & (ledger.entry_counts > 0)
-    for step, index in np.argwhere(is_skipped != np.isin(ledger.entries["reason"], SKIP_REASONS)):
+    for step, index in np.argwhere(is_skipped != np.isin(ledger.entries["reason"], list(SKIP_REASONS))):
         yield f"{ledger.describe_entry(step, index)} has a reason that contradicts its status"
 
 

@@ -11,7 +11,7 @@ from guildhall.accounting.profiles import MaxUpdateNorm, Profile
 from guildhall.accounting.settlement import Settlement
 from guildhall.testing.recording.history import Request, encode_body, read_clock, sleep_until
 from guildhall.testing.recording.session import ENTRY_PAGE_SIZE, RecordingSession
-from guildhall.testing.workload.cooperative import draw_rules
+from guildhall.testing.workload.cooperative import create_own_rules, draw_rules
 from guildhall.testing.workload.spec import Cohort, ReadKind, Workload
 
 STATUS_REQUEST = Request("status", "auditor")
@@ -127,7 +127,9 @@ class TrafficGenerator:
         member_id = self._draw_member()
         async with self._edit_locks[member_id]:
             profile = self._profiles[member_id]
-            rules = draw_rules(self._workload.rules, len(profile.rules), self._generator)
+            cohort = self._workload.get_member_cohorts()[member_id]
+            own_rules = create_own_rules(self._workload, member_id, cohort)
+            rules = own_rules or draw_rules(self._workload.rules, len(profile.rules), self._generator)
             body = encode_body(schemas.ProfileEdit(profile.version, rules))
             request = Request("edit", member_id, member_id, body=body)
             if not (await self._session.send_request(request, scheduled_time)).is_success:

@@ -10,10 +10,17 @@ from guildhall.config import SyntheticSource
 from guildhall.data.synthetic import SYNTHETIC_TASKS
 from guildhall.testing.workload.spec import Cohort, RuleMix, RuleType, Workload
 
+UNREACHABLE_GAIN = 1e6
+
 
 def create_cluster_spec(workload: Workload) -> ClusterSpec:
     service = workload.service
     overrides: dict[str, dict[str, Any]] = {role: dict(values) for role, values in service.overrides.items()}
+    own_skills = (
+        skill
+        for member_id, cohort in workload.get_member_cohorts().items()
+        for skill in _create_own_skills(workload, member_id, cohort)
+    )
     return ClusterSpec(
         model=ModelSpec(
             factory=workload.model_factory,
@@ -23,7 +30,7 @@ def create_cluster_spec(workload: Workload) -> ClusterSpec:
         ),
         validation=SyntheticValidation(seed=workload.seed, sample_count=workload.validation_sample_count),
         members=create_members(workload),
-        skills=_create_skills(workload),
+        skills=(*_create_skills(workload), *own_skills),
         policy=workload.policy,
         seed=workload.seed,
         overrides=overrides,
@@ -42,10 +49,16 @@ def create_members(workload: Workload) -> tuple[MemberSpec, ...]:
         MemberSpec(
             member_id=member_id,
             nodes=_draw_nodes(cohort, workload.bytes_per_sample, generator),
-            rules=draw_rules(workload.rules, rule_counts.get(member_id, 0), generator),
+            rules=create_own_rules(workload, member_id, cohort)
+            or draw_rules(workload.rules, rule_counts.get(member_id, 0), generator),
         )
         for member_id, cohort in cohorts.items()
     )
+
+
+def create_own_rules(workload: Workload, member_id: str, cohort: Cohort) -> tuple[Rule, ...]:
+    skills = _create_own_skills(workload, member_id, cohort)
+    return tuple(MaxSkillGain(skill.name, UNREACHABLE_GAIN) for skill in skills)
 
 
 def draw_rules(mix: RuleMix, rule_count: int, generator: random.Random) -> tuple[Rule, ...]:
@@ -109,3 +122,19 @@ def _create_skills(workload: Workload) -> tuple[SkillSpec, ...]:
         )
         for index in range(workload.rules.skill_count)
     )
+
+
+def _create_own_skills(workload: Workload, member_id: str, cohort: Cohort) -> list[SkillSpec]:
+    generator = workload.create_generator("skills", member_id)
+    return [
+        SkillSpec(
+            name=f"{member_id}-skill-{index}",
+            probe=SyntheticProbe(
+                task_index=index % len(SYNTHETIC_TASKS),
+                seed=generator.getrandbits(62),
+                sample_count=cohort.own_probe_sample_count,
+            ),
+            owner_id=member_id,
+        )
+        for index in range(cohort.own_skill_count)
+    ]

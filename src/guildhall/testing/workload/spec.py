@@ -59,6 +59,10 @@ class Cohort(Settings, frozen=True, kw_only=True):
     label_noise: Fraction = 0.0
     distinct_sample_count: PositiveInt | None = None
     invalid_reply_fraction: Fraction = 0.0
+    # Each member registers this many skills, and has a rule for each instead of rules from the mix. Every
+    # update passes these rules, so all of them are evaluated.
+    own_skill_count: Annotated[int, Meta(ge=0, le=32)] = 0
+    own_probe_sample_count: PositiveInt = 256
     # Each member's round trip is log-normal, with this median and this standard deviation of its logarithm.
     latency_seconds: Seconds = 0.0
     latency_sigma: Annotated[float, Meta(ge=0, le=3)] = 0.0
