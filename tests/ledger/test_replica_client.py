@@ -51,10 +51,10 @@ def test_unresponsive_replica_blocks_neither_writes_nor_reads(tmp_path, monkeypa
     gates = {}
     handle_request = ReplicaServer._handle_request
 
-    async def handle_after_gate(server, request):
+    async def handle_after_gate(server, request, peer):
         if gate := gates.get(server._config.name):
             await gate.wait()
-        return await handle_request(server, request)
+        return await handle_request(server, request, peer)
 
     async def run_scenario(replicas):
         for name in REPLICA_NAMES:

@@ -6,14 +6,14 @@ import pytest
 from guildhall.errors import InvalidInputError, UnavailableError
 from guildhall.ledger import replica_transfer
 from guildhall.ledger.replica_messages import PutAsset
-from guildhall.ledger.replica_transfer import TransferServer, receive_response, send_request
+from guildhall.ledger.replica_transfer import CancelTransfer, TransferServer, receive_response, send_request
 
 
 class EchoClient:
     """Calls a TransferServer that answers PutAsset with its data."""
 
     def __init__(self):
-        self._server = TransferServer(lambda request: asyncio.sleep(0, request.data))
+        self._server = TransferServer(lambda request, peer: asyncio.sleep(0, request.data))
 
     async def call(self, message, response_type, timeout_seconds):
         return await self._server.handle_message(message, None)
@@ -28,6 +28,7 @@ class EchoClient:
 @pytest.fixture
 def client(monkeypatch):
     monkeypatch.setattr(replica_transfer, "FRAGMENT_BYTES", 16)
+    monkeypatch.setattr(replica_transfer, "MAX_IMMEDIATE_RESPONSE_BYTES", 8)
     monkeypatch.setattr(replica_transfer, "MAX_BUFFERED_BYTES", 300)
     return EchoClient()
 
@@ -42,6 +43,14 @@ def test_abandoned_responses_do_not_block_new_transfers(client):
     assert client.finish_call(fragments[4]) == bytes([4]) * 100
     with pytest.raises(UnavailableError, match="unknown or has expired"):
         client.finish_call(fragments[0])
+
+
+def test_cancellation_releases_the_response(client):
+    fragment = client.start_call(bytes(100))
+    assert not fragment.data
+    asyncio.run(client.call(CancelTransfer(fragment.transfer_id), None, 1))
+    with pytest.raises(UnavailableError, match="unknown or has expired"):
+        client.finish_call(fragment)
 
 
 def test_oversized_and_malformed_requests_are_refused(client):

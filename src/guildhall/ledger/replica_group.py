@@ -1,17 +1,21 @@
 """Quorum writes and hedged reads, so that one slow or unreachable replica delays neither."""
 
 import asyncio
+import contextlib
 import random
+import time
 from collections import deque
-from collections.abc import Coroutine, Sequence
+from collections.abc import Collection, Coroutine, Sequence
 from typing import Any, TypeVar
 
 import msgspec
 
+from guildhall.accounting.records import CHECKPOINT_INTERVAL
 from guildhall.config import TlsConfig, Topology
 from guildhall.errors import GuildhallError, NotFoundError, UnavailableError
-from guildhall.ledger.replica_messages import REPLICA_ROLE, GetAsset, ReplicaRequest
-from guildhall.ledger.replica_transfer import Fragment, receive_response, send_request
+from guildhall.ledger.replica_messages import REPLICA_ROLE, GetAsset, GetBlob, GetRecords, ReplicaRequest
+from guildhall.ledger.replica_transfer import CancelTransfer, Fragment, receive_response, send_request
+from guildhall.ledger.request_cost import add_cost
 from guildhall.transport.rpc import RpcClient
 from guildhall.transport.tls import create_tls_context
 
@@ -19,8 +23,15 @@ T = TypeVar("T")
 
 # Bounds a slow disk. A paused or partitioned replica fails much sooner, by the connection's idle timeout.
 FRAGMENT_TIMEOUT_SECONDS = 30.0
-# A read goes to one more replica after this time and two round trips.
+# A read goes to one more replica after this time and two round trips without any answer to a read.
 HEDGE_DELAY_SECONDS = 0.05
+# A replica that answers other reads gets this multiple of that delay, since hedging would multiply a load.
+MAX_HEDGE_DELAY_FACTOR = 8
+# Concurrent reads of models, assets and segments. Bounds the responses that a replica holds for this client.
+MAX_LARGE_READS = 10
+# The CPU time of a read apart from its query: messages, TLS, copies and decoding, on both ends.
+CALL_COST_SECONDS = 0.0005
+COST_SECONDS_PER_BYTE = 5e-9
 # Writes that continue for one replica after a majority has acknowledged them. When there are more, the oldest
 # one that has not started is cancelled, and the replica copies its data from a peer.
 MAX_BACKLOG_LENGTH = 8
@@ -36,6 +47,8 @@ class ReplicaGroup:
         }
         # The replica that answered last comes first. The random start spreads the callers over replicas.
         self._read_order = random.sample(list(self._clients), len(self._clients))
+        self._answer_times = dict.fromkeys(self._clients, 0.0)
+        self._large_read_slots = asyncio.Semaphore(MAX_LARGE_READS)
         self._write_locks = {name: asyncio.Lock() for name in self._clients}
         self._backlogs: dict[str, list[asyncio.Task[Any]]] = {name: [] for name in self._clients}
         self._tasks: set[asyncio.Task[Any]] = set()
@@ -91,9 +104,14 @@ class ReplicaGroup:
 
     async def read_from_any(self, request: ReplicaRequest, response_type: type[T]) -> T:
         """Return the first answer. Raises UnavailableError when every replica has failed."""
+        async with self._large_read_slots if _has_large_response(request) else contextlib.nullcontext():
+            return await self._read_with_failover(request, response_type)
+
+    async def _read_with_failover(self, request: ReplicaRequest, response_type: type[T]) -> T:
         errors: dict[str, GuildhallError] = {}
         while answer := await self._request_first_fragment(request, errors):
             name, fragment = answer
+            add_cost(COST_SECONDS_PER_BYTE * fragment.total_size)
             try:
                 response = await receive_response(self._clients[name], fragment, FRAGMENT_TIMEOUT_SECONDS)
             except UnavailableError as error:
@@ -112,7 +130,6 @@ class ReplicaGroup:
         encoded = msgspec.msgpack.encode(request)
         # No head covers an asset, so another replica may hold one that this replica lacks.
         retryable = (UnavailableError, NotFoundError) if isinstance(request, GetAsset) else UnavailableError
-        delay_seconds = HEDGE_DELAY_SECONDS + 2 * self._topology.round_trip_seconds
         candidates = deque(name for name in self._read_order if name not in errors)
         pending: dict[asyncio.Task[Fragment], str] = {}
         try:
@@ -121,18 +138,34 @@ class ReplicaGroup:
                     name = candidates.popleft()
                     call = send_request(self._clients[name], encoded, FRAGMENT_TIMEOUT_SECONDS)
                     pending[self._start_task(call)] = name
-                timeout = delay_seconds if candidates else None
-                done, _ = await asyncio.wait(pending, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
-                for task in done:
+                    add_cost(CALL_COST_SECONDS)
+                    await self._wait_until_hedge(pending, name)
+                else:
+                    await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+                for task in [task for task in pending if task.done()]:
                     name = pending.pop(task)
                     try:
-                        return name, task.result()
+                        fragment = task.result()
                     except retryable as error:
                         errors[name] = error
+                    else:
+                        self._answer_times[name] = time.monotonic()
+                        add_cost((1 + len(pending)) * fragment.cost_seconds)
+                        return name, fragment
             return None
         finally:
-            for task in pending:
-                task.cancel()
+            for task, name in pending.items():
+                if not task.cancel() and not task.cancelled() and not task.exception():
+                    self._clients[name].send_notification(CancelTransfer(task.result().transfer_id))
+
+    async def _wait_until_hedge(self, pending: Collection[asyncio.Task[Fragment]], name: str) -> None:
+        """Return when a pending call ends, or when the call that has just been sent to name is overdue."""
+        delay_seconds = HEDGE_DELAY_SECONDS + 2 * self._topology.round_trip_seconds
+        for _ in range(MAX_HEDGE_DELAY_FACTOR):
+            answer_time = self._answer_times[name]
+            done, _ = await asyncio.wait(pending, timeout=delay_seconds, return_when=asyncio.FIRST_COMPLETED)
+            if done or self._answer_times[name] == answer_time:
+                return
 
     async def _write_to_replica(self, name: str, requests: Sequence[bytes], response_type: type[T]) -> T:
         async with self._write_locks[name]:
@@ -169,6 +202,12 @@ class ReplicaGroup:
         if not task.cancelled():
             # Marks the exception as retrieved: nobody awaits a call once other replicas have answered.
             task.exception()
+
+
+def _has_large_response(request: ReplicaRequest) -> bool:
+    if isinstance(request, GetRecords):
+        return request.end_step - request.start_step > CHECKPOINT_INTERVAL
+    return isinstance(request, GetBlob | GetAsset)
 
 
 def _combine_errors(summary: str, errors: dict[str, GuildhallError]) -> UnavailableError:

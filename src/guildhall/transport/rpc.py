@@ -85,6 +85,11 @@ class RpcClient:
             self._pending.pop(message.request_id, None)
         return self._decode_response(response, response_type)
 
+    def send_notification(self, request: object) -> None:
+        """Send request if the connection is open, and ignore the response."""
+        if self._connection:
+            self._connection.send_message(Request(next(self._request_ids), request))
+
     def close(self) -> None:
         """Close the connection. Pending calls raise ConnectionClosedError."""
         if self._connection_task:

@@ -12,6 +12,7 @@ from guildhall.errors import InvalidInputError, NotFoundError, UnavailableError
 from guildhall.ledger import replica_messages as messages
 from guildhall.ledger.replica.core import ReplicaCore, initialize_storage
 from guildhall.ledger.replica.history import History
+from guildhall.ledger.replica.member_history import find_unindexed_segment, index_segment
 from guildhall.ledger.replica.queries import answer_query
 from guildhall.ledger.store.step_store import StepStore
 from tests.support.replica_chain import Chain, create_member_changes
@@ -34,14 +35,28 @@ def chain():
     return chain
 
 
-@pytest.fixture(scope="module")
-def history(tmp_path_factory, chain):
+@pytest.fixture(scope="module", params=["unindexed", "indexed", "damaged_index"])
+def history(request, tmp_path_factory, chain):
     store = StepStore(tmp_path_factory.mktemp("queries"))
     initialize_storage(store, chain.payloads[0])
     core = ReplicaCore(store)
     core.recover_from_storage()
     core.import_records([payload.record for payload in chain.payloads[1:]])
-    return History(core, store)
+    history = History(core, store)
+    if request.param != "unindexed":
+        index_segments(history)
+    if request.param == "damaged_index":
+        paths = sorted(store.directory.glob("member-index-*/*"))
+        paths[1].write_bytes(paths[2].read_bytes())
+        paths[2].write_bytes(paths[2].read_bytes()[:300])
+        paths[3].write_bytes(b"")
+        paths[5].unlink()
+    return history
+
+
+def index_segments(history):
+    while (segment_index := find_unindexed_segment(history)) is not None:
+        index_segment(history, segment_index)
 
 
 @pytest.mark.parametrize("version", [0, 1, 255, 256, 257, 777, 1280, STEP_COUNT])
@@ -134,3 +149,15 @@ def test_reads_of_old_segments_retain_less_than_one_segment(history, chain):
     finally:
         tracemalloc.stop()
     assert retained_bytes < sum(map(len, history.read_sealed_segment(1)))
+
+
+def test_rebuilt_index_answers_without_reading_records(history, chain, monkeypatch):
+    requests = [
+        messages.GetMemberEntries(chain.head, 1, 0, STEP_COUNT),
+        messages.GetMemberEntries(chain.head, 0, 0, STEP_COUNT),
+        messages.GetProfile(chain.head, "member-0", 4),
+    ]
+    expected = [answer_query(history, request) for request in requests]
+    index_segments(history)
+    monkeypatch.setattr(history.store, "read_record", None)
+    assert [answer_query(history, request) for request in requests] == expected

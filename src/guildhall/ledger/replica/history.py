@@ -1,6 +1,7 @@
 """Verified access to any committed version: recent ones from memory, older ones from sealed segments."""
 
 import functools
+from collections.abc import Callable
 
 from guildhall.accounting.entries import Entries, decode_entries
 from guildhall.accounting.records import Head, StepRecord, compute_sha256, decode_record, decode_record_header
@@ -16,6 +17,7 @@ from guildhall.ledger.store.layout import (
     list_blob_kinds,
     locate_records,
 )
+from guildhall.ledger.store.member_index import MemberIndex
 from guildhall.ledger.store.retention import Retention, RetentionPeriod, get_month_ends
 from guildhall.ledger.store.state import LedgerState, SnapshotSummary, advance_state
 from guildhall.ledger.store.step_store import StepStore
@@ -24,7 +26,7 @@ from guildhall.ledger.store.step_store import StepStore
 # and its decoded snapshot would take 4 MB.
 CACHED_SEGMENT_COUNT = 32
 # Most entry listings, of whichever member, cover the latest steps.
-CACHED_STEP_COUNT = 128
+CACHED_STEP_COUNT = 64
 
 
 class History:
@@ -33,13 +35,18 @@ class History:
     A method that meets damage schedules the repair and raises UnavailableError, so the caller fails over.
     """
 
-    def __init__(self, core: ReplicaCore, store: StepStore) -> None:
+    def __init__(
+        self, core: ReplicaCore, store: StepStore, yield_to_writer: Callable[[], None] = lambda: None
+    ) -> None:
+        # Called before each record of a scan.
+        self.yield_to_writer = yield_to_writer
         self.core = core
         self.store = store
+        self.member_index = MemberIndex(store.directory)
         self.repairs = RepairQueue()
         # None until update_retention has supplied the policy and the month ends.
         self.retention: Retention | None = None
-        self.get_step = functools.lru_cache(CACHED_STEP_COUNT)(self._decode_step)
+        self._get_cached_step = functools.lru_cache(CACHED_STEP_COUNT)(self.decode_step)
         self.get_summary = functools.lru_cache(CACHED_SEGMENT_COUNT)(self._read_summary)
         self._get_locations = functools.lru_cache(CACHED_SEGMENT_COUNT)(
             lambda segment_index: locate_records(self.read_sealed_segment(segment_index))
@@ -48,7 +55,8 @@ class History:
     def verify_head(self, head: Head) -> None:
         """Raise UnavailableError unless the committed chain contains head."""
         self.core.mark_committed(head)
-        if compute_sha256(self.get_record(head.model_version)) != head.hash:
+        state = self.core.get_state(head.model_version)
+        if (state.head.hash if state else compute_sha256(self.get_record(head.model_version))) != head.hash:
             raise UnavailableError(f"model_version={head.model_version} does not have hash={head.hash}")
 
     def update_retention(self, view: LedgerView) -> None:
@@ -69,6 +77,12 @@ class History:
         state = self.get_committed_state()
         return state.assets if state else frozenset()
 
+    def is_recent(self, model_version: int) -> bool:
+        """Return whether the committed versions from model_version on are few and in memory."""
+        committed_version = self.core.committed_version
+        is_in_memory = self.core.get_state(min(model_version, committed_version)) is not None
+        return is_in_memory and model_version > committed_version - CACHED_STEP_COUNT
+
     def is_sealed(self, segment_index: int) -> bool:
         return segment_index * STEPS_PER_SEGMENT <= self.core.snapshot_version
 
@@ -84,6 +98,7 @@ class History:
 
     def get_record(self, model_version: int) -> bytes:
         """Return the encoded record that created model_version."""
+        self.yield_to_writer()
         if state := self.core.get_state(model_version):
             return state.encoded_record
         segment_index = get_segment_index(model_version)
@@ -109,8 +124,17 @@ class History:
             raise self._report_damage(segment_index, "records")
         return records
 
-    def _decode_step(self, model_version: int) -> tuple[StepRecord, Entries]:
-        record = decode_record(self.get_record(model_version))
+    def get_step(self, model_version: int) -> tuple[StepRecord, Entries]:
+        """Caches only recent steps, so that a scan does not evict them."""
+        return (self._get_cached_step if self.is_recent(model_version) else self.decode_step)(model_version)
+
+    def decode_record(self, model_version: int) -> StepRecord:
+        self.yield_to_writer()
+        state = self.core.get_state(model_version)
+        return state.record if state else decode_record(self.get_record(model_version))
+
+    def decode_step(self, model_version: int) -> tuple[StepRecord, Entries]:
+        record = self.decode_record(model_version)
         return record, decode_entries(record.entries)
 
     def _read_summary(self, segment_index: int) -> SnapshotSummary:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import shutil
 import time
@@ -17,16 +18,18 @@ from guildhall.ledger.metadata import MetadataStore
 from guildhall.ledger.replica.capacity import CapacityMonitor
 from guildhall.ledger.replica.core import BehindHeadError, ReplicaCore
 from guildhall.ledger.replica.history import History
-from guildhall.ledger.replica.queries import answer_query
+from guildhall.ledger.replica.member_history import find_unindexed_segment, index_segment
+from guildhall.ledger.replica.queries import answer_query, classify_query
+from guildhall.ledger.replica.read_scheduler import ReadCost, ReadScheduler
 from guildhall.ledger.replica.repair import Repairer
 from guildhall.ledger.replica.scrubber import scrub_store
 from guildhall.ledger.replica.sweeper import Sweeper
 from guildhall.ledger.replica.writer import Writer
 from guildhall.ledger.replica_client import ReplicaClient
-from guildhall.ledger.replica_transfer import FetchFragment, Fragment, TransferServer
+from guildhall.ledger.replica_transfer import TransferMessage, TransferServer
 from guildhall.ledger.store.step_store import StepStore
 from guildhall.transport.rpc import serve_rpc
-from guildhall.transport.tls import create_tls_context
+from guildhall.transport.tls import PeerIdentity, create_tls_context
 
 CALLER_ROLES = ("orchestrator", "worker", "api", "ledger", "operator")
 REPAIR_INTERVAL_SECONDS = 0.2
@@ -59,7 +62,8 @@ class ReplicaServer:
         self._get_etcd_pause_reason = get_etcd_pause_reason
         self._store = StepStore(config.data_directory)
         self._core = ReplicaCore(self._store)
-        self._history = History(self._core, self._store)
+        self._reads = ReadScheduler()
+        self._history = History(self._core, self._store, self._reads.yield_to_writer)
         self._writer = Writer(self._history, peers)
         self._repairer = Repairer(self._history, self._writer, peers)
         self._sweeper = Sweeper(self._store)
@@ -70,7 +74,7 @@ class ReplicaServer:
 
     async def run(self, port: int) -> None:
         """Recover from disk, then serve on port until cancelled."""
-        with contextlib.closing(self._writer):
+        with contextlib.closing(self._writer), contextlib.closing(self._reads):
             await self._writer.recover_from_storage()
             logger.info("recovered committed model_version=%d from disk", self._core.committed_version)
             async with asyncio.TaskGroup() as tasks:
@@ -82,6 +86,7 @@ class ReplicaServer:
                     (self._repairer.repair_segments, REPAIR_INTERVAL_SECONDS),
                     (self._repair_blobs, REPAIR_INTERVAL_SECONDS),
                     (self._measure_capacity, REPAIR_INTERVAL_SECONDS),
+                    (self._index_next_segment, POLL_INTERVAL_SECONDS),
                     (self._poll_head, POLL_INTERVAL_SECONDS),
                     (self._apply_retention, POLL_INTERVAL_SECONDS),
                     (self._writer.repair_open_segments, SCRUB_INTERVAL_SECONDS),
@@ -94,17 +99,18 @@ class ReplicaServer:
             self._config.listen_host,
             port,
             create_tls_context(self._config.tls, is_server=True),
-            Fragment | FetchFragment,
+            TransferMessage,
             CALLER_ROLES,
             TransferServer(self._handle_request).handle_message,
             self._config.topology.failure_timeout_seconds,
         )
 
-    async def _handle_request(self, request: messages.ReplicaRequest) -> object:
+    async def _handle_request(self, request: messages.ReplicaRequest, peer: PeerIdentity) -> object:
+        run_read = functools.partial(self._reads.run_read, is_for_client=peer.role == "api")
         match request:
             case messages.StorePayloads():
                 self._observe_head(request.head)
-                with self._guard_write(), STORE_SECONDS.time():
+                with self._guard_write(), STORE_SECONDS.time(), self._reads.prioritize_write():
                     return await self._writer.store_payloads(request)
             case messages.AnnounceHead(head):
                 self._observe_head(head)
@@ -114,7 +120,7 @@ class ReplicaServer:
                     await asyncio.to_thread(self._store.write_asset, data)
                 return None
             case messages.GetAsset(sha256):
-                if asset := await asyncio.to_thread(self._store.read_asset, sha256):
+                if asset := await run_read(lambda: self._store.read_asset(sha256), ReadCost.FILE):
                     return asset
                 raise NotFoundError(f"no asset has sha256={sha256}")
             case messages.GetIntactFrames(segment_index):
@@ -123,7 +129,8 @@ class ReplicaServer:
                 return self._get_status()
             case _:
                 self._observe_head(request.head)
-                return await asyncio.to_thread(answer_query, self._history, request)
+                cost = classify_query(self._history, request)
+                return await run_read(lambda: answer_query(self._history, request), cost)
 
     @contextlib.contextmanager
     def _guard_write(self) -> Iterator[None]:
@@ -189,6 +196,11 @@ class ReplicaServer:
         if self._capacity.get_limit_reason() is None:
             await self._repairer.repair_blobs()
 
+    async def _index_next_segment(self) -> None:
+        segment_index = find_unindexed_segment(self._history)
+        if segment_index is not None and self._capacity.get_limit_reason() is None:
+            await self._reads.run_indexing(lambda: index_segment(self._history, segment_index))
+
     async def _scrub_store(self) -> None:
         while self._history.retention is None:
             await asyncio.sleep(REPAIR_INTERVAL_SECONDS)
@@ -201,9 +213,12 @@ class ReplicaServer:
         self._history.update_retention(await self._metadata.read_view())
 
     async def _measure_capacity(self) -> None:
-        storage_bytes = await asyncio.to_thread(self._store.measure_size)
-        usage = await asyncio.to_thread(shutil.disk_usage, self._config.data_directory)
-        self._capacity.add_measurement(time.monotonic(), storage_bytes, usage.free)
+        def measure_sizes() -> tuple[int, int]:
+            storage_bytes = self._store.measure_size() + self._history.member_index.measure_size()
+            return storage_bytes, shutil.disk_usage(self._config.data_directory).free
+
+        storage_bytes, free_bytes = await asyncio.to_thread(measure_sizes)
+        self._capacity.add_measurement(time.monotonic(), storage_bytes, free_bytes)
         status = self._get_status()
         MODEL_VERSION.set(status.model_version)
         STORAGE_BYTES.set(status.storage_bytes)
