@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import time
-from collections.abc import Coroutine, Sequence
+from collections.abc import Coroutine, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
@@ -12,6 +12,7 @@ import aiohttp
 
 from guildhall.config import TlsConfig, Topology
 from guildhall.errors import GuildhallError, InvalidInputError, UnavailableError
+from guildhall.ledger.etcd.failover import LeaderFailover
 from guildhall.ledger.etcd.gateway import Gateway, create_session, get_client_url
 from guildhall.ledger.transactions import Condition, Operation, TransactionResult
 from guildhall.transport.tls import create_tls_context
@@ -19,6 +20,8 @@ from guildhall.transport.tls import create_tls_context
 # The deadline of a transaction, in units of Topology.failure_timeout_seconds. It covers several elections.
 DEADLINE_FACTOR = 5
 MIN_HEDGE_DELAY_SECONDS = 0.1
+# A transaction that lasts this much longer than usual starts a check whether the leader is reachable.
+FAILOVER_DELAY_SECONDS = 0.04
 LEADER_PROBE_INTERVAL_SECONDS = 2.0
 # Weight of the newest sample in a member's latency estimate.
 LATENCY_SMOOTHING = 0.3
@@ -38,7 +41,7 @@ class _Member:
 
     async def update_role(self) -> None:
         with contextlib.suppress(GuildhallError):
-            self.is_leader = await self.gateway.is_leader()
+            self.is_leader = (await self.gateway.read_status()).is_leader
             self.is_suspected &= not self.is_leader
 
 
@@ -60,6 +63,9 @@ class EtcdClient:
         self._recent_latency_seconds = 0.0
         self._stall_start_time: float | None = None
         self._next_probe_time = time.monotonic()
+        self._failover: asyncio.Task[None] | None = None
+        # The futures of the running transactions. Each is resolved when a failover has found a new leader.
+        self._leader_waiters: set[asyncio.Future[None]] = set()
 
     async def run_transaction(
         self, conditions: Sequence[Condition], success: Sequence[Operation], failure: Sequence[Operation] = ()
@@ -74,8 +80,13 @@ class EtcdClient:
         while time.monotonic() < deadline:
             member = next(rotation)
             pending.add(self._start_task(self._run_attempt(member, (conditions, success, failure))))
-            if result := await self._wait_for_result(pending, errors, self._get_hedge_delay()):
-                return result
+            with self._watch_leader() as leader_change:
+                if result := await self._wait_for_result(pending, errors, leader_change):
+                    return result
+            if leader_change.done():
+                rotation = itertools.cycle(self._rank_members())
+                continue
+            self._start_failover()
             member.is_suspected = True
             self._stall_start_time = self._stall_start_time or time.monotonic()
         raise UnavailableError(
@@ -110,6 +121,35 @@ class EtcdClient:
             for member in members[:1] if members[0].is_leader else members:
                 self._start_task(member.update_role())
 
+    @contextlib.contextmanager
+    def _watch_leader(self) -> Iterator[asyncio.Future[None]]:
+        """Start a failover if the block is slow. The future is resolved if one finds a new leader."""
+        loop = asyncio.get_running_loop()
+        leader_change: asyncio.Future[None] = loop.create_future()
+        self._leader_waiters.add(leader_change)
+        timer = loop.call_later(FAILOVER_DELAY_SECONDS + self._recent_latency_seconds, self._start_failover)
+        try:
+            yield leader_change
+        finally:
+            timer.cancel()
+            self._leader_waiters.discard(leader_change)
+
+    def _start_failover(self) -> None:
+        """At most one runs per stall, so clients cannot keep interrupting an election on slow disks."""
+        if self._failover is None and self._session:
+            failover = LeaderFailover(self._session, self._topology, self._recent_latency_seconds)
+            self._failover = self._start_task(self._run_failover(failover))
+
+    async def _run_failover(self, failover: LeaderFailover) -> None:
+        replica = await failover.replace_leader()
+        if replica is None or (leader := self._members[self._topology.replicas.index(replica)]).is_leader:
+            return
+        for member in self._members:
+            member.is_leader = member is leader
+        leader.is_suspected = False
+        while self._leader_waiters:
+            self._leader_waiters.pop().set_result(None)
+
     def _get_hedge_delay(self) -> float:
         """Each hedge can cost a TLS handshake, so the delay grows under overload and during a long stall."""
         stall_seconds = time.monotonic() - self._stall_start_time if self._stall_start_time else 0.0
@@ -118,14 +158,16 @@ class EtcdClient:
         return min(delay_seconds, self._topology.failure_timeout_seconds)
 
     async def _wait_for_result(
-        self, pending: set[_Attempt], errors: list[GuildhallError], delay_seconds: float
+        self, pending: set[_Attempt], errors: list[GuildhallError], leader_change: asyncio.Future[None]
     ) -> TransactionResult | None:
         """Return None when the next attempt is due. Moves failed attempts from pending to errors."""
-        hedge_time = time.monotonic() + delay_seconds
+        hedge_time = time.monotonic() + self._get_hedge_delay()
         while pending:
-            done, _ = await asyncio.wait(
-                pending, timeout=hedge_time - time.monotonic(), return_when=asyncio.FIRST_COMPLETED
+            awaited: list[asyncio.Future[Any]] = [*pending, leader_change]
+            await asyncio.wait(
+                awaited, timeout=hedge_time - time.monotonic(), return_when=asyncio.FIRST_COMPLETED
             )
+            done = {attempt for attempt in pending if attempt.done()}
             pending -= done
             outcomes = [attempt.result() for attempt in done]
             if results := [outcome for outcome in outcomes if isinstance(outcome, TransactionResult)]:
@@ -135,7 +177,7 @@ class EtcdClient:
                 raise errors[-1]
             if not done or len(errors) < len(self._members):
                 return None
-        await asyncio.sleep(hedge_time - time.monotonic())
+        await asyncio.wait([leader_change], timeout=hedge_time - time.monotonic())
         return None
 
     def _start_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
@@ -157,4 +199,7 @@ class EtcdClient:
         member.is_suspected = False
         self._recent_latency_seconds = member.latency_seconds
         self._stall_start_time = None
+        if self._failover:
+            self._failover.cancel()
+            self._failover = None
         return result

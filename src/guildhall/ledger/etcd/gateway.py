@@ -64,9 +64,18 @@ class _TransactionResponse(msgspec.Struct):
     responses: list[_OperationResponse] = []
 
 
-class _StatusResponse(msgspec.Struct):
+class MemberStatus(msgspec.Struct, rename={"term": "raftTerm", "commit_index": "raftIndex"}):
+    """A member's own view, which can be outdated."""
+
     header: ResponseHeader
+    version: str
     leader: int = 0
+    term: int = 0
+    commit_index: int = 0
+
+    @property
+    def is_leader(self) -> bool:
+        return self.leader == self.header.member_id
 
 
 class _ErrorResponse(msgspec.Struct):
@@ -133,10 +142,8 @@ class Gateway:
             response.succeeded, response.header.revision, {value.key: value for value in values}
         )
 
-    async def is_leader(self) -> bool:
-        """Return whether the member considers itself the Raft leader, which can be outdated."""
-        status = await self.post_request("maintenance/status", {}, _StatusResponse)
-        return status.leader == status.header.member_id
+    async def read_status(self) -> MemberStatus:
+        return await self.post_request("maintenance/status", {}, MemberStatus)
 
     async def read_local_page(
         self, start_key: bytes, revision: int = 0, end_key: bytes = FIRST_KEY

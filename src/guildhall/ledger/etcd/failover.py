@@ -1,0 +1,106 @@
+"""Starts an etcd election as soon as the leader is unreachable, instead of after the election timeout.
+
+That timeout must exceed the slowest fsync, or no election completes. A stalled client can tell a slow disk
+from an unreachable process, so it sends a follower the Raft message of a leadership transfer. Raft is safe
+whenever a member campaigns, and no read relies on a lease. See journal/etcd-failover.md.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Mapping
+
+import aiohttp
+
+from guildhall.config import ReplicaEndpoint, Topology
+from guildhall.errors import GuildhallError
+from guildhall.ledger.etcd.gateway import Gateway, MemberStatus, format_address, get_client_url
+from guildhall.ledger.etcd.protobuf import encode_fields
+
+# A member counts as unreachable after this time, plus the round trips of a new TLS connection and a request.
+MIN_ANSWER_TIMEOUT_SECONDS = 0.08
+ANSWER_ROUND_TRIP_COUNT = 4
+POLL_INTERVAL_SECONDS = 0.01
+# raftpb.MessageType
+_TIMEOUT_NOW = 14
+
+logger = logging.getLogger(__name__)
+
+_Statuses = Mapping[ReplicaEndpoint, MemberStatus]
+
+
+class LeaderFailover:
+    """One attempt, for one stall. latency_seconds is the usual duration of a transaction."""
+
+    def __init__(self, session: aiohttp.ClientSession, topology: Topology, latency_seconds: float) -> None:
+        self._session = session
+        self._topology = topology
+        self._timeout_seconds = MIN_ANSWER_TIMEOUT_SECONDS + max(
+            ANSWER_ROUND_TRIP_COUNT * topology.round_trip_seconds, 2 * latency_seconds
+        )
+
+    async def replace_leader(self) -> ReplicaEndpoint | None:
+        """Return the replica that leads the reachable majority, after an election if none did.
+
+        Returns None if all members or no majority are reachable, or if every candidate loses; etcd's own
+        timeout then applies. Cancel the call when a transaction succeeds, which proves a working leader.
+        """
+        replicas = await self._list_reachable_replicas()
+        if not self._topology.quorum_size <= len(replicas) < len(self._topology.replicas):
+            return None
+        with contextlib.suppress(GuildhallError, aiohttp.ClientError, OSError):
+            statuses = await self._read_statuses(replicas)
+            # All clients try the same order. A candidate loses if its log is shorter than a voter's.
+            for candidate in sorted(replicas, key=lambda replica: -statuses[replica].commit_index):
+                if not _find_leader(statuses):
+                    await self._start_campaign(candidate, statuses[candidate])
+                    statuses = await self._wait_for_leader(replicas)
+            return _find_leader(statuses)
+        return None
+
+    async def _list_reachable_replicas(self) -> list[ReplicaEndpoint]:
+        replicas = self._topology.replicas
+        answers = await asyncio.gather(*map(self._is_reachable, replicas))
+        return [replica for replica, is_reachable in zip(replicas, answers, strict=True) if is_reachable]
+
+    async def _is_reachable(self, replica: ReplicaEndpoint) -> bool:
+        """Unlike a status request, /version never waits for the member's disk."""
+        try:
+            async with (
+                asyncio.timeout(self._timeout_seconds),
+                self._session.get(f"{get_client_url(replica)}/version") as reply,
+            ):
+                await reply.read()
+        except (aiohttp.ClientError, OSError):
+            return False
+        return True
+
+    async def _read_statuses(self, replicas: list[ReplicaEndpoint]) -> _Statuses:
+        timeout_seconds = self._topology.failure_timeout_seconds
+        gateways = [Gateway(self._session, get_client_url(replica), timeout_seconds) for replica in replicas]
+        statuses = await asyncio.gather(*(gateway.read_status() for gateway in gateways))
+        return dict(zip(replicas, statuses, strict=True))
+
+    async def _start_campaign(self, replica: ReplicaEndpoint, status: MemberStatus) -> None:
+        """The member ignores the message once its term has passed, so concurrent clients start one."""
+        logger.warning("etcd has no reachable leader in term=%d; %s campaigns", status.term, replica.name)
+        member_id = status.header.member_id
+        message = encode_fields({1: _TIMEOUT_NOW, 2: member_id, 4: status.term})  # raftpb.Message
+        url = f"https://{format_address(replica.host, replica.etcd_peer_port)}/raft"
+        headers = {"X-Etcd-Cluster-ID": f"{status.header.cluster_id:x}", "X-Server-Version": status.version}
+        async with (
+            asyncio.timeout(self._topology.failure_timeout_seconds),
+            self._session.post(url, data=message, headers=headers, raise_for_status=True),
+        ):
+            pass
+
+    async def _wait_for_leader(self, replicas: list[ReplicaEndpoint]) -> _Statuses:
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + self._timeout_seconds / 2
+        while not _find_leader(statuses := await self._read_statuses(replicas)) and loop.time() < deadline:
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        return statuses
+
+
+def _find_leader(statuses: _Statuses) -> ReplicaEndpoint | None:
+    return next((replica for replica, status in statuses.items() if status.is_leader), None)
