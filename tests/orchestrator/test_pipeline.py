@@ -1,4 +1,5 @@
 import itertools
+import random
 
 import numpy as np
 import pytest
@@ -38,7 +39,7 @@ class Driver:
         topology = Topology(replicas=(), workers=(), round_trip_seconds=round_trip_seconds)
         self.pacer = pacer = Pacer(OrchestratorConfig(name="leader", tls=None, topology=topology, **settings))
         self.pipeline = Pipeline(
-            snapshot, Membership(EPOCH, control, pool, router, {}), pacer, lambda *_: None
+            snapshot, Membership(EPOCH, control, pool, router, {}), pacer, lambda *_: None, random.Random(0)
         )
         self.now, self.sent_messages = 10.0, []
         for index, name in enumerate(WORKER_NAMES):

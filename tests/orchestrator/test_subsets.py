@@ -1,23 +1,32 @@
-from types import SimpleNamespace
+import random
 
+import pytest
+from msgspec.structs import replace
+
+from guildhall.accounting.control import apply_events
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.records import ScoringSubset
+from guildhall.accounting.records import ScoringSubset, decode_record
 from guildhall.orchestrator.subsets import SubsetQueue
+from guildhall.testing.simulator.model import create_genesis
+
+POLICY = TrainingPolicy(scoring="sampled")
+CONTROL = replace(apply_events(None, decode_record(create_genesis({}).record).events), policy=POLICY)
 
 
-def test_subsets_are_used_in_order_and_only_for_their_validation_set_and_method():
-    queue, first, second = SubsetQueue(), ScoringSubset((0,), (1.0,)), ScoringSubset((1,), (1.0,))
-
-    def take_subset(validation_set="old", scoring="sampled"):
-        return queue.take_subset(
-            SimpleNamespace(validation_set=validation_set, policy=TrainingPolicy(scoring=scoring))
-        )
-
-    assert take_subset() is None
-    queue.add_subset("old", first)
-    queue.add_subset("old", second)
-    assert take_subset(scoring="direct") is None
-    assert take_subset("new") is None
-    assert [take_subset() for _ in range(3)] == [first, second, second]
-    queue.add_subset("new", None)
-    assert take_subset("new") is None
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"validation_set": "new"},
+        {"policy": replace(POLICY, scoring="direct")},
+        {"policy": replace(POLICY, scoring_subset_size=7)},
+        {"policy": replace(POLICY, validation_draw_size=7)},
+    ],
+)
+def test_subsets_are_used_in_order_until_a_setting_changes(changes):
+    queue = SubsetQueue(random.Random(0))
+    first, second = (ScoringSubset((index,), (1.0,)) for index in range(2))
+    assert queue.take_plan(CONTROL).subset is None
+    queue.add_subset(queue.create_plan(CONTROL), first)
+    queue.add_subset(queue.create_plan(CONTROL), second)
+    assert [queue.take_plan(CONTROL).subset for _ in range(3)] == [first, second, second]
+    assert queue.take_plan(replace(CONTROL, **changes)).subset is None

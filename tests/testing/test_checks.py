@@ -354,5 +354,5 @@ def test_member_is_healthy_five_seconds_after_its_admission(run_directory, age_s
 
 def test_rising_loss_is_a_shortfall(run_directory):
     evidence = Evidence.load(run_directory)
-    evidence.ledger.records[-1] = replace(evidence.ledger.records[-1], validation_loss=2.0)
+    evidence.ledger.validation_losses[-1] = 2.0
     assert "to 2.0000" in next(find_learning_shortfalls(evidence))

@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from guildhall.accounting.events import Event
 from guildhall.accounting.manifest import ScoringMethod
+from guildhall.accounting.validation_draw import ValidationDraw
 from guildhall.formats.documents import decode_document
 from guildhall.formats.records import decode_stored_record
 from guildhall.formats.versions import RECORD_FORMAT
@@ -18,11 +19,11 @@ CHECKPOINT_INTERVAL = 8
 
 
 class ScoringSubset(Struct, frozen=True, array_like=True):
-    """The subset loss is sum(sample_weights * losses[indexes]), whose expectation is the validation loss."""
+    """The subset loss is sum(sample_weights * losses[indexes]), whose expectation is the draw's loss."""
 
-    # Distinct rows of the validation set, in ascending order.
+    # Distinct positions among the step's drawn samples, in ascending order.
     indexes: tuple[int, ...]
-    # 1 / (validation sample count * probability of inclusion).
+    # 1 / (drawn sample count * probability of inclusion).
     sample_weights: tuple[float, ...]
 
 
@@ -47,10 +48,15 @@ class StepRecord(Struct, frozen=True, kw_only=True):
     learning_rate: float
     scoring: ScoringMethod
     validation_set: str
-    # None means the whole validation set, on which sampled scoring equals direct scoring.
+    # The samples of validation_set on which this step is scored. None means all of them.
+    validation_draw: ValidationDraw | None = None
+    # None means the whole draw, on which sampled scoring equals direct scoring.
     scoring_subset: ScoringSubset | None = None
-    # The loss and SHA-256 digests of model version step + 1.
-    validation_loss: float
+    # One little-endian float32 per applied entry: its score on the first half of the draw minus that on the
+    # second, to first order. It never affects pay, and is empty without a draw.
+    half_differences: bytes = b""
+    # The held-out loss, if it was measured, and the SHA-256 digests of model version step + 1.
+    validation_loss: float | None
     weights_sha256: str
     checkpoint_sha256: str | None
     workers: tuple[str, ...]

@@ -41,6 +41,15 @@ class LedgerReader:
 
         return await self._steps.get_value(_get_step_key(view, step), load_step)
 
+    async def get_validation_loss(self, view: LedgerView, version: int) -> float:
+        """Return the held-out loss of version, or else that of the last earlier one at which it was due."""
+        loss = (await self.get_step(view, version - 1)).record.validation_loss
+        if loss is not None:
+            return loss
+        return await self.get_validation_loss(
+            view, version - version % view.control.manifest.held_out_interval
+        )
+
     async def get_history_point(self, view: LedgerView, version: int) -> HistoryPoint:
         async def load_point() -> HistoryPoint:
             step = await self.get_step(view, version - 1)
@@ -48,7 +57,7 @@ class LedgerReader:
             return HistoryPoint(
                 version=version,
                 timestamp=step.record.timestamp,
-                validation_loss=step.record.validation_loss,
+                validation_loss=await self.get_validation_loss(view, version),
                 applied_count=counts[Status.APPLIED],
                 vetoed_count=counts[Status.VETOED],
                 skipped_count=counts[Status.SKIPPED],

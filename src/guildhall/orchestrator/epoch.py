@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import random
 import time
 from dataclasses import dataclass
 
@@ -39,6 +40,7 @@ class Components:
     router: Router
     relay_parents: dict[str, Endpoint]
     pacer: Pacer
+    draw_generator: random.Random
 
 
 class EpochRunner:
@@ -53,7 +55,9 @@ class EpochRunner:
             components.router,
             components.relay_parents,
         )
-        self._pipeline = Pipeline(committed, self.membership, components.pacer, self._end_stage)
+        self._pipeline = Pipeline(
+            committed, self.membership, components.pacer, self._end_stage, components.draw_generator
+        )
         self._get_time = asyncio.get_running_loop().time
         self._may_begin = asyncio.Event()
         self._may_commit = asyncio.Event()

@@ -7,6 +7,7 @@ the earlier ones are committed, and the driver continues in a new epoch.
 """
 
 import logging
+import random
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
@@ -61,6 +62,7 @@ class Pipeline:
         membership: Membership,
         pacer: Pacer,
         on_stage_end: Callable[[int, str], None],
+        draw_generator: random.Random,
     ) -> None:
         self.committed = committed
         self.membership = membership
@@ -68,7 +70,7 @@ class Pipeline:
         self._pool = membership.pool
         self._pacer = pacer
         self._on_stage_end = on_stage_end
-        self._subsets = SubsetQueue()
+        self._subsets = SubsetQueue(draw_generator)
         self._unpinned_events: list[Event] = []
         # The steps in flight, in order: _scored, then _pending.
         self._scored: deque[ScoredStep] = deque()
@@ -124,8 +126,8 @@ class Pipeline:
         """Pin next_step, whose begin transaction returned revision and events, and start it if possible."""
         sends = self.add_events(events)
         control = self.membership.control
-        subset = self._subsets.take_subset(control)
-        self._next_pin = Pin(revision, tuple(self._unpinned_events), control, unix_time, subset)
+        plans = self._subsets.take_plan(control), self._subsets.create_plan(control)
+        self._next_pin = Pin(revision, tuple(self._unpinned_events), control, unix_time, *plans)
         self._unpinned_events.clear()
         self._pacer.record_begin(now)
         return chain(sends, self._start_step(now))
@@ -151,7 +153,7 @@ class Pipeline:
                     self._pool.load_model.finish_scoring(name, step.key.step, now)
                 case ModelLoss():
                     step.record_loss(name, message)
-                    self._subsets.add_subset(step.validation_set, message.next_subset)
+                    self._subsets.add_subset(step.next_scoring, message.next_subset)
                 case ShardFailed():
                     self.fail_worker(message.child_name or name, message.reason, now)
         except IntegrityError as error:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import random
 
 from guildhall.accounting.records import Head
 from guildhall.config import OrchestratorConfig
@@ -33,7 +34,9 @@ class Orchestrator:
         store: TransactionStore,
         metadata: MetadataStore,
         replicas: ReplicaClient,
+        draw_generator: random.Random | None = None,
     ) -> None:
+        """Only a simulation may pass draw_generator, because members must not predict the draws."""
         self._topology = config.topology
         self._timeout_seconds = config.topology.failure_timeout_seconds
         self._election = Election(config.name, self._timeout_seconds)
@@ -46,6 +49,7 @@ class Orchestrator:
             router=Router(config.topology.workers),
             relay_parents=compute_relay_parents(config.topology),
             pacer=Pacer(config),
+            draw_generator=draw_generator or random.SystemRandom(),
         )
         self._pool = self._components.connections.pool
         self._runner: EpochRunner | None = None

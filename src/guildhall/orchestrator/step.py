@@ -11,12 +11,12 @@ from guildhall.accounting.entries import ENTRY_DTYPE, Entries, Status, encode_en
 from guildhall.accounting.events import Event
 from guildhall.accounting.records import (
     CHECKPOINT_INTERVAL,
-    ScoringSubset,
     StepPayload,
     StepRecord,
     compute_sha256,
     encode_record,
 )
+from guildhall.accounting.validation_draw import get_held_out_samples
 from guildhall.errors import IntegrityError
 from guildhall.formats.weights import (
     Checkpoint,
@@ -38,6 +38,7 @@ from guildhall.formats.wire.step_messages import (
 )
 from guildhall.learning.update import advance_checkpoint, count_applied_samples, get_learning_rate
 from guildhall.orchestrator.broadcast import Send, broadcast_model
+from guildhall.orchestrator.subsets import ScoringPlan
 from guildhall.transport.relay import ChunkedSum
 
 
@@ -61,7 +62,9 @@ class Pin:
     events: tuple[Event, ...]
     control: ControlState
     unix_time: float
-    scoring_subset: ScoringSubset | None
+    scoring: ScoringPlan
+    # Completed by the evaluation of this step's model, for a later step.
+    next_scoring: ScoringPlan
 
 
 class PendingStep:
@@ -80,7 +83,7 @@ class PendingStep:
         self.key = key
         # The speculative model; None until reduce_shards.
         self.result: TrainingState | None = None
-        self.validation_set = pin.control.validation_set
+        self.next_scoring = pin.next_scoring
         self._pin = pin
         # Replaced by broadcast_parent, which precedes the reduction.
         self._parent = traversed
@@ -95,6 +98,7 @@ class PendingStep:
         self._unscored_workers = set(shards)
         self._evaluating_workers: set[str] = set()
         self._validation_loss = math.nan
+        self._half_differences: dict[int, float] = {}
 
     @property
     def can_reduce(self) -> bool:
@@ -137,7 +141,8 @@ class PendingStep:
                 learning_rate=self._learning_rate,
                 batch_size=self._batch_size,
                 plans=tuple(map(build_plan, member_ids)),
-                scoring_subset=self._pin.scoring_subset,
+                scoring_subset=self._pin.scoring.subset,
+                validation_draw=self._pin.scoring.draw,
             )
             yield Send((name,), request)
 
@@ -172,7 +177,9 @@ class PendingStep:
         self.result = TrainingState(weights, checkpoint, control)
         self._evaluating_workers.add(evaluating_worker)
         transition = MomentTransition(control.policy, self._learning_rate, sample_count, self._batch_size)
-        return EvaluateModel(self.key, control.validation_set, weights.data), transition
+        held_out_set, draw = get_held_out_samples(control)
+        request = EvaluateModel(self.key, held_out_set, weights.data, draw, self.next_scoring.subset_request)
+        return request, transition
 
     def record_scores(self, name: str, message: ShardScores) -> None:
         if name not in self._unscored_workers:
@@ -186,6 +193,7 @@ class PendingStep:
                 f"scores cover the members {sorted(message.scores)}; expected {member_indexes}"
             )
         entries["score"][is_applied] = [message.scores[index] for index in member_indexes]
+        self._half_differences |= message.half_differences
         self._unscored_workers.remove(name)
 
     def record_loss(self, name: str, message: ModelLoss) -> None:
@@ -197,6 +205,7 @@ class PendingStep:
         control = self._pin.control
         has_checkpoint = (self.key.step + 1) % CHECKPOINT_INTERVAL == 0
         checkpoint = encode_checkpoint(result.checkpoint) if has_checkpoint else None
+        half_differences = [value for _, value in sorted(self._half_differences.items())]
         record = StepRecord(
             step=self.key.step,
             parent_hash=parent_hash,
@@ -210,7 +219,9 @@ class PendingStep:
             learning_rate=self._learning_rate,
             scoring=control.policy.scoring,
             validation_set=control.validation_set,
-            scoring_subset=self._pin.scoring_subset,
+            validation_draw=self._pin.scoring.draw,
+            scoring_subset=self._pin.scoring.subset,
+            half_differences=np.array(half_differences, "<f4").tobytes(),
             validation_loss=self._validation_loss,
             weights_sha256=result.weights_sha256,
             checkpoint_sha256=compute_sha256(checkpoint) if checkpoint else None,

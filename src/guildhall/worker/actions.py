@@ -3,8 +3,9 @@
 from collections.abc import Hashable
 from dataclasses import dataclass
 
-from guildhall.accounting.control import ControlState, Member
+from guildhall.accounting.control import Member
 from guildhall.accounting.records import ScoringSubset
+from guildhall.accounting.validation_draw import ValidationDraw
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire.agent_messages import ForwardReply
 from guildhall.formats.wire.step_messages import Message, StepKey
@@ -22,6 +23,7 @@ class StepContext(UpdateParameters):
     weights: Vector
     weights_sha256: str
     scoring_subset: ScoringSubset | None
+    validation_draw: ValidationDraw | None = None
 
 
 @dataclass(frozen=True, eq=False)
@@ -94,13 +96,19 @@ class LossJob:
     subset: ScoringSubset | None = None
     # Identifies weights in the host cache, which a ModelLossJob does not use.
     weights_sha256: str = ""
+    draw: ValidationDraw | None = None
+
+
+class HalfDifferenceJob(LossJob):
+    """Its result is the half difference of update instead of a loss."""
 
 
 @dataclass(frozen=True, eq=False, kw_only=True)
 class ModelLossJob(LossJob):
-    """A LossJob for the model that step key produced. It also draws a subset if control samples scores."""
+    """A LossJob for the model that step key produced. See EvaluateModel."""
 
-    control: ControlState
+    seed: int
+    next_subset_request: tuple[str, ValidationDraw | None, int] | None
 
 
 @dataclass(frozen=True)

@@ -88,7 +88,12 @@ class WorkerCore:
                 return self._serve_requests(now)
             case step_messages.EvaluateModel(key, validation_set, weights):
                 job = ModelLossJob(
-                    key, validation_set, np.frombuffer(weights, np.float32), control=self._control
+                    key,
+                    validation_set,
+                    np.frombuffer(weights, np.float32),
+                    draw=message.draw,
+                    seed=self._control.manifest.seed,
+                    next_subset_request=message.next_subset_request,
                 )
                 self._model_jobs.add(job)
                 return [job]

@@ -12,7 +12,15 @@ from guildhall.formats.wire.step_messages import ShardScores, ShardUpdate, Start
 from guildhall.learning.contribution import FilterResult, record_filter_result
 from guildhall.learning.scoring import compute_score
 from guildhall.learning.update import compute_scale
-from guildhall.worker.actions import Action, Link, LossJob, PrepareSkills, Send, StepContext
+from guildhall.worker.actions import (
+    Action,
+    HalfDifferenceJob,
+    Link,
+    LossJob,
+    PrepareSkills,
+    Send,
+    StepContext,
+)
 from guildhall.worker.relay import ParentModel, Relay
 from guildhall.worker.visits import MemberTraversal
 
@@ -35,6 +43,7 @@ class StepRequest:
             learning_rate=self.message.learning_rate,
             batch_size=self.message.batch_size,
             scoring_subset=self.message.scoring_subset,
+            validation_draw=self.message.validation_draw,
         )
 
 
@@ -55,6 +64,7 @@ class ShardStep:
         # Both use member indexes, and None for the loss without any update.
         self._pending_jobs: dict[LossJob, int | None] = {}
         self._losses: dict[int | None, float] = {}
+        self._half_differences: dict[int, float] = {}
 
     @property
     def is_complete(self) -> bool:
@@ -81,15 +91,24 @@ class ShardStep:
             None,
             step.scoring_subset,
             step.weights_sha256,
+            step.validation_draw,
         )
         jobs: dict[LossJob, int | None] = {} if self._pending_jobs or self._losses else {baseline_job: None}
-        jobs[replace(baseline_job, update=result.update)] = traversal.member.index
+        update_job = replace(baseline_job, update=result.update)
+        jobs[update_job] = traversal.member.index
+        if step.validation_draw:
+            jobs[HalfDifferenceJob(**vars(update_job))] = traversal.member.index
         self._pending_jobs |= jobs
         yield from jobs
 
     def record_loss(self, job: LossJob, loss: float) -> None:
-        if job in self._pending_jobs:
-            self._losses[self._pending_jobs.pop(job)] = loss
+        if job not in self._pending_jobs:
+            return
+        member_index = self._pending_jobs.pop(job)
+        if isinstance(job, HalfDifferenceJob) and member_index is not None:
+            self._half_differences[member_index] = loss
+        else:
+            self._losses[member_index] = loss
 
     def send_results(self) -> Iterator[Send]:
         """Yield the messages that have become ready. Call after every input, until is_complete."""
@@ -105,7 +124,7 @@ class ShardStep:
                 for member_index, loss in self._losses.items()
                 if member_index is not None
             }
-            yield Send(self._leader_link, ShardScores(self.context.key, scores))
+            yield Send(self._leader_link, ShardScores(self.context.key, scores, self._half_differences))
 
     def _send_update(self) -> Iterator[Send]:
         # Summing in plan order makes the result independent of the order in which replies arrived.

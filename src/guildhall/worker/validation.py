@@ -1,13 +1,16 @@
 """Turns loss jobs into scorer tasks, and shares the results that do not depend on an update."""
 
 import asyncio
+import functools
 
 import numpy as np
 
 from guildhall.accounting.records import ScoringSubset
+from guildhall.accounting.validation_draw import ValidationDraw
 from guildhall.data.batch import Batch
-from guildhall.learning.sampling import choose_subset, compute_correction_weights, estimate_loss
-from guildhall.worker.actions import LossJob, ModelLossJob
+from guildhall.learning.sampling import Floats, choose_subset, compute_correction_weights, estimate_loss
+from guildhall.learning.validation_pool import compute_half_difference, select_samples
+from guildhall.worker.actions import HalfDifferenceJob, LossJob, ModelLossJob
 from guildhall.worker.assets import AssetLoader
 from guildhall.worker.host_cache import Evaluation, HostCache
 from guildhall.worker.scorer_pool import ScorerPool, ScorerTask
@@ -21,19 +24,25 @@ class ValidationLosses:
         self._load_asset = load_asset
         self._scorers = scorers
         self._cache = cache
-        # By the digests of the weights and of the validation set, and the subset.
-        self._corrections: dict[tuple[str, str, ScoringSubset], asyncio.Task[Evaluation]] = {}
+        self._select_samples = functools.lru_cache(CACHED_STEP_COUNT)(select_samples)
+        self._gradients: dict[str, asyncio.Task[Evaluation]] = {}
 
     async def evaluate_model(self, job: ModelLossJob) -> tuple[float, ScoringSubset | None]:
-        batch, policy = await self._load_asset(job.validation_set), job.control.policy
+        batch = await self._load_samples(job.validation_set, job.draw)
         losses, _ = await self._scorers.run_task(ScorerTask(batch, job.weights))
-        if policy.scoring == "direct":
+        if job.next_subset_request is None:
             return float(losses.mean()), None
-        seed, subset_size = job.control.manifest.seed, policy.scoring_subset_size
-        return float(losses.mean()), choose_subset(seed, job.key.step, losses, batch.tasks, subset_size)
+        pool_sha256, draw, subset_size = job.next_subset_request
+        batch = await self._load_samples(pool_sha256, draw)
+        draw_losses, _ = await self._scorers.run_task(ScorerTask(batch, job.weights))
+        return float(losses.mean()), choose_subset(
+            job.seed, job.key.step, draw_losses, batch.tasks, subset_size
+        )
 
     async def compute_loss(self, job: LossJob) -> float:
-        batch = await self._load_asset(job.validation_set)
+        batch = await self._load_samples(job.validation_set, job.draw)
+        if isinstance(job, HalfDifferenceJob):
+            return await self._compute_half_difference(job, batch)
         if job.subset:
             return await self._estimate_loss(job, batch, job.subset)
         if job.update is None:
@@ -41,25 +50,32 @@ class ValidationLosses:
         losses, _ = await self._scorers.run_task(ScorerTask(batch, job.weights, job.update))
         return float(losses.mean())
 
+    async def _load_samples(self, sha256: str, draw: ValidationDraw | None) -> Batch:
+        return self._select_samples(await self._load_asset(sha256), draw)
+
+    async def _compute_half_difference(self, job: LossJob, batch: Batch) -> float:
+        half_sizes = np.array([len(batch) // 2, len(batch) - len(batch) // 2])
+        if job.update is None or not half_sizes.all():
+            return 0.0
+        gradient = self._start_gradient(job, batch, np.repeat([1, -1] / half_sizes, half_sizes))
+        return compute_half_difference((await asyncio.shield(gradient))[1], job.update)
+
     async def _estimate_loss(self, job: LossJob, batch: Batch, subset: ScoringSubset) -> float:
-        correction = self._start_correction(job, batch, subset)
+        correction = self._start_gradient(job, batch, compute_correction_weights(subset, len(batch)))
         losses, _ = await self._scorers.run_task(ScorerTask(batch, job.weights, job.update, subset.indexes))
         subset_loss = float(np.dot(losses, subset.sample_weights))
         if job.update is None:
             return subset_loss
         return estimate_loss(subset_loss, (await asyncio.shield(correction))[1], job.update)
 
-    def _start_correction(
-        self, job: LossJob, batch: Batch, subset: ScoringSubset
-    ) -> asyncio.Task[Evaluation]:
-        key = job.weights_sha256, job.validation_set, subset
-        if key not in self._corrections:
-            sample_weights = compute_correction_weights(subset, len(batch))
+    def _start_gradient(self, job: LossJob, batch: Batch, sample_weights: Floats) -> asyncio.Task[Evaluation]:
+        key = _get_cache_key(job)
+        if key not in self._gradients:
             task = ScorerTask(batch, job.weights, gradient_weights=sample_weights.tobytes())
-            self._corrections[key] = asyncio.create_task(self._share_evaluation(job, task))
-            if len(self._corrections) > CACHED_STEP_COUNT:
-                del self._corrections[next(iter(self._corrections))]
-        return self._corrections[key]
+            self._gradients[key] = asyncio.create_task(self._share_evaluation(job, task))
+            if len(self._gradients) > CACHED_STEP_COUNT:
+                del self._gradients[next(iter(self._gradients))]
+        return self._gradients[key]
 
     async def _share_evaluation(self, job: LossJob, task: ScorerTask) -> Evaluation:
         async def run_task() -> Evaluation:
@@ -67,6 +83,9 @@ class ValidationLosses:
             losses, gradient = await self._scorers.run_task(task, is_urgent=True)
             return float(losses.mean()), gradient
 
-        file_name = f"validation-{job.key.step % CACHED_STEP_COUNT}"
-        key = f"{job.weights_sha256}:{job.validation_set}:{job.subset}"
-        return await self._cache.load_or_compute(file_name, key, run_task, asyncio.Lock())
+        file_name = f"{type(job).__name__}-{job.key.step % CACHED_STEP_COUNT}"
+        return await self._cache.load_or_compute(file_name, _get_cache_key(job), run_task, asyncio.Lock())
+
+
+def _get_cache_key(job: LossJob) -> str:
+    return f"{type(job).__name__}:{job.weights_sha256}:{job.validation_set}:{job.draw}:{job.subset}"

@@ -82,7 +82,7 @@ async def get_step(context: RequestContext, step: PathNumber) -> schemas.Step:
         batch_size=record.batch_size,
         learning_rate=record.learning_rate,
         validation_set=record.validation_set,
-        validation_loss=record.validation_loss,
+        validation_loss=await context.services.reader.get_validation_loss(context.view, step + 1),
         weights_sha256=record.weights_sha256,
         entries=_list_visible_entries(context, committed),
     )

@@ -33,7 +33,8 @@ async def get_latest_model(context: RequestContext) -> schemas.ModelVersion:
 async def get_model(context: RequestContext, version: PathNumber) -> schemas.ModelVersion:
     """Describe a committed model version, even one whose weights have expired."""
     record = (await context.services.reader.get_step(context.view, version - 1)).record
-    return schemas.ModelVersion(version, record.weights_sha256, record.validation_loss)
+    loss = await context.services.reader.get_validation_loss(context.view, version)
+    return schemas.ModelVersion(version, record.weights_sha256, loss)
 
 
 @group.add_operation("GET", "/v1/models/{version}/weights", READERS, is_bulk=True)

@@ -14,6 +14,7 @@ from guildhall.accounting.control import ControlState
 from guildhall.accounting.events import Event, NodeDataChanged
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.records import ScoringSubset
+from guildhall.accounting.validation_draw import ValidationDraw
 
 
 @dataclass(frozen=True)
@@ -88,6 +89,7 @@ class StartStep(Message, frozen=True):
     batch_size: int
     plans: tuple[MemberPlan, ...]
     scoring_subset: ScoringSubset | None = None
+    validation_draw: ValidationDraw | None = None
 
 
 class StartBroadcast(Message, frozen=True):
@@ -120,6 +122,9 @@ class EvaluateModel(Message, frozen=True):
     key: StepKey
     validation_set: str
     weights: memoryview
+    draw: ValidationDraw | None
+    # The pool and the draw from which to choose ModelLoss.next_subset, and its size.
+    next_subset_request: tuple[str, ValidationDraw | None, int] | None
 
 
 class WorkerStatus(Message, frozen=True):
@@ -147,6 +152,8 @@ class ShardScores(Message, frozen=True):
     key: StepKey
     # The score of every applied entry of the shard, by member index.
     scores: dict[int, int]
+    # Has the same keys in a step with a draw; see StepRecord.half_differences.
+    half_differences: dict[int, float] = {}
 
 
 class ModelLoss(Message, frozen=True):

@@ -32,6 +32,14 @@ def get_revision_order(record: StepRecord, revision: int) -> int:
     return get_generation(record.epoch) << 48 | revision
 
 
+def list_validation_losses(records: Iterable[StepRecord]) -> list[float]:
+    """Return the latest measured loss at each of records, the first of which is the genesis."""
+    losses: list[float] = []
+    for record in records:
+        losses.append(losses[-1] if record.validation_loss is None else record.validation_loss)
+    return losses
+
+
 class ExportedLedger:
     def __init__(self, frames: Iterable[Frame]) -> None:
         # Both by model version, so index 0 is the genesis.
@@ -42,6 +50,7 @@ class ExportedLedger:
         self.assets: dict[str, bytes] = {}
         for frame in frames:
             self._add_frame(frame)
+        self.validation_losses = list_validation_losses(self.records)
         self.steps = self.records[1:]
         self.step_count = len(self.steps)
         self.events = [PinnedEvent(record.step, event) for record in self.records for event in record.events]

@@ -94,9 +94,7 @@ class Participation:
 def find_learning_shortfalls(evidence: Evidence) -> Iterator[str]:
     if not evidence.workload.requires_learning:
         return
-    losses = [
-        record.validation_loss for record in evidence.ledger.records[evidence.workload.preloaded_step_count :]
-    ]
+    losses = evidence.ledger.validation_losses[evidence.workload.preloaded_step_count :]
     if not losses[-1] < losses[0]:
         yield f"validation_loss went from {losses[0]:.4f} to {losses[-1]:.4f}"
     limit = evidence.workload.max_loss_at_step_120

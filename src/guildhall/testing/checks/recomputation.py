@@ -34,6 +34,7 @@ from guildhall.testing.checks.reference_entries import (
     recompute_entries,
 )
 from guildhall.testing.checks.reference_model import Vector64, get_reference_model
+from guildhall.testing.checks.validation import read_drawn_samples, read_held_out_samples
 from guildhall.testing.workload.cooperative import create_members
 
 MIN_ENTRIES_PER_PROCESS = 6
@@ -107,7 +108,7 @@ class Recomputation:
         return weights, self._compare_checkpoint(frame, version, self._create_second_moment(weights))
 
     def _create_second_moment(self, weights: Vector64) -> Vector64:
-        batch = decode_batch(self._ledger.assets[self._ledger.creation.validation_set])
+        batch = read_held_out_samples(self._ledger, model_version=0)
         squares = self._model.compute_gradient(weights, batch, 1 / len(batch)) ** 2
         return np.asarray(squares + squares.mean())
 
@@ -143,9 +144,17 @@ class Recomputation:
             result.score_count += len(chunk.score_errors)
             result.max_score_error = max([result.max_score_error, *chunk.score_errors])
         self._compare_model(inputs, chunk_results, next_weights)
-        actual, expected = self._ledger.records[step].validation_loss, inputs.validation.loss
+        self._compare_held_out_loss(step, inputs.weights)
+
+    def _compare_held_out_loss(self, version: int, weights: Vector64) -> None:
+        actual = self._ledger.records[version].validation_loss
+        if actual is None:
+            return
+        expected = self._model.compute_losses(weights, read_held_out_samples(self._ledger, version)).mean()
         if not abs(actual - expected) <= LOSS_TOLERANCE:
-            result.violations.append(f"version={step} has validation_loss={actual}; float64 gives {expected}")
+            self.result.violations.append(
+                f"{version=} has validation_loss={actual}; float64 gives {expected}"
+            )
 
     def _compare_model(
         self, inputs: StepInputs, chunks: Sequence[ChunkResult], next_weights: Vector64
@@ -171,7 +180,7 @@ def create_step_inputs(
     manifest, record, weights = ledger.creation.manifest, ledger.steps[step], models[-1]
     subset = record.scoring_subset
     create_baseline = functools.partial(LossBaseline, manifest.model, weights)
-    validation_set = decode_batch(ledger.assets[ledger.steps[step].validation_set])
+    validation_set = read_drawn_samples(ledger, record)
     skills = (skill for _, skill in ledger.select_changes(events.SkillRegistered))
     return StepInputs(
         manifest=manifest,

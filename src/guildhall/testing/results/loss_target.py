@@ -10,6 +10,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 from guildhall.accounting.export_format import StepFrame, read_export
 from guildhall.accounting.records import decode_record
 from guildhall.config import load_config
+from guildhall.testing.checks.ledger import list_validation_losses
 from guildhall.testing.recording.run_directory import RunDirectory, TimedInterval
 
 LOSS_TARGET = 0.25
@@ -62,7 +63,7 @@ def read_loss_target(run: RunDirectory) -> LossTargetResult:
     interval = load_config(run.interval_file, TimedInterval)
     report = msgspec.json.decode(run.report_file.read_bytes(), type=_ReportedTimes)
     frames = (frame for frame in read_export(run.export_file) if isinstance(frame, StepFrame))
-    _genesis_loss, *losses = (decode_record(frame.record).validation_loss for frame in frames)
+    _genesis_loss, *losses = list_validation_losses(decode_record(frame.record) for frame in frames)
     commit_times = [np.inf if time is None else time for time in report.commit_times]
     first_step = report.workload.preloaded_step_count
     return measure_loss_target(losses[first_step:], commit_times[first_step:], interval)

@@ -49,7 +49,7 @@ def measure_run(evidence: Evidence, counted_steps: NDArray[np.intp]) -> Measurem
     gaps = _list_commit_gaps(evidence, start_time, end_time)
     reads, edits = _list_outcomes(evidence)
     first_step = evidence.workload.preloaded_step_count
-    losses = [record.validation_loss for record in ledger.steps[first_step:]]
+    losses = ledger.validation_losses[first_step + 1 :]
     commit_times = evidence.commit_times[first_step:].tolist()
     return Measurements(
         duration_seconds=end_time - start_time,
@@ -67,8 +67,8 @@ def measure_run(evidence: Evidence, counted_steps: NDArray[np.intp]) -> Measurem
             [_measure_edit_effect(evidence, edit) for edit in edits if edit.is_success]
         ),
         max_steps_in_flight=max(status.steps_in_flight for _, status in evidence.statuses),
-        initial_loss=ledger.records[0].validation_loss,
-        final_loss=ledger.records[-1].validation_loss,
+        initial_loss=ledger.validation_losses[0],
+        final_loss=ledger.validation_losses[-1],
         loss_target=measure_loss_target(losses, commit_times, evidence.interval),
         fault_impacts=[_measure_fault(evidence, fault, reads, edits) for fault in evidence.faults],
     )

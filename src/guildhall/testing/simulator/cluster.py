@@ -96,7 +96,7 @@ class SimulatedCluster:
         genesis = model.create_genesis(shape.get_node_ids(), shape.max_staleness)
         self.disks = {name: Disk(directory / name) for name in self.list_hosts("ledger")}
         for disk in self.disks.values():
-            initialize_replica(disk.directory, genesis, [model.VALIDATION_ASSET])
+            initialize_replica(disk.directory, genesis, [model.VALIDATION_ASSET, model.HELD_OUT_ASSET])
         self.store = MemoryStore(
             keys.create_initial_keys(advance_state(None, genesis.record).head, model.FIRST_MONTH)
         )
@@ -144,7 +144,7 @@ class SimulatedCluster:
             min_steps_in_flight=self._shape.min_steps_in_flight,
             min_step_interval_seconds=self._shape.min_step_interval_seconds,
         )
-        await Orchestrator(config, *self.connect_ledger(process)).run()
+        await Orchestrator(config, *self.connect_ledger(process), self.scheduler.random).run()
 
     async def _run_replica(self, process: Process) -> None:
         name, topology = process.name, self.topology

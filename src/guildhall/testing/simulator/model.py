@@ -13,6 +13,8 @@ from guildhall.accounting import events
 from guildhall.accounting.genesis import create_genesis_payload
 from guildhall.accounting.manifest import Manifest, ModelSpec, Task, TrainingPolicy
 from guildhall.accounting.records import StepPayload, compute_sha256
+from guildhall.accounting.validation_draw import ValidationDraw
+from guildhall.learning.validation_pool import expand_draw
 
 Floats = NDArray[np.float64]
 
@@ -25,7 +27,9 @@ DATASET_DIGEST = "simulated"
 CERTIFICATE_SERIAL = "1"
 SAMPLES_PER_NODE = 1000
 VALIDATION_ASSET = b"validation set"
-VALIDATION_NODE_INDEX = 1000
+VALIDATION_SHA256 = compute_sha256(VALIDATION_ASSET)
+HELD_OUT_ASSET = b"held-out set"
+HELD_OUT_SHA256 = compute_sha256(HELD_OUT_ASSET)
 
 
 def get_samples(node_index: int, start: int, count: int) -> tuple[Floats, Floats]:
@@ -34,11 +38,17 @@ def get_samples(node_index: int, start: int, count: int) -> tuple[Floats, Floats
     return features, features @ (3.0, -2.0)
 
 
-_VALIDATION_FEATURES, _VALIDATION_LABELS = get_samples(VALIDATION_NODE_INDEX, 0, 8)
+_ASSET_SAMPLES = {
+    VALIDATION_SHA256: get_samples(node_index=1000, start=0, count=32),
+    HELD_OUT_SHA256: get_samples(node_index=1001, start=0, count=8),
+}
 
 
-def compute_validation_loss(weights: Floats) -> float:
-    errors = _VALIDATION_FEATURES @ (weights[:FEATURE_COUNT] * weights[FEATURE_COUNT:]) - _VALIDATION_LABELS
+def compute_validation_loss(weights: Floats, asset_sha256: str, draw: ValidationDraw | None) -> float:
+    features, labels = _ASSET_SAMPLES[asset_sha256]
+    errors = features @ (weights[:FEATURE_COUNT] * weights[FEATURE_COUNT:]) - labels
+    if draw:
+        errors = errors[expand_draw(draw, len(errors))]
     return float(errors @ errors) / (2 * len(errors))
 
 
@@ -53,15 +63,21 @@ def create_genesis(node_ids_by_member: Mapping[str, Sequence[str]], max_stalenes
         first_month=FIRST_MONTH,
     )
     policy = TrainingPolicy(
-        target_batch_size=12, learning_rate=0.02, decay_start_step=20, max_staleness=max_staleness
+        target_batch_size=12,
+        validation_draw_size=8,
+        scoring="direct",
+        learning_rate=0.02,
+        decay_start_step=20,
+        max_staleness=max_staleness,
     )
     changes: list[events.Change] = [
-        events.CooperativeCreated(manifest, policy, compute_sha256(VALIDATION_ASSET))
+        events.CooperativeCreated(manifest, policy, VALIDATION_SHA256),
+        events.HeldOutSetReplaced(HELD_OUT_SHA256),
     ]
     for member_id, node_ids in node_ids_by_member.items():
         changes.append(events.MemberAdmitted(member_id))
         changes += [events.NodeEnrolled(member_id, node_id, (CERTIFICATE_SERIAL,)) for node_id in node_ids]
         changes.append(events.NodeDataChanged(member_id, node_ids[0], SAMPLES_PER_NODE, DATASET_DIGEST))
     weights = np.array([0.5, -0.4, 0.3, 0.6], np.float32)
-    loss = compute_validation_loss(weights.astype(np.float64))
+    loss = compute_validation_loss(weights.astype(np.float64), HELD_OUT_SHA256, None)
     return create_genesis_payload(changes, weights, np.ones_like(weights), loss, timestamp=0.0)

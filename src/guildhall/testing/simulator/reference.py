@@ -71,8 +71,9 @@ class ReferenceModel:
             expected_weights += self._check_entry(record, member, entry)
         weights = decode_weights(payload.weights).astype(np.float64)
         _check_close(f"the model after step={record.step}", weights, expected_weights, WEIGHT_TOLERANCE)
-        loss = model.compute_validation_loss(weights)
-        _check_close(f"the validation loss of step={record.step}", record.validation_loss, loss, 1e-9)
+        if record.validation_loss is not None:
+            loss = model.compute_validation_loss(weights, model.HELD_OUT_SHA256, None)
+            _check_close(f"the validation loss of step={record.step}", record.validation_loss, loss, 1e-9)
         applied_sample_count = int(entries["sample_count"][entries["status"] == Status.APPLIED].sum())
         self._advance_optimizer(weights, applied_sample_count / record.batch_size)
         self.scores.append(dict(zip(enrolled, entries["score"].tolist(), strict=True)))
@@ -116,9 +117,11 @@ class ReferenceModel:
         if status != Status.APPLIED:
             check_equal(f"the score {subject}", entry["score"], 0)
             return np.zeros_like(update)
-        gain = model.compute_validation_loss(self._weights) - model.compute_validation_loss(
-            self._weights + update
+        loss_before, loss_after = (
+            model.compute_validation_loss(weights, record.validation_set, record.validation_draw)
+            for weights in (self._weights, self._weights + update)
         )
+        gain = loss_before - loss_after
         _check_close(f"the score {subject}", entry["score"], gain * 1e9, SCORE_TOLERANCE)
         return update
 

@@ -112,9 +112,12 @@ class SimulatedWorker:
                 return self._core.handle_filter_result(job, _filter_update(job))
             case actions.LossJob() if self._random.random() < self._failure_probability:
                 return self._core.handle_job_failure(job.key, "simulated scorer failure")
+            case actions.HalfDifferenceJob():
+                return self._core.handle_loss(job, 0.0)
             case actions.LossJob():
                 weights = job.weights.astype(np.float64) + (0 if job.update is None else job.update)
-                return self._core.handle_loss(job, model.compute_validation_loss(weights))
+                loss = model.compute_validation_loss(weights, job.validation_set, job.draw)
+                return self._core.handle_loss(job, loss)
 
 
 def _filter_update(job: actions.FilterJob) -> FilterResult:

@@ -1,0 +1,94 @@
+"""The evaluations that score one step's updates.
+
+Call order, at the step's parent model, where samples is select_samples(pool, draw):
+
+1. evaluate_part for each part of split_draw, in any processes, and then combine_parts.
+2. choose_scoring_subset, once per step. Float32 losses differ between processors, and so would its result.
+3. create_scoring_baseline, once per host or per step.
+4. UpdateScorer.score_update for each applied update, in any process.
+"""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+
+from guildhall.accounting.control import ControlState
+from guildhall.accounting.records import ScoringSubset
+from guildhall.data.batch import Batch
+from guildhall.formats.weights import Vector
+from guildhall.learning.evaluation import LossEvaluator
+from guildhall.learning.sampling import Floats, choose_subset, estimate_loss
+from guildhall.learning.scoring import compute_score
+from guildhall.learning.validation_pool import DrawEvaluation, PartEvaluation, compute_half_difference
+from guildhall.models.flat import FlatModel
+
+
+@dataclass(frozen=True, eq=False)
+class ScoringBaseline:
+    """What all scores of one step share. The arrays may be read-only."""
+
+    # None scores on the whole draw.
+    subset: ScoringSubset | None
+    # The parent model's loss on subset.
+    loss: float
+    # The gradient of the draw's loss minus that of the subset's, which is zero without a subset.
+    correction_gradient: Vector
+    half_difference_gradient: Vector
+
+
+class UpdateScore(NamedTuple):
+    score: int
+    # See StepRecord.half_differences.
+    half_difference: float
+
+
+def evaluate_part(model: FlatModel, part_samples: Batch, weights: Vector) -> PartEvaluation:
+    evaluator = LossEvaluator(model, part_samples)
+    return PartEvaluation(evaluator.compute_sample_losses(weights), evaluator.compute_gradient(weights)[1])
+
+
+def choose_scoring_subset(
+    control: ControlState, step: int, samples: Batch, losses: Floats
+) -> ScoringSubset | None:
+    """Return None if a step that pins control is scored on all of samples."""
+    policy = control.policy
+    if policy.scoring == "direct" or policy.scoring_subset_size >= len(samples):
+        return None
+    return choose_subset(control.manifest.seed, step, losses, samples.tasks, policy.scoring_subset_size)
+
+
+def create_scoring_baseline(
+    model: FlatModel,
+    samples: Batch,
+    weights: Vector,
+    evaluation: DrawEvaluation,
+    subset: ScoringSubset | None,
+) -> ScoringBaseline:
+    evaluator = _create_evaluator(model, samples, subset)
+    gradient = evaluator.compute_gradient(weights)[1] if subset else evaluation.gradient
+    # A gradient pass rounds differently, so its loss would give an update of zero a nonzero score.
+    loss = evaluator.compute_loss(weights)
+    return ScoringBaseline(subset, loss, evaluation.gradient - gradient, evaluation.half_difference_gradient)
+
+
+class UpdateScorer:
+    """Reuse one instance for all updates of a step, because the first call prepares the samples."""
+
+    def __init__(self, model: FlatModel, samples: Batch, weights: Vector, baseline: ScoringBaseline) -> None:
+        self._evaluator = _create_evaluator(model, samples, baseline.subset)
+        self._weights = weights
+        self._baseline = baseline
+
+    def score_update(self, update: Vector) -> UpdateScore:
+        baseline = self._baseline
+        subset_loss = self._evaluator.compute_loss(self._weights + update)
+        loss = estimate_loss(subset_loss, baseline.correction_gradient, update)
+        half_difference = compute_half_difference(baseline.half_difference_gradient, update)
+        return UpdateScore(compute_score(baseline.loss, loss), half_difference)
+
+
+def _create_evaluator(model: FlatModel, samples: Batch, subset: ScoringSubset | None) -> LossEvaluator:
+    if subset is None:
+        return LossEvaluator(model, samples)
+    return LossEvaluator(model, samples[np.array(subset.indexes)], np.array(subset.sample_weights))

@@ -1,0 +1,59 @@
+"""The samples on which steps were scored. Draws are expanded independently of learning.validation_pool."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from guildhall.accounting import events
+from guildhall.accounting.records import StepRecord
+from guildhall.data.batch import Batch, count_shared_samples, decode_batch
+from guildhall.data.hashing import hash_counter
+from guildhall.testing.checks.evidence import Check, Evidence
+from guildhall.testing.checks.ledger import ExportedLedger
+
+
+def read_drawn_samples(ledger: ExportedLedger, record: StepRecord) -> Batch:
+    pool = decode_batch(ledger.assets[record.validation_set])
+    draw = record.validation_draw
+    if draw is None:
+        return pool
+    order = sorted(range(len(pool)), key=lambda row: hash_counter(int.from_bytes(b"halves"), row))
+    halves = order[: len(pool) // 2], order[len(pool) // 2 :]
+    sample_count = min(draw.sample_count, len(pool))
+    rows: list[int] = []
+    for half, row_count in zip(halves, (sample_count // 2, (sample_count + 1) // 2), strict=True):
+        rows += sorted(sorted(half, key=lambda row: hash_counter(draw.seed, row))[:row_count])
+    return pool[np.array(rows)]
+
+
+def read_held_out_samples(ledger: ExportedLedger, model_version: int) -> Batch:
+    """Runs of release 0.1.0 have no held-out set, and report the loss on the validation set."""
+    sha256 = ledger.records[model_version].validation_set
+    for pinned, change in ledger.select_changes(events.HeldOutSetReplaced):
+        if pinned.step < model_version:
+            sha256 = change.held_out_set
+    return decode_batch(ledger.assets[sha256])
+
+
+def check_sample_counts_follow_the_pinned_policy(evidence: Evidence) -> Iterator[str]:
+    for record, policy in zip(evidence.ledger.steps, evidence.ledger.policies, strict=True):
+        draw = record.validation_draw
+        if record.format_version > 1 and not (draw and draw.sample_count == policy.validation_draw_size):
+            yield f"step={record.step} has {draw=} under validation_draw_size={policy.validation_draw_size}"
+        subset = record.scoring_subset
+        if subset and len(subset.indexes) > policy.scoring_subset_size:
+            yield f"step={record.step} has a subset above scoring_subset_size={policy.scoring_subset_size}"
+
+
+def check_held_out_samples_are_never_scored(evidence: Evidence) -> Iterator[str]:
+    ledger = evidence.ledger
+    for pinned, change in ledger.select_changes(events.HeldOutSetReplaced):
+        pool = decode_batch(ledger.assets[ledger.records[pinned.step + 1].validation_set])
+        if shared_count := count_shared_samples(decode_batch(ledger.assets[change.held_out_set]), pool):
+            yield f"the held-out set of step={pinned.step} has {shared_count=} samples of the validation pool"
+
+
+CHECKS: tuple[Check, ...] = (
+    check_sample_counts_follow_the_pinned_policy,
+    check_held_out_samples_are_never_scored,
+)
