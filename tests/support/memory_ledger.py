@@ -16,6 +16,7 @@ from guildhall.accounting.records import Head, StepRecord, compute_sha256, creat
 from guildhall.errors import ExpiredError, FencedError
 from guildhall.formats.weights import decode_weights, encode_weights
 from guildhall.ledger import keys
+from guildhall.ledger.control_log import add_initial_changes
 from guildhall.ledger.leadership import Leadership
 from guildhall.ledger.metadata import MetadataStore
 from guildhall.ledger.treasury import Treasury
@@ -83,7 +84,8 @@ class MemoryLedger:
         return Treasury(store or self.store, self.create_metadata(store), self.replicas, quorum_size=2)
 
     async def restore_from_dump(self):
-        self.connect_store(FaultyStore(keys.create_restored_keys(await self.metadata.dump_keys())))
+        key_values = keys.create_restored_keys(await self.metadata.dump_keys())
+        self.connect_store(FaultyStore(add_initial_changes(key_values, [events.LedgerRestored()])))
         await self.start_epoch()
 
     async def start_epoch(self):
@@ -123,7 +125,9 @@ class MemoryLedger:
         entries, total_update = create_entries(len(members)), np.zeros(PARAMETER_COUNT, np.float32)
         for member, entry in zip(members, entries, strict=True):
             entry["member_index"], entry["profile_version"] = member.index, member.profile.version
-            if member.profile.rules == (DenyAll(),):
+            if member.withholding_reason:
+                entry["reason"] = member.withholding_reason
+            elif member.profile.rules == (DenyAll(),):
                 entry["status"], entry["reason"] = Status.VETOED, Reason.DENY_ALL
             elif not member.nodes:
                 entry["reason"] = Reason.NO_DATA

@@ -6,8 +6,10 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from guildhall.accounting import events
+from guildhall.accounting.entries import Reason
 from guildhall.accounting.manifest import Manifest, RetentionPolicy, TrainingPolicy
 from guildhall.accounting.profiles import MaxSkillGain, MaxSkillLoss, Profile, Rule, get_skill_names
+from guildhall.accounting.restores import RestoreState
 from guildhall.errors import (
     ConflictError,
     IntegrityError,
@@ -40,6 +42,16 @@ class Member(Struct, frozen=True, array_like=True):
     nodes: dict[str, Node] = {}
     # Set by the operator, because nodes report their own sample counts; see journal/incentives.md.
     max_sample_count: int | None = None
+    # Both are set by a restore. The operator clears the first, and the member the second.
+    needs_review: bool = False
+    needs_confirmation: bool = False
+
+    @property
+    def withholding_reason(self) -> Reason | None:
+        """If not None, a step must skip the member for this reason, without a visit, whatever its rules."""
+        if self.needs_review:
+            return Reason.UNREVIEWED
+        return Reason.UNCONFIRMED if self.needs_confirmation else None
 
     @property
     def sample_count(self) -> int:
@@ -66,8 +78,19 @@ class ControlState(Struct, frozen=True, kw_only=True):
     members: dict[str, Member] = {}
     node_count: int = 0
     skills: dict[str, events.SkillRegistered] = {}
-    # Unrevoked tokens by SHA-256.
+    # The tokens that are neither revoked nor suspended, by SHA-256.
     tokens: dict[str, events.TokenIssued] = {}
+    restore: RestoreState = RestoreState()
+
+    @property
+    def pause_reason(self) -> str | None:
+        """Why no step should begin, whichever workers and agents are connected."""
+        if self.is_paused:
+            return "the operator has paused training"
+        enrolled_members = (member for member in self.members.values() if member.is_enrolled)
+        if self.restore.step is not None and all(member.withholding_reason for member in enrolled_members):
+            return "no member is reviewed and confirmed since the restore; see `guildhall restore status`"
+        return None
 
     def list_enrolled_members(self) -> list[Member]:
         return [member for member in self.members.values() if member.is_enrolled]
@@ -137,10 +160,7 @@ def _apply_change(state: ControlState, event: events.Event) -> ControlState:
         case events.CooperativeCreated():
             raise ConflictError(f"cooperative name={state.manifest.name!r} already exists")
         case events.MemberAdmitted(member_id):
-            member = state.members.get(member_id, Member(member_id, len(state.members), is_enrolled=False))
-            if member.is_enrolled:
-                raise ConflictError(f"member_id={member_id!r} is already enrolled")
-            return _replace_member(state, replace(member, is_enrolled=True))
+            return _admit_member(state, member_id)
         case events.MemberRemoved(member_id):
             return _replace_member(state, replace(state.get_enrolled_member(member_id), is_enrolled=False))
         case events.SampleLimitChanged(member_id, limit):
@@ -181,6 +201,51 @@ def _apply_change(state: ControlState, event: events.Event) -> ControlState:
             return state
         case events.TokenRevoked(token_sha256):
             return _remove_token(state, token_sha256)
+        case events.LedgerRestored():
+            return _suspend_after_restore(state, event.effective_step)
+        case events.TokenReinstated(token_sha256):
+            if token_sha256 not in state.restore.suspended_tokens:
+                raise ConflictError(f"token_sha256={token_sha256} is not suspended")
+            state.tokens[token_sha256] = state.restore.suspended_tokens[token_sha256]
+            return replace(state, restore=state.restore.remove_token(token_sha256))
+        case events.MemberReinstated(member_id):
+            if not state.get_member(member_id).needs_review:
+                raise ConflictError(f"member_id={member_id!r} needs no review")
+            return _replace_member(state, replace(state.members[member_id], needs_review=False))
+        case events.ProfileConfirmed():
+            return _confirm_profile(state, change)
+        case events.TreasuryReconciled():
+            return replace(state, restore=replace(state.restore, needs_reconciliation=False))
+
+
+def _admit_member(state: ControlState, member_id: str) -> ControlState:
+    # A restored ledger cannot tell a new member from one whose admission and profile it has lost.
+    is_restored = state.restore.step is not None
+    new_member = Member(member_id, len(state.members), is_enrolled=False, needs_confirmation=is_restored)
+    member = state.members.get(member_id, new_member)
+    if member.is_enrolled:
+        raise ConflictError(f"member_id={member_id!r} is already enrolled")
+    return _replace_member(state, replace(member, is_enrolled=True, needs_review=False))
+
+
+def _suspend_after_restore(state: ControlState, step: int) -> ControlState:
+    members = {
+        member_id: replace(member, needs_review=True, needs_confirmation=True)
+        for member_id, member in state.members.items()
+    }
+    # Nobody can check whether an enrollment token was used after the backup, so those are revoked.
+    tokens = {sha256: token for sha256, token in state.tokens.items() if token.role != "enrollment"}
+    restore = RestoreState(
+        step=step, suspended_tokens=state.restore.suspended_tokens | tokens, needs_reconciliation=True
+    )
+    return replace(state, members=members, tokens={}, restore=restore)
+
+
+def _confirm_profile(state: ControlState, change: events.ProfileConfirmed) -> ControlState:
+    member = state.get_enrolled_member(change.member_id)
+    if change.version != member.profile.version:
+        raise ConflictError(f"version={change.version} is not the current version={member.profile.version}")
+    return _replace_member(state, replace(member, needs_confirmation=False))
 
 
 def _replace_member(state: ControlState, member: Member) -> ControlState:
@@ -193,6 +258,8 @@ def _replace_node(state: ControlState, member: Member, node: Node) -> ControlSta
 
 
 def _remove_token(state: ControlState, token_sha256: str) -> ControlState:
+    if token_sha256 in state.restore.suspended_tokens:
+        return replace(state, restore=state.restore.remove_token(token_sha256))
     removed = state.tokens.pop(token_sha256, None)
     if removed is None:
         raise NotFoundError(f"token_sha256={token_sha256} does not exist or is revoked")

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from itertools import pairwise
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from guildhall.accounting.balances import Balances
@@ -107,5 +108,5 @@ def _verify_payouts(frame: SettlementFrame) -> None:
         if payout_counts[payout.member_id] > 1:
             raise IntegrityError(f"member_id={payout.member_id!r} has two payouts for month={payout.month}")
         expected = create_payout(frame.settlement, payout.member_id)
-        if replace(payout, payment_reference=None) != expected:
+        if replace(payout, payment_reference=None, transferred_cents=UNSET) != expected:
             raise IntegrityError(f"{payout} differs from the settlement; expected {expected}")

@@ -49,6 +49,8 @@ class Reason(enum.IntEnum):
     ALL_EXCLUDED = 11
     EXCLUDE_TASK = 12
     MAX_TOTAL_SKILL_GAIN = 13
+    UNCONFIRMED = 20
+    UNREVIEWED = 21
 
 
 SKIP_REASONS = frozenset(
@@ -60,5 +62,7 @@ SKIP_REASONS = frozenset(
         Reason.RULE_ERROR,
         Reason.PROFILE_COST,
         Reason.ALL_EXCLUDED,
+        Reason.UNCONFIRMED,
+        Reason.UNREVIEWED,
     }
 )

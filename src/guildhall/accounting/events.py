@@ -101,6 +101,31 @@ class TokenRevoked(BaseChange, frozen=True):
     token_sha256: Sha256
 
 
+class LedgerRestored(BaseChange, frozen=True):
+    """Follows the last event of a backup. See restores.py for what it suspends."""
+
+
+class TokenReinstated(BaseChange, frozen=True):
+    token_sha256: Sha256
+
+
+class MemberReinstated(BaseChange, frozen=True):
+    """The operator accepts the membership and the unrevoked node certificates that a backup held."""
+
+    member_id: Identifier
+
+
+class ProfileConfirmed(BaseChange, frozen=True):
+    """The member states that version, which must be the current one, has all of its rules."""
+
+    member_id: Identifier
+    version: int
+
+
+class TreasuryReconciled(BaseChange, frozen=True):
+    """The treasurer has recorded every settlement and payment that a restore lost."""
+
+
 Change = (
     CooperativeCreated
     | MemberAdmitted
@@ -117,6 +142,11 @@ Change = (
     | PauseChanged
     | TokenIssued
     | TokenRevoked
+    | LedgerRestored
+    | TokenReinstated
+    | MemberReinstated
+    | ProfileConfirmed
+    | TreasuryReconciled
 )
 
 

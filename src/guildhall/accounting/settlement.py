@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Mapping
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from guildhall.accounting.balances import Balances
 from guildhall.errors import IntegrityError, InvalidInputError
@@ -32,10 +32,21 @@ class Payout(Struct, frozen=True, kw_only=True):
     amount_cents: int
     # The treasurer's reference of the transfer; None until the payout is marked as paid.
     payment_reference: str | None = None
+    # Set only if the transfer differs from amount_cents, because it paid a settlement that a restore lost.
+    transferred_cents: int | UnsetType = UNSET
 
     @property
     def is_paid(self) -> bool:
         return self.payment_reference is not None
+
+
+class Payment(Struct, frozen=True, forbid_unknown_fields=True):
+    """A transfer as the bank has recorded it."""
+
+    month: str
+    member_id: str
+    amount_cents: int
+    payment_reference: str
 
 
 def validate_revenue(revenue_cents: int) -> None:

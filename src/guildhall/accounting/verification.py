@@ -3,8 +3,9 @@
 import numpy as np
 
 from guildhall.accounting.control import ControlState, Member
-from guildhall.accounting.entries import Entries, Reason, Status
+from guildhall.accounting.entries import SKIP_REASONS, Entries, Reason, Status
 from guildhall.accounting.epochs import get_generation
+from guildhall.accounting.events import LedgerRestored
 from guildhall.accounting.fingerprints import Fingerprinter, compute_tolerance
 from guildhall.accounting.profiles import VETO_REASONS, DenyAll
 from guildhall.accounting.records import GENESIS_STEP, StepRecord
@@ -15,7 +16,6 @@ from guildhall.formats.weights import Vector
 _APPLIED, _VETOED, _SKIPPED, _NO_REASON = map(
     int, (Status.APPLIED, Status.VETOED, Status.SKIPPED, Reason.NONE)
 )
-_SKIP_REASONS = {Reason.ABSENT, Reason.LATE, Reason.INVALID, Reason.NO_DATA, Reason.RULE_ERROR}
 
 
 def verify_successor(parent_record: StepRecord, parent_hash: str, record: StepRecord) -> None:
@@ -97,6 +97,15 @@ def _verify_pin(parent_record: StepRecord, record: StepRecord) -> None:
             raise IntegrityError(f"{description} after its effective_step={event.effective_step}")
 
 
+def _verify_restore(record: StepRecord) -> None:
+    # Format version 1 has no such event.
+    if record.format_version > 1 and LedgerRestored() not in [event.change for event in record.events]:
+        raise IntegrityError(
+            f"step={record.step} follows a restore but pins no LedgerRestored event; "
+            "run `guildhall ledger restore` again with this release"
+        )
+
+
 def _find_entry_violation(
     member: Member,
     status: int,
@@ -110,6 +119,9 @@ def _find_entry_violation(
     rules = member.profile.rules
     if profile_version != member.profile.version:
         return f"has profile_version={profile_version}; the pinned version is {member.profile.version}"
+    withholding_reason = member.withholding_reason
+    if withholding_reason and (status, reason, sample_count) != (_SKIPPED, withholding_reason, 0):
+        return f"must be skipped without a visit, with reason={withholding_reason.name.lower()}"
     if status == _APPLIED and reason == _NO_REASON:
         if DenyAll() in rules:
             return "is applied under a deny_all rule"
@@ -120,6 +132,6 @@ def _find_entry_violation(
     elif status == _VETOED:
         if rule_index >= len(rules) or VETO_REASONS[type(rules[rule_index])] != reason:
             return f"is vetoed with rule_index={rule_index} and reason={reason}, which match no pinned rule"
-    elif status != _SKIPPED or reason not in _SKIP_REASONS:
+    elif status != _SKIPPED or reason not in SKIP_REASONS:
         return f"has status={status} with reason={reason}"
     return None

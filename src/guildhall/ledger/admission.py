@@ -87,4 +87,11 @@ class ChangeAdmission:
                 return self._control.is_paused
             case events.ProfileEdited(member_id) if self._edit_counts[member_id] == 0:
                 return True
+            # A backup can hold a full log, and training resumes only after these changes.
+            case events.TokenReinstated() | events.MemberReinstated():
+                return True
+            case events.ProfileConfirmed(member_id):
+                return self._control.get_member(member_id).needs_confirmation
+            case events.TokenIssued(role="operator") if not self._control.tokens:
+                return True
         return is_finite_restriction(self._control, change)

@@ -1,7 +1,7 @@
 """The tail of the control log in etcd: one key per event, appended by compare-and-swap."""
 
 import secrets
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import msgspec
 
@@ -51,6 +51,21 @@ def decode_events(result: TransactionResult) -> tuple[Event, ...]:
         sequence = int(key.removeprefix(keys.EVENTS))
         events.append(Event(sequence, stored.change, stored.effective_step, result.values[key].mod_revision))
     return tuple(events)
+
+
+def add_initial_changes(key_values: Mapping[str, bytes], changes: Sequence[Change]) -> dict[str, bytes]:
+    """Return the keys of a new etcd cluster with changes appended, which its first step will pin.
+
+    The result is deterministic, because all replicas must start with the same keys. HEAD stays last.
+    """
+    extended = dict(key_values)
+    encoded_head = extended.pop(keys.HEAD)
+    effective_step = keys.decode_head(encoded_head).model_version
+    for sequence, change in enumerate(changes, int(key_values[keys.SEQUENCE]) + 1):
+        stored = _StoredEvent("initial", change, effective_step)
+        extended[keys.get_event_key(sequence)] = encode_stored_event(stored)
+        extended[keys.SEQUENCE] = keys.encode_number(sequence)
+    return extended | {keys.HEAD: encoded_head}
 
 
 async def append_events(

@@ -3,12 +3,16 @@
 import asyncio
 import logging
 import time
+from collections.abc import Mapping, Sequence
 
 import msgspec
 from msgspec.structs import replace
 
+from guildhall.accounting.events import TreasuryReconciled
 from guildhall.accounting.months import Month, find_month, has_calendar_month_ended
 from guildhall.accounting.settlement import (
+    MAX_REVENUE_CENTS,
+    Payment,
     Payout,
     Settlement,
     compute_settlement,
@@ -35,6 +39,7 @@ logger = logging.getLogger(__name__)
 
 CALENDAR_INTERVAL_SECONDS = 2.0
 MAX_REFERENCE_LENGTH = 140
+CONCURRENT_PAYMENT_COUNT = 32
 
 
 class Treasury:
@@ -89,24 +94,47 @@ class Treasury:
     async def settle_month(self, month: str, revenue_cents: int, end_early: bool = False) -> Settlement:
         """Store the one settlement of month, or return it if it exists with the same revenue.
 
-        Raises ConflictError for another revenue, a future month, or an open month without end_early.
+        Raises ConflictError for another revenue, a future month, an open month without end_early, or a
+        restored ledger before reconcile_payments.
         """
         validate_revenue(revenue_cents)
+        (await self._metadata.read_view()).control.restore.require_reconciliation()
         if end_early:
             await self.end_month(month)
+        return await self._settle_ended_month(month, revenue_cents)
+
+    async def reconcile_payments(
+        self, revenue_cents_by_month: Mapping[str, int], payments: Sequence[Payment], accept_differences: bool
+    ) -> list[Payout]:
+        """Record the settlements and payments that a restore lost, and then allow new ones.
+
+        A month that lost steps settles to other amounts than were paid. Those payments require
+        accept_differences, and are returned. All arguments are validated before the first write.
+        """
         view = await self._metadata.read_view()
-        while (current := _get_started_month(view, month)).state == "ended":
-            await self._store_settlement(view, await self._compute_settlement(view, current, revenue_cents))
-            view = await self._metadata.read_view()
-        if current.state == "open":
-            raise ConflictError(f"month={month} is still open; settling it now requires end_early")
-        settlement = await self._read_settlement(month)
-        if settlement.revenue_cents != revenue_cents:
+        if view.control.restore.step is None and (revenue_cents_by_month or payments):
+            raise ConflictError("the ledger was not restored from a backup, so it has lost no payment")
+        settlements = {
+            month: await self._prepare_settlement(view, month, revenue_cents_by_month.get(month))
+            for month in sorted({*revenue_cents_by_month, *(payment.month for payment in payments)})
+        }
+        payouts = await self._prepare_payouts(view, settlements, payments)
+        differences = [payout for payout in payouts if payout.transferred_cents is not msgspec.UNSET]
+        if differences and not accept_differences:
+            first = differences[0]
             raise ConflictError(
-                f"month={month} is already settled with revenue_cents={settlement.revenue_cents}; "
-                f"received revenue_cents={revenue_cents}"
+                f"{len(differences)} payments differ from their settlement: payout_id={first.payout_id} has "
+                f"amount_cents={first.amount_cents} and transferred_cents={first.transferred_cents}; check "
+                "the revenue, and set accept_differences if the restore lost steps of that month"
             )
-        return settlement
+        for month, revenue_cents in revenue_cents_by_month.items():
+            await self._settle_ended_month(month, revenue_cents)
+        for start in range(0, len(payouts), CONCURRENT_PAYMENT_COUNT):
+            await asyncio.gather(*map(self._store_payment, payouts[start : start + CONCURRENT_PAYMENT_COUNT]))
+        # Last, so that an interrupted reconciliation releases nothing.
+        if view.control.restore.needs_reconciliation:
+            await self._metadata.append_change(TreasuryReconciled())
+        return differences
 
     async def get_settlement(self, month: str) -> Settlement:
         """Raises NotFoundError unless month is settled."""
@@ -117,33 +145,67 @@ class Treasury:
     async def request_payout(self, month: str, member_id: str) -> Payout:
         """Record the member's one payout, and return it as first requested, even if it is paid by now.
 
-        Raises ConflictError unless month is settled.
+        Raises ConflictError unless month is settled, and for a restored ledger before reconcile_payments.
         """
         view = await self._metadata.read_view()
-        view.control.get_member(member_id)
-        if not _is_settled(view, month):
-            raise ConflictError(f"month={month} is not settled, so it has no payouts yet")
-        payout = create_payout(await self._read_settlement(month), member_id)
+        view.control.restore.require_reconciliation()
+        payout = await self._create_payout(view, month, member_id)
         await self._store_payout(payout, RevisionCondition(_get_payout_key(payout), 0))
         return payout
 
     async def mark_paid(self, month: str, member_id: str, payment_reference: str) -> Payout:
         """Record the transfer of a payout, requested or not. Raises ConflictError for a second reference."""
         _validate_reference(payment_reference)
-        payout = await self.request_payout(month, member_id)
-        is_unpaid = ValueCondition(_get_payout_key(payout), keys.encode_value(payout))
-        payout = await self._store_payout(replace(payout, payment_reference=payment_reference), is_unpaid)
-        if payout.payment_reference != payment_reference:
-            raise ConflictError(
-                f"payout_id={payout.payout_id} is already paid with "
-                f"payment_reference={payout.payment_reference!r}; received {payment_reference!r}"
-            )
-        return payout
+        payout = await self._create_payout(await self._metadata.read_view(), month, member_id)
+        return await self._store_payment(replace(payout, payment_reference=payment_reference))
 
     async def list_payouts(self, month: str) -> list[Payout]:
         """Return the requested or paid payouts of month, ordered by member_id."""
         result = await self._store.run_transaction([], [keys.create_prefix_read(f"{keys.PAYOUTS}{month}/")])
         return [msgspec.json.decode(result.values[key].value, type=Payout) for key in sorted(result.values)]
+
+    async def _prepare_settlement(
+        self, view: LedgerView, month: str, revenue_cents: int | None
+    ) -> Settlement:
+        """Return the stored settlement of month, or the one that _settle_ended_month would store."""
+        current = _get_started_month(view, month)
+        if current.is_settled:
+            settlement = await self._read_settlement(month)
+            return settlement if revenue_cents is None else _require_revenue(settlement, revenue_cents)
+        if current.state == "open":
+            raise ConflictError(f"month={month} is open; end it with `guildhall month end` first")
+        if revenue_cents is None:
+            raise ConflictError(f"month={month} has payments but no settlement; state its revenue")
+        return await self._compute_settlement(view, current, revenue_cents)
+
+    async def _prepare_payouts(
+        self, view: LedgerView, settlements: Mapping[str, Settlement], payments: Sequence[Payment]
+    ) -> list[Payout]:
+        """Return the paid payout of each distinct payment. Raises ConflictError for a second transfer."""
+        stored = [payout for month in settlements for payout in await self.list_payouts(month)]
+        paid = {payout.payout_id: payout for payout in stored if payout.is_paid}
+        payouts = {}
+        for payment in payments:
+            view.control.get_member(payment.member_id)
+            payout = _create_paid_payout(settlements[payment.month], payment)
+            earlier = paid.setdefault(payout.payout_id, payout)
+            _require_reference(earlier, payout.payment_reference)
+            if earlier != payout:
+                raise ConflictError(
+                    f"payout_id={payout.payout_id} is already paid with another amount than "
+                    f"amount_cents={payment.amount_cents}"
+                )
+            payouts[payout.payout_id] = payout
+        return list(payouts.values())
+
+    async def _settle_ended_month(self, month: str, revenue_cents: int) -> Settlement:
+        view = await self._metadata.read_view()
+        while (current := _get_started_month(view, month)).state == "ended":
+            await self._store_settlement(view, await self._compute_settlement(view, current, revenue_cents))
+            view = await self._metadata.read_view()
+        if current.state == "open":
+            raise ConflictError(f"month={month} is still open; settling it now requires end_early")
+        return _require_revenue(await self._read_settlement(month), revenue_cents)
 
     async def _compute_settlement(self, view: LedgerView, month: Month, revenue_cents: int) -> Settlement:
         end_step = view.head.model_version if month.end_step is None else month.end_step
@@ -168,6 +230,21 @@ class Treasury:
         verify_total(settlement)
         return settlement
 
+    async def _create_payout(self, view: LedgerView, month: str, member_id: str) -> Payout:
+        view.control.get_member(member_id)
+        if not _is_settled(view, month):
+            raise ConflictError(f"month={month} is not settled, so it has no payouts yet")
+        return create_payout(await self._read_settlement(month), member_id)
+
+    async def _store_payment(self, payout: Payout) -> Payout:
+        unpaid = replace(payout, payment_reference=None, transferred_cents=msgspec.UNSET)
+        key = _get_payout_key(payout)
+        stored = await self._store_payout(payout, RevisionCondition(key, 0))
+        if not stored.is_paid:
+            stored = await self._store_payout(payout, ValueCondition(key, keys.encode_value(unpaid)))
+        _require_reference(stored, payout.payment_reference)
+        return stored
+
     async def _store_payout(self, payout: Payout, condition: Condition) -> Payout:
         """Write payout if condition holds, and return the stored payout in either case."""
         key = _get_payout_key(payout)
@@ -191,6 +268,32 @@ def _is_settled(view: LedgerView, month: str) -> bool:
 
 def _get_payout_key(payout: Payout) -> str:
     return f"{keys.PAYOUTS}{payout.month}/{payout.member_id}"
+
+
+def _require_revenue(settlement: Settlement, revenue_cents: int) -> Settlement:
+    if settlement.revenue_cents != revenue_cents:
+        raise ConflictError(
+            f"month={settlement.month} is already settled with revenue_cents={settlement.revenue_cents}; "
+            f"received revenue_cents={revenue_cents}"
+        )
+    return settlement
+
+
+def _require_reference(payout: Payout, payment_reference: str | None) -> None:
+    if payout.payment_reference != payment_reference:
+        raise ConflictError(
+            f"payout_id={payout.payout_id} is already paid with "
+            f"payment_reference={payout.payment_reference!r}; received {payment_reference!r}"
+        )
+
+
+def _create_paid_payout(settlement: Settlement, payment: Payment) -> Payout:
+    _validate_reference(payment.payment_reference)
+    if not 0 <= payment.amount_cents <= MAX_REVENUE_CENTS:
+        raise InvalidInputError(f"amount_cents={payment.amount_cents} must be from 0 to {MAX_REVENUE_CENTS}")
+    payout = create_payout(settlement, payment.member_id)
+    transferred_cents = msgspec.UNSET if payment.amount_cents == payout.amount_cents else payment.amount_cents
+    return replace(payout, payment_reference=payment.payment_reference, transferred_cents=transferred_cents)
 
 
 def _validate_reference(reference: str) -> None:

@@ -93,8 +93,8 @@ class Membership:
         return not self.pool.is_discovering(now) and self.get_pause_reason(now) is None
 
     def get_pause_reason(self, now: float) -> str | None:
-        if self.control.is_paused:
-            return "the operator has paused training"
+        if reason := self.control.pause_reason:
+            return reason
         if not self.pool.connected_names:
             return "no worker is reachable"
         if not self.pool.is_discovering(now) and all(

@@ -77,6 +77,8 @@ class AgentAdmission:
             )
         if not is_same_output(session.hello.reference_output, self._reference_output):
             return _CODE_MISMATCH_REASON
+        if control and (member := control.members.get(session.peer.member_id)) and member.needs_review:
+            return f"the operator has not reviewed member_id={member.member_id!r} since the restore"
         if control and not session.find_node(control):
             return (
                 f"certificate serial={session.peer.serial} is not enrolled for "

@@ -39,7 +39,9 @@ class AgentSession:
     def find_node(self, control: ControlState) -> Node | None:
         """Return the node that control enrolls under this session's certificate."""
         member = control.members.get(self.peer.member_id)
-        node = member.nodes.get(self.peer.name) if member and member.is_enrolled else None
+        if member is None or not member.is_enrolled or member.needs_review:
+            return None
+        node = member.nodes.get(self.peer.name)
         return node if node and self.peer.serial in node.certificate_serials else None
 
     def has_data_of(self, node: Node) -> bool:

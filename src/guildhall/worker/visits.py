@@ -84,7 +84,9 @@ class MemberTraversal:
 
     def start_visit(self, now: float) -> Iterator[Action]:
         rules = self.member.profile.rules
-        if DenyAll() in rules:
+        if withholding_reason := self.member.withholding_reason:
+            self.skip_member(withholding_reason)
+        elif DenyAll() in rules:
             self.result = FilterResult(Verdict(Status.VETOED, Reason.DENY_ALL, rules.index(DenyAll())))
         elif not self._plan.quota or not self._untried_nodes:
             self.skip_member(Reason.NO_DATA)

@@ -22,7 +22,16 @@ from guildhall.accounting.entries import (
     create_entries,
     encode_entries,
 )
-from guildhall.accounting.events import Event, RetentionChanged
+from guildhall.accounting.events import (
+    Change,
+    Event,
+    LedgerRestored,
+    MemberReinstated,
+    ProfileConfirmed,
+    RetentionChanged,
+    TokenReinstated,
+    TreasuryReconciled,
+)
 from guildhall.accounting.manifest import RetentionPolicy
 from guildhall.accounting.profiles import DenyAll
 from guildhall.accounting.records import CHECKPOINT_INTERVAL, Head, compute_sha256, encode_record
@@ -31,6 +40,7 @@ from guildhall.formats.weights import Checkpoint, decode_checkpoint, encode_chec
 from guildhall.learning.planner import advance_cursors, compute_quotas
 from guildhall.learning.update import get_learning_rate
 from guildhall.ledger import keys
+from guildhall.ledger.control_log import add_initial_changes
 from guildhall.ledger.etcd.bootstrap import write_bootstrap
 from guildhall.ledger.store.layout import STEPS_PER_SEGMENT, get_segment_index
 from guildhall.ledger.store.retention import get_checkpoint_version
@@ -54,9 +64,20 @@ def preload_history(data_directories: Sequence[Path], step_count: int, seed: int
     key_values = keys.create_initial_keys(state.head, state.control.manifest.first_month)
     # As after a restore, a new generation lets etcd's revisions start below the recorded ones.
     key_values = keys.create_restored_keys(key_values | {keys.EPOCH: keys.encode_number(PRELOAD_EPOCH)})
+    key_values = add_initial_changes(key_values, list(_generate_restore_changes(state.control)))
     for directory in data_directories:
         write_bootstrap(directory, key_values)
     return state.head
+
+
+def _generate_restore_changes(control: ControlState) -> Iterator[Change]:
+    """Yield the restore that a new generation requires, and the changes that end all its suspensions."""
+    yield LedgerRestored()
+    yield from (TokenReinstated(sha256) for sha256 in control.tokens)
+    for member in control.list_enrolled_members():
+        yield MemberReinstated(member.member_id)
+        yield ProfileConfirmed(member.member_id, member.profile.version)
+    yield TreasuryReconciled()
 
 
 class _HistoryGenerator:
