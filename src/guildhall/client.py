@@ -55,6 +55,9 @@ class Client:
     def get_health(self) -> schemas.ClusterHealth:
         return self._call("GET", "/health", schemas.ClusterHealth)
 
+    def list_certificates(self) -> list[schemas.CertificateExpiry]:
+        return self._call("GET", "/certificates", list[schemas.CertificateExpiry])
+
     def get_cooperative(self) -> schemas.Cooperative:
         return self._call("GET", "/cooperative", schemas.Cooperative)
 

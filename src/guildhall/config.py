@@ -2,7 +2,7 @@
 
 import os
 from pathlib import Path
-from typing import Annotated, Self, TypeVar
+from typing import Annotated, Literal, Self, TypeVar
 
 import msgspec
 
@@ -18,6 +18,8 @@ Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 PositiveInt = Annotated[int, msgspec.Meta(ge=1)]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=86400)]
 FanOut = Annotated[int, msgspec.Meta(ge=0)]
+# Who may see a node's activations, labels and gradients: nobody, or the operator's service.
+Disclosure = Literal["protected", "operator"]
 DEFAULT_RELAY_FAN_OUT = 3
 
 
@@ -115,6 +117,8 @@ class WorkerConfig(ServiceConfig, frozen=True, kw_only=True):
     # A member's deadline follows its latency history within these bounds.
     min_deadline_seconds: Seconds = 1.0
     max_deadline_seconds: Seconds = 10.0
+    # The API servers to which the worker relays nodes' certificate renewals.
+    api_urls: tuple[str, ...] = ()
 
     @property
     def endpoint(self) -> Endpoint:
@@ -135,6 +139,13 @@ class ApiConfig(ServiceConfig, frozen=True, kw_only=True):
     # The authority that signs agent certificates at enrollment and renewal.
     agent_ca_file: Path
     agent_ca_key_file: Path
+    # The key and certificate for HTTPS, whose lifetime browsers limit. None selects those of tls.
+    https_credentials_file: Path | None = None
+
+    @property
+    def https_tls(self) -> TlsConfig:
+        path = self.https_credentials_file
+        return msgspec.structs.replace(self.tls, certificate_file=path, key_file=path) if path else self.tls
 
 
 class SyntheticSource(Settings, frozen=True, kw_only=True, tag="synthetic"):
@@ -168,6 +179,8 @@ class AgentConfig(Settings, frozen=True, kw_only=True):
     data_directory: Path
     # Workers of this region are preferred. All nodes of a member should name the same one.
     region: Region = ""
+    # None is "protected", except for synthetic data. Read it with data.consent.get_disclosure.
+    disclosure: Disclosure | None = None
     # Both disclose the text to the service; see docs/privacy.md. Enable them only for public data.
     allow_token_activations: bool = False
     allow_embedding_gradients: bool = False

@@ -1,5 +1,6 @@
 """JSON bodies of the HTTP API, shared by the server and the client. Docstrings appear in OpenAPI."""
 
+from datetime import UTC, datetime
 from typing import Annotated, Literal
 
 import msgspec
@@ -18,6 +19,7 @@ MAX_VALIDATION_SAMPLES = 65536
 # A smaller probe represents its skill poorly, so registering one needs allow_small_probe.
 RECOMMENDED_PROBE_SAMPLES = 256
 
+NODE_RENEWAL_PATH = "/internal/1/node-renewals"
 CertificateRequestPem = Annotated[str, Meta(max_length=4096)]
 
 
@@ -300,6 +302,18 @@ class IssuedToken(TokenInfo, frozen=True):
     """The only response that contains token; the ledger stores its SHA-256."""
 
     token: str
+
+
+class CertificateExpiry(Struct, frozen=True, order=True):
+    """kind is authority, https, node or the role of a service process. A node's name is MEMBER/NODE."""
+
+    expiry_time: datetime
+    kind: str
+    name: str
+
+    def describe_expiry(self) -> str:
+        verb = "expires" if self.expiry_time > datetime.now(UTC) else "expired"
+        return f"the {self.kind} certificate of {self.name} {verb} at {self.expiry_time:%Y-%m-%d %H:%M} UTC"
 
 
 class NodeCertificate(Struct, frozen=True, kw_only=True):

@@ -18,6 +18,7 @@ INSPECTORS = {"operator", "auditor"}
 ALLOWED_CALLERS = {
     "GET /v1/status": READERS,
     "GET /v1/health": READERS,
+    "GET /v1/certificates": READERS,
     "GET /v1/cooperative": CALLERS,
     "PUT /v1/training/pause": {"operator"},
     "PUT /v1/training/policy": {"operator"},

@@ -36,7 +36,11 @@ def cluster(tmp_path_factory):
     members = (
         replace(spec.members[0], rules=(MaxUpdateNorm(1000), MaxSkillGain("insurance-risk"))),
         spec.members[1],
-        MemberSpec(member_id="clinic", nodes=(write_risk_examples(directory / "records.csv", 200),)),
+        MemberSpec(
+            member_id="clinic",
+            nodes=(write_risk_examples(directory / "records.csv", 200),),
+            disclosure="operator",
+        ),
     )
     with run_cluster(directory / "cluster", replace(spec, members=members)) as cluster:
         wait_for_members(cluster)

@@ -9,11 +9,11 @@ from guildhall.client import Client
 from guildhall.cluster.spec import MemberSpec
 from guildhall.config import AgentConfig, ApiConfig, load_config, write_config
 from guildhall.errors import ConflictError, PermissionDeniedError
-from guildhall.member.credentials import read_identity
 from guildhall.member.enrollment import enroll_node
 from guildhall.member.preflight import run_preflight
 from guildhall.transport import connection
 from guildhall.transport.certificates import Authority, create_key_and_request
+from guildhall.transport.node_credentials import read_identity
 from tests.support.certificates import save_tls_config
 from tests.support.cluster import run_cluster, wait_for_status, wait_for_steps
 from tests.support.members import (
@@ -139,6 +139,7 @@ def test_agent_with_another_members_identity_is_refused(cluster, tmp_path, is_au
         tls=save_tls_config(credentials, tmp_path, "node", config.tls.ca_file),
         data=write_risk_examples(tmp_path / "data.csv", 50),
         data_directory=tmp_path / "index",
+        disclosure="operator",
     )
     write_config(tmp_path / "agent.toml", config)
     expected_message = (
@@ -158,7 +159,12 @@ def test_agent_with_another_members_identity_is_refused(cluster, tmp_path, is_au
 
 def test_preflight_with_another_model_fails_and_preserves_the_index(cluster, tmp_path):
     config = load_config(cluster.get_config_path(RUNNING_NODE), AgentConfig)
-    config = replace(config, data=write_risk_examples(tmp_path / "data.csv", 9), data_directory=tmp_path)
+    config = replace(
+        config,
+        data=write_risk_examples(tmp_path / "data.csv", 9),
+        data_directory=tmp_path,
+        disclosure="operator",
+    )
     assert get_failures(run_preflight(config)) == {}
     (index_file,) = tmp_path.glob("*/*.index")
 

@@ -36,7 +36,11 @@ def write_reviews(path, row_count):
 
 def test_cluster_trains_on_files_and_follows_a_changed_file(tmp_path):
     members = tuple(
-        MemberSpec(member_id=extension, nodes=(write_reviews(tmp_path / f"reviews.{extension}", 100),))
+        MemberSpec(
+            member_id=extension,
+            nodes=(write_reviews(tmp_path / f"reviews.{extension}", 100),),
+            disclosure="operator",
+        )
         for extension in ("jsonl", "csv", "parquet")
     )
     spec = create_training_spec(

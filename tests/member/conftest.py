@@ -38,4 +38,6 @@ def data_files(tmp_path):
 
 @pytest.fixture
 def config(client, data_files, tmp_path):
-    return load_config(enroll_node(client, "first", tmp_path / "node", data_files), AgentConfig)
+    return load_config(
+        enroll_node(client, "first", tmp_path / "node", data_files, disclosure="operator"), AgentConfig
+    )

@@ -5,10 +5,10 @@ from msgspec.structs import replace
 
 from guildhall.config import AgentConfig, load_config
 from guildhall.errors import ConflictError, InvalidInputError, PermissionDeniedError, UnavailableError
-from guildhall.member.credentials import read_identity
 from guildhall.member.enrollment import enroll_node, renew_node
 from guildhall.schemas import TokenInfo
 from guildhall.transport.certificates import Authority
+from guildhall.transport.node_credentials import read_identity
 from guildhall.transport.tls import create_tls_context
 from tests.support.certificates import save_tls_config
 

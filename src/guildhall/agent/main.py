@@ -3,11 +3,13 @@
 import asyncio
 import logging
 
+from guildhall.agent.renewal import run_until_renewal
 from guildhall.agent.service import AgentService, ReplyInterceptor
 from guildhall.agent.visits import VisitRunner
 from guildhall.backends.compilation.gradients import get_encoder_programs
 from guildhall.computation_runner import ComputationRunner
 from guildhall.config import AgentConfig
+from guildhall.data.consent import NO_CONSENT_REASON, get_disclosure
 from guildhall.data.sources import Dataset, DatasetChangedError, open_dataset
 from guildhall.data.synthetic import create_validation_set
 from guildhall.errors import GuildhallError
@@ -18,6 +20,7 @@ from guildhall.models.flat import FlatModel
 from guildhall.runtime import configure_process, run_until_signal
 
 REOPEN_INTERVAL_SECONDS = 5.0
+CONSENT_WARNING_INTERVAL_SECONDS = 3600.0
 
 logger = logging.getLogger(__name__)
 
@@ -32,11 +35,26 @@ def preload_agent(config: AgentConfig) -> None:
 
 def run_agent(config: AgentConfig, intercept_reply: ReplyInterceptor | None = None) -> None:
     configure_process(config.name)
+    if get_disclosure(config) == "protected":
+        run_until_signal(_serve_protected_agent(config))
+        return
     model = build_model(config.model)
     check_disclosure(model, config.allow_token_activations, config.allow_embedding_gradients)
     get_encoder_programs(model)
     dataset = open_dataset(config.data, config.model, config.data_directory)
     run_until_signal(_serve_agent(config, model, dataset, intercept_reply))
+
+
+async def _serve_protected_agent(config: AgentConfig) -> None:
+    """Open no session: a visit reveals the text, and Hello already identifies the dataset."""
+    while True:
+        await run_until_renewal(config, _log_missing_consent())
+
+
+async def _log_missing_consent() -> None:
+    while True:
+        logger.warning("%s", NO_CONSENT_REASON)
+        await asyncio.sleep(CONSENT_WARNING_INTERVAL_SECONDS)
 
 
 async def _serve_agent(
@@ -47,7 +65,7 @@ async def _serve_agent(
         logger.info("serving sample_count=%d, dataset_digest=%s", dataset.sample_count, dataset.digest)
         runner = VisitRunner(model, dataset, config.region)
         try:
-            await AgentService(config, runner, computations, intercept_reply).run()
+            await run_until_renewal(config, AgentService(config, runner, computations, intercept_reply).run())
         except* DatasetChangedError as errors:
             logger.warning("%s", errors.exceptions[0])
         dataset = await _reopen_dataset(config)

@@ -8,13 +8,27 @@ from guildhall.api.anonymous import AnonymousRequestLimit
 from guildhall.api.context import Services
 from guildhall.api.dashboard import add_dashboard
 from guildhall.api.dispatch import create_endpoint, encode_unavailability, start_deadline
+from guildhall.api.node_renewal import add_renewal_route
 from guildhall.api.openapi import HEALTH_PATH, create_openapi_document
 from guildhall.api.responses import add_error_handlers, encode_result
-from guildhall.api.routes import cluster, credit, datasets, members, models, months, profiles, tokens
+from guildhall.api.routes import (
+    certificates,
+    cluster,
+    credit,
+    datasets,
+    members,
+    models,
+    months,
+    profiles,
+    tokens,
+)
 from guildhall.errors import UnavailableError
 from guildhall.schemas import ServerHealth
 
-GROUPS = [module.group for module in (cluster, models, credit, profiles, datasets, members, tokens, months)]
+GROUPS = [
+    module.group
+    for module in (cluster, certificates, models, credit, profiles, datasets, members, tokens, months)
+]
 OPERATIONS = [operation for group in GROUPS for operation in group.operations]
 DESCRIPTION = (
     "Reads are linearizable on every server; one that has no current answer returns 503. "
@@ -39,6 +53,7 @@ def create_app(services: Services) -> FastAPI:
                 tags=[group.tag],
             )
     _add_public_routes(app, services)
+    add_renewal_route(app, services)
     add_dashboard(app)
     return app
 

@@ -71,12 +71,12 @@ async def _run_operation(
         if operation.kind == "bulk":
             deadline.reschedule(asyncio.get_running_loop().time() + BULK_DEADLINE_SECONDS)
         if operation.body_type is not None:
-            data = await _read_body(request, operation.max_body_bytes)
-            parameters["body"] = _decode_body(data, operation.body_type)
+            data = await read_body(request, operation.max_body_bytes)
+            parameters["body"] = decode_body(data, operation.body_type)
         return await operation.handler(RequestContext(services, caller, view), **parameters)
 
 
-async def _read_body(request: Request, max_body_bytes: int) -> bytearray:
+async def read_body(request: Request, max_body_bytes: int) -> bytearray:
     size_error = BodyTooLargeError(f"the request body exceeds max_body_bytes={max_body_bytes}")
     if int(request.headers.get("content-length", 0)) > max_body_bytes:
         raise size_error
@@ -91,7 +91,7 @@ async def _read_body(request: Request, max_body_bytes: int) -> bytearray:
     return data
 
 
-def _decode_body(data: bytearray, body_type: Any) -> Any:
+def decode_body(data: bytearray, body_type: Any) -> Any:
     """Body types have a fixed depth and no unknown fields, so they also bound the nesting."""
     try:
         return msgspec.json.decode(data.removeprefix(codecs.BOM_UTF8), type=body_type)

@@ -5,8 +5,10 @@ import gc
 
 from guildhall.api.app import create_app
 from guildhall.api.context import Services
+from guildhall.api.routes.certificates import NODE_EXPIRY, get_earliest_node_expiry
 from guildhall.api.server import serve_https
 from guildhall.config import ApiConfig
+from guildhall.ledger.certificate_reports import run_with_certificate_reports
 from guildhall.ledger.client import LedgerClient
 from guildhall.metrics import start_metrics_server
 from guildhall.runtime import configure_process, run_until_signal, unmap_freed_buffers
@@ -18,7 +20,7 @@ def run_api(config: ApiConfig) -> None:
     configure_process(config.name)
     unmap_freed_buffers()
     start_metrics_server(config)
-    run_until_signal(serve_api(config))
+    run_until_signal(run_with_certificate_reports(config, serve_api(config)))
 
 
 async def serve_api(config: ApiConfig) -> None:
@@ -27,7 +29,8 @@ async def serve_api(config: ApiConfig) -> None:
         services = Services(ledger, config.topology, agent_authority)
         tasks.create_task(services.monitor.poll_replicas())
         tasks.create_task(services.monitor.poll_leader())
+        NODE_EXPIRY.set_function(lambda: get_earliest_node_expiry(ledger.metadata.latest_view))
         app = create_app(services)
         # A full garbage collection of the objects from start-up would delay every pending request.
         gc.freeze()
-        await serve_https(app, config.listen_host, config.port, config.tls)
+        await serve_https(app, config.listen_host, config.port, config.https_tls)

@@ -1,5 +1,6 @@
 """guildhall member: admit, remove and inspect members."""
 
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated
 
@@ -12,6 +13,7 @@ from guildhall.cli.options import JsonOption, YesOption, print_json
 from guildhall.cli.token import create_token_file
 from guildhall.client import Client
 from guildhall.errors import InvalidInputError
+from guildhall.transport.certificates import get_serial_expiry
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, help="Admit, remove and inspect members.")
 
@@ -47,10 +49,16 @@ def show_member(client: Client, member_id: MemberOption = None, as_json: JsonOpt
         print(f"At most {member.max_sample_count:,} samples count toward its quota.")
     table = Table(Column("Node", overflow="fold"), "Certificate", Column("Samples", justify="right"))
     for node in member.nodes.values():
-        table.add_row(
-            node.node_id, "valid" if node.certificate_serials else "revoked", f"{node.sample_count:,}"
-        )
+        table.add_row(node.node_id, _describe_certificate(node.certificate_serials), f"{node.sample_count:,}")
     rich.print(table)
+
+
+def _describe_certificate(serials: tuple[str, ...]) -> str:
+    if not serials:
+        return "revoked"
+    if (expiry_time := get_serial_expiry(serials[-1])) is None:
+        return "enrolled; expiry unknown"
+    return f"{'valid until' if expiry_time > datetime.now(UTC) else 'expired on'} {expiry_time:%Y-%m-%d}"
 
 
 @app.command("admit")

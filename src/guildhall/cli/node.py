@@ -10,7 +10,8 @@ from guildhall.cli.connection import MemberOption, pass_client, resolve_member_i
 from guildhall.cli.member import show_member
 from guildhall.cli.options import JsonOption, YesOption
 from guildhall.client import Client
-from guildhall.config import AgentConfig, load_config
+from guildhall.config import AgentConfig, Disclosure, load_config
+from guildhall.data.consent import DISCLOSURE_RISK, NO_CONSENT_REASON
 from guildhall.member import enrollment
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, help="Enroll, check, renew and revoke nodes.")
@@ -37,6 +38,13 @@ def enroll_node(
     replace_existing: Annotated[
         bool, typer.Option("--replace-existing", help="Take over NODE_ID and invalidate its certificates.")
     ] = False,
+    disclosure: Annotated[
+        Disclosure,
+        typer.Option(
+            help="operator: consent to the service seeing this node's activations, labels and gradients, "
+            "which reveal its words. protected: never send them."
+        ),
+    ] = "protected",
 ) -> None:
     """Create a node's key, certificate and agent configuration. Consumes an enrollment token."""
     config_path = enrollment.enroll_node(
@@ -47,8 +55,13 @@ def enroll_node(
         data_directory=data_directory,
         model_factory=model_factory,
         replace_existing=replace_existing,
+        disclosure=disclosure,
     )
     print(f"Enrolled {node_id}. Check it with: guildhall node preflight --config {config_path}")
+    if disclosure == "protected":
+        print(f"Note: {NO_CONSENT_REASON}.")
+    else:
+        print(f"This node consents to disclosure: {DISCLOSURE_RISK}.")
 
 
 @app.command("preflight")

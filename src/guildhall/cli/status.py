@@ -1,5 +1,8 @@
 """guildhall status: the state of training and the health of the service."""
 
+from datetime import UTC, datetime
+
+import msgspec
 import rich
 import typer
 from rich.filesize import decimal
@@ -9,7 +12,8 @@ from rich.text import Text
 from guildhall.cli.connection import pass_client
 from guildhall.cli.options import JsonOption, print_json
 from guildhall.client import Client
-from guildhall.schemas import ClusterHealth, ReplicaHealth
+from guildhall.schemas import CertificateExpiry, ClusterHealth, ReplicaHealth
+from guildhall.transport.certificates import EXPIRY_WARNING_INTERVAL
 
 app = typer.Typer(add_completion=False)
 
@@ -20,7 +24,7 @@ def show_status(client: Client, as_json: JsonOption = False) -> None:
     """Show the state of training and the health of the cluster."""
     health = client.get_health()
     if as_json:
-        print_json(health)
+        print_json(msgspec.structs.asdict(health) | {"certificates": client.list_certificates()})
         return
     status, history = health.status, client.get_history(point_count=2)
     latest = history.points[-1]
@@ -31,12 +35,24 @@ def show_status(client: Client, as_json: JsonOption = False) -> None:
     print(f"Leader: {status.leader or 'none'}, epoch {status.epoch}")
     print(f"Open month: {status.open_month}")
     print(f"Agents: {health.connected_agent_count} of {health.enrolled_node_count} connected")
+    _print_expiry_times(client.list_certificates())
     table = Table("Process", "State", "Model version", "Storage", "Full in")
     for replica in health.replicas:
         table.add_row(replica.name, *map(Text, _describe_replica(replica)))
     for worker in health.workers:
         table.add_row(worker.name, "up" if worker.is_connected else "unreachable")
     rich.print(table)
+
+
+def _print_expiry_times(certificates: list[CertificateExpiry]) -> None:
+    warning_time = datetime.now(UTC) + EXPIRY_WARNING_INTERVAL
+    if certificates:
+        print(f"Earliest expiry: {certificates[0].describe_expiry()}")
+    if expiring_count := sum(certificate.expiry_time < warning_time for certificate in certificates):
+        print(
+            f"Warning: certificates with fewer than {EXPIRY_WARNING_INTERVAL.days} days left: "
+            f"{expiring_count}; see `guildhall certificate list`"
+        )
 
 
 def _describe_training(health: ClusterHealth) -> str:

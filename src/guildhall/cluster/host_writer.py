@@ -9,6 +9,7 @@ import msgspec
 
 from guildhall.cluster import layout
 from guildhall.cluster.admin import AGENT_CA_FILE, AGENT_CA_KEY_FILE, SERVICE_CA_FILE
+from guildhall.cluster.certificate_renewal import get_https_file_name
 from guildhall.cluster.credentials import DeploymentCredentials
 from guildhall.cluster.inventory import HostSpec
 from guildhall.cluster.layout import Role
@@ -27,7 +28,7 @@ from guildhall.config import (
 )
 from guildhall.errors import InvalidInputError
 from guildhall.formats.versions import HOST_DIRECTORY_FORMAT
-from guildhall.transport.certificates import Credentials
+from guildhall.transport.certificates import Credentials, write_secret
 
 # The credentials directory as a configuration file refers to it.
 RELATIVE_CREDENTIALS = Path("..", layout.CREDENTIALS_DIRECTORY)
@@ -48,6 +49,7 @@ class HostWriter:
         self._directory = directory
         self._host = host
         self._spec = spec
+        self._disclosures = {member.member_id: member.disclosure for member in spec.members}
         self._placement = placement
         self._credentials = credentials
         self._credentials_directory = directory / layout.CREDENTIALS_DIRECTORY
@@ -97,9 +99,9 @@ class HostWriter:
 
     def _create_service_config(self, service: ServicePlacement) -> ServiceConfig:
         inventory = self._placement.inventory
-        credentials = self._credentials.service_authority.issue_service_certificate(
-            service.name, service.role, [self._host.address, "127.0.0.1", "localhost"]
-        )
+        authority = self._credentials.service_authority
+        addresses = [self._host.address, "127.0.0.1", "localhost"]
+        credentials = authority.issue_service_certificate(service.name, service.role, addresses)
         common_fields: dict[str, Any] = {
             "name": service.name,
             "tls": self._write_tls_files(service.name, service.role, credentials),
@@ -121,25 +123,40 @@ class HostWriter:
                     model=self._spec.model,
                     scorer_count=SCORERS_PER_CORE * core_share,
                     cache_directory=self._get_data_directory(layout.CACHE_DIRECTORY),
+                    api_urls=self._placement.api_urls,
                 )
             case "api":
+                https_file_name = get_https_file_name(service.name)
+                https_credentials = authority.issue_https_certificate(service.name, addresses)
+                https_credentials.save_bundle(self._credentials_directory / https_file_name)
                 return ApiConfig(
                     **common_fields,
                     port=service.ports["port"],
                     agent_ca_file=RELATIVE_CREDENTIALS / AGENT_CA_FILE,
                     agent_ca_key_file=RELATIVE_CREDENTIALS / AGENT_CA_KEY_FILE,
+                    https_credentials_file=RELATIVE_CREDENTIALS / https_file_name,
                 )
             case _:
                 return OrchestratorConfig(**common_fields)
 
     def _create_agent_config(self, agent: AgentPlacement) -> AgentConfig:
+        # One file, so that the agent's renewal is atomic. save_bundle would call fsync twice per agent.
+        credentials = self._credentials.agents[agent.name]
+        write_secret(
+            self._credentials_directory / f"{agent.name}.pem",
+            credentials.key_pem + credentials.certificate_pem,
+        )
+        bundle = RELATIVE_CREDENTIALS / f"{agent.name}.pem"
         return AgentConfig(
             name=agent.name,
-            tls=self._write_tls_files(agent.name, "agent", self._credentials.agents[agent.name]),
+            tls=TlsConfig(
+                ca_file=RELATIVE_CREDENTIALS / SERVICE_CA_FILE, certificate_file=bundle, key_file=bundle
+            ),
             workers=self._placement.topology.workers,
             model=self._spec.model,
             data=agent.data,
             region=agent.host.region,
+            disclosure=self._disclosures[agent.member_id],
             data_directory=self._get_data_directory(agent.name),
         )
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from guildhall.accounting.manifest import Identifier, ModelSpec, RetentionPolicy, TrainingPolicy
 from guildhall.accounting.profiles import Rules
-from guildhall.config import FileSource, PositiveInt, Settings, SyntheticSource
+from guildhall.config import Disclosure, FileSource, PositiveInt, Settings, SyntheticSource
 from guildhall.data.synthetic import SYNTHETIC_TASKS
 
 DataSource = SyntheticSource | FileSource
@@ -39,6 +39,8 @@ class MemberSpec(Settings, frozen=True, kw_only=True):
     member_id: Identifier
     # One agent is generated and started per data source. A member that runs its own agents has none here.
     nodes: tuple[DataSource, ...] = ()
+    # Written to the configuration of each of those agents.
+    disclosure: Disclosure | None = None
     # Nonempty rules become profile version 1, in force from step 0.
     rules: Rules = ()
 

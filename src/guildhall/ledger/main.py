@@ -6,6 +6,7 @@ import gc
 from guildhall.config import LedgerConfig
 from guildhall.errors import InvalidInputError
 from guildhall.exception_groups import raise_first_error
+from guildhall.ledger.certificate_reports import run_with_certificate_reports
 from guildhall.ledger.client import LedgerClient
 from guildhall.ledger.data_directory import lock_data_directory
 from guildhall.ledger.etcd.supervisor import EtcdSupervisor
@@ -24,7 +25,7 @@ def run_ledger(config: LedgerConfig) -> None:
     with lock_data_directory(config.data_directory):
         start_metrics_server(config)
         gc.freeze()
-        run_until_signal(_serve_ledger(config, ports[config.name]))
+        run_until_signal(run_with_certificate_reports(config, _serve_ledger(config, ports[config.name])))
 
 
 async def _serve_ledger(config: LedgerConfig, port: int) -> None:

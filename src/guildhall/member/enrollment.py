@@ -5,17 +5,17 @@ from pathlib import Path
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.client import Client
-from guildhall.config import AgentConfig, FileSource, TlsConfig, load_config, write_config
+from guildhall.config import AgentConfig, Disclosure, FileSource, TlsConfig, load_config, write_config
 from guildhall.durable_files import PRIVATE_FILE_MODE, write_file_atomically
 from guildhall.errors import InvalidInputError, PermissionDeniedError
-from guildhall.member.credentials import (
+from guildhall.output_directory import create_output_directory
+from guildhall.transport.certificates import create_key_and_request
+from guildhall.transport.node_credentials import (
     NodeIdentity,
     read_identity,
     replace_credentials,
     require_writable_credentials,
 )
-from guildhall.output_directory import create_output_directory
-from guildhall.transport.certificates import create_key_and_request
 
 CONFIG_FILE = Path("agent.toml")
 CA_FILE = Path("service-ca.crt")
@@ -32,12 +32,14 @@ def enroll_node(
     data_directory: Path | None = None,
     model_factory: str | None = None,
     replace_existing: bool = False,
+    disclosure: Disclosure = "protected",
 ) -> Path:
     """Consume the client's enrollment token, and return the agent configuration in output_directory.
 
     output_directory must be absent or empty, and is empty after a failure. The request that consumes the
     token comes last, after every file has been created. model_factory must repeat the cooperative's factory
     if that is a custom one. replace_existing allows taking over a node_id that has a valid certificate.
+    disclosure="operator" consents to the service seeing the node's activations, labels and gradients.
     """
     token = client.get_identity()
     if token.role != "enrollment" or token.member_id is None:
@@ -53,6 +55,7 @@ def enroll_node(
         model=cooperative.manifest.model,
         data=_create_source(data_files),
         data_directory=data_directory.absolute() if data_directory else DEFAULT_DATA_DIRECTORY,
+        disclosure=disclosure,
     )
     config_path = output_directory / CONFIG_FILE
     key_pem, csr_pem = create_key_and_request()

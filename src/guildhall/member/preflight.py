@@ -7,18 +7,19 @@ from collections.abc import Callable, Iterator
 from datetime import UTC, datetime, timedelta
 
 from guildhall.config import AgentConfig, Endpoint, FileSource, TlsConfig
+from guildhall.data.consent import NO_CONSENT_REASON, get_disclosure
 from guildhall.data.examples import stream_examples
 from guildhall.data.tokenizer import load_tokenizer
-from guildhall.errors import GuildhallError, InvalidInputError, UnavailableError
+from guildhall.errors import GuildhallError, InvalidInputError, PermissionDeniedError, UnavailableError
 from guildhall.formats.wire.agent_messages import Hello
 from guildhall.member.checks import Check
-from guildhall.member.credentials import read_identity
 from guildhall.member.node_data import open_node_dataset
 from guildhall.models.disclosure import check_disclosure
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
 from guildhall.transport.agent_handshake import CONNECT_TIMEOUT_SECONDS, connect_to_worker, receive_request
 from guildhall.transport.connection import PROTOCOL_VERSION, Connection, ConnectionClosedError, ProtocolError
+from guildhall.transport.node_credentials import read_identity, require_writable_credentials
 from guildhall.transport.tls import create_tls_context
 
 MIN_REMAINING_VALIDITY = timedelta(days=30)
@@ -56,6 +57,7 @@ def _check_certificate(config: AgentConfig) -> str:
         )
     if (mode := stat.S_IMODE(config.tls.key_file.stat().st_mode)) & (stat.S_IRWXG | stat.S_IRWXO):
         raise InvalidInputError(f"key_file={config.tls.key_file} has mode={mode:04o}; expected 0600")
+    require_writable_credentials(config.tls)
     validity = f"valid until {node.expiry_time:%Y-%m-%d}"
     if node.expiry_time - datetime.now(UTC) < MIN_REMAINING_VALIDITY:
         raise InvalidInputError(f"the certificate is only {validity}; run `guildhall node renew`")
@@ -71,6 +73,8 @@ def _check_model(config: AgentConfig) -> str:
 
 
 def _check_disclosure(config: AgentConfig) -> str:
+    if get_disclosure(config) == "protected":
+        raise PermissionDeniedError(NO_CONSENT_REASON)
     model = build_model(config.model)
     settings = {
         "allow_token_activations": config.allow_token_activations,
@@ -79,7 +83,8 @@ def _check_disclosure(config: AgentConfig) -> str:
     check_disclosure(model, **settings)
     summary = (
         f"sends a task, a label and activations of shape {list(model.cut_shape)} per sample, "
-        f"and {model.encoder_parameter_count:,} gradient values per visit"
+        f"and {model.encoder_parameter_count:,} gradient values per visit, "
+        "from which the operator can recover most words"
     )
     warnings = [f"{name}=true can reveal the text" for name, is_enabled in settings.items() if is_enabled]
     return "; ".join([summary, *warnings])
@@ -127,6 +132,4 @@ async def _receive_acceptance(connection: Connection) -> None:
         raise
     except ConnectionClosedError as error:
         # In TLS 1.3, a client completes the handshake before the server has verified its certificate.
-        raise UnavailableError(
-            f"{error}; the certificate may be expired or from another cooperative"
-        ) from error
+        raise UnavailableError(f"{error}; the certificate may be from another cooperative") from error

@@ -1,6 +1,7 @@
 """Entry point of the orchestrator role."""
 
 from guildhall.config import OrchestratorConfig
+from guildhall.ledger.certificate_reports import run_with_certificate_reports
 from guildhall.ledger.client import LedgerClient
 from guildhall.metrics import start_metrics_server
 from guildhall.orchestrator.server import Orchestrator
@@ -11,7 +12,7 @@ def run_orchestrator(config: OrchestratorConfig) -> None:
     """Run until SIGTERM or SIGINT."""
     configure_process(config.name)
     start_metrics_server(config)
-    run_until_signal(_serve_orchestrator(config))
+    run_until_signal(run_with_certificate_reports(config, _serve_orchestrator(config)))
 
 
 async def _serve_orchestrator(config: OrchestratorConfig) -> None:

@@ -12,9 +12,11 @@ from guildhall.formats.wire.agent_messages import (
     MessageToAgent,
     Ping,
     Rejection,
+    RenewCertificate,
     Route,
 )
 from guildhall.transport.connection import Channel, Connection, open_connection
+from guildhall.transport.proxy import find_proxy_url
 from guildhall.transport.tls import create_tls_context
 
 CONNECT_TIMEOUT_SECONDS = 10.0
@@ -22,11 +24,19 @@ CONNECT_TIMEOUT_SECONDS = 10.0
 AGENT_CHANNEL = Channel(msgspec.msgpack.Decoder(MessageToAgent), AGENT_IDLE_TIMEOUT_SECONDS)
 
 
-async def connect_to_worker(endpoint: Endpoint, tls: TlsConfig, hello: Hello) -> Connection:
-    """Send hello on a new connection. The files of tls are reloaded, so a renewal needs no restart."""
+async def connect_to_worker(
+    endpoint: Endpoint,
+    tls: TlsConfig,
+    first_message: Hello | RenewCertificate,
+    channel: Channel = AGENT_CHANNEL,
+) -> Connection:
+    """Send first_message on a new connection. Reloads the files of tls, so a renewal needs no restart."""
     context = create_tls_context(tls, is_server=False)
-    connection = await open_connection(endpoint, context, "worker", AGENT_CHANNEL, CONNECT_TIMEOUT_SECONDS)
-    connection.send_message(hello)
+    proxy_url = find_proxy_url(endpoint.host, endpoint.port)
+    connection = await open_connection(
+        endpoint, context, "worker", channel, CONNECT_TIMEOUT_SECONDS, proxy_url
+    )
+    connection.send_message(first_message)
     return connection
 
 

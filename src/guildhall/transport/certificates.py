@@ -2,19 +2,20 @@
 
 import ipaddress
 import os
+import secrets
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
-from typing import Self
+from typing import Self, cast
 
 from cryptography import x509
-from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from guildhall.durable_files import PRIVATE_FILE_MODE
+from guildhall.durable_files import PRIVATE_FILE_MODE, write_file_atomically
 from guildhall.errors import InvalidInputError
 from guildhall.transport.tls import format_serial
 
@@ -23,6 +24,11 @@ BACKDATE_INTERVAL = timedelta(days=2 * 366)
 AUTHORITY_VALIDITY = timedelta(days=20 * 366)
 SERVICE_VALIDITY = timedelta(days=10 * 366)
 AGENT_VALIDITY = timedelta(days=2 * 366)
+# Browsers on macOS and iOS refuse a server certificate that spans more than 825 days, from any authority.
+HTTPS_BACKDATE_INTERVAL = timedelta(days=60)
+HTTPS_VALIDITY = timedelta(days=760)
+EXPIRY_WARNING_INTERVAL = timedelta(days=60)
+_SERIAL_DIGIT_COUNT = 31
 
 
 @dataclass(frozen=True)
@@ -34,6 +40,10 @@ class Credentials:
     def save(self, certificate_file: Path, key_file: Path) -> None:
         certificate_file.write_text(self.certificate_pem)
         write_secret(key_file, self.key_pem)
+
+    def save_bundle(self, path: Path) -> None:
+        """Write the key and the certificate as one file, so that both are replaced atomically."""
+        write_file_atomically(path, (self.key_pem + self.certificate_pem).encode(), PRIVATE_FILE_MODE)
 
 
 @dataclass(frozen=True)
@@ -55,8 +65,11 @@ class Authority:
             encipher_only=False,
             decipher_only=False,
         )
+        now = datetime.now(UTC)
         builder = (
-            _create_builder(subject, subject, key.public_key(), AUTHORITY_VALIDITY)
+            _create_builder(
+                subject, subject, key.public_key(), now - BACKDATE_INTERVAL, now + AUTHORITY_VALIDITY
+            )
             .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
             .add_extension(usage, critical=True)
         )
@@ -64,34 +77,56 @@ class Authority:
 
     @classmethod
     def load(cls, certificate_file: Path, key_file: Path) -> Self:
-        try:
-            certificate = x509.load_pem_x509_certificate(certificate_file.read_bytes())
-            key = serialization.load_pem_private_key(key_file.read_bytes(), password=None)
-        except (OSError, ValueError, TypeError) as error:
-            raise InvalidInputError(
-                f"cannot load certificate_file={certificate_file} and key_file={key_file}: {error}"
-            ) from error
-        if not isinstance(key, ec.EllipticCurvePrivateKey) or key.public_key() != certificate.public_key():
-            raise InvalidInputError(f"key_file={key_file} is not the EC key of {certificate_file}")
-        return cls(certificate, key)
+        return cls(*load_key_pair(certificate_file, key_file))
 
     @property
     def certificate_pem(self) -> str:
-        return _encode_pem(self.certificate)
+        return encode_pem(self.certificate)
 
     def save(self, certificate_file: Path, key_file: Path) -> None:
         _create_credentials(self.certificate, self.key).save(certificate_file, key_file)
 
     def issue_service_certificate(self, name: str, role: str, hosts: Iterable[str]) -> Credentials:
         """Return a new key with a certificate that is valid as a client, and as a server on hosts."""
-        key = _create_key()
         usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+        return self._issue_server_certificate(
+            _create_subject(name, role), hosts, usages, SERVICE_VALIDITY, BACKDATE_INTERVAL
+        )
+
+    def extend_service_certificate(self, certificate: x509.Certificate) -> str:
+        """Return the PEM of a new certificate with the key, subject, usages and hosts of certificate."""
+        try:
+            certificate.verify_directly_issued_by(self.certificate)
+        except (ValueError, TypeError, InvalidSignature) as error:
+            subject = certificate.subject.rfc4514_string()
+            raise InvalidInputError(f"the certificate of {subject} is from another authority") from error
+        extensions = [
+            extension.value
+            for extension in certificate.extensions
+            if isinstance(extension.value, x509.ExtendedKeyUsage | x509.SubjectAlternativeName)
+        ]
+        public_key = cast(ec.EllipticCurvePublicKey, certificate.public_key())
+        return encode_pem(self._sign_key(certificate.subject, public_key, SERVICE_VALIDITY, extensions))
+
+    def issue_https_certificate(self, name: str, hosts: Iterable[str]) -> Credentials:
+        """Return a new key with the certificate that an API server presents to browsers and other clients."""
+        usages = [ExtendedKeyUsageOID.SERVER_AUTH]
+        return self._issue_server_certificate(
+            _create_subject(name, "https"), hosts, usages, HTTPS_VALIDITY, HTTPS_BACKDATE_INTERVAL
+        )
+
+    def _issue_server_certificate(
+        self,
+        subject: x509.Name,
+        hosts: Iterable[str],
+        usages: Iterable[x509.ObjectIdentifier],
+        validity: timedelta,
+        backdate_interval: timedelta,
+    ) -> Credentials:
+        key = _create_key()
         names = x509.SubjectAlternativeName([_parse_host(host) for host in dict.fromkeys(hosts)])
         certificate = self._sign_key(
-            _create_subject(name, role),
-            key.public_key(),
-            SERVICE_VALIDITY,
-            [x509.ExtendedKeyUsage(usages), names],
+            subject, key.public_key(), validity, [x509.ExtendedKeyUsage(usages), names], backdate_interval
         )
         return _create_credentials(certificate, key)
 
@@ -113,7 +148,7 @@ class Authority:
         if not is_signature_valid:
             raise InvalidInputError("csr_pem has an invalid signature")
         certificate = self._sign_agent_key(public_key, member_id, node_id)
-        return _encode_pem(certificate), format_serial(certificate.serial_number)
+        return encode_pem(certificate), format_serial(certificate.serial_number)
 
     def _sign_agent_key(
         self, public_key: ec.EllipticCurvePublicKey, member_id: str, node_id: str
@@ -129,8 +164,14 @@ class Authority:
         public_key: ec.EllipticCurvePublicKey,
         validity: timedelta,
         extensions: Sequence[x509.ExtensionType],
+        backdate_interval: timedelta = BACKDATE_INTERVAL,
     ) -> x509.Certificate:
-        builder = _create_builder(subject, self.certificate.subject, public_key, validity)
+        # No certificate outlasts its authority, so the expiry of a chain is that of its leaf.
+        now = datetime.now(UTC)
+        expiry_time = min(now + validity, self.certificate.not_valid_after_utc)
+        builder = _create_builder(
+            subject, self.certificate.subject, public_key, now - backdate_interval, expiry_time
+        )
         builder = builder.add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
         key_identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
         for extension in (key_identifier, *extensions):
@@ -138,11 +179,33 @@ class Authority:
         return builder.sign(self.key, hashes.SHA256())
 
 
+def load_key_pair(
+    certificate_file: Path, key_file: Path
+) -> tuple[x509.Certificate, ec.EllipticCurvePrivateKey]:
+    try:
+        certificate = x509.load_pem_x509_certificate(certificate_file.read_bytes())
+        key = serialization.load_pem_private_key(key_file.read_bytes(), password=None)
+    except (OSError, ValueError, TypeError) as error:
+        raise InvalidInputError(
+            f"cannot load certificate_file={certificate_file} and key_file={key_file}: {error}"
+        ) from error
+    if not isinstance(key, ec.EllipticCurvePrivateKey) or key.public_key() != certificate.public_key():
+        raise InvalidInputError(f"key_file={key_file} is not the EC key of {certificate_file}")
+    return certificate, key
+
+
+def get_serial_expiry(serial: str) -> datetime | None:
+    """Return the expiry that serial encodes, or None for one of release 0.1.0's random 159-bit serials."""
+    if len(serial) != _SERIAL_DIGIT_COUNT:
+        return None
+    return datetime.fromtimestamp(int(serial[1:11], 16), UTC)
+
+
 def create_key_and_request() -> tuple[str, str]:
     """Return (private key PEM, certificate signing request PEM) for Authority.sign_agent_request."""
     key = _create_key()
     builder = x509.CertificateSigningRequestBuilder().subject_name(x509.Name([]))
-    return _encode_key(key), _encode_pem(builder.sign(key, hashes.SHA256()))
+    return _encode_key(key), encode_pem(builder.sign(key, hashes.SHA256()))
 
 
 def write_secret(path: Path, text: str) -> None:
@@ -165,23 +228,34 @@ def _create_subject(name: str, role: str, member_id: str = "") -> x509.Name:
 
 
 def _create_builder(
-    subject: x509.Name, issuer: x509.Name, public_key: ec.EllipticCurvePublicKey, validity: timedelta
+    subject: x509.Name,
+    issuer: x509.Name,
+    public_key: ec.EllipticCurvePublicKey,
+    start_time: datetime,
+    expiry_time: datetime,
 ) -> x509.CertificateBuilder:
-    now = datetime.now(UTC)
     return (
         x509.CertificateBuilder()
         .subject_name(subject)
         .issuer_name(issuer)
         .public_key(public_key)
-        .serial_number(x509.random_serial_number())
-        .not_valid_before(now - BACKDATE_INTERVAL)
-        .not_valid_after(now + validity)
+        .serial_number(_create_serial_number(expiry_time))
+        .not_valid_before(start_time)
+        .not_valid_after(expiry_time)
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)
     )
 
 
+def _create_serial_number(expiry_time: datetime) -> int:
+    """Return a version digit, the expiry and 80 random bits.
+
+    The ledger records only the serials of nodes' certificates, and so knows the expiry of an offline node.
+    """
+    return int(f"1{int(expiry_time.timestamp()):010x}{secrets.token_hex(10)}", 16)
+
+
 def _create_credentials(certificate: x509.Certificate, key: ec.EllipticCurvePrivateKey) -> Credentials:
-    return Credentials(_encode_pem(certificate), _encode_key(key), format_serial(certificate.serial_number))
+    return Credentials(encode_pem(certificate), _encode_key(key), format_serial(certificate.serial_number))
 
 
 def _parse_host(host: str) -> x509.GeneralName:
@@ -191,7 +265,7 @@ def _parse_host(host: str) -> x509.GeneralName:
         return x509.DNSName(host)
 
 
-def _encode_pem(value: x509.Certificate | x509.CertificateSigningRequest) -> str:
+def encode_pem(value: x509.Certificate | x509.CertificateSigningRequest) -> str:
     return value.public_bytes(serialization.Encoding.PEM).decode()
 
 

@@ -17,6 +17,7 @@ import msgspec
 
 from guildhall.config import Endpoint
 from guildhall.errors import UnavailableError
+from guildhall.transport.proxy import open_tunnel
 from guildhall.transport.tls import PeerIdentity, get_peer_identity
 
 PROTOCOL_VERSION = 1
@@ -162,18 +163,34 @@ class Connection(asyncio.Protocol):
         self._idle_tick_count += len(self._messages) < MAX_QUEUED_MESSAGES
         if self._idle_tick_count > HEARTBEATS_PER_TIMEOUT:
             self.close(f"no data within idle_timeout_seconds={self._channel.idle_timeout_seconds}")
+        elif self.peer.get_remaining_seconds() <= 0:
+            logger.warning("closing the connection to %s: %s", self.peer.name, self.peer.describe_expiry())
+            self.close(self.peer.describe_expiry())
         else:
             self._send_heartbeat()
 
 
 async def open_connection(
-    endpoint: Endpoint, context: ssl.SSLContext, peer_role: str, channel: Channel, timeout_seconds: float
+    endpoint: Endpoint,
+    context: ssl.SSLContext,
+    peer_role: str,
+    channel: Channel,
+    timeout_seconds: float,
+    proxy_url: str | None = None,
 ) -> Connection:
     """Connect to endpoint, whose certificate must state peer_role. Raises ConnectionClosedError."""
     try:
         async with asyncio.timeout(timeout_seconds):
+            address: dict[str, Any] = (
+                {"sock": await open_tunnel(proxy_url, endpoint.host, endpoint.port)}
+                if proxy_url
+                else {"host": endpoint.host, "port": endpoint.port}
+            )
             _, connection = await asyncio.get_running_loop().create_connection(
-                lambda: Connection({peer_role: channel}), endpoint.host, endpoint.port, ssl=context
+                lambda: Connection({peer_role: channel}),
+                ssl=context,
+                server_hostname=endpoint.host,
+                **address,
             )
     except OSError as error:
         reason = str(error) or f"no handshake within timeout_seconds={timeout_seconds}"

@@ -12,6 +12,7 @@ import msgspec
 
 from guildhall.errors import GuildhallError, InvalidInputError, RateLimitError, UnavailableError
 from guildhall.problems import ERROR_TYPES_BY_STATUS, Problem
+from guildhall.transport.proxy import INVALID_PROXY_MESSAGE, find_proxy_url
 
 T = TypeVar("T")
 QueryValue = str | int | None
@@ -27,19 +28,28 @@ class FailoverSession:
     """
 
     def __init__(
-        self, api_urls: Sequence[str], token: str, ca_file: Path | str, retry_seconds: float
+        self,
+        api_urls: Sequence[str],
+        token: str | None,
+        ca_file: Path | str,
+        retry_seconds: float,
+        *,
+        uses_proxy: bool = True,
     ) -> None:
         if not api_urls:
             raise InvalidInputError("api_urls is empty; expected at least one https:// URL")
-        if not (token and token.isascii() and token.isprintable() and " " not in token):
+        if token is not None and not (token and token.isascii() and token.isprintable() and " " not in token):
             raise InvalidInputError("token must be one nonempty word of printable ASCII characters")
         self._api_urls = [_normalize_url(url) for url in api_urls]
         self._retry_seconds = retry_seconds
         self._server_index = 0
+        context = _create_context(ca_file)
+        authorization = {"Authorization": f"Bearer {token}"} if token else {}
         self._http = httpx.Client(
-            verify=_create_context(ca_file),
-            headers={"Authorization": f"Bearer {token}", "Content-Type": "application/json"},
-            # A proxy from the environment would also receive the requests for a loopback cluster.
+            verify=context,
+            headers=authorization | {"Content-Type": "application/json"},
+            mounts=_create_proxy_mounts(self._api_urls, context) if uses_proxy else None,
+            # httpx's own choice of a proxy would also cover the requests for a loopback cluster.
             trust_env=False,
         )
 
@@ -99,6 +109,17 @@ class FailoverSession:
             ) from error
         except httpx.TransportError as error:
             raise UnavailableError(f"{request.method} {request.url} failed: {error!r}") from error
+
+
+def _create_proxy_mounts(api_urls: Sequence[str], context: ssl.SSLContext) -> dict[str, httpx.HTTPTransport]:
+    try:
+        return {
+            f"https://{url.netloc.decode()}": httpx.HTTPTransport(verify=context, proxy=proxy_url)
+            for url in map(httpx.URL, api_urls)
+            if (proxy_url := find_proxy_url(url.host, url.port or 443))
+        }
+    except (ValueError, ImportError, httpx.InvalidURL):
+        raise InvalidInputError(INVALID_PROXY_MESSAGE) from None
 
 
 def _decode_error(response: httpx.Response) -> GuildhallError:

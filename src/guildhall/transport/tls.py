@@ -1,7 +1,9 @@
 """Mutual TLS contexts, and the identity that a certificate's subject states."""
 
+import math
 import ssl
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from typing import Any
 
 from guildhall.config import TlsConfig
@@ -16,6 +18,13 @@ class PeerIdentity:
     role: str
     member_id: str
     serial: str
+    expiry_timestamp: float = math.inf
+
+    def get_remaining_seconds(self) -> float:
+        return self.expiry_timestamp - datetime.now(UTC).timestamp()
+
+    def describe_expiry(self) -> str:
+        return f"the certificate expired at {datetime.fromtimestamp(self.expiry_timestamp, UTC)}"
 
 
 def format_serial(serial_number: int) -> str:
@@ -46,4 +55,5 @@ def get_peer_identity(tls_session: ssl.SSLObject) -> PeerIdentity:
         role=subject.get("organizationalUnitName", ""),
         member_id=subject.get("organizationName", ""),
         serial=format_serial(int(certificate["serialNumber"], 16)),
+        expiry_timestamp=ssl.cert_time_to_seconds(certificate["notAfter"]),
     )

@@ -3,6 +3,7 @@
 from guildhall.backends.compilation.forward import preload_forward_programs
 from guildhall.backends.compilation.gradients import get_gradient_program, get_trunk_program
 from guildhall.config import WorkerConfig
+from guildhall.ledger.certificate_reports import run_with_certificate_reports
 from guildhall.ledger.replica_client import ReplicaClient
 from guildhall.metrics import start_metrics_server
 from guildhall.models.factory import build_model
@@ -23,4 +24,4 @@ def run_worker(config: WorkerConfig) -> None:
         async with ReplicaClient(config.topology, config.tls) as replicas:
             await WorkerServer(config, model, create_asset_loader(replicas.get_asset)).run()
 
-    run_until_signal(serve_worker())
+    run_until_signal(run_with_certificate_reports(config, serve_worker()))

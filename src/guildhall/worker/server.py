@@ -17,6 +17,7 @@ from guildhall.formats.wire.agent_messages import (
     Hello,
     MessageFromAgent,
     Rejection,
+    RenewCertificate,
 )
 from guildhall.formats.wire.step_messages import OrchestratorMessage, StartStep
 from guildhall.models.flat import FlatModel
@@ -36,6 +37,7 @@ from guildhall.worker.actions import (
     TrunkJob,
 )
 from guildhall.worker.assets import AssetLoader
+from guildhall.worker.certificates import LINGER_SECONDS, CertificateGuard
 from guildhall.worker.computation import ShardComputation
 from guildhall.worker.core import WorkerCore
 from guildhall.worker.host_cache import HostCache
@@ -47,7 +49,6 @@ from guildhall.worker.validation import ValidationLosses
 
 TICK_SECONDS = 0.01
 HELLO_TIMEOUT_SECONDS = 30.0
-REJECTION_LINGER_SECONDS = 1.0
 FRAME_OVERHEAD_BYTES = 1 << 16
 FLOAT32_BYTES = 4
 # A veto can end a filter before any probe is evaluated, so recent durations do not bound the next one.
@@ -81,8 +82,11 @@ class WorkerServer:
         self._losses = ValidationLosses(load_asset, self._scorers, cache)
         self._job_tasks: set[asyncio.Task[None]] = set()
         self._peers = PeerConnections(config.topology, self._core, self._perform_actions)
+        self._certificates = CertificateGuard(config, self._handle_connection)
         self._agent_channel = Channel(
-            msgspec.msgpack.Decoder(MessageFromAgent), AGENT_IDLE_TIMEOUT_SECONDS, max_frame_bytes=0
+            msgspec.msgpack.Decoder(MessageFromAgent | RenewCertificate),
+            AGENT_IDLE_TIMEOUT_SECONDS,
+            max_frame_bytes=0,
         )
         self._raise_agent_limits(max_quota=1)
         CONNECTED_AGENTS.set_function(lambda: len(self._core.sessions.by_link))
@@ -97,10 +101,14 @@ class WorkerServer:
                 msgspec.msgpack.Decoder(OrchestratorMessage), topology.failure_timeout_seconds
             ),
         }
-        context = create_tls_context(config.tls, is_server=True)
+        context = self._certificates.create_server_context()
         await asyncio.gather(
             serve_connections(
-                config.listen_host, config.endpoint.port, context, channels, self._handle_connection
+                config.listen_host,
+                config.endpoint.port,
+                context,
+                channels,
+                self._certificates.serve_connection,
             ),
             self._scorers.run(),
             self._run_ticks(),
@@ -134,15 +142,16 @@ class WorkerServer:
         timer = loop.call_later(HELLO_TIMEOUT_SECONDS, connection.close, "no Hello was received")
         hello = await connection.receive_message()
         timer.cancel()
+        if isinstance(hello, RenewCertificate):
+            return await self._certificates.relay_renewal(connection, hello)
         if not isinstance(hello, Hello):
             raise ProtocolError(f"node_id={connection.peer.name!r} sent {type(hello).__name__} before Hello")
         self._perform_actions(self._core.handle_agent_hello(connection, connection.peer, hello))
         while True:
-            self._perform_actions(
-                self._core.handle_agent_message(
-                    connection, await connection.receive_message(), time.monotonic()
-                )
-            )
+            message = await connection.receive_message()
+            if isinstance(message, RenewCertificate):
+                raise ProtocolError(f"node_id={connection.peer.name!r} sent RenewCertificate after Hello")
+            self._perform_actions(self._core.handle_agent_message(connection, message, time.monotonic()))
 
     async def _serve_orchestrator(self, connection: Connection) -> None:
         while True:
@@ -172,7 +181,7 @@ class WorkerServer:
                 case Reject(Connection() as connection, reason):
                     logger.warning("rejected node_id=%s: %s", connection.peer.name, reason)
                     connection.send_message(Rejection(reason))
-                    asyncio.get_running_loop().call_later(REJECTION_LINGER_SECONDS, connection.close)
+                    asyncio.get_running_loop().call_later(LINGER_SECONDS, connection.close)
                 case Close(Connection() as connection):
                     connection.close("superseded by another connection")
                 case PrepareSkills(step, skills):

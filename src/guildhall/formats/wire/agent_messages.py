@@ -15,6 +15,7 @@ from guildhall.formats.wire.step_messages import Message, StepKey
 # Long, because thousands of connections carry heartbeats and visit timers detect failures sooner.
 AGENT_IDLE_TIMEOUT_SECONDS = 40.0
 Digest = Annotated[str, Meta(max_length=128)]
+Pem = Annotated[str, Meta(max_length=4096)]
 
 
 class VisitKey(Struct, frozen=True, array_like=True):
@@ -32,6 +33,24 @@ class Hello(Message, frozen=True):
     # Asks only for the answer: the worker opens no session, so a running agent keeps its own.
     is_preflight: bool = False
     region: Region = ""
+
+
+class SignedRenewal(Struct, frozen=True):
+    """The request for a new key's certificate, signed with the key of the current certificate."""
+
+    certificate_pem: Pem
+    csr_pem: Pem
+    signature: Annotated[bytes, Meta(max_length=128)]
+
+
+class RenewCertificate(Message, frozen=True):
+    """Replaces Hello on a connection of its own. Answered by CertificateRenewed or Rejection."""
+
+    renewal: SignedRenewal
+
+
+class CertificateRenewed(Message, frozen=True):
+    certificate_pem: Pem
 
 
 class ForwardReply(Message, frozen=True):

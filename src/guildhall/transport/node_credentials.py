@@ -24,15 +24,18 @@ class NodeIdentity:
 
 def read_identity(certificate_file: Path) -> NodeIdentity:
     try:
-        certificate = x509.load_pem_x509_certificate(certificate_file.read_bytes())
-        [member_id] = certificate.subject.get_attributes_for_oid(NameOID.ORGANIZATION_NAME)
-        [node_id] = certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)
+        return get_node_identity(x509.load_pem_x509_certificate(certificate_file.read_bytes()))
     except OSError as error:
         raise InvalidInputError(
             f"cannot read certificate_file={certificate_file}: {error.strerror}"
         ) from error
     except ValueError as error:
         raise InvalidInputError(f"certificate_file={certificate_file} has no node certificate") from error
+
+
+def get_node_identity(certificate: x509.Certificate) -> NodeIdentity:
+    [member_id] = certificate.subject.get_attributes_for_oid(NameOID.ORGANIZATION_NAME)
+    [node_id] = certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)
     serial = format_serial(certificate.serial_number)
     return NodeIdentity(str(member_id.value), str(node_id.value), serial, certificate.not_valid_after_utc)
 
@@ -58,4 +61,6 @@ def _replace_file(path: Path, text: str) -> None:
     """Preserve the owner, so that the agent can still read a file that root replaced."""
     owner_id = path.stat().st_uid
     write_file_atomically(path.resolve(), text.encode(), PRIVATE_FILE_MODE)
-    os.chown(path, owner_id, -1)
+    # The agent's systemd unit forbids chown, even one that changes nothing.
+    if owner_id != os.geteuid():
+        os.chown(path, owner_id, -1)

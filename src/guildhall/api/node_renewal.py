@@ -1,0 +1,58 @@
+"""The endpoint to which workers relay nodes' renewals. A node's signature replaces the bearer token."""
+
+import asyncio
+import math
+import time
+
+from fastapi import FastAPI, Request, Response
+
+from guildhall.accounting.events import NodeEnrolled
+from guildhall.api.context import Services
+from guildhall.api.dispatch import decode_body, encode_unavailability, read_body, start_deadline
+from guildhall.api.responses import encode_error, encode_result
+from guildhall.errors import GuildhallError, RateLimitError, UnavailableError
+from guildhall.formats.wire.agent_messages import SignedRenewal
+from guildhall.schemas import NODE_RENEWAL_PATH, NodeCertificate
+from guildhall.transport.renewal import verify_renewal
+
+MAX_BODY_BYTES = 16 << 10
+# The previous certificate stays valid and due, so only this interval bounds a node's permanent records.
+MIN_RENEWAL_INTERVAL_SECONDS = 600.0
+
+
+def add_renewal_route(app: FastAPI, services: Services) -> None:
+    # By the serial of the certificate that signed the renewal.
+    renewal_times: dict[str, float] = {}
+
+    async def renew_certificate(renewal: SignedRenewal) -> NodeCertificate:
+        node = verify_renewal(services.agent_authority, renewal)
+        if time.monotonic() - renewal_times.get(node.serial, -math.inf) < MIN_RENEWAL_INTERVAL_SECONDS:
+            raise RateLimitError(f"a node may renew once in {MIN_RENEWAL_INTERVAL_SECONDS} seconds")
+        pem, serial = services.agent_authority.sign_agent_request(
+            renewal.csr_pem, node.member_id, node.node_id
+        )
+        renewal_times[node.serial] = time.monotonic()
+        try:
+            # The control log refuses this change if node.serial was revoked or replaced.
+            await services.ledger.metadata.append_change(
+                NodeEnrolled(node.member_id, node.node_id, (node.serial, serial)),
+                # A ledger restored from before the node's enrollment would otherwise add the node.
+                lambda control: control.get_member(node.member_id).get_node(node.node_id),
+            )
+        except (UnavailableError, asyncio.CancelledError):
+            del renewal_times[node.serial]
+            raise
+        return NodeCertificate(
+            member_id=node.member_id, node_id=node.node_id, certificate_pem=pem, serial=serial
+        )
+
+    @app.post(NODE_RENEWAL_PATH, include_in_schema=False)
+    async def handle_renewal(request: Request) -> Response:
+        try:
+            async with start_deadline(services):
+                renewal = decode_body(await read_body(request, MAX_BODY_BYTES), SignedRenewal)
+                return encode_result(await renew_certificate(renewal))
+        except (UnavailableError, TimeoutError) as error:
+            return encode_unavailability(services, error)
+        except GuildhallError as error:
+            return encode_error(error)

@@ -1,0 +1,39 @@
+"""guildhall certificate: list expiry times and renew the service's certificates."""
+
+from pathlib import Path
+from typing import Annotated
+
+import rich
+import typer
+from rich.table import Column, Table
+
+from guildhall.cli.connection import pass_client
+from guildhall.cli.options import JsonOption, print_json
+from guildhall.client import Client
+from guildhall.cluster.certificate_renewal import renew_service_certificates
+
+app = typer.Typer(add_completion=False, no_args_is_help=True, help="List and renew certificates.")
+
+
+@app.command("list")
+@pass_client
+def list_certificates(client: Client, as_json: JsonOption = False) -> None:
+    """List the authorities and the certificates of services and nodes, earliest expiry first."""
+    certificates = client.list_certificates()
+    if as_json:
+        print_json(certificates)
+        return
+    table = Table("Expiry (UTC)", "Kind", Column("Name", overflow="fold"))
+    for certificate in certificates:
+        table.add_row(f"{certificate.expiry_time:%Y-%m-%d %H:%M}", certificate.kind, certificate.name)
+    rich.print(table)
+
+
+@app.command("renew")
+def renew_certificates(
+    directory: Annotated[Path, typer.Argument(help="A local cluster, or the output of `deploy generate`.")],
+) -> None:
+    """Reissue the HTTPS, service and operator certificates in place. Nodes renew their own."""
+    for host_directory in renew_service_certificates(directory):
+        print(f"Renewed {host_directory}")
+    print("One host at a time: copy its credentials/ and config/ directories in, and restart its processes.")

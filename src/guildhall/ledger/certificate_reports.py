@@ -1,0 +1,115 @@
+"""Publishes the expiry of the certificates that a service process loaded: to its log, metrics and etcd."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Coroutine
+from datetime import UTC, datetime, timedelta
+
+import msgspec
+from cryptography import x509
+from cryptography.x509.oid import NameOID
+from prometheus_client import Gauge
+
+from guildhall.config import ApiConfig, ServiceConfig
+from guildhall.errors import GuildhallError, InvalidInputError
+from guildhall.exception_groups import raise_first_error
+from guildhall.ledger import keys
+from guildhall.ledger.etcd.client import EtcdClient
+from guildhall.ledger.transactions import Get, Put, RevisionCondition, TransactionStore
+from guildhall.schemas import CertificateExpiry
+from guildhall.transport.certificates import EXPIRY_WARNING_INTERVAL
+
+# Outside keys.PREFIX, because reports describe running processes and belong in no backup.
+REPORT_PREFIX = "certificate-reports/1/"
+REPORT_INTERVAL_SECONDS = 3600.0
+RETRY_SECONDS = 3.0
+# An older report is that of a process that has been stopped or removed.
+MAX_REPORT_AGE = timedelta(days=1)
+
+logger = logging.getLogger(__name__)
+EXPIRY = Gauge(
+    "guildhall_certificate_expiry_timestamp_seconds",
+    "The expiry of each certificate and authority that the process loaded",
+    ["kind", "name"],
+)
+
+
+class CertificateReport(msgspec.Struct, frozen=True):
+    report_time: datetime
+    certificates: list[CertificateExpiry]
+
+
+async def run_with_certificate_reports(config: ServiceConfig, service: Coroutine[None, None, None]) -> None:
+    """Run service. The files are read once, as service reads them: a renewal counts after the restart."""
+    with raise_first_error():
+        async with asyncio.TaskGroup() as tasks:
+            reports = tasks.create_task(_report_periodically(config))
+            await service
+            reports.cancel()
+
+
+async def read_reported_certificates(store: TransactionStore) -> set[CertificateExpiry]:
+    result = await store.run_transaction([], [keys.create_prefix_read(REPORT_PREFIX)])
+    reports = [msgspec.json.decode(stored.value, type=CertificateReport) for stored in result.values.values()]
+    return {
+        certificate
+        for report in reports
+        if datetime.now(UTC) - report.report_time < MAX_REPORT_AGE
+        for certificate in report.certificates
+    }
+
+
+def _read_certificates(config: ServiceConfig) -> list[CertificateExpiry]:
+    paths = {config.tls.certificate_file, config.tls.ca_file}
+    if isinstance(config, ApiConfig):
+        paths |= {config.agent_ca_file, config.https_tls.certificate_file}
+    certificates = []
+    for path in paths:
+        try:
+            certificates += x509.load_pem_x509_certificates(path.read_bytes())
+        except (OSError, ValueError) as error:
+            raise InvalidInputError(f"cannot read the certificates in {path}: {error}") from error
+    return [_describe_certificate(certificate) for certificate in certificates]
+
+
+def _describe_certificate(certificate: x509.Certificate) -> CertificateExpiry:
+    subject = {attribute.oid: str(attribute.value) for attribute in certificate.subject}
+    return CertificateExpiry(
+        expiry_time=certificate.not_valid_after_utc,
+        kind=subject.get(NameOID.ORGANIZATIONAL_UNIT_NAME, ""),
+        name=subject.get(NameOID.COMMON_NAME, ""),
+    )
+
+
+async def _report_periodically(config: ServiceConfig) -> None:
+    certificates = _read_certificates(config)
+    for certificate in certificates:
+        EXPIRY.labels(certificate.kind, certificate.name).set(certificate.expiry_time.timestamp())
+    while True:
+        for certificate in certificates:
+            if certificate.expiry_time - datetime.now(UTC) < EXPIRY_WARNING_INTERVAL:
+                logger.warning("%s; see `guildhall certificate renew`", certificate.describe_expiry())
+        # The timeout repeats the warnings in a process whose expired certificate etcd refuses.
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(REPORT_INTERVAL_SECONDS):
+                await _publish_report(config, certificates)
+                await asyncio.Future()
+
+
+async def _publish_report(config: ServiceConfig, certificates: list[CertificateExpiry]) -> None:
+    """Retry until the ledger is initialized and available."""
+    key = REPORT_PREFIX + config.name
+    write = Put(key, msgspec.json.encode(CertificateReport(datetime.now(UTC), certificates)))
+    store = EtcdClient(config.topology, config.tls)
+    try:
+        while True:
+            with contextlib.suppress(GuildhallError):
+                result = await store.run_transaction([], [Get(keys.HEAD), Get(key)])
+                keys.get_required(result, keys.HEAD)
+                revision = result.values[key].mod_revision if key in result.values else 0
+                await store.run_transaction([RevisionCondition(key, revision)], [write])
+                return
+            await asyncio.sleep(RETRY_SECONDS)
+    finally:
+        await store.close()
