@@ -124,3 +124,12 @@ def test_regeneration_creates_no_ledger_and_refuses_moved_replicas(tmp_path):
         regenerate_deployment(
             tmp_path / "third", SPEC, replace(INVENTORY, base_port=8000), tmp_path / "first"
         )
+
+
+def test_regeneration_refuses_a_changed_model_and_leaves_no_files(tmp_path):
+    generate_deployment(tmp_path / "first", SPEC, INVENTORY)
+    for fields in ({"seed": 1}, {"tasks": SPEC.model.tasks[:1]}):
+        spec = replace(SPEC, model=replace(SPEC.model, **fields))
+        with pytest.raises(InvalidInputError, match=f"model.{next(iter(fields))}="):
+            regenerate_deployment(tmp_path / "second", spec, INVENTORY, tmp_path / "first")
+        assert list(tmp_path.glob("second/*")) == []

@@ -86,7 +86,7 @@ class Chain:
         members, policy, parent = self.control.list_enrolled_members(), self.control.policy, self.weights[-1]
         updates = 1e-3 * self._generator.standard_normal((len(members), len(parent)), np.float32)
         entries = self._create_entries(members, updates)
-        weights = parent + updates.sum(axis=0)
+        weights = parent + updates[entries["status"] == Status.APPLIED].sum(axis=0)
         checkpoint = advance_checkpoint(
             self.checkpoints[-1], policy, parent, weights, entries, policy.learning_rate, BATCH_SIZE
         )
@@ -115,6 +115,10 @@ class Chain:
         entries["sample_start"] = 2 * self.head.model_version
         entries["score"] = self._generator.integers(-500, 1000, len(members))
         entries["fingerprint"] = [self._fingerprinter.compute_fingerprint(update) for update in updates]
+        for member, entry in zip(members, entries, strict=True):
+            if reason := member.withholding_reason:
+                entry["status"], entry["reason"] = Status.SKIPPED, reason
+                entry["sample_count"] = entry["score"] = 0
         return entries
 
     def _append_payload(self, epoch, log, entries, weights, checkpoint):

@@ -39,7 +39,10 @@ def generate_directories(
         )
     else:
         directories = regenerate_deployment(output_directory, spec, hosts, previous)
-        instruction = "One host at a time: run `guildhall host down`, copy its files in, and run `host up`."
+        instruction = (
+            "Of the cooperative file, only overrides apply; the ledger holds the other settings.\n"
+            "One host at a time: run `guildhall host down`, copy its files in, and run `host up`."
+        )
     for name, directory in directories.items():
         typer.echo(f"{name}: {directory}")
     typer.echo(instruction)

@@ -6,16 +6,17 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import get_args
 
+from guildhall.accounting.manifest import ModelSpec
 from guildhall.cluster import admin
 from guildhall.cluster.credentials import DeploymentCredentials, create_credentials
 from guildhall.cluster.genesis import create_genesis
 from guildhall.cluster.host_writer import HostWriter
 from guildhall.cluster.inventory import Inventory
-from guildhall.cluster.layout import Role
+from guildhall.cluster.layout import HOST_FILE, HostLayout, Role
 from guildhall.cluster.placement import Placement, place_processes
 from guildhall.cluster.seeding import Genesis
 from guildhall.cluster.spec import CooperativeSpec
-from guildhall.config import ServiceConfig, TlsConfig, write_config
+from guildhall.config import ServiceConfig, TlsConfig, WorkerConfig, load_config, write_config
 from guildhall.errors import InvalidInputError
 from guildhall.formats.versions import ADMIN_DIRECTORY_FORMAT
 from guildhall.output_directory import create_output_directory
@@ -61,6 +62,7 @@ def regenerate_deployment(
         admin_directory = shutil.copytree(previous.directory, output_directory / admin.ADMIN_DIRECTORY)
         _write_addresses(admin_directory, placement, credentials, previous.member_ids)
         _write_hosts(host_directories, spec, placement, credentials, genesis=None)
+        _check_same_model(previous_directory, output_directory)
     return host_directories
 
 
@@ -76,6 +78,28 @@ def write_directories(
         admin_directory, placement, credentials, tuple(member.member_id for member in spec.members)
     )
     _write_hosts(host_directories, spec, placement, credentials, genesis)
+
+
+def _check_same_model(previous_directory: Path, output_directory: Path) -> None:
+    """Compare the written configurations, because overrides can change the model too."""
+    previous = _load_worker_models(previous_directory)[0]
+    for model in _load_worker_models(output_directory):
+        for name in ModelSpec.__struct_fields__:
+            if getattr(model, name) != getattr(previous, name):
+                raise InvalidInputError(
+                    f"model.{name}={getattr(model, name)!r} differs from {getattr(previous, name)!r} in "
+                    f"{previous_directory}; workers start only with the ledger's model"
+                )
+
+
+def _load_worker_models(directory: Path) -> list[ModelSpec]:
+    hosts = [HostLayout(path.parent) for path in sorted(directory.glob(f"hosts/*/{HOST_FILE}"))]
+    paths = [host.get_config_path(name) for host in hosts for name in host.list_names("worker")]
+    if not paths:
+        raise InvalidInputError(
+            f"{directory / 'hosts'} has no worker; copy one worker host's directory there"
+        )
+    return [load_config(path, WorkerConfig).model for path in paths]
 
 
 def _get_host_directories(output_directory: Path, inventory: Inventory) -> dict[str, Path]:
