@@ -5,7 +5,7 @@ from guildhall.accounting import events
 from guildhall.accounting.control import apply_events
 from guildhall.accounting.entries import ENTRY_DTYPE, Reason, Status
 from guildhall.accounting.manifest import Manifest, ModelSpec, Task, TrainingPolicy
-from guildhall.accounting.profiles import DenyAll
+from guildhall.accounting.profiles import DenyAll, MaxSkillGain
 from guildhall.formats.wire import agent_messages, step_messages
 from guildhall.formats.wire.agent_messages import (
     BackwardReply,
@@ -19,7 +19,7 @@ from guildhall.formats.wire.step_messages import MemberPlan, ShardScores, ShardU
 from guildhall.learning.contribution import FilterResult
 from guildhall.learning.verdict import PASSED
 from guildhall.transport.tls import PeerIdentity
-from guildhall.worker.actions import FilterJob, LossJob, Reject, Send, TrunkJob, TrunkResult
+from guildhall.worker.actions import FilterJob, LossJob, PrepareSkills, Reject, Send, TrunkJob, TrunkResult
 from guildhall.worker.core import WorkerCore
 from guildhall.worker.latency import LatencyTracker
 
@@ -284,3 +284,15 @@ def test_node_with_changed_data_is_reported_and_not_visited(worker):
     expected_change = events.NodeDataChanged("archive", "first", 10**9, "changed")
     assert worker.list_actions(WorkerStatus)[-1].message.data_changes == (expected_change,)
     assert worker.list_actions(ForwardRequest)[0].link == ("archive", "second")
+
+
+def test_expensive_profile_is_visited_and_evaluated_only_once_per_period(worker):
+    worker.append_change(events.SkillRegistered("large", "1" * 64, 1536, "clinic"))
+    worker.append_change(events.ProfileEdited("clinic", 1, (MaxSkillGain("large"),)))
+    for step in range(1, 9):
+        worker.start_step(step)
+        is_contributing = step in (3, 7)
+        expected_reason = Reason.NONE if is_contributing else Reason.PROFILE_COST
+        assert worker.get_entries()["reason"].tolist() == [Reason.NONE, expected_reason]
+        assert len(worker.list_actions(ForwardRequest)) == 1 + is_contributing
+        assert ("large" in worker.list_actions(PrepareSkills)[0].skills) == is_contributing

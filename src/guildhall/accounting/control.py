@@ -20,7 +20,7 @@ from guildhall.errors import (
 
 MAX_NODES_PER_MEMBER = 64
 MAX_SKILLS_PER_MEMBER = 32
-# Every step waits until each profile's probes are evaluated, so this bounds how far one member slows all.
+# Bounds the delay of a step that evaluates the profile. profile_cost.py bounds how often that occurs.
 MAX_PROBE_SAMPLES_PER_PROFILE = 8192
 
 

@@ -7,6 +7,7 @@ from guildhall.accounting.entries import SKIP_REASONS, Entries, Reason, Status
 from guildhall.accounting.epochs import get_generation
 from guildhall.accounting.events import LedgerRestored
 from guildhall.accounting.fingerprints import Fingerprinter, compute_tolerance
+from guildhall.accounting.profile_cost import is_throttled
 from guildhall.accounting.profiles import VETO_REASONS, DenyAll
 from guildhall.accounting.records import GENESIS_STEP, StepRecord
 from guildhall.errors import IntegrityError
@@ -45,6 +46,12 @@ def verify_entries(record: StepRecord, entries: Entries, control: ControlState) 
     for member, *values in zip(members, *(entries[name].tolist() for name in names), strict=True):
         if violation := _find_entry_violation(member, *values):
             raise IntegrityError(f"step={record.step}: entry of member_id={member.member_id!r} {violation}")
+    for row in np.flatnonzero(entries["reason"] == Reason.PROFILE_COST):
+        if not is_throttled(control, members[row], record.step):
+            raise IntegrityError(
+                f"step={record.step}: entry of member_id={members[row].member_id!r} is skipped for "
+                "profile_cost in a step in which its profile contributes"
+            )
 
 
 def verify_fingerprints(

@@ -10,6 +10,7 @@ from dataclasses import dataclass, replace
 
 from guildhall.accounting.control import Node
 from guildhall.accounting.entries import Reason, Status
+from guildhall.accounting.profile_cost import is_throttled
 from guildhall.accounting.profiles import DenyAll
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire.agent_messages import (
@@ -90,6 +91,8 @@ class MemberTraversal:
             self.result = FilterResult(Verdict(Status.VETOED, Reason.DENY_ALL, rules.index(DenyAll())))
         elif not self._plan.quota or not self._untried_nodes:
             self.skip_member(Reason.NO_DATA)
+        elif is_throttled(self._step.control, self.member, self._step.key.step):
+            self.skip_member(Reason.PROFILE_COST)
         else:
             member_id = self.member.member_id
             is_connected = any(self._sessions.find_session(member_id, node) for node in self._untried_nodes)
