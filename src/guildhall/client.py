@@ -1,6 +1,6 @@
 """The synchronous Python client of the HTTP API."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Self, TypeVar
 from urllib.parse import quote
@@ -13,7 +13,7 @@ from guildhall.accounting.events import TokenRole
 from guildhall.accounting.manifest import RetentionPolicy, TrainingPolicy
 from guildhall.accounting.months import Month, parse_month
 from guildhall.accounting.profiles import Profile, Rule
-from guildhall.accounting.settlement import Payout, Settlement
+from guildhall.accounting.settlement import Payment, Payout, Settlement
 from guildhall.data.examples import Example
 from guildhall.errors import GuildhallError
 from guildhall.transport.http import FailoverSession, QueryValue
@@ -257,6 +257,35 @@ class Client:
     def mark_paid(self, month: str, member_id: str, payment_reference: str) -> Payout:
         path = f"{_get_payout_path(month, member_id)}/payment"
         return self._call("PUT", path, Payout, schemas.PaymentRequest(payment_reference))
+
+    # After a restore from a backup
+
+    def get_restore_status(self) -> schemas.RestoreStatus:
+        return self._call("GET", "/restore", schemas.RestoreStatus)
+
+    def reinstate_credentials(
+        self, member_ids: Sequence[str] = (), token_sha256s: Sequence[str] = ()
+    ) -> schemas.RestoreStatus:
+        """Accept members, with their node certificates, and tokens. Repeat lost revocations first."""
+        body = schemas.ReviewRequest(tuple(member_ids), tuple(token_sha256s))
+        return self._call("POST", "/restore/review", schemas.RestoreStatus, body, BULK_TIMEOUT_SECONDS)
+
+    def confirm_profile(self, member_id: str, version: int) -> Profile:
+        """Allow training under version. Raises ConflictError unless that is the current one."""
+        path = f"{_get_member_path(member_id)}/profile/confirmation"
+        return self._call("POST", path, Profile, schemas.ProfileConfirmation(version))
+
+    def reconcile_payments(
+        self,
+        revenue_cents_by_month: Mapping[str, int],
+        payments: Sequence[Payment],
+        accept_differences: bool = False,
+    ) -> list[Payout]:
+        """Record what was settled and paid after the backup. Returns the payouts whose transfer differs."""
+        body = schemas.ReconciliationRequest(
+            dict(revenue_cents_by_month), tuple(payments), accept_differences
+        )
+        return self._call("POST", "/restore/reconciliation", list[Payout], body, BULK_TIMEOUT_SECONDS)
 
     def _call(
         self,

@@ -7,13 +7,22 @@ import msgspec
 from msgspec import Meta, Struct
 
 from guildhall.accounting.events import SampleLimit, TokenRole
-from guildhall.accounting.manifest import Identifier, Manifest, RetentionPolicy, ScoringMethod, TrainingPolicy
+from guildhall.accounting.manifest import (
+    Identifier,
+    Manifest,
+    RetentionPolicy,
+    ScoringMethod,
+    Sha256,
+    TrainingPolicy,
+)
 from guildhall.accounting.profiles import Rules
+from guildhall.accounting.settlement import Payment
 from guildhall.config import Endpoint
 from guildhall.data.examples import Example
 from guildhall.errors import InvalidInputError
 
 MAX_PAGE_SIZE = 1000
+MAX_REVIEW_SIZE = 8192
 MAX_PROBE_SAMPLES = 4096
 MAX_VALIDATION_SAMPLES = 65536
 # A smaller probe represents its skill poorly, so registering one needs allow_small_probe.
@@ -282,6 +291,9 @@ class MemberInfo(Struct, frozen=True, kw_only=True):
     sample_count: int
     max_sample_count: int | None = None
     nodes: dict[str, NodeInfo]
+    # After a restore, the member is skipped until the operator has reviewed it and it has confirmed.
+    needs_review: bool = False
+    needs_confirmation: bool = False
 
 
 class StepInputs(Struct, frozen=True, kw_only=True):
@@ -335,3 +347,35 @@ class Skill(Struct, frozen=True, kw_only=True):
 class ValidationSet(Struct, frozen=True):
     sha256: str
     sample_count: int
+
+
+class RestoreStatus(Struct, frozen=True, kw_only=True):
+    """step is the first step after the latest restore, or null if the ledger was never restored."""
+
+    step: int | None
+    suspended_tokens: list[TokenInfo]
+    unreviewed_member_ids: list[str]
+    unconfirmed_member_ids: list[str]
+    needs_reconciliation: bool
+
+
+class ReviewRequest(RequestBody, frozen=True):
+    """Reinstating a member also reinstates the certificates of its unrevoked nodes, but not its tokens."""
+
+    member_ids: Annotated[tuple[Identifier, ...], Meta(max_length=MAX_REVIEW_SIZE)] = ()
+    token_sha256s: Annotated[tuple[Sha256, ...], Meta(max_length=MAX_REVIEW_SIZE)] = ()
+
+
+class ProfileConfirmation(RequestBody, frozen=True):
+    version: Annotated[int, Meta(ge=0, lt=2**32)]
+
+
+class ReconciliationRequest(RequestBody, frozen=True):
+    """The revenue of each month that was settled after the backup, and each payment that was made.
+
+    accept_differences allows payments whose amount differs from the restored ledger's settlement.
+    """
+
+    revenue_cents_by_month: dict[str, int]
+    payments: tuple[Payment, ...]
+    accept_differences: bool = False

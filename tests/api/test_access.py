@@ -61,6 +61,10 @@ ALLOWED_CALLERS = {
     "GET /v1/months/{month}/payouts": READERS,
     "POST /v1/months/{month}/payouts/{member_id}": {"member"},
     "PUT /v1/months/{month}/payouts/{member_id}/payment": {"treasurer"},
+    "GET /v1/restore": STAFF,
+    "POST /v1/restore/review": {"operator"},
+    "POST /v1/members/{member_id}/profile/confirmation": {"member"},
+    "POST /v1/restore/reconciliation": {"treasurer"},
 }
 MEMBER_ID, OTHER_MEMBER_ID, NODE_ID = "member-000", "member-001", "spare-node"
 
@@ -123,6 +127,8 @@ class Scenario:
             "certificates": {"csr_pem": self._csr_pem, "current_serial": self._serial},
             "tokens": {"role": "member", "member_id": MEMBER_ID},
             "settlement": {"revenue_cents": 100},
+            "confirmation": {"version": self._operator.get_profile(MEMBER_ID).version},
+            "reconciliation": {"revenue_cents_by_month": {}, "payments": []},
             "payment": {"payment_reference": "transfer-1"},
         }
         return msgspec.to_builtins(bodies.get(last_segment, {}))

@@ -28,6 +28,11 @@ def authenticate_token(control: ControlState, token: str) -> TokenIssued:
 
 def get_unrevoked_token(control: ControlState, token_sha256: str) -> TokenIssued:
     caller = control.tokens.get(token_sha256)
+    if token_sha256 in control.restore.suspended_tokens:
+        raise AuthenticationError(
+            "the token is suspended, because the ledger was restored from a backup; the operator must "
+            "review it, beginning with `guildhall restore token`"
+        )
     if caller is None:
         raise AuthenticationError("the token is unknown, revoked or an enrollment token that is already used")
     return caller

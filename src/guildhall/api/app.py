@@ -20,6 +20,7 @@ from guildhall.api.routes import (
     models,
     months,
     profiles,
+    restores,
     tokens,
 )
 from guildhall.errors import UnavailableError
@@ -27,7 +28,18 @@ from guildhall.schemas import ServerHealth
 
 GROUPS = [
     module.group
-    for module in (cluster, certificates, models, credit, profiles, datasets, members, tokens, months)
+    for module in (
+        cluster,
+        certificates,
+        models,
+        credit,
+        profiles,
+        datasets,
+        members,
+        tokens,
+        months,
+        restores,
+    )
 ]
 OPERATIONS = [operation for group in GROUPS for operation in group.operations]
 DESCRIPTION = (

@@ -6,11 +6,12 @@ import time
 
 from fastapi import FastAPI, Request, Response
 
+from guildhall.accounting.control import ControlState
 from guildhall.accounting.events import NodeEnrolled
 from guildhall.api.context import Services
 from guildhall.api.dispatch import decode_body, encode_unavailability, read_body, start_deadline
 from guildhall.api.responses import encode_error, encode_result
-from guildhall.errors import GuildhallError, RateLimitError, UnavailableError
+from guildhall.errors import GuildhallError, PermissionDeniedError, RateLimitError, UnavailableError
 from guildhall.formats.wire.agent_messages import SignedRenewal
 from guildhall.schemas import NODE_RENEWAL_PATH, NodeCertificate
 from guildhall.transport.renewal import verify_renewal
@@ -36,8 +37,7 @@ def add_renewal_route(app: FastAPI, services: Services) -> None:
             # The control log refuses this change if node.serial was revoked or replaced.
             await services.ledger.metadata.append_change(
                 NodeEnrolled(node.member_id, node.node_id, (node.serial, serial)),
-                # A ledger restored from before the node's enrollment would otherwise add the node.
-                lambda control: control.get_member(node.member_id).get_node(node.node_id),
+                lambda control: _require_reviewed_node(control, node.member_id, node.node_id),
             )
         except (UnavailableError, asyncio.CancelledError):
             del renewal_times[node.serial]
@@ -56,3 +56,13 @@ def add_renewal_route(app: FastAPI, services: Services) -> None:
             return encode_unavailability(services, error)
         except GuildhallError as error:
             return encode_error(error)
+
+
+def _require_reviewed_node(control: ControlState, member_id: str, node_id: str) -> None:
+    """After a restore, a renewal must neither add a lost node nor accept a suspended certificate."""
+    member = control.get_member(member_id)
+    member.get_node(node_id)
+    if member.needs_review:
+        raise PermissionDeniedError(
+            f"the operator has not reviewed member_id={member_id!r} since the restore"
+        )

@@ -16,6 +16,7 @@ from guildhall.cli.options import JsonOption, print_json
 from guildhall.client import Client
 from guildhall.durable_files import PRIVATE_FILE_MODE, write_file_atomically
 from guildhall.errors import InvalidInputError, NotFoundError
+from guildhall.schemas import TokenInfo
 
 # A token's identifier is this many leading characters of its SHA-256.
 TOKEN_ID_LENGTH = 16
@@ -93,11 +94,16 @@ def revoke_token(
     client: Client, token_id: Annotated[str, typer.Argument(help="From `guildhall token list`.")]
 ) -> None:
     """Revoke a token. Every server refuses it from then on."""
+    token = find_token(client.list_tokens(), token_id)
+    client.revoke_token(token.token_sha256)
+    print(f"Revoked the {token.role} token {token_id}.")
+
+
+def find_token(tokens: list[TokenInfo], token_id: str) -> TokenInfo:
     if len(token_id) < TOKEN_ID_LENGTH:
         raise InvalidInputError(f"token_id={token_id!r} must have at least {TOKEN_ID_LENGTH} characters")
-    matches = [token for token in client.list_tokens() if token.token_sha256.startswith(token_id.lower())]
-    if not matches:
-        # The value is not repeated, because it may be a secret that was passed by mistake.
-        raise NotFoundError("token_id is not among the tokens that `guildhall token list` shows")
-    client.revoke_token(matches[0].token_sha256)
-    print(f"Revoked the {matches[0].role} token {token_id}.")
+    for token in tokens:
+        if token.token_sha256.startswith(token_id.lower()):
+            return token
+    # The value is not repeated, because it may be a secret that was passed by mistake.
+    raise NotFoundError("token_id is not among the tokens that `guildhall token list` shows")

@@ -55,8 +55,12 @@ async def get_settlement(context: RequestContext, month: str) -> Settlement:
 
 @group.add_operation("GET", "/v1/months/{month}/payouts", READERS)
 async def list_payouts(context: RequestContext, month: str) -> list[Payout]:
-    """List the month's requested or paid payouts. A member receives only its own."""
+    """List the month's requested or paid payouts. A member receives only its own.
+
+    409 after a restore until the treasurer has reconciled, because a paid amount could appear unpaid.
+    """
     parse_month(month)
+    context.view.control.restore.require_reconciliation()
     payouts = await context.ledger.treasury.list_payouts(month)
     return [payout for payout in payouts if can_access_member(context.caller, payout.member_id)]
 

@@ -28,8 +28,8 @@ async def get_identity(context: RequestContext) -> schemas.TokenInfo:
 
 @group.add_operation("GET", "/v1/tokens", READERS)
 async def list_tokens(context: RequestContext) -> list[schemas.TokenInfo]:
-    """List the unrevoked tokens that the caller may revoke, in order of issue."""
-    tokens = context.view.control.tokens.values()
+    """List the unrevoked tokens that the caller may revoke, suspended ones included."""
+    tokens = _get_revocable_tokens(context.view.control).values()
     return [_describe_token(token) for token in tokens if _can_manage(context.caller, token)]
 
 
@@ -55,13 +55,17 @@ async def revoke_token(
 
     Revoking an operator token takes another operator token, so a usable one always remains.
     """
-    if token := context.view.control.tokens.get(token_sha256):
+    if token := _get_revocable_tokens(context.view.control).get(token_sha256):
         _require_management(context.caller, token)
         if token == context.caller and token.role == "operator":
             raise ConflictError("an operator token cannot revoke itself; issue another one and use that")
         # A concurrent request can revoke the token first.
         with contextlib.suppress(NotFoundError):
             await context.append_change(TokenRevoked(token_sha256))
+
+
+def _get_revocable_tokens(control: ControlState) -> dict[str, TokenIssued]:
+    return control.restore.suspended_tokens | control.tokens
 
 
 def _check_token_limit(control: ControlState, token: TokenIssued) -> None:

@@ -1,0 +1,89 @@
+"""Review, confirmation and reconciliation after a restore from a backup."""
+
+import asyncio
+import contextlib
+
+import msgspec
+
+from guildhall import schemas
+from guildhall.accounting.events import MemberReinstated, ProfileConfirmed, TokenReinstated
+from guildhall.accounting.profiles import Profile
+from guildhall.accounting.settlement import Payout
+from guildhall.api.access import STAFF
+from guildhall.api.context import RequestContext
+from guildhall.api.operations import OperationGroup
+from guildhall.errors import ConflictError, NotFoundError
+
+group = OperationGroup("restores")
+
+MAX_BODY_BYTES = 4 << 20
+
+
+@group.add_operation("GET", "/v1/restore", STAFF)
+async def get_restore_status(context: RequestContext) -> schemas.RestoreStatus:
+    """List what a restore has suspended and nobody has reviewed, confirmed or reconciled yet."""
+    restore = context.view.control.restore
+    members = context.view.control.list_enrolled_members()
+    tokens = list(restore.suspended_tokens.values())
+    return schemas.RestoreStatus(
+        step=restore.step,
+        suspended_tokens=msgspec.convert(tokens, list[schemas.TokenInfo], from_attributes=True),
+        unreviewed_member_ids=[member.member_id for member in members if member.needs_review],
+        unconfirmed_member_ids=[member.member_id for member in members if member.needs_confirmation],
+        needs_reconciliation=restore.needs_reconciliation,
+    )
+
+
+@group.add_operation("POST", "/v1/restore/review", ("operator",), is_bulk=True, max_body_bytes=MAX_BODY_BYTES)
+async def reinstate_credentials(
+    context: RequestContext, body: schemas.ReviewRequest
+) -> schemas.RestoreStatus:
+    """Reinstate members and tokens that were not removed or revoked after the backup. Idempotent."""
+    control = context.view.control
+    changes: list[MemberReinstated | TokenReinstated] = [
+        MemberReinstated(member_id)
+        for member_id in body.member_ids
+        if control.get_enrolled_member(member_id).needs_review
+    ]
+    for token_sha256 in body.token_sha256s:
+        if token_sha256 in control.restore.suspended_tokens:
+            changes.append(TokenReinstated(token_sha256))
+        elif token_sha256 not in control.tokens:
+            raise NotFoundError(f"token_sha256={token_sha256} does not exist or is revoked")
+
+    async def append_change(change: MemberReinstated | TokenReinstated) -> None:
+        # A concurrent request has reinstated or revoked it, and a revocation must prevail.
+        with contextlib.suppress(ConflictError):
+            await context.append_change(change)
+
+    await asyncio.gather(*map(append_change, changes))
+    await context.refresh_view()
+    return await get_restore_status(context)
+
+
+@group.add_operation("POST", "/v1/members/{member_id}/profile/confirmation", ("member",))
+async def confirm_profile(
+    context: RequestContext, member_id: str, body: schemas.ProfileConfirmation
+) -> Profile:
+    """Allow training under the current profile, after a restore. Idempotent; another version gets 409.
+
+    An edit is no confirmation, because a program that edits the restored rules may not know the lost ones.
+    """
+    member = context.view.control.get_enrolled_member(member_id)
+    if member.needs_confirmation or member.profile.version != body.version:
+        await context.append_change(ProfileConfirmed(member_id, body.version))
+        await context.refresh_view()
+    return await context.services.reader.get_profile(context.view, member_id, body.version)
+
+
+@group.add_operation(
+    "POST", "/v1/restore/reconciliation", ("treasurer",), is_bulk=True, max_body_bytes=MAX_BODY_BYTES
+)
+async def reconcile_payments(context: RequestContext, body: schemas.ReconciliationRequest) -> list[Payout]:
+    """Record the settlements and payments that a restore lost, and allow new ones. Idempotent.
+
+    Returns the payouts whose transferred_cents differ from their amount_cents.
+    """
+    return await context.ledger.treasury.reconcile_payments(
+        body.revenue_cents_by_month, body.payments, body.accept_differences
+    )
