@@ -31,3 +31,9 @@ groups:
           sum by (process) (rate(guildhall_api_request_seconds_count{status="503"}[2m])) > 0
           or absent(up{job="guildhall", role="api"} == 1)
         for: 3m
+      - alert: CertificateExpiring
+        expr: guildhall_certificate_expiry_timestamp_seconds - time() < 60 * 86400
+      - alert: NodeCertificateExpiring
+        expr: >-
+          min(guildhall_node_certificate_expiry_timestamp_seconds
+          or guildhall_worker_agent_certificate_expiry_timestamp_seconds) - time() < 60 * 86400

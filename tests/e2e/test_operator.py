@@ -65,6 +65,7 @@ def test_operator_follows_the_runbook(tmp_path, runner):
         assert set(first_line) == {"time", "level", "process", "logger", "message"}
 
         worker_pid = cluster.get_pid("worker-0")
+        runner.run_section("Renew certificates")
         runner.run_section("Restart a process")
         assert cluster.get_pid("worker-0") not in (None, worker_pid)
         version = wait_for_steps(cluster, 3)

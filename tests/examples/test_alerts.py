@@ -33,8 +33,21 @@ HEALTHY = {get_up_series(role): "1x20" for role in ("ledger", "orchestrator", "w
         ({get_up_series("api"): FAILING}, ["ApiUnavailable", "ProcessDown"]),
         ({get_up_series("ledger"): "1x5 stale"}, ["ProcessDown"]),
         (dict.fromkeys(HEALTHY, "stale"), ["ApiUnavailable", "NoCommits", "ProcessDown"]),
+        ({"guildhall_certificate_expiry_timestamp_seconds": f"{59 * 86400}x20"}, ["CertificateExpiring"]),
+        ({"guildhall_certificate_expiry_timestamp_seconds": f"{61 * 86400}x20"}, []),
+        ({"guildhall_node_certificate_expiry_timestamp_seconds": "0x20"}, ["NodeCertificateExpiring"]),
     ],
-    ids=["healthy", "stalled", "orchestrators-down", "api-down", "no-ledger-targets", "no-targets"],
+    ids=[
+        "healthy",
+        "stalled",
+        "orchestrators-down",
+        "api-down",
+        "no-ledger-targets",
+        "no-targets",
+        "expiring",
+        "valid",
+        "node-expired",
+    ],
 )
 def test_alerts_fire_although_series_are_absent(tmp_path, changes, expected_alerts):
     query = {
