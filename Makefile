@@ -1,7 +1,7 @@
 PYTHON ?= python3
 VENV ?= .venv
 BIN := $(VENV)/bin
-PIP_INSTALL := $(BIN)/python -m pip install --disable-pip-version-check --editable
+PIP_INSTALL := $(BIN)/python -m pip install --disable-pip-version-check --constraint constraints.txt --editable
 # Many tests start a cluster, so each pytest worker gets about three cores.
 TEST_WORKERS ?= $(shell $(PYTHON) -c "import os; print(max(1, len(os.sched_getaffinity(0)) // 3))")
 SINGLE_CORE_TESTS := $(addprefix tests/,accounting backends data learning ledger models orchestrator transport worker testing/simulator)
@@ -12,7 +12,7 @@ PYTEST := $(BIN)/pytest --dist loadfile $(PYTEST_ARGS)
 install: $(VENV)/.installed
 	@$(BIN)/python -c "from guildhall.ledger.etcd import binary; print('etcd:', binary.find_etcd_binary(None))"
 
-$(VENV)/.installed: pyproject.toml
+$(VENV)/.installed: pyproject.toml constraints.txt
 	$(PYTHON) -m venv $(VENV)
 	$(PIP_INSTALL) .
 	@touch $@

@@ -2,10 +2,10 @@
 
 from dataclasses import dataclass
 
+from guildhall.backends.interface import CutTensor
 from guildhall.data.batch import Batch, Indexes
 from guildhall.data.sources import Dataset
 from guildhall.formats.weights import Vector
-from guildhall.learning.traversal import CutTensor
 from guildhall.models.flat import FlatModel
 
 

@@ -52,7 +52,7 @@ class Scorer:
         for row, subset in zip(sample_weights, inputs.subsets, strict=True):
             row[list(subset.indexes)] = subset.sample_weights
         indexes = np.flatnonzero(sample_weights.any(axis=0))
-        evaluator = LossEvaluator(validation.model, validation.batch[indexes], parent=validation)
+        evaluator = LossEvaluator(validation.model, validation.batch[indexes])
         baseline_losses = sample_weights @ inputs.sample_losses
         union_weights = sample_weights[:, indexes]
 
@@ -68,5 +68,5 @@ class Scorer:
     def _compute_correction(self, subset: ScoringSubset, weights: Vector) -> Vector:
         validation = self._validation
         sample_weights = compute_correction_weights(subset, len(validation.batch))
-        evaluator = LossEvaluator(validation.model, validation.batch, sample_weights, validation)
+        evaluator = LossEvaluator(validation.model, validation.batch, sample_weights)
         return evaluator.compute_gradient(weights)[1]

@@ -24,7 +24,7 @@ from guildhall.learning.contribution import (
 )
 from guildhall.learning.filter import evaluate_rules
 from guildhall.learning.planner import compute_quotas, derive_visit_seed, get_sample_indexes
-from guildhall.learning.skill_baseline import SkillBaseline
+from guildhall.learning.skill_baseline import ProbeResult, SkillBaseline, evaluate_probe
 from guildhall.learning.traversal import EncoderPass, run_trunk, run_visit
 from guildhall.learning.update import advance_checkpoint, compute_scale, get_learning_rate
 from guildhall.learning.verdict import Verdict
@@ -42,7 +42,7 @@ class StepPlan(UpdateParameters):
     weights: Vector
     checkpoint: Checkpoint
     quotas: dict[str, int]
-    probe_results: dict[str, tuple[float, Vector]]
+    probe_results: dict[str, ProbeResult]
     scoring: ScoringInputs
 
 
@@ -121,7 +121,7 @@ class Trainer:
             checkpoint=self.checkpoint,
             quotas=quotas,
             probe_results={
-                name: self._cooperative.skills[name].compute_gradient(self.weights)
+                name: evaluate_probe(self._cooperative.skills[name], self.weights)
                 for name in get_skill_names(rules)
             },
             scoring=self._scorer.prepare_step(step, self.weights),
@@ -143,7 +143,7 @@ class ShardRunner:
             if member.index % self.shard_count == shard_index
         ]
         baselines = {
-            name: SkillBaseline(self.cooperative.skills[name], plan.weights, *result)
+            name: SkillBaseline(self.cooperative.skills[name], plan.weights, result)
             for name, result in plan.probe_results.items()
         }
         score_update = self.scorer.bind_step(plan.scoring, plan.weights)

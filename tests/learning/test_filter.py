@@ -8,7 +8,7 @@ from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxSkillLoss, M
 from guildhall.data.synthetic import create_probe, create_validation_set
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.filter import evaluate_rules
-from guildhall.learning.skill_baseline import SkillBaseline
+from guildhall.learning.skill_baseline import SkillBaseline, evaluate_probe
 from guildhall.learning.traversal import run_visit
 from guildhall.learning.verdict import PASSED, Verdict
 from guildhall.models.factory import build_model
@@ -28,9 +28,7 @@ class FilterFixture:
             )
         self.reference = CentralizedModel(self.model)
         self.probe_gradient = self.reference.sum_gradients(self.weights, self.probe) / len(self.probe)
-        baselines = {
-            "skill": SkillBaseline(evaluator, self.weights, *evaluator.compute_gradient(self.weights))
-        }
+        baselines = {"skill": SkillBaseline(evaluator, self.weights, evaluate_probe(evaluator, self.weights))}
         self.evaluate_rules = functools.partial(evaluate_rules, get_baseline=baselines.__getitem__)
 
     def create_update(self, seed):
@@ -73,18 +71,18 @@ def test_limit_closer_than_float32_error_is_decided_correctly(fixture, seed):
 
 def test_confident_model_repeats_only_some_samples_in_float64(monkeypatch):
     fixture, sample_counts = FilterFixture(training_step_count=60), []
-    compute_loss = LossEvaluator.compute_loss_float64
+    compute_loss = LossEvaluator.compute_sample_losses_float64
 
     def count_samples(evaluator, weights):
         sample_counts.append(len(evaluator.batch))
         return compute_loss(evaluator, weights)
 
-    monkeypatch.setattr(LossEvaluator, "compute_loss_float64", count_samples)
+    monkeypatch.setattr(LossEvaluator, "compute_sample_losses_float64", count_samples)
     # Curvature makes the measured loss of this update exceed the directional one.
     update = np.float32(1e-3 * np.sign(fixture.probe_gradient))
     skill_loss = -fixture.compute_gains(update)[1]
     assert fixture.evaluate_rules(update, [MaxSkillLoss("skill", skill_loss * (1 + 2e-5))]) == PASSED
-    assert 0 < sum(sample_counts) < 2 * len(fixture.probe)
+    assert 0 < sum(sample_counts) < len(fixture.probe)
     for offset in np.logspace(-14, -7, 8):
         assert fixture.evaluate_rules(update, [MaxSkillLoss("skill", skill_loss + offset)]) == PASSED
         verdict = fixture.evaluate_rules(update, [MaxSkillLoss("skill", skill_loss - offset)])

@@ -6,7 +6,7 @@ import logging
 from guildhall.agent.renewal import run_until_renewal
 from guildhall.agent.service import AgentService, ReplyInterceptor
 from guildhall.agent.visits import VisitRunner
-from guildhall.backends.compilation.gradients import get_encoder_programs
+from guildhall.backends.selection import get_backend
 from guildhall.computation_runner import ComputationRunner
 from guildhall.config import AgentConfig
 from guildhall.data.consent import NO_CONSENT_REASON, get_disclosure
@@ -40,7 +40,7 @@ def run_agent(config: AgentConfig, intercept_reply: ReplyInterceptor | None = No
         return
     model = build_model(config.model)
     check_disclosure(model, config.allow_token_activations, config.allow_embedding_gradients)
-    get_encoder_programs(model)
+    get_backend(model).prepare_encoder()
     dataset = open_dataset(config.data, config.model, config.data_directory)
     run_until_signal(_serve_agent(config, model, dataset, intercept_reply))
 

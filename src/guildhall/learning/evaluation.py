@@ -1,56 +1,42 @@
 """The loss of the whole model on a validation set or probe, in evaluation mode."""
 
 import functools
+import math
 
 import numpy as np
-import torch
 from numpy.linalg import norm
 from numpy.typing import NDArray
-from torch import Tensor
-from torch.nn import functional
 
-from guildhall.backends.compilation.forward import bind_forward_program
-from guildhall.backends.compilation.gradients import get_gradient_program
-from guildhall.backends.compilation.program import BoundProgram
+from guildhall.backends.eager import EagerBatch
+from guildhall.backends.interface import BoundBatch, FloatArray
+from guildhall.backends.periodic_check import PeriodicCheck
+from guildhall.backends.selection import get_backend
 from guildhall.data.batch import Batch, count_labels, validate_batch
 from guildhall.errors import InvalidInputError
 from guildhall.formats.weights import Vector
-from guildhall.learning.periodic_check import PeriodicCheck
 from guildhall.models.flat import FlatModel
+from guildhall.models.smoothness import Smoothness, get_smoothness
 
-# Bounds memory, and keeps a small model's intermediate tensors in the CPU cache.
-TOKENS_PER_CHUNK = 4096
-# A check of the loss costs about seven compiled passes, or 0.3% at this interval.
-PASSES_PER_LOSS_CHECK = 2048
-PASSES_PER_GRADIENT_CHECK = 512
-# A step waits for its gradients, so their check uses only this many samples.
-GRADIENT_CHECK_SAMPLE_COUNT = 64
-# The root mean square over samples. Rounding gives about 3e-7.
-MAX_SAMPLE_LOSS_DIFFERENCE = 1e-6
-# Beyond that difference, this bounds the compiled error against float64, relative to the eager error.
-MAX_ERROR_RATIO = 8
-# Relative to the norm. Rounding can change the sign of a ReLU's input, and thereby a whole term.
-MAX_GRADIENT_DIFFERENCE = 1e-2
-FloatVector = NDArray[np.floating]
+# The largest difference between a score and its float64 evaluation.
+SCORE_TOLERANCE = 2e-7
+# A score is the difference of two losses, and SCORE_TOLERANCE is at least four of its standard deviations.
+MAX_LOSS_DEVIATION = SCORE_TOLERANCE / (4 * math.sqrt(2))
+# Relative to the norm. It keeps a sampled score within the tolerance; see journal/compiler-checks.md.
+MAX_GRADIENT_ERROR = 1e-5
+PASSES_PER_CHECK = 64
+MAX_CHECK_SAMPLE_COUNT = 128
+Float64Array = NDArray[np.float64]
 
 
 class LossEvaluator:
     """The loss is the mean over the samples of batch, or their sum weighted by sample_weights.
 
-    It is always computed from the logits in float64; the method selects the model's precision.
-    The first loss and the first gradient of a model compile it, unless the process has done so before.
-
-    Compiled results are compared with eager ones on batch, at first use and then periodically. An evaluator
-    whose samples are among those of parent relies on the comparison of parent instead.
+    It is always computed from the logits in float64. Methods that name no precision have the accuracy that
+    scores need: they run the model in float32 only while a periodic comparison with float64 permits that.
+    Construction runs no model and compiles nothing.
     """
 
-    def __init__(
-        self,
-        model: FlatModel,
-        batch: Batch,
-        sample_weights: FloatVector | None = None,
-        parent: "LossEvaluator | None" = None,
-    ) -> None:
+    def __init__(self, model: FlatModel, batch: Batch, sample_weights: FloatArray | None = None) -> None:
         validate_batch(model.spec, batch)
         if sample_weights is None:
             sample_weights = np.full(len(batch), 1 / len(batch))
@@ -58,118 +44,94 @@ class LossEvaluator:
             raise InvalidInputError(f"sample_weights has shape={sample_weights.shape}; expected {len(batch)}")
         self.model = model
         self.batch = batch
-        self._parent = parent
-        self._loss_check = PeriodicCheck("loss", PASSES_PER_LOSS_CHECK * len(batch))
         self._sample_weights = sample_weights.astype(np.float64)
         label_counts = count_labels(model.spec)
         label_offsets = (np.cumsum(label_counts) - label_counts)[batch.tasks]
-        self._targets = label_offsets + batch.labels
         # Both have the shape [max_label_count, sample_count].
         label_indexes = np.arange(label_counts.max())[:, None]
         self._is_task_label = label_indexes < label_counts[batch.tasks]
         self._task_columns = label_offsets + label_indexes * self._is_task_label
-        chunk_size = max(1, TOKENS_PER_CHUNK // model.spec.sequence_length)
-        self._chunks = [slice(start, start + chunk_size) for start in range(0, len(batch), chunk_size)]
+
+    @functools.cached_property
+    def passes(self) -> BoundBatch:
+        """The passes in a precision of the caller's choice."""
+        return get_backend(self.model).bind_batch(self.batch, self._sample_weights)
 
     def compute_loss(self, weights: Vector) -> float:
         return float(self._sample_weights @ self.compute_sample_losses(weights))
 
-    def compute_sample_losses(self, weights: Vector) -> NDArray[np.float64]:
+    def compute_sample_losses(self, weights: Vector) -> Float64Array:
         """Return the unweighted cross-entropy of each sample."""
-        if self._program is None or not self._approve_losses(weights):
-            return self._compute_losses(torch.tensor(weights, dtype=torch.float32))
-        return self._compute_cross_entropies(self._program.run(weights)[0])
+        check = _get_check(self.model, "loss", len(self.batch).bit_length())
+        is_continuous = get_smoothness(self.model) >= Smoothness.CONTINUOUS
+        if is_continuous and check.approve_run(lambda: self._is_float32_loss_accurate(weights)):
+            return self.compute_sample_losses_float32(weights)
+        return self.compute_sample_losses_float64(weights)
 
-    def compute_loss_float64(self, weights: FloatVector) -> float:
-        return float(self._sample_weights @ self._compute_losses(torch.tensor(weights, dtype=torch.float64)))
+    def compute_sample_losses_float32(self, weights: Vector) -> Float64Array:
+        return self.compute_cross_entropies(self.passes.compute_logits(np.asarray(weights, np.float32)))
+
+    def compute_sample_losses_float64(self, weights: FloatArray) -> Float64Array:
+        return self.compute_cross_entropies(self.passes.compute_logits(np.asarray(weights, np.float64)))
+
+    def compute_loss_float64(self, weights: FloatArray) -> float:
+        return float(self._sample_weights @ self.compute_sample_losses_float64(weights))
 
     def compute_gradient(self, weights: Vector) -> tuple[float, Vector]:
         """Return the loss and its gradient."""
-        if self._gradient_program is None or not self._approve_gradient(weights):
-            return self.compute_gradient_eagerly(weights)
-        logits, gradient = self._gradient_program.run(weights)
-        return float(self._sample_weights @ self._compute_cross_entropies(logits)), gradient
+        check = _get_check(self.model, "gradient", len(self.batch).bit_length())
+        is_smooth = get_smoothness(self.model) == Smoothness.SMOOTH
+        is_accurate = is_smooth and check.approve_run(lambda: self._is_float32_gradient_accurate(weights))
+        dtype = np.float32 if is_accurate else np.float64
+        loss, gradient = self._compute_gradient(self.passes, np.asarray(weights, dtype))
+        return loss, np.asarray(gradient, np.float32)
 
     def compute_gradient_eagerly(self, weights: Vector) -> tuple[float, Vector]:
-        """Like compute_gradient, for a caller that would not recover the time of a compilation."""
-        loss, gradient = self._compute_gradient(torch.tensor(weights, dtype=torch.float32))
-        return loss, gradient.numpy()
+        """Compute in float32, for a caller that would not recover the time of a compilation."""
+        return self._compute_gradient(EagerBatch(self.model, self.batch, self._sample_weights), weights)
 
-    def compute_gradient_float64(self, weights: FloatVector) -> tuple[float, NDArray[np.float64]]:
-        loss, gradient = self._compute_gradient(torch.tensor(weights, dtype=torch.float64))
-        return loss, gradient.numpy()
+    def compute_gradient_float64(self, weights: FloatArray) -> tuple[float, Float64Array]:
+        return self._compute_gradient(self.passes, np.asarray(weights, np.float64))
 
-    @functools.cached_property
-    def _program(self) -> BoundProgram | None:
-        return bind_forward_program(self.model, self.batch)
-
-    @functools.cached_property
-    def _gradient_program(self) -> BoundProgram | None:
-        program, batch = get_gradient_program(self.model), self.batch
-        if program is None:
-            return None
-        label_masks = self.model.mask_labels(batch.tasks, batch.labels)
-        return program.bind(batch.tokens, batch.create_mask(), *label_masks, self._sample_weights)
-
-    def _approve_losses(self, weights: Vector) -> bool:
-        evaluator = self._parent or self
-        program = evaluator._program or evaluator._gradient_program
-        verify_program = functools.partial(evaluator._verify_losses, program, weights)
-        return evaluator._loss_check.approve_run(len(self.batch), verify_program)
-
-    def _approve_gradient(self, weights: Vector) -> bool:
-        def verify_program() -> bool:
-            samples = self.batch[:GRADIENT_CHECK_SAMPLE_COUNT]
-            return LossEvaluator(self.model, samples)._verify_gradient(weights)
-
-        check = _get_gradient_check(self.model)
-        return self._approve_losses(weights) and check.approve_run(1, verify_program)
-
-    def _verify_losses(self, program: BoundProgram | None, weights: Vector) -> bool:
-        if program is None:
-            return False
-        losses = self._compute_cross_entropies(program.run(weights)[0])
-        eager_losses = self._compute_losses(torch.tensor(weights, dtype=torch.float32))
-        if norm(losses - eager_losses) <= MAX_SAMPLE_LOSS_DIFFERENCE * len(losses) ** 0.5:
-            return True
-        expected = self._compute_losses(torch.tensor(weights, dtype=torch.float64))
-        return bool(norm(losses - expected) <= MAX_ERROR_RATIO * norm(eager_losses - expected))
-
-    def _verify_gradient(self, weights: Vector) -> bool:
-        program, expected = self._gradient_program, self.compute_gradient_eagerly(weights)[1]
-        if program is None or not self._verify_losses(program, weights):
-            return False
-        return bool(norm(program.run(weights)[1] - expected) <= MAX_GRADIENT_DIFFERENCE * norm(expected))
-
-    def _compute_cross_entropies(self, all_logits: FloatVector) -> NDArray[np.float64]:
+    def compute_cross_entropies(self, all_logits: FloatArray) -> Float64Array:
+        """Return the loss of each sample, given logits from passes."""
         rows = np.arange(len(self.batch))
         logits = all_logits[rows, self._task_columns].astype(np.float64)
         with np.errstate(invalid="ignore"):
             logits -= logits.max(0)
         totals = (np.exp(logits) * self._is_task_label).sum(0)
-        losses: NDArray[np.float64] = np.log(totals) - logits[self.batch.labels, rows]
+        losses: Float64Array = np.log(totals) - logits[self.batch.labels, rows]
         return losses
 
-    def _compute_losses(self, weights: Tensor) -> NDArray[np.float64]:
-        with torch.no_grad():
-            return torch.cat([self._compute_chunk_losses(weights, chunk) for chunk in self._chunks]).numpy()
+    def _compute_gradient(self, passes: BoundBatch, weights: FloatArray) -> tuple[float, FloatArray]:
+        logits, gradient = passes.compute_gradient(weights)
+        return float(self._sample_weights @ self.compute_cross_entropies(logits)), gradient
 
-    def _compute_gradient(self, weights: Tensor) -> tuple[float, Tensor]:
-        total_loss, gradient = 0.0, torch.zeros_like(weights)
-        weights.requires_grad_()
-        for chunk in self._chunks:
-            loss = self._compute_chunk_losses(weights, chunk) @ torch.from_numpy(self._sample_weights[chunk])
-            total_loss += loss.item()
-            gradient += torch.autograd.grad(loss, weights)[0]
-        return total_loss, gradient
+    def _is_float32_loss_accurate(self, weights: Vector) -> bool:
+        samples = self._draw_check_samples()
+        errors = samples.compute_sample_losses_float32(weights)
+        errors -= samples.compute_sample_losses_float64(weights)
+        errors *= samples._sample_weights
+        fraction = len(samples.batch) / len(self.batch)
+        deviation = norm(errors) / math.sqrt(fraction)
+        # An error that the samples share does not average out. Chance explains three deviations of the sum.
+        shared_error = (abs(errors.sum()) - 3 * norm(errors - errors.mean())) / fraction
+        return bool(deviation <= MAX_LOSS_DEVIATION and shared_error <= SCORE_TOLERANCE / 2)
 
-    def _compute_chunk_losses(self, weights: Tensor, chunk: slice) -> Tensor:
-        samples = self.batch[chunk]
-        logits = self.model.run_trunk(weights, self.model.run_encoder(weights, samples), samples.tasks)
-        return functional.cross_entropy(logits, torch.from_numpy(self._targets[chunk]), reduction="none")
+    def _is_float32_gradient_accurate(self, weights: Vector) -> bool:
+        passes = self._draw_check_samples().passes
+        _, gradient = passes.compute_gradient(np.asarray(weights, np.float32))
+        _, expected = passes.compute_gradient(np.asarray(weights, np.float64))
+        return bool(norm(gradient - expected) <= MAX_GRADIENT_ERROR * norm(expected))
+
+    def _draw_check_samples(self) -> "LossEvaluator":
+        if len(self.batch) <= MAX_CHECK_SAMPLE_COUNT:
+            return self
+        rows = np.random.default_rng(0).choice(len(self.batch), MAX_CHECK_SAMPLE_COUNT, replace=False)
+        return LossEvaluator(self.model, self.batch[rows], self._sample_weights[rows])
 
 
-@functools.lru_cache(maxsize=4)
-def _get_gradient_check(model: FlatModel) -> PeriodicCheck:
-    """Return the check that all evaluators of model share."""
-    return PeriodicCheck("loss gradient", PASSES_PER_GRADIENT_CHECK)
+@functools.lru_cache(maxsize=32)
+def _get_check(model: FlatModel, quantity: str, size_class: int) -> PeriodicCheck:
+    """Evaluators of about the same size share a check, because each step creates new ones."""
+    return PeriodicCheck(PASSES_PER_CHECK)

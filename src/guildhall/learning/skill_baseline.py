@@ -1,86 +1,147 @@
-"""The effect of an update on a skill's probe, with the precision that a verdict needs."""
+"""The effect of an update on a skill's probe. Every comparison with a limit equals that of float64.
 
-import functools
+See journal/veto-precision.md.
+"""
+
 import math
+from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from guildhall.formats.weights import Vector
-from guildhall.learning.evaluation import FloatVector, LossEvaluator
-from guildhall.learning.vectors import compute_dot_product, compute_norm
+from guildhall.learning.evaluation import Float64Array, LossEvaluator
+from guildhall.learning.vectors import BLOCK_LENGTH, compute_dot_product, compute_norm
+from guildhall.models.smoothness import Smoothness, get_smoothness
 
-# A float32 result this close to the limit is evaluated again in float64; see journal/veto-precision.md.
-# The first is relative to max(1, probe loss), the second to the product of the gradient and update norms.
-MIN_MEASURED_GAIN_MARGIN = 1e-6
-DIRECTIONAL_GAIN_MARGIN = 1e-5
-# The measured margin of a one-sample probe. Rounding errors shrink with the square root of the sample count.
-SINGLE_SAMPLE_MARGIN = 1.4e-5
-# The relative margin of one sample's loss, which selects the samples to evaluate again.
-SAMPLE_LOSS_MARGIN = 2e-4
+# The worst-case error of a float32 dot product with the rounded gradient, relative to the norms' product.
+DOT_PRODUCT_MARGIN = (BLOCK_LENGTH + 2) * 2.0**-24
+# Covers float32 underflow in that product and in the norm of the update.
+MIN_NORM = 1e-15
+# The assumed error of any float32 logit after an update, relative to the largest one measured before it.
+LOGIT_ERROR_FACTOR = 4
+# For parent weights at which float32 happens to be exact, such as an output layer of zeros.
+MIN_LOGIT_ERROR = 1e-6
+# A smaller probe has too few logits to measure their error, and runs in float64 only.
+MIN_FLOAT32_SAMPLE_COUNT = 16
+# A float64 pass over fewer samples takes as long.
+MIN_REPEATED_SAMPLE_COUNT = 8
+# The difference between two float64 programs, relative to max(1, probe loss).
+FLOAT64_MARGIN = 1e-12
+
+
+class ProbeResult(NamedTuple):
+    """What all rules about a skill share at one model version. Only arrays and scalars, for shared memory."""
+
+    sample_losses: Float64Array
+    # Of the mean loss. In float32, one sign change at a ReLU would add or remove a whole term.
+    gradient: Float64Array
+    rounded_gradient: Vector
+    gradient_norm: float
+    # The largest error of a float32 logit. Infinity if float32 passes cannot decide a rule.
+    logit_error: float
+
+    @property
+    def loss(self) -> float:
+        return float(self.sample_losses.mean())
+
+
+def evaluate_probe(evaluator: LossEvaluator, weights: Vector) -> ProbeResult:
+    """evaluator must have no sample_weights."""
+    logits, gradient = evaluator.passes.compute_gradient(weights.astype(np.float64))
+    logit_error = math.inf
+    is_continuous = get_smoothness(evaluator.model) >= Smoothness.CONTINUOUS
+    if is_continuous and len(evaluator.batch) >= MIN_FLOAT32_SAMPLE_COUNT:
+        logit_error = float(np.abs(evaluator.passes.compute_logits(weights) - logits).max())
+    return create_probe_result(evaluator.compute_cross_entropies(logits), gradient, logit_error)
+
+
+def merge_probe_results(parts: Sequence[ProbeResult]) -> ProbeResult:
+    """Join the results of consecutive slices of a probe. One below MIN_FLOAT32_SAMPLE_COUNT slows rules."""
+    sample_losses = np.concatenate([part.sample_losses for part in parts])
+    gradient = np.zeros_like(parts[0].gradient)
+    for part in parts:
+        gradient += part.gradient * (len(part.sample_losses) / len(sample_losses))
+    return create_probe_result(sample_losses, gradient, max(part.logit_error for part in parts))
+
+
+def create_probe_result(
+    sample_losses: Float64Array, gradient: Float64Array, logit_error: float
+) -> ProbeResult:
+    logit_error = math.inf if math.isnan(logit_error) else logit_error
+    return ProbeResult(
+        sample_losses, gradient, gradient.astype(np.float32), compute_norm(gradient), logit_error
+    )
 
 
 class SkillBaseline:
-    """A probe's loss and gradient at the parent weights. sign is 1 to measure a gain and -1 for a loss."""
+    """Measures updates against result, which is evaluate_probe(evaluator, weights). It copies no array.
 
-    def __init__(self, evaluator: LossEvaluator, weights: Vector, loss: float, gradient: Vector) -> None:
+    In each method, sign is 1 to measure a gain and -1 for a loss. A violation is a change above limit.
+    Methods that find one raise FloatingPointError if the change is not finite.
+    """
+
+    def __init__(self, evaluator: LossEvaluator, weights: Vector, result: ProbeResult) -> None:
         self._evaluator = evaluator
         self._weights = weights
-        self._loss = loss
-        self._gradient = gradient
-        self._gradient_norm = compute_norm(gradient)
+        self._result = result
 
     def find_violation(self, update: Vector, sign: int, limit: float) -> float | None:
-        # The directional change costs one dot product, and the measured change a pass over the probe.
-        for compute_change in self._compute_directional_change, self._compute_measured_change:
-            change = compute_change(update, sign, limit)
-            if exceeds_limit(change, limit):
-                return change
-        return None
+        change = self.find_directional_violation(update, sign, limit)
+        return self.find_measured_violation(update, sign, limit) if change is None else change
 
-    def _compute_directional_change(self, update: Vector, sign: int, limit: float) -> float:
-        change = -sign * compute_dot_product(self._gradient, update)
-        if abs(change - limit) <= DIRECTIONAL_GAIN_MARGIN * self._gradient_norm * compute_norm(update):
-            return -sign * compute_dot_product(self._float64_gradient, update)
+    def find_directional_violation(self, update: Vector, sign: int, limit: float) -> float | None:
+        """Costs dot products only. None leaves the rule to find_measured_violation."""
+        change = self.compute_directional_change(update, sign, limit)
+        return change if exceeds_limit(change, limit) else None
+
+    def find_measured_violation(self, update: Vector, sign: int, limit: float) -> float | None:
+        """Costs a pass over the probe."""
+        change = self.compute_measured_change(update, sign, limit)
+        return change if exceeds_limit(change, limit) else None
+
+    def compute_directional_change(self, update: Vector, sign: int, limit: float) -> float:
+        change = -sign * compute_dot_product(self._result.rounded_gradient, update)
+        norm_product = (self._result.gradient_norm + MIN_NORM) * (compute_norm(update) + MIN_NORM)
+        if abs(change - limit) <= DOT_PRODUCT_MARGIN * norm_product:
+            return -sign * compute_dot_product(self._result.gradient, update)
         return change
 
-    def _compute_measured_change(self, update: Vector, sign: int, limit: float) -> float:
-        sample_losses = self._evaluator.compute_sample_losses(self._weights + update)
-        loss = float(sample_losses.mean())
-        change = sign * (self._loss - loss)
-        margin = max(MIN_MEASURED_GAIN_MARGIN, SINGLE_SAMPLE_MARGIN / math.sqrt(len(sample_losses)))
-        if abs(change - limit) < margin * max(1, self._loss, loss):
-            return sign * self._refine_gain(update, sample_losses, sign * limit)
+    def compute_measured_change(self, update: Vector, sign: int, limit: float) -> float:
+        parent_losses = self._result.sample_losses
+        if math.isinf(self._result.logit_error):
+            losses = self._evaluator.compute_sample_losses_float64(self._add_in_float64(update))
+        else:
+            losses = self._evaluator.compute_sample_losses_float32(self._weights + update)
+            self._refine_losses(update, losses, parent_losses.sum() - sign * limit * len(losses))
+        change = sign * float((parent_losses - losses).mean())
+        if abs(change - limit) <= FLOAT64_MARGIN * max(1, self._result.loss):
+            # With one program for both losses, an update that cannot affect the probe gives exactly 0.
+            compute_loss = self._evaluator.compute_loss_float64
+            return sign * (compute_loss(self._weights) - compute_loss(self._add_in_float64(update)))
         return change
 
-    def _refine_gain(self, update: Vector, sample_losses: FloatVector, threshold: float) -> float:
-        """Repeat the samples with the largest errors in float64, until the rest cannot cross threshold."""
-        sample_count = len(sample_losses)
-        gains = (self._sample_losses - sample_losses) / sample_count
-        # A small loss bounds its own sensitivity to the logits. A large one grows with them, as errors do.
-        margins = np.maximum(self._sample_losses, sample_losses) * SAMPLE_LOSS_MARGIN / sample_count
+    def _refine_losses(self, update: Vector, losses: Float64Array, threshold: float) -> None:
+        """Repeat the least certain losses in float64, until the rest cannot move the sum across threshold."""
+        logit_error = max(LOGIT_ERROR_FACTOR * self._result.logit_error, MIN_LOGIT_ERROR)
+        # Logit errors change a loss by at most 2 * logit_error * (1 - p), with p the label's probability.
+        # The loss bounds 1 - p, and it also grows if the update inflates the logits, as their errors do.
+        margins = 2 * logit_error * np.maximum(self._result.sample_losses, losses)
+        # Those errors also change 1 - p itself.
+        with np.errstate(all="ignore"):
+            margins = np.nan_to_num(margins * np.exp(2 * logit_error), nan=math.inf, posinf=math.inf)
         float32_rows = np.argsort(margins)
         # Element k is the combined margin of float32_rows[: k + 1].
-        combined_margins = np.sqrt(np.cumsum(np.square(margins[float32_rows])))
-        while True:
-            row_count = np.searchsorted(combined_margins, abs(gains.sum() - threshold))
-            if row_count >= len(float32_rows):
-                return float(gains.sum())
-            float32_rows, rows = np.split(float32_rows, [row_count])
-            gains[rows] = self._compute_float64_gain(update, rows) / sample_count
+        combined_margins = np.cumsum(margins[float32_rows])
+        while (count := np.searchsorted(combined_margins, abs(losses.sum() - threshold))) < len(float32_rows):
+            repeated_count = max(len(float32_rows) - int(count), MIN_REPEATED_SAMPLE_COUNT)
+            rows = float32_rows[-repeated_count:]
+            float32_rows = float32_rows[:-repeated_count]
+            evaluator = LossEvaluator(self._evaluator.model, self._evaluator.batch[rows])
+            losses[rows] = evaluator.compute_sample_losses_float64(self._add_in_float64(update))
 
-    def _compute_float64_gain(self, update: Vector, rows: NDArray[np.intp]) -> float:
-        """Return the mean over rows of the probe."""
-        compute_loss = LossEvaluator(self._evaluator.model, self._evaluator.batch[rows]).compute_loss_float64
-        return compute_loss(self._weights) - compute_loss(self._weights.astype(np.float64) + update)
-
-    @functools.cached_property
-    def _sample_losses(self) -> FloatVector:
-        return self._evaluator.compute_sample_losses(self._weights)
-
-    @functools.cached_property
-    def _float64_gradient(self) -> FloatVector:
-        return self._evaluator.compute_gradient_float64(self._weights)[1]
+    def _add_in_float64(self, update: Vector) -> Float64Array:
+        return np.add(self._weights, update, dtype=np.float64)
 
 
 def exceeds_limit(measurement: float, limit: float) -> bool:

@@ -14,7 +14,7 @@ from guildhall.formats.weights import Vector
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.filter import evaluate_rules
 from guildhall.learning.planner import derive_visit_seed, get_sample_indexes
-from guildhall.learning.skill_baseline import SkillBaseline
+from guildhall.learning.skill_baseline import SkillBaseline, evaluate_probe
 from guildhall.learning.traversal import run_visit
 from guildhall.learning.update import build_update, compute_scale
 from guildhall.learning.verdict import Verdict
@@ -60,7 +60,7 @@ class UpdateRecomputer:
 
         def get_baseline(skill: str) -> SkillBaseline:
             evaluator, weights = evaluators[skill], state.parent_weights
-            return SkillBaseline(evaluator, weights, *evaluator.compute_gradient(weights))
+            return SkillBaseline(evaluator, weights, evaluate_probe(evaluator, weights))
 
         return evaluate_rules(update, rules, get_baseline)
 

@@ -66,9 +66,10 @@ class FlatModel:
         return [values.view(shape) for values, shape in zip(slices, shapes, strict=True)]
 
     def compute_logits(self, parameters: Sequence[Tensor], tokens: Tensor, mask: Tensor | None) -> Tensor:
-        """Return the float32 output of the whole module in evaluation mode."""
-        activations = self.encoder.run_forward(parameters, (tokens, mask), None)
-        return self.trunk.run_forward(parameters, (activations,), None)
+        """Return the output of the whole module in evaluation mode."""
+        encoder, trunk = self._get_parts(parameters[0].dtype)
+        activations = encoder.run_forward(parameters, (tokens, mask), None)
+        return trunk.run_forward(parameters, (activations,), None)
 
     def run_encoder(self, weights: Tensor, batch: Batch, dropout_seed: int | None = None) -> Tensor:
         """Return the activations. weights is the flat vector or its encoder prefix."""

@@ -1,7 +1,6 @@
 """Entry point of a worker process."""
 
-from guildhall.backends.compilation.forward import preload_forward_programs
-from guildhall.backends.compilation.gradients import get_gradient_program, get_trunk_program
+from guildhall.backends.selection import get_backend
 from guildhall.config import WorkerConfig
 from guildhall.ledger.certificate_reports import run_with_certificate_reports
 from guildhall.ledger.replica_client import ReplicaClient
@@ -15,9 +14,8 @@ from guildhall.worker.server import WorkerServer
 def run_worker(config: WorkerConfig) -> None:
     configure_process(config.name)
     model = build_model(config.model)
-    preload_forward_programs(model)
-    get_gradient_program(model)
-    get_trunk_program(model)
+    get_backend(model).prepare_evaluation()
+    get_backend(model).prepare_trunk()
     start_metrics_server(config)
 
     async def serve_worker() -> None:

@@ -49,7 +49,7 @@ def run_scorer(
     def get_evaluator(batch: Batch, rows: tuple[int, ...] | None) -> LossEvaluator:
         if rows is None:
             return LossEvaluator(model, batch)
-        return LossEvaluator(model, batch[np.array(rows)], parent=get_evaluator(batch, None))
+        return LossEvaluator(model, batch[np.array(rows)])
 
     with connection.makefile("rb") as requests:
         while header := requests.read(REQUEST_HEADER.size):
@@ -64,7 +64,7 @@ def run_scorer(
                 batch = decode_batch(request.validation_set)
             if request.gradient_weights:
                 sample_weights = np.frombuffer(request.gradient_weights)
-                evaluator = LossEvaluator(model, batch, sample_weights, get_evaluator(batch, None))
+                evaluator = LossEvaluator(model, batch, sample_weights)
                 loss, weights[:] = evaluator.compute_gradient(weights)
                 connection.sendall(np.float64(loss).tobytes())
             else:

@@ -6,10 +6,12 @@ import logging
 from collections.abc import Iterable
 from weakref import WeakKeyDictionary
 
+import numpy as np
+
 from guildhall.accounting.profiles import Rule, get_skill_names
 from guildhall.computation_runner import ComputationRunner
 from guildhall.learning.evaluation import LossEvaluator
-from guildhall.learning.skill_baseline import SkillBaseline
+from guildhall.learning.skill_baseline import SkillBaseline, create_probe_result, evaluate_probe
 from guildhall.models.flat import FlatModel
 from guildhall.worker.actions import StepContext
 from guildhall.worker.assets import MAX_CACHED_ASSETS, AssetLoader
@@ -49,12 +51,14 @@ class SkillBaselines:
 
         async def compute_gradient() -> Evaluation:
             kind = "probe gradient", len(probe)
-            return await self._runner.run_computation(kind, lambda: evaluator.compute_gradient(step.weights))
+            result = await self._runner.run_computation(kind, lambda: evaluate_probe(evaluator, step.weights))
+            # The cache holds one scalar and the bytes of one vector.
+            return result.logit_error, np.append(result.sample_losses, result.gradient).view(np.float32)
 
         try:
             probe = await self._load_asset(probe_sha256)
             evaluator = self._get_evaluator(probe)
-            evaluation = await self._cache.load_or_compute(
+            logit_error, values = await self._cache.load_or_compute(
                 f"probe-{file_index}-{step.key.step % STEP_FILE_COUNT}",
                 f"{step.weights_sha256}:{probe_sha256}",
                 compute_gradient,
@@ -64,4 +68,5 @@ class SkillBaselines:
             # The model is user code that may raise anything. Only members that name the skill are skipped.
             logger.warning("step=%d cannot evaluate skill=%s: %r", step.key.step, skill, error)
             return None
-        return SkillBaseline(evaluator, step.weights, *evaluation)
+        losses, gradient = np.split(values.view(np.float64), [len(probe)])
+        return SkillBaseline(evaluator, step.weights, create_probe_result(losses, gradient, logit_error))

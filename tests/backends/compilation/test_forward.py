@@ -25,14 +25,14 @@ from tests.support.models import (
 def compute_loss_error(model, batch):
     weights = perturb_weights(model)
     expected = CentralizedModel(model).compute_loss(weights, batch)
-    return abs(LossEvaluator(model, batch).compute_loss(weights) - expected)
+    return abs(LossEvaluator(model, batch).compute_sample_losses_float32(weights).mean() - expected)
 
 
 @pytest.mark.parametrize("name", MODELS)
 def test_model_is_compiled_and_matches_float64(name):
     model = MODELS[name]()
     for is_padded, create_batch in (False, create_validation_set), (True, create_padded_batch):
-        assert get_forward_program(model, is_padded) is not None
+        assert get_forward_program(model, is_padded, np.float32) is not None
         assert compute_loss_error(model, create_batch(model.spec, 0, 70)) < 1e-7
 
 
@@ -48,7 +48,7 @@ def test_unsupported_model_runs_eagerly_with_a_logged_reason(encoder_type, reaso
 
 def test_model_above_the_workspace_limit_runs_eagerly(monkeypatch, caplog):
     monkeypatch.setattr(native, "MAX_WORKSPACE_BYTES", 100)
-    assert get_forward_program(create_model(PoolingEncoder), False) is None
+    assert get_forward_program(create_model(PoolingEncoder), False, np.float32) is None
     assert "workspace_bytes" in caplog.text
 
 
@@ -68,7 +68,10 @@ def test_scores_of_a_trained_model_on_64_samples_are_within_tolerance():
         )
     evaluator = LossEvaluator(model, create_validation_set(STANDIN_SPEC, 0, 64))
     candidates = weights + np.random.default_rng(0).normal(0, 1e-4, (10, len(weights))).astype(np.float32)
-    errors = [evaluator.compute_loss(row) - evaluator.compute_loss_float64(row) for row in candidates]
+    errors = [
+        evaluator.compute_sample_losses_float32(row).mean() - evaluator.compute_loss_float64(row)
+        for row in candidates
+    ]
     assert evaluator.compute_loss(weights) < 1
     assert np.ptp(errors) < 2e-7
 
@@ -76,11 +79,11 @@ def test_scores_of_a_trained_model_on_64_samples_are_within_tolerance():
 def test_sample_loss_does_not_depend_on_the_batch():
     model = build_model(create_small_spec())
     batch, weights = create_padded_batch(model.spec, 0, 70), perturb_weights(model)
-    expected = LossEvaluator(model, batch).compute_sample_losses(weights)[5:30]
+    expected = LossEvaluator(model, batch).compute_sample_losses_float32(weights)[5:30]
     sample_weights = np.linspace(-1, 2, len(expected))
     evaluator = LossEvaluator(model, batch[5:30], sample_weights)
-    assert evaluator.compute_sample_losses(weights) == pytest.approx(expected, abs=1e-14)
-    assert evaluator.compute_loss(weights) == pytest.approx(sample_weights @ expected, abs=1e-12)
+    assert evaluator.compute_sample_losses_float32(weights) == pytest.approx(expected, abs=1e-14)
+    assert evaluator.compute_loss(weights) == sample_weights @ evaluator.compute_sample_losses(weights)
 
 
 def test_evaluator_is_shared_by_threads_and_forked_processes():

@@ -33,7 +33,7 @@ class MaskPresenceEncoder(PoolingEncoder):
 def compute_gradient_errors(model, weights, batch):
     """Return the relative errors of a visit in training mode, and of the loss gradient."""
     reference = CentralizedModel(model)
-    loss_gradient = LossEvaluator(model, batch).compute_gradient(weights)[1] * len(batch)
+    loss_gradient = LossEvaluator(model, batch).passes.compute_gradient(weights)[1] * len(batch)
     return [
         compute_relative_error(
             run_visit(model, weights, batch, 7), reference.sum_gradients(weights, batch, 7)
@@ -47,9 +47,19 @@ def test_gradients_are_compiled_and_match_centralized_backpropagation(name):
     model = MODELS[name]()
     assert get_trunk_program(model) is not None
     assert (get_encoder_programs(model) is None) == (name in EAGER_ENCODERS)
-    assert (get_gradient_program(model) is None) == (name in EAGER_GRADIENTS)
+    assert (get_gradient_program(model, np.float32) is None) == (name in EAGER_GRADIENTS)
     for batch in create_validation_set(model.spec, 0, 1), create_padded_batch(model.spec, 0, 19):
         assert max(compute_gradient_errors(model, perturb_weights(model), batch)) < 1e-5
+
+
+@pytest.mark.parametrize("name", ["three_blocks", "transformer_encoder", "convolutional", "recurrent"])
+def test_float64_gradient_is_compiled_and_matches_centralized_backpropagation(name):
+    model = MODELS[name]()
+    batch = create_padded_batch(model.spec, 0, 19)
+    gradient = LossEvaluator(model, batch).compute_gradient_float64(perturb_weights(model))[1]
+    expected = CentralizedModel(model).sum_gradients(perturb_weights(model), batch) / len(batch)
+    assert get_gradient_program(model, np.float64) is not None
+    assert compute_relative_error(gradient, expected) < 1e-14
 
 
 @pytest.mark.parametrize(
@@ -69,7 +79,7 @@ def test_unsupported_encoder_runs_eagerly_with_a_logged_reason(encoder_type, rea
 def test_encoder_that_depends_on_the_presence_of_a_mask_runs_eagerly():
     model = create_model(MaskPresenceEncoder)
     assert get_encoder_programs(model) is None
-    assert get_gradient_program(model) is None
+    assert get_gradient_program(model, np.float32) is None
 
 
 def test_gradient_of_confident_predictions_keeps_its_relative_precision():
@@ -93,9 +103,11 @@ def test_gradient_with_signed_sample_weights_matches_float64():
 def test_compilation_of_the_standin_does_not_import_sympy():
     script = """
 import sys
-from guildhall.backends.compilation.gradients import get_gradient_program
+from guildhall.backends.selection import get_backend
 from guildhall.models.factory import build_model
 from tests.support.models import create_small_spec
-sys.exit(get_gradient_program(build_model(create_small_spec())) is None or "sympy" in sys.modules)
+backend = get_backend(build_model(create_small_spec()))
+backend.prepare_evaluation()
+sys.exit("compiled" not in backend.description or "sympy" in sys.modules)
 """
     assert subprocess.run([sys.executable, "-c", script], cwd=Path(__file__).parents[3]).returncode == 0

@@ -1,4 +1,6 @@
 import contextlib
+import mmap
+import multiprocessing
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -12,7 +14,7 @@ from guildhall.backends.compilation.capture import capture_graph
 from guildhall.backends.compilation.ir import UnsupportedModelError
 from guildhall.backends.compilation.native import Target
 from guildhall.backends.compilation.program import Program, compile_function
-from guildhall.backends.compilation.verification import run_eagerly
+from guildhall.backends.passes import run_eagerly
 from guildhall.errors import InvalidInputError
 from tests.support.centralized import compute_relative_error
 
@@ -146,8 +148,9 @@ FORWARD_ONLY_FUNCTIONS = {
 def run_compiled(function, samples=SAMPLES, lane_count=None):
     """Capture with other weights and samples than those of the run."""
     examples = [torch.ones_like(samples[:1])]
-    program = compile_function(lambda w, x: [function(w, x)], WEIGHTS + 1, examples, lane_count=lane_count)
-    return program.bind(samples.numpy()).run(WEIGHTS.numpy())[0]
+    weights = WEIGHTS.to(samples.dtype)
+    program = compile_function(lambda w, x: [function(w, x)], weights + 1, examples, lane_count=lane_count)
+    return program.bind(samples.numpy()).run(weights.numpy())[0]
 
 
 @pytest.mark.parametrize("name", FUNCTIONS)
@@ -202,6 +205,38 @@ def test_transcendental_function_is_accurate_over_its_domain(function, absolute_
     samples = torch.cat([torch.linspace(-8, 8, 20001), torch.linspace(-87, 87, 2001), extremes])[:, None]
     actual, expected = run_compiled(lambda w, x: function(x), samples), function(samples.double()).float()
     np.testing.assert_allclose(actual, expected, rtol=5e-7, atol=absolute_tolerance)
+
+
+@pytest.mark.parametrize(
+    ("function", "absolute_tolerance"),
+    [
+        *((function, 0) for function in (torch.exp, torch.tanh, torch.expm1, torch.log1p, torch.sigmoid)),
+        (functional.silu, 0),
+        (torch.erf, 2e-15),
+        (functional.gelu, 2e-15),
+        (nn.GELU("tanh"), 2e-15),
+    ],
+)
+def test_float64_transcendental_function_is_accurate_over_its_domain(function, absolute_tolerance):
+    extremes = [0, 1e-20, -1e-6, 1000, -1000, 1e200, -1e200, np.nan]
+    samples = torch.tensor(np.r_[-8:8:20001j, -87:87:2001j, extremes])[:, None]
+    actual = run_compiled(lambda w, x: function(x), samples)
+    np.testing.assert_allclose(actual, function(samples), rtol=4e-15, atol=absolute_tolerance)
+
+
+def test_compilation_succeeds_in_a_fragmented_address_space():
+    def compile_between_mappings():
+        # Small mappings fill the existing gaps. The new gaps hold one page each, and are 3 GiB apart.
+        sizes = [mmap.PAGESIZE] * 100_000 + [3 * 2**30 + mmap.PAGESIZE, mmap.PAGESIZE] * 50
+        mappings = [mmap.mmap(-1, size, mmap.MAP_PRIVATE, prot=0) for size in sizes]
+        for page in mappings[-99::2]:
+            page.close()
+        run_compiled(lambda w, x: x * 3 + 5)
+
+    process = multiprocessing.get_context("fork").Process(target=compile_between_mappings)
+    process.start()
+    process.join()
+    assert process.exitcode == 0
 
 
 @pytest.mark.parametrize(("cpu", "features"), [("haswell", "+avx,+avx2,+fma"), ("x86-64", "+sse2")])

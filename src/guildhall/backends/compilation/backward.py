@@ -140,7 +140,8 @@ def _differentiate_embedding(
     if row_count > indexes.numel() or is_scaled_by_frequency:
         raise NotImplementedError(f"gradient of an embedding with {row_count=}, {is_scaled_by_frequency=}")
     rows = torch.arange(row_count)[:, None]
-    return ((rows == indexes.flatten()) & (rows != padding_index)).float() @ gradient.flatten(0, -2)
+    is_row = (rows == indexes.flatten()) & (rows != padding_index)
+    return is_row.to(gradient.dtype) @ gradient.flatten(0, -2)
 
 
 def _differentiate_view(

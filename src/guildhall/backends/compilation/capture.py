@@ -4,7 +4,7 @@ This uses the dispatcher hook on which make_fx is built. make_fx itself imports 
 longer than a whole compilation.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -12,25 +12,29 @@ import torch
 from torch import Tensor
 from torch._decomp import decomposition_table
 from torch.overrides import TorchFunctionMode
-from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
 from guildhall.backends.compilation.backward import BACKWARD_DECOMPOSITIONS
 from guildhall.backends.compilation.decompositions import DECOMPOSITIONS
 from guildhall.backends.compilation.elementwise import ELEMENTWISE_OPERATORS
-from guildhall.backends.compilation.ir import MAX_EXACT_INTEGER, Buffer, Kernel, Source, UnsupportedModelError
+from guildhall.backends.compilation.ir import (
+    MAX_EXACT_INTEGER,
+    Buffer,
+    FloatType,
+    Kernel,
+    Source,
+    UnsupportedModelError,
+)
 from guildhall.backends.compilation.lowering import LOWERINGS, DropoutMask, KernelRecorder
 from guildhall.backends.compilation.substitutions import SUBSTITUTIONS
+from guildhall.backends.passes import TensorFunction
+from guildhall.models.dispatch import DispatchMode
+from guildhall.models.smoothness import FACTORY_OPERATORS
 
-# A tensor has one row per sample. A sequence of tensors is flattened, concatenated and summed over samples.
-Outputs = Sequence[Tensor | Sequence[Tensor]]
-TensorFunction = Callable[..., Outputs]
 _DECOMPOSITIONS = DECOMPOSITIONS | BACKWARD_DECOMPOSITIONS
 _COMPOSITE_KEY = torch.DispatchKey.CompositeImplicitAutograd
 # Operators that read no element of their arguments, in addition to those that PyTorch marks as views.
-_METADATA_OPERATORS = {"_unsafe_view", "unsafe_split"} | {
-    name for kind in ("empty", "zeros", "ones", "full") for name in (f"new_{kind}", f"{kind}_like")
-}
+_METADATA_OPERATORS = {"_unsafe_view", "unsafe_split"} | FACTORY_OPERATORS
 # Integers are stored as float32, which other operators could take beyond its exact range.
 _INTEGER_OPERATORS = {"add", "sub", "rsub", "sum", "amax", "clone", "cat", "where", "masked_fill", "clamp"}
 _COPIES = {"_to_copy", "copy", "index", "gather"}
@@ -56,11 +60,12 @@ class Graph:
     output_shapes: dict[Buffer, tuple[int, ...]]
     # In the order in which the function draws them.
     dropout_masks: dict[Buffer, DropoutMask]
+    dtype: FloatType
 
 
 def capture_graph(function: TensorFunction, weights: Tensor, samples: Sequence[Tensor]) -> Graph:
     """Run function(weights, *samples) once. Operators that depend on neither argument become constants."""
-    recorder = KernelRecorder()
+    recorder = KernelRecorder(weights.dtype)
     weights, *samples = (_copy_contiguous(tensor) for tensor in (weights, *samples))
     weight_buffer = recorder.create_buffer(weights, Source.WEIGHTS)
     sample_buffers = [recorder.create_buffer(tensor, Source.SAMPLES) for tensor in samples]
@@ -87,7 +92,10 @@ def capture_graph(function: TensorFunction, weights: Tensor, samples: Sequence[T
             )
         else:
             raise UnsupportedModelError(f"output {index} has shape={tuple(output.shape)} for one sample")
-    return Graph(recorder.kernels, weight_buffer, sample_buffers, output_shapes, recorder.dropout_masks)
+    dtype = weights.detach().numpy().dtype
+    return Graph(
+        recorder.kernels, weight_buffer, sample_buffers, output_shapes, recorder.dropout_masks, dtype
+    )
 
 
 def _copy_contiguous(tensor: Tensor) -> Tensor:
@@ -112,17 +120,12 @@ class _SubstitutionMode(TorchFunctionMode):
         return SUBSTITUTIONS.get(func, func)(*args, **(kwargs or {}))
 
 
-class _RecordingMode(TorchDispatchMode):  # type: ignore[no-untyped-call]
+class _RecordingMode(DispatchMode):  # type: ignore[no-untyped-call]
     def __init__(self, recorder: KernelRecorder) -> None:
-        super().__init__()  # type: ignore[no-untyped-call]
+        super().__init__()
         self._recorder = recorder
         # A function that catches an operator's error continues on a path that eager execution never takes.
         self.error: Exception | None = None
-
-    @classmethod
-    def _should_skip_dynamo(cls) -> bool:
-        """Disable the base class's wrapper, which imports TorchDynamo."""
-        return False
 
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         try:
@@ -180,7 +183,7 @@ class _RecordingMode(TorchDispatchMode):  # type: ignore[no-untyped-call]
         # A narrower integer would wrap around, and a Boolean sum would saturate.
         is_exact_integer = is_integer and result.itemsize >= 4 and is_bounded
         is_exact_boolean = result.dtype == torch.bool and name != "sum"
-        if not (result.dtype == torch.float32 or is_exact_boolean or is_exact_integer):
+        if not (result.dtype == self._recorder.dtype or is_exact_boolean or is_exact_integer):
             raise UnsupportedModelError(f"operator={name} with dtype={result.dtype} is not supported")
         if not all(x.numel() for x in tensors):
             raise UnsupportedModelError(f"operator={name} with an empty tensor is not supported")

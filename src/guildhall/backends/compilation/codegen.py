@@ -14,6 +14,7 @@ from guildhall.backends.compilation.ir import (
     Buffer,
     Constant,
     Expression,
+    FloatType,
     Kernel,
     Operation,
     Reduction,
@@ -30,28 +31,31 @@ def list_arguments(kernel: Kernel) -> list[Buffer]:
     return list(dict.fromkeys(access.buffer for access in (kernel.output, *kernel.loads)))
 
 
-def generate_kernel(kernel: Kernel, lane_count: int, register_count: int, is_summed: bool) -> str:
+def generate_kernel(
+    kernel: Kernel, lane_count: int, register_count: int, is_summed: bool, dtype: FloatType
+) -> str:
     """Return a function's parameters and body. It takes a lane mask, then the buffers of list_arguments.
 
     If is_summed, the function adds the value of each sample to the output.
     """
-    return _KernelWriter(kernel, lane_count, register_count, is_summed).write_function()
-
-
-def _format_constant(value: float) -> str:
-    with np.errstate(over="ignore"):
-        return f"splat (float 0x{np.float64(np.float32(value)).view(np.uint64):016X})"
+    return _KernelWriter(kernel, lane_count, register_count, is_summed, dtype).write_function()
 
 
 class _KernelWriter:
-    def __init__(self, kernel: Kernel, lane_count: int, register_count: int, is_summed: bool) -> None:
+    def __init__(
+        self, kernel: Kernel, lane_count: int, register_count: int, is_summed: bool, dtype: FloatType
+    ) -> None:
         self._kernel = kernel
         self._is_summed = is_summed
         self._block_size = lane_count
         self._lane_count = kernel.vector_axis.size if kernel.vector_axis else lane_count
         self._tile = choose_tile(kernel, lane_count, register_count)
-        elements = {"floats": "float", "integers": "i32", "flags": "i1", "pointers": "ptr"}
+        self._dtype = dtype
+        scalar = assembly.SCALAR_TYPES[dtype.itemsize]
+        bits = f"i{8 * dtype.itemsize}"
+        elements = {"floats": scalar, "bits": bits, "integers": "i32", "flags": "i1", "pointers": "ptr"}
         self._types = {name: f"<{self._lane_count} x {element}>" for name, element in elements.items()}
+        self._types |= {"scalar": scalar, "mantissa_bit_count": f"{bits} {np.finfo(dtype).nmant}"}
         self._names = (f"%v{index}" for index in itertools.count())
         self._pointers = {buffer: next(self._names) for buffer in list_arguments(kernel)}
         self._lines = ["entry:"]
@@ -82,6 +86,11 @@ class _KernelWriter:
             instruction, last = template.format(*operands, last=last, **self._types), next(self._names)
             self._lines.append(f"{last} = {instruction}")
         return last
+
+    def _format_constant(self, value: float) -> str:
+        with np.errstate(over="ignore"):
+            bits = np.float64(self._dtype.type(value)).view(np.uint64)
+        return f"splat ({self._types['scalar']} 0x{bits:016X})"
 
     def _start_block(self, label: str) -> None:
         self._lines.append(f"{label.removeprefix('%')}:")
@@ -141,7 +150,7 @@ class _KernelWriter:
         if key not in self._values:
             match node:
                 case Constant(value):
-                    self._values[key] = _format_constant(value)
+                    self._values[key] = self._format_constant(value)
                 case Access(row=Expression() as row) if self._is_transposed(node):
                     self._write_transposed_lookup(node, row)
                 case Access():
@@ -169,13 +178,13 @@ class _KernelWriter:
                     self._write_instructions(assembly.INSTRUCTIONS[node.operator], total, term)
                     for total, term in zip(totals, terms, strict=True)
                 ]
-            identity = _format_constant(_IDENTITIES[node.operator])
+            identity = self._format_constant(_IDENTITIES[node.operator])
             accumulators += [(name, identity, total) for name, total in zip(names, totals, strict=True)]
         self._values.update(((node, point), total) for point, total in zip(points, totals, strict=True))
 
     def _write_address(self, access: Access, point: Point) -> str:
         is_interleaved = access.buffer.is_per_sample and not self._kernel.vector_axis
-        element = self._types["floats"] if is_interleaved else "float"
+        element = self._types["floats" if is_interleaved else "scalar"]
         if access not in self._addresses:
             address = self._pointers[access.buffer]
             for axis, stride in access.strides:
@@ -192,7 +201,9 @@ class _KernelWriter:
         if stride == 1:
             return None
         offsets = self._format_lane_offsets(stride)
-        return self._write_instructions(["getelementptr float, ptr {0}, {integers} <{1}>"], address, offsets)
+        return self._write_instructions(
+            ["getelementptr {scalar}, ptr {0}, {integers} <{1}>"], address, offsets
+        )
 
     def _write_load(self, load: Access, point: Point) -> str:
         address = self._write_address(load, point)
@@ -254,7 +265,7 @@ class _KernelWriter:
     def _write_transposed_lookup(self, load: Access, row: Expression) -> None:
         """Compute load at every point of the tile, which has one axis of lane_count points."""
         count, address = self._lane_count, self._write_address(load, ())
-        templates = ["getelementptr float, ptr {0}, i64 {1}"]
+        templates = ["getelementptr {scalar}, ptr {0}, i64 {1}"]
         offsets = self._row_offsets.get(load) or self._write_row_offsets(row, load.row_stride)
         addresses = [self._write_instructions(templates, address, x) for x in offsets]
         vectors = [self._write_instructions(assembly.LOAD_VECTOR, x) for x in addresses[:count]]
@@ -273,7 +284,7 @@ class _KernelWriter:
             self._values[load, point] = vector
 
     def _write_store(self, output: Access, point: Point, value: str) -> None:
-        address, template = self._write_address(output, point), "store float {0}, ptr {1}"
+        address, template = self._write_address(output, point), "store {scalar} {0}, ptr {1}"
         if self._is_summed and self._kernel.vector_axis:
             value = self._write_instructions(
                 assembly.INSTRUCTIONS["add"], self._write_load(output, point), value
@@ -283,7 +294,7 @@ class _KernelWriter:
         elif self._kernel.is_vector(output):
             template = "store {floats} {0}, ptr {1}, align 4"
         elif self._is_summed and not self._kernel.vector_axis:
-            total = self._write_instructions(["load float, ptr {0}"], address)
+            total = self._write_instructions(["load {scalar}, ptr {0}"], address)
             value = self._write_instructions(assembly.SUM_LANES, total, value)
         else:
             value = self._write_instructions(["extractelement {floats} {0}, i32 0"], value)

@@ -10,8 +10,6 @@ from typing import Any
 import torch
 from torch import Tensor
 
-_FLOAT32 = torch.finfo(torch.float32)
-
 
 def _compute_mean(x: Tensor, dim: list[int] | None = None, keepdim: bool = False) -> Tensor:
     total = x.sum(dim, keepdim)
@@ -58,9 +56,9 @@ def _compute_attention(
 ) -> tuple[Tensor, Tensor]:
     """PyTorch selects this operator only if dropout_p is 0. A query with every key masked yields zeros."""
     scores = compute_attention_scores(query, key, is_causal, attn_mask, scale)
-    maximum = scores.amax(-1, keepdim=True).clamp_min(_FLOAT32.min)
+    maximum = scores.amax(-1, keepdim=True).clamp_min(torch.finfo(scores.dtype).min)
     numerators = (scores - maximum).exp()
-    total = numerators.sum(-1, keepdim=True).clamp_min(_FLOAT32.tiny)
+    total = numerators.sum(-1, keepdim=True).clamp_min(torch.finfo(scores.dtype).tiny)
     output = torch.empty_like(query).copy_(numerators @ value * total.reciprocal())
     return output, (maximum + total.log()).squeeze(-1)
 
@@ -70,8 +68,9 @@ def _pad_constant(x: Tensor, padding: Sequence[int], value: float = 0) -> Tensor
         dim = x.ndim - 1 - index
         # A negative width removes elements, as the gradient of padding does.
         x = x.narrow(dim, max(-widths[0], 0), x.shape[dim] + sum(min(n, 0) for n in widths))
-        before, after = (torch.full((*x.shape[:dim], max(n, 0), *x.shape[dim + 1 :]), value) for n in widths)
-        x = torch.cat([before.to(x.dtype), x, after.to(x.dtype)], dim) if any(widths) else x.clone()
+        shapes = [(*x.shape[:dim], max(n, 0), *x.shape[dim + 1 :]) for n in widths]
+        before, after = (torch.full(shape, value, dtype=x.dtype) for shape in shapes)
+        x = torch.cat([before, x, after], dim) if any(widths) else x.clone()
     return x
 
 

@@ -4,6 +4,8 @@ import math
 from collections.abc import Callable, Sequence
 from functools import partial
 
+import numpy as np
+
 from guildhall.backends.compilation.ir import (
     Constant,
     Expression,
@@ -21,13 +23,11 @@ _CDF_LIMIT = 5.5
 # normal_cdf(-x) = (p(0) / p(x)) ** 32 / 2 for x >= 0, with an error of 2e-7 in GELU:
 _TAIL_POLYNOMIAL = (0.875, 0.02181695375, 8.975636124e-3, 1.217120555e-3, -7.019442985e-5, 1.740629446e-5)
 _TAIL_SQUARING_COUNT = 5
-# Adding this rounds a float32 to an integer, whose biased exponent is then in the low bits of the sum.
-_ROUNDING_OFFSET = 1.5 * 2**23 + 127
 # Has 9 significant bits, so that its product with an exponent is exact.
 _LOG_2_HIGH = 0.693359375
 
 
-def _evaluate_polynomial(coefficients: Sequence[float], x: Expression) -> Expression:
+def evaluate_polynomial(coefficients: Sequence[float], x: Expression) -> Expression:
     result: Expression = Constant(coefficients[-1])
     for coefficient in reversed(coefficients[:-1]):
         result = result * x + coefficient
@@ -39,17 +39,25 @@ def clamp_value(x: Expression, minimum: Operand | None = None, maximum: Operand 
     return x if maximum is None else apply_operator("clamp_max", x, maximum)
 
 
-def _compute_exp(x: Expression) -> Expression:
-    # The bounds give the biased exponents 0 and 255, so the results beyond them are 0 and infinity.
-    x = clamp_value(x, -88, 89)
-    rounded = x * math.log2(math.e) + _ROUNDING_OFFSET
-    exponent = rounded - _ROUNDING_OFFSET
+def compute_exp(x: Expression, polynomial: Sequence[float], dtype: type[np.floating]) -> Expression:
+    """polynomial approximates exp(x) for |x| <= log(2) / 2."""
+    limits = np.finfo(dtype)
+    bias = limits.maxexp - 1
+    # The bounds give the lowest and highest biased exponent, so the results beyond them are 0 and infinity.
+    x = clamp_value(x, -bias * math.log(2), limits.maxexp * math.log(2))
+    # Adding this rounds to an integer, whose biased exponent is then in the low bits of the sum.
+    rounding_offset = 1.5 * 2**limits.nmant + bias
+    rounded = x * math.log2(math.e) + rounding_offset
+    exponent = rounded - rounding_offset
     remainder = x - exponent * _LOG_2_HIGH - exponent * (math.log(2) - _LOG_2_HIGH)
-    return _evaluate_polynomial(_EXP_POLYNOMIAL, remainder) * apply_operator("shift_to_exponent", rounded)
+    return evaluate_polynomial(polynomial, remainder) * apply_operator("shift_to_exponent", rounded)
+
+
+_compute_exp = partial(compute_exp, polynomial=_EXP_POLYNOMIAL, dtype=np.float32)
 
 
 def _compute_expm1(x: Expression) -> Expression:
-    series = x * _evaluate_polynomial([1 / math.factorial(order) for order in range(1, 9)], x)
+    series = x * evaluate_polynomial([1 / math.factorial(order) for order in range(1, 9)], x)
     return apply_operator("where", apply_operator("lt", x * x, 0.25), series, _compute_exp(x) - 1)
 
 
@@ -62,13 +70,13 @@ def _compute_log1p(x: Expression) -> Expression:
 def _compute_centered_cdf(x: Expression) -> Expression:
     x = clamp_value(x, -_CDF_LIMIT, _CDF_LIMIT)
     square = x * x
-    return x * (_evaluate_polynomial(_CDF_NUMERATOR, square) / _evaluate_polynomial(_CDF_DENOMINATOR, square))
+    return x * (evaluate_polynomial(_CDF_NUMERATOR, square) / evaluate_polynomial(_CDF_DENOMINATOR, square))
 
 
 def _compute_tanh(x: Expression) -> Expression:
     square = x * x
     # The Taylor series avoids the cancellation of the closed form near 0.
-    series = x * _evaluate_polynomial((1, -1 / 3, 2 / 15, -17 / 315, 62 / 2835), square)
+    series = x * evaluate_polynomial((1, -1 / 3, 2 / 15, -17 / 315, 62 / 2835), square)
     closed_form = -2 / (_compute_exp(x * 2) + 1) + 1
     return apply_operator("where", apply_operator("lt", square, 0.09), series, closed_form)
 
@@ -89,7 +97,7 @@ def _compute_gelu(x: Expression, approximate: str = "none") -> Expression:
 def _compute_gelu_from_tail(x: Expression) -> Expression:
     """Needs half the constants of the rational function, but has a larger rounding error near 0."""
     magnitude = apply_operator("abs", x)
-    power, scale = _evaluate_polynomial(_TAIL_POLYNOMIAL, magnitude), _TAIL_POLYNOMIAL[0]
+    power, scale = evaluate_polynomial(_TAIL_POLYNOMIAL, magnitude), _TAIL_POLYNOMIAL[0]
     for _ in range(_TAIL_SQUARING_COUNT):
         power, scale = power * power, scale * scale
     return clamp_value(x, 0) - magnitude / power * (scale / 2)

@@ -4,20 +4,24 @@ The encoder always receives a mask, which costs less than a second compilation f
 """
 
 import functools
-import logging
-from collections.abc import Sequence
 
+import numpy as np
 import torch
 from torch import Tensor
 
-from guildhall.backends.compilation.capture import Outputs
 from guildhall.backends.compilation.program import Program
 from guildhall.backends.compilation.verification import (
     CHECK_SAMPLE_COUNT,
-    MAX_RELATIVE_ERROR,
     compile_verified_program,
     create_check_batch,
+    ignores_full_mask,
     perturb_weights,
+)
+from guildhall.backends.passes import (
+    Outputs,
+    backpropagate_gradient,
+    differentiate_model,
+    differentiate_trunk,
 )
 from guildhall.models.flat import FlatModel
 from guildhall.models.tensors import count_dense_parameters
@@ -26,8 +30,6 @@ from guildhall.models.tensors import count_dense_parameters
 _DROPOUT_SEED = 0
 # In a larger encoder, repeating the forward pass costs as much as compilation saves.
 MAX_ENCODER_PARAMETERS = 4_000_000
-
-logger = logging.getLogger(__name__)
 
 
 @functools.lru_cache(maxsize=4)
@@ -46,7 +48,7 @@ def get_encoder_programs(model: FlatModel) -> tuple[Program, Program] | None:
         return [backpropagate_gradient(activations, cut_gradient, parameters)]
 
     is_large = count_dense_parameters(model.module.encoder) > MAX_ENCODER_PARAMETERS
-    if is_large or not model.encoder_parameter_count or not _ignores_full_mask(model):
+    if is_large or not model.encoder_parameter_count or not ignores_full_mask(model):
         return None
     weights, inputs = perturb_weights(model)[: model.encoder_parameter_count], _create_check_inputs(model)
     backward = compile_verified_program(
@@ -66,64 +68,18 @@ def get_trunk_program(model: FlatModel) -> Program | None:
     return compile_verified_program("trunk gradient", function, perturb_weights(model), samples, lane_count=1)
 
 
-@functools.lru_cache(maxsize=4)
-def get_gradient_program(model: FlatModel) -> Program | None:
+@functools.lru_cache(maxsize=8)
+def get_gradient_program(model: FlatModel, dtype: type[np.floating]) -> Program | None:
     """Return (tokens, mask, *model.mask_labels(...), sample_weights) -> (logits, gradient of the loss)."""
-
-    def compute_gradient(
-        weights: Tensor,
-        tokens: Tensor,
-        mask: Tensor,
-        is_label: Tensor,
-        is_other_task: Tensor,
-        sample_weights: Tensor,
-    ) -> Outputs:
-        parameters = model.split_weights(weights.requires_grad_())
-        logits = model.compute_logits(parameters, tokens, mask)
-        logit_gradient = _differentiate_loss(logits, is_label, is_other_task) * sample_weights[:, None]
-        return [logits, backpropagate_gradient(logits, logit_gradient, parameters)]
-
-    if not _ignores_full_mask(model):
+    if not ignores_full_mask(model):
         return None
-    sample_weights = torch.linspace(1, 2, CHECK_SAMPLE_COUNT)
-    samples = [*_create_check_inputs(model), *_create_check_labels(model), sample_weights]
-    return compile_verified_program("loss gradient", compute_gradient, perturb_weights(model), samples)
-
-
-def differentiate_trunk(
-    model: FlatModel, dropout_seed: int, weights: Tensor, activations: Tensor, *label_masks: Tensor
-) -> Outputs:
-    parameters, cut = model.split_weights(weights.requires_grad_()), activations.requires_grad_()
-    # Autograd forbids in-place operations on a leaf tensor, and a trunk may start with one.
-    logits = model.trunk.run_forward(parameters, (cut.clone(),), dropout_seed)
-    logit_gradient = _differentiate_loss(logits, *label_masks)
-    cut_gradient, *gradients = backpropagate_gradient(logits, logit_gradient, [cut, *parameters])
-    return [cut_gradient, gradients]
-
-
-def backpropagate_gradient(output: Tensor, gradient: Tensor, inputs: Sequence[Tensor]) -> Sequence[Tensor]:
-    """Return the gradient at each of inputs, given the gradient at output."""
-    if not output.requires_grad:
-        return [torch.zeros_like(tensor) for tensor in inputs]
-    # Passing gradient as grad_outputs gives the same bits, but makes PyTorch import SymPy.
-    return torch.autograd.grad((output * gradient).sum(), inputs, materialize_grads=True)
-
-
-def _differentiate_loss(logits: Tensor, is_label: Tensor, is_other_task: Tensor) -> Tensor:
-    """Return the gradient of the cross-entropy, without the cancellation of probability - 1 in float32."""
-    errors = logits.detach().masked_fill(is_other_task, -torch.inf).softmax(1).masked_fill(is_label, 0)
-    return torch.where(is_label, -errors.sum(1, keepdim=True), errors)
-
-
-def _ignores_full_mask(model: FlatModel) -> bool:
-    """Return whether a mask without padding gives the same logits as mask=None."""
-    parameters = model.split_weights(torch.from_numpy(perturb_weights(model)))
-    tokens, mask = _create_check_inputs(model)
-    expected, logits = (model.compute_logits(parameters, tokens, x) for x in (None, torch.ones_like(mask)))
-    is_equal = bool(logits.dist(expected) <= MAX_RELATIVE_ERROR * expected.norm())
-    if not is_equal:
-        logger.warning("the model runs eagerly for gradients: mask=None differs from a mask without padding")
-    return is_equal
+    sample_weights = torch.from_numpy(np.linspace(1, 2, CHECK_SAMPLE_COUNT, dtype=dtype))
+    return compile_verified_program(
+        f"{dtype.__name__} loss gradient",
+        functools.partial(differentiate_model, model),
+        perturb_weights(model).astype(dtype),
+        [*_create_check_inputs(model), *_create_check_labels(model), sample_weights],
+    )
 
 
 def _create_check_inputs(model: FlatModel) -> list[Tensor]:

@@ -1,6 +1,6 @@
 """The intermediate representation: loop nests that assign a scalar expression to a strided buffer.
 
-Every value is a float32, including booleans (0 or 1) and token indexes.
+All values of a program have one type, float32 or float64, including booleans (0 or 1) and token indexes.
 """
 
 import enum
@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from guildhall.errors import GuildhallError
 
 MAX_EXACT_INTEGER = 2**24
+FloatType = np.dtype[np.floating]
 
 
 class UnsupportedModelError(GuildhallError):
@@ -40,7 +41,7 @@ class Axis:
 class Buffer:
     size: int
     sources: Source
-    constant: NDArray[np.float32] | None = None
+    constant: NDArray[np.floating] | None = None
 
     @property
     def is_per_sample(self) -> bool:

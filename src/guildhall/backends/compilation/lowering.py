@@ -12,6 +12,7 @@ import torch
 from torch import Tensor
 
 from guildhall.backends.compilation.elementwise import ELEMENTWISE_OPERATORS, clamp_value
+from guildhall.backends.compilation.elementwise_float64 import FLOAT64_OPERATORS
 from guildhall.backends.compilation.ir import (
     MAX_EXACT_INTEGER,
     Access,
@@ -36,7 +37,9 @@ class DropoutMask(NamedTuple):
 class KernelRecorder:
     """Each lower_* method takes the result of an operator, followed by that operator's arguments."""
 
-    def __init__(self) -> None:
+    def __init__(self, dtype: torch.dtype) -> None:
+        self.dtype = dtype
+        self._operators = FLOAT64_OPERATORS if dtype == torch.float64 else ELEMENTWISE_OPERATORS
         self.kernels: list[Kernel] = []
         self.dropout_masks: dict[Buffer, DropoutMask] = {}
         self._buffers: dict[torch.UntypedStorage, Buffer] = {}
@@ -51,7 +54,7 @@ class KernelRecorder:
     def record_output(self, parts: Sequence[Tensor], sources: Source) -> Buffer:
         """Return a new buffer that holds each of parts in row-major order."""
         sizes = [part.numel() for part in parts]
-        output = torch.empty(sum(sizes))
+        output = torch.empty(sum(sizes), dtype=self.dtype)
         buffer = self.create_buffer(output, sources)
         for target, part in zip(torch.split(output, sizes), parts, strict=True):
             # A sum over samples starts at zero, so the gradient of an unused parameter needs no kernel.
@@ -85,7 +88,7 @@ class KernelRecorder:
                 return self._access_tensor(argument, axes)
             return Constant(argument) if isinstance(argument, int | float) else argument
 
-        value = ELEMENTWISE_OPERATORS[name](*map(convert_argument, arguments), **options)
+        value = self._operators[name](*map(convert_argument, arguments), **options)
         if result.dtype == torch.bool:
             value = apply_operator("ne", value, 0)
         self._assign_value(result, axes, value)
@@ -159,7 +162,7 @@ class KernelRecorder:
         """Return the element of tensor, broadcast to axes. A tensor without a buffer is a constant."""
         buffer = self.get_buffer(tensor)
         if buffer is None:
-            values = _view_storage(tensor).float().numpy()
+            values = _view_storage(tensor).to(self.dtype).numpy()
             buffer = self._buffers[tensor.untyped_storage()] = Buffer(len(values), Source.NONE, values)
         dimensions = zip(axes[len(axes) - tensor.ndim :], tensor.shape, tensor.stride(), strict=True)
         strides = tuple((axis, stride) for axis, size, stride in dimensions if size > 1 and stride)

@@ -6,15 +6,16 @@ from collections.abc import Mapping, Sequence
 
 import llvmlite.binding as llvm
 import numpy as np
-from numpy.typing import NDArray
 
+from guildhall.backends.compilation.assembly import SCALAR_TYPES
 from guildhall.backends.compilation.codegen import generate_kernel, list_arguments
-from guildhall.backends.compilation.ir import Buffer, Kernel, UnsupportedModelError
+from guildhall.backends.compilation.ir import Buffer, FloatType, Kernel, UnsupportedModelError
+from guildhall.backends.interface import FloatArray
 
-FloatArray = NDArray[np.float32]
 # With larger intermediate results, memory traffic cancels the gain over eager execution.
 MAX_WORKSPACE_BYTES = 128 * 2**20
 _CACHE_LINE_FLOATS = 16
+_FLOAT32 = np.dtype(np.float32)
 # ctypes releases the GIL during each call.
 _ENTRY_POINT = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_void_p, ctypes.c_int32)
 
@@ -22,11 +23,19 @@ _ENTRY_POINT = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_void_p, ctypes.c
 class Target:
     """A CPU type, by default this machine's. lane_count defaults to the width of its vector registers."""
 
-    def __init__(self, lane_count: int | None = None, cpu: str | None = None, features: str = "") -> None:
+    def __init__(
+        self,
+        lane_count: int | None = None,
+        cpu: str | None = None,
+        features: str = "",
+        dtype: FloatType = _FLOAT32,
+    ) -> None:
+        self.dtype = dtype
         self.cpu = cpu or llvm.get_host_cpu_name()
         self.features = features if cpu else llvm.get_host_cpu_features().flatten()
         flags = self.features.split(",")
-        self.vector_size = 16 if "+avx512f" in flags else 8 if "+avx" in flags else 4
+        vector_bytes = 64 if "+avx512f" in flags else 32 if "+avx" in flags else 16
+        self.vector_size = vector_bytes // dtype.itemsize
         self.lane_count = min(lane_count or self.vector_size, self.vector_size)
         self.register_count = 32 if "+avx512f" in flags or "+neon" in flags else 16
 
@@ -41,13 +50,16 @@ class NativeFunction:
             struct.pack("P", _get_address(x)) for x in self._constants.values()
         )
         self._parameters = parameters
+        self._dtype = target.dtype
         assembly, self._workspace_size = _generate_module(kernels, [*parameters, *self._constants], target)
-        if (byte_count := 4 * self._workspace_size) > MAX_WORKSPACE_BYTES:
+        if (byte_count := target.dtype.itemsize * self._workspace_size) > MAX_WORKSPACE_BYTES:
             raise UnsupportedModelError(f"workspace_bytes={byte_count} exceeds {MAX_WORKSPACE_BYTES}")
         llvm.initialize_native_target()
         llvm.initialize_native_asmprinter()
+        # LLVM maps code and constants separately. The small code model aborts the process if they are more
+        # than 2 GiB apart, as happens beside PyTorch's CUDA libraries.
         machine = llvm.Target.from_default_triple().create_target_machine(
-            target.cpu, target.features, reloc="pic", codemodel="small", jit=True
+            target.cpu, target.features, reloc="static", codemodel="large", jit=True
         )
         self._engine = llvm.create_mcjit_compiler(llvm.parse_assembly(assembly), machine)
         self._engine.finalize_object()
@@ -55,14 +67,14 @@ class NativeFunction:
 
     def run(self, arrays: Mapping[Buffer, FloatArray], sample_count: int) -> None:
         """The array of a per-sample buffer has the shape [block_count, buffer.size, lane_count]."""
-        workspace = allocate_aligned(self._workspace_size)
+        workspace = allocate_aligned(self._workspace_size, self._dtype)
         addresses = [_get_address(arrays[buffer]) for buffer in self._parameters]
         table = struct.pack(f"{len(addresses)}P", *addresses) + self._constant_addresses
         self._entry_point(table, _get_address(workspace), sample_count)
 
 
-def allocate_aligned(size: int) -> FloatArray:
-    array = np.empty(size + _CACHE_LINE_FLOATS, np.float32)
+def allocate_aligned(size: int, dtype: FloatType) -> FloatArray:
+    array = np.empty(size + _CACHE_LINE_FLOATS, dtype)
     start = -(_get_address(array) // array.itemsize) % _CACHE_LINE_FLOATS
     return array[start : start + size]
 
@@ -77,19 +89,20 @@ def _get_address(array: FloatArray) -> int:
 def _generate_module(kernels: Sequence[Kernel], external: list[Buffer], target: Target) -> tuple[str, int]:
     """Return the assembly of run(addresses of external, workspace, sample_count), and the workspace size."""
     lane_count = target.lane_count
+    scalar = SCALAR_TYPES[target.dtype.itemsize]
     block_kernels = [k for k in kernels if k.output.buffer.is_per_sample or k.output.buffer in external]
     block_buffers = {kernel.output.buffer for kernel in block_kernels}
     scalar_kernels = [kernel for kernel in kernels if kernel.output.buffer not in block_buffers]
     offsets, workspace_size = _plan_workspace(scalar_kernels, block_kernels, external, lane_count)
     pointers = {buffer: f"%buffer{index}" for index, buffer in enumerate([*external, *offsets])}
-    setup = [f"{pointers[b]} = getelementptr float, ptr %workspace, i64 {n}" for b, n in offsets.items()]
+    setup = [f"{pointers[b]} = getelementptr {scalar}, ptr %workspace, i64 {n}" for b, n in offsets.items()]
     loop = []
     for index, buffer in enumerate(external):
         name = pointers[buffer]
         setup += [f"{name}.entry = getelementptr ptr, ptr %table, i64 {index}"]
         setup += [f"{name} = load ptr, ptr {name}.entry"]
         if buffer.is_per_sample:
-            loop += [f"{name}.block = getelementptr [{buffer.size} x float], ptr {name}, i32 %start"]
+            loop += [f"{name}.block = getelementptr [{buffer.size} x {scalar}], ptr {name}, i32 %start"]
             pointers[buffer] = f"{name}.block"
     # Repeated layers generate equal text and therefore share one function.
     functions: dict[str, str] = {}
@@ -97,7 +110,7 @@ def _generate_module(kernels: Sequence[Kernel], external: list[Buffer], target: 
     for lines, group, width, mask in calls:
         for kernel in group:
             is_summed = group is block_kernels and not kernel.output.buffer.is_per_sample
-            code = generate_kernel(kernel, width, target.register_count, is_summed)
+            code = generate_kernel(kernel, width, target.register_count, is_summed, target.dtype)
             name = functions.setdefault(code, f"@kernel{len(functions)}")
             arguments = "".join(f", ptr {pointers[buffer]}" for buffer in list_arguments(kernel))
             lines.append(f"call void {name}(<{width} x i1> {mask}{arguments})")

@@ -9,12 +9,14 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from guildhall.backends.compilation.capture import Graph, TensorFunction, capture_graph
+from guildhall.backends.compilation.capture import Graph, capture_graph
 from guildhall.backends.compilation.ir import Buffer
-from guildhall.backends.compilation.native import FloatArray, NativeFunction, Target, allocate_aligned
+from guildhall.backends.compilation.native import NativeFunction, Target, allocate_aligned
 from guildhall.backends.compilation.stages import split_stages
 from guildhall.backends.compilation.tabulation import ROWS_PER_BLOCK
 from guildhall.backends.compilation.tail import BLOCKS_PER_GROUP
+from guildhall.backends.interface import FloatArray
+from guildhall.backends.passes import TensorFunction
 from guildhall.errors import InvalidInputError
 
 # Capture saves and restores process-wide PyTorch flags. Also, in Python 3.11 a cached_property holds one lock
@@ -28,13 +30,14 @@ def compile_function(
     samples: Sequence[Tensor],
     lane_count: int | None = None,
 ) -> "Program":
-    """Compile function(weights, *samples), or raise UnsupportedModelError.
+    """Compile function(weights, *samples) for the dtype of weights, or raise UnsupportedModelError.
 
     Each of samples is an example with a first dimension of 1. The program runs lane_count samples at a
     time, by default one per SIMD lane. With lane_count=1, it vectorizes within the sample instead.
     """
     with _COMPILATION_LOCK:
-        return Program(capture_graph(function, weights, samples), Target(lane_count))
+        graph = capture_graph(function, weights, samples)
+        return Program(graph, Target(lane_count, dtype=graph.dtype))
 
 
 class Program:
@@ -43,6 +46,7 @@ class Program:
     def __init__(self, graph: Graph, target: Target) -> None:
         stages = split_stages(graph, target.vector_size, is_single_sample=target.lane_count == 1)
         self.lane_count = target.lane_count
+        self.dtype = target.dtype
         self.weights, self.samples, self.output_shapes = graph.weights, graph.samples, graph.output_shapes
         self.cached_buffers = stages.cached_buffers
         self.dropout_masks = graph.dropout_masks
@@ -52,7 +56,7 @@ class Program:
         if tables.blocks:
             inputs = [*inputs, tables.row_indexes, *tables.blocks]
             parameters = [graph.weights, tables.distinct_tokens, *tables.blocks.values()]
-            row_target = Target(1, target.cpu, target.features)
+            row_target = Target(1, target.cpu, target.features, target.dtype)
             self._table_function = NativeFunction(stages.table_kernels, parameters, row_target)
         self._tail_parameters = stages.tail.parameters if stages.tail else {}
         # The buffers that each run allocates.
@@ -79,7 +83,10 @@ class Program:
         if not self.tables.blocks:
             return {}
         block_count = len(arrays[self.tables.distinct_tokens]) // ROWS_PER_BLOCK
-        outputs = {block: allocate_aligned(block_count * block.size) for block in self.tables.blocks.values()}
+        outputs = {
+            block: allocate_aligned(block_count * block.size, self.dtype)
+            for block in self.tables.blocks.values()
+        }
         self._table_function.run(arrays | outputs, block_count)
         return {table: outputs[block] for table, block in self.tables.blocks.items()}
 
@@ -104,7 +111,7 @@ class BoundProgram:
         for buffer, values in zip([*program.samples, *program.dropout_masks], samples, strict=True):
             self._inputs[buffer] = self._interleave_samples(buffer, values)
         if (tables := program.tables).blocks:
-            tokens, row_indexes = np.unique(samples[0].astype(np.float32), return_inverse=True)
+            tokens, row_indexes = np.unique(samples[0].astype(program.dtype), return_inverse=True)
             self._inputs[tables.distinct_tokens] = np.pad(tokens, (0, -len(tokens) % ROWS_PER_BLOCK))
             self._inputs[tables.row_indexes] = self._interleave_samples(tables.row_indexes, row_indexes)
         if program.cached_buffers:
@@ -115,7 +122,7 @@ class BoundProgram:
         if weights.size != program.weights.size:
             raise InvalidInputError(f"weights has size={weights.size}; expected {program.weights.size}")
         outputs = {buffer: self._allocate_array(buffer) for buffer in program.results}
-        arrays = {program.weights: np.ascontiguousarray(weights, np.float32), **self._inputs, **outputs}
+        arrays = {program.weights: np.ascontiguousarray(weights, program.dtype), **self._inputs, **outputs}
         program.run_stages(arrays, self._sample_count)
         return [
             outputs[buffer].swapaxes(1, 2).reshape(-1, *shape[1:])[: self._sample_count]
@@ -126,13 +133,15 @@ class BoundProgram:
 
     def _allocate_array(self, buffer: Buffer) -> FloatArray:
         if not buffer.is_per_sample:
-            total = allocate_aligned(buffer.size)
+            total = allocate_aligned(buffer.size, self._program.dtype)
             total.fill(0)
             return total
         block_size = buffer.size * self._program.lane_count
         size = self._block_count * block_size
         # The tail's last group may extend beyond the last block.
-        array = allocate_aligned(size + -self._block_count % BLOCKS_PER_GROUP * block_size)
+        array = allocate_aligned(
+            size + -self._block_count % BLOCKS_PER_GROUP * block_size, self._program.dtype
+        )
         array[size:] = 0
         return array[:size].reshape(self._block_count, buffer.size, -1)
 
@@ -143,7 +152,7 @@ class BoundProgram:
                 f"samples have shape={values.shape}; expected {self._sample_count} of size {buffer.size}"
             )
         if self._program.lane_count == 1:
-            return np.array(values, np.float32, order="C")
+            return np.array(values, self._program.dtype, order="C")
         indexes = np.arange(self._block_count * self._program.lane_count).reshape(self._block_count, -1)
         array = self._allocate_array(buffer)
         array[:] = values.reshape(len(values), -1).take(indexes, axis=0, mode="clip").swapaxes(1, 2)

@@ -23,7 +23,7 @@ def _pool_embeddings(
 ) -> Tensor:
     if tokens.ndim != 2 or mode == "max" or max_norm:
         raise NotImplementedError(f"embedding_bag with shape={tuple(tokens.shape)}, {mode=} and {max_norm=}")
-    factors = (tokens != (-1 if padding_idx is None else padding_idx % len(weight))).float()
+    factors = (tokens != (-1 if padding_idx is None else padding_idx % len(weight))).to(weight.dtype)
     if mode == "mean":
         factors = factors / factors.sum(1, keepdim=True).clamp_min(1)
     if per_sample_weights is not None:

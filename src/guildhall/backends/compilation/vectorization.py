@@ -149,7 +149,7 @@ def _transpose_operands(kernel: Kernel) -> list[Kernel]:
     return [*copies, replace(kernel, value=value)]
 
 
-def _copy_constant(values: NDArray[np.float32], load: Access, axes: Sequence[Axis]) -> Buffer:
+def _copy_constant(values: NDArray[np.floating], load: Access, axes: Sequence[Axis]) -> Buffer:
     strides = [dict(load.strides)[axis] * values.itemsize for axis in axes]
     view = np.lib.stride_tricks.as_strided(values[load.offset :], [axis.size for axis in axes], strides)
     return Buffer(view.size, Source.NONE, view.flatten())

@@ -1,18 +1,18 @@
 """Compilation of a model's functions, with a check of each program against eager execution."""
 
+import functools
 import logging
 import math
 from collections.abc import Sequence
-from typing import Any
 
 import numpy as np
 import torch
-from numpy.typing import NDArray
 from torch import Tensor
 
-from guildhall.backends.compilation.capture import TensorFunction
 from guildhall.backends.compilation.ir import UnsupportedModelError
 from guildhall.backends.compilation.program import Program, compile_function
+from guildhall.backends.interface import FloatArray
+from guildhall.backends.passes import TensorFunction, run_eagerly
 from guildhall.data.batch import Batch
 from guildhall.data.synthetic import create_validation_set
 from guildhall.formats.weights import Vector
@@ -21,14 +21,16 @@ from guildhall.models.flat import FlatModel
 logger = logging.getLogger(__name__)
 
 # Rounding alone gives about 3e-7 for the stand-in and 2e-6 for a pretrained encoder with six layers.
-MAX_RELATIVE_ERROR = 2e-5
+MAX_FLOAT32_ERROR = 2e-5
+# Far below what a verdict or score resolves, and far above the rounding errors of a diverged model.
+MAX_FLOAT64_ERROR = 1e-10
 CHECK_SAMPLE_COUNT = 8
 
 
 def compile_verified_program(
     name: str,
     function: TensorFunction,
-    weights: Vector,
+    weights: FloatArray,
     samples: Sequence[Tensor],
     lane_count: int | None = None,
 ) -> Program | None:
@@ -39,9 +41,7 @@ def compile_verified_program(
         arrays = [tensor.numpy() for tensor in samples]
         results = program.bind(*arrays).run(weights)
         for result, expected in zip(results, run_eagerly(function, weights, arrays), strict=True):
-            error, norm = np.linalg.norm(result - expected), np.linalg.norm(expected)
-            if not error <= MAX_RELATIVE_ERROR * norm:
-                raise UnsupportedModelError(f"the compiled result has relative_error={error / norm:.1e}")
+            check_result(result, expected)
     except Exception as reason:
         # Any pass can fail on an unusual model, for example with RecursionError.
         logger.warning("the model runs eagerly for the %s: %r", name, reason)
@@ -49,11 +49,26 @@ def compile_verified_program(
     return program
 
 
-def run_eagerly(function: TensorFunction, weights: Vector, samples: Sequence[NDArray[Any]]) -> list[Vector]:
-    """Return what the program of function would return."""
-    outputs = function(*map(torch.tensor, (weights, *samples)))
-    tensors = [x if isinstance(x, Tensor) else torch.cat([part.flatten() for part in x]) for x in outputs]
-    return [tensor.detach().numpy() for tensor in tensors]
+def check_result(result: FloatArray, expected: FloatArray) -> None:
+    """Raise UnsupportedModelError if result differs from expected by more than its dtype explains."""
+    error = np.linalg.norm(result - expected)
+    norm = np.linalg.norm(expected)
+    if not error <= (MAX_FLOAT64_ERROR if result.dtype == np.float64 else MAX_FLOAT32_ERROR) * norm:
+        with np.errstate(all="ignore"):
+            raise UnsupportedModelError(f"the compiled result has relative_error={error / norm:.1e}")
+
+
+@functools.lru_cache(maxsize=4)
+def ignores_full_mask(model: FlatModel) -> bool:
+    """Return whether a mask without padding gives the same logits as mask=None."""
+    parameters = model.split_weights(torch.from_numpy(perturb_weights(model)))
+    tokens = torch.from_numpy(create_check_batch(model, is_padded=False).tokens).long()
+    expected = model.compute_logits(parameters, tokens, None)
+    logits = model.compute_logits(parameters, tokens, torch.ones_like(tokens, dtype=torch.bool))
+    is_equal = bool(logits.dist(expected) <= MAX_FLOAT32_ERROR * expected.norm())
+    if not is_equal:
+        logger.warning("the model runs eagerly: mask=None differs from a mask without padding")
+    return is_equal
 
 
 def create_check_batch(model: FlatModel, is_padded: bool) -> Batch:

@@ -1,0 +1,188 @@
+"""The backend that compiles each pass to machine code, and runs it eagerly where that is impossible.
+
+The float64 programs are compared with eager execution on real samples and weights. In float64, rounding
+cannot hide a wrong program. Callers in turn compare the float32 results with the float64 ones.
+"""
+
+import logging
+from collections.abc import Callable
+
+import numpy as np
+import torch
+
+from guildhall.backends.compilation.forward import get_forward_program
+from guildhall.backends.compilation.gradients import (
+    get_encoder_programs,
+    get_gradient_program,
+    get_trunk_program,
+)
+from guildhall.backends.compilation.ir import UnsupportedModelError
+from guildhall.backends.compilation.native import Target
+from guildhall.backends.compilation.program import BoundProgram
+from guildhall.backends.compilation.verification import CHECK_SAMPLE_COUNT, check_result, ignores_full_mask
+from guildhall.backends.eager import EagerBackend, EagerBatch
+from guildhall.backends.interface import BackwardPass, BoundBatch, CutTensor, FloatArray
+from guildhall.backends.periodic_check import PeriodicCheck
+from guildhall.data.batch import Batch, IntArray
+from guildhall.formats.weights import Vector
+from guildhall.models.flat import FlatModel
+from guildhall.models.smoothness import Smoothness, get_smoothness
+
+# A check costs less than one float64 pass over a probe of 64 samples.
+PASSES_PER_CHECK = 32
+
+logger = logging.getLogger(__name__)
+
+
+class CompiledBackend:
+    def __init__(self, model: FlatModel) -> None:
+        self._model = model
+        self._eager = EagerBackend(model)
+        self._checks = _ProgramChecks()
+
+    @property
+    def description(self) -> str:
+        if self._compiles_evaluation() and get_forward_program(self._model, True, np.float32):
+            return f"compiled torch-{torch.__version__} {Target().cpu}"
+        return self._eager.description
+
+    def prepare_encoder(self) -> None:
+        get_encoder_programs(self._model)
+
+    def prepare_trunk(self) -> None:
+        get_trunk_program(self._model)
+
+    def prepare_evaluation(self) -> None:
+        self._eager.prepare_evaluation()
+        if not self._compiles_evaluation():
+            return
+        get_forward_program(self._model, True, np.float64)
+        get_gradient_program(self._model, np.float64)
+        for is_padded in False, True:
+            get_forward_program(self._model, is_padded, np.float32)
+        if get_smoothness(self._model) == Smoothness.SMOOTH:
+            get_gradient_program(self._model, np.float32)
+
+    def run_encoder(self, weights: Vector, batch: Batch, dropout_seed: int) -> tuple[CutTensor, BackwardPass]:
+        programs = get_encoder_programs(self._model)
+        if programs is None:
+            return self._eager.run_encoder(weights, batch, dropout_seed)
+        forward, backward = programs
+        inputs = batch.tokens, batch.create_mask()
+
+        def run_backward(cut_gradient: CutTensor) -> Vector:
+            return backward.bind(*inputs, cut_gradient, dropout_seed=dropout_seed).run(weights)[0]
+
+        return forward.bind(*inputs, dropout_seed=dropout_seed).run(weights)[0], run_backward
+
+    def run_trunk(
+        self, weights: Vector, activations: CutTensor, tasks: IntArray, labels: IntArray, dropout_seed: int
+    ) -> tuple[CutTensor, Vector]:
+        program = get_trunk_program(self._model)
+        if program is None:
+            return self._eager.run_trunk(weights, activations, tasks, labels, dropout_seed)
+        samples = activations, *self._model.mask_labels(tasks, labels)
+        cut_gradient, gradient = program.bind(*samples, dropout_seed=dropout_seed).run(weights)
+        return cut_gradient, gradient
+
+    def bind_batch(self, batch: Batch, sample_weights: FloatArray) -> BoundBatch:
+        if self._compiles_evaluation():
+            return _CompiledBatch(self._model, batch, sample_weights, self._checks)
+        return self._eager.bind_batch(batch, sample_weights)
+
+    def _compiles_evaluation(self) -> bool:
+        # Capture records one side of a branch, which training could leave between two checks.
+        has_branch = get_smoothness(self._model) == Smoothness.BRANCHING
+        return not (has_branch or self._checks.has_failed) and ignores_full_mask(self._model)
+
+
+class _ProgramChecks:
+    """Shared by all batches of a model. After one failure, they all run eagerly until the process exits."""
+
+    def __init__(self) -> None:
+        self.logits = PeriodicCheck(PASSES_PER_CHECK)
+        self.gradient = PeriodicCheck(PASSES_PER_CHECK)
+        self.has_failed = False
+
+
+class _CompiledBatch:
+    def __init__(
+        self, model: FlatModel, batch: Batch, sample_weights: FloatArray, checks: _ProgramChecks
+    ) -> None:
+        self._model = model
+        self._batch = batch
+        self._checks = checks
+        self._programs = _BoundPrograms(model, batch, sample_weights)
+        self._eager = EagerBatch(model, batch, sample_weights)
+
+    def compute_logits(self, weights: FloatArray) -> FloatArray:
+        if weights.dtype == np.float64:
+            self._checks.logits.approve_run(
+                lambda: self._compare_results(lambda x: x.compute_logits(weights))
+            )
+        return (self._eager if self._checks.has_failed else self._programs).compute_logits(weights)
+
+    def compute_gradient(self, weights: FloatArray) -> tuple[FloatArray, FloatArray]:
+        if weights.dtype == np.float64:
+            self._checks.gradient.approve_run(
+                lambda: self._compare_results(lambda x: np.concatenate(x.compute_gradient(weights), None))
+            )
+        return (self._eager if self._checks.has_failed else self._programs).compute_gradient(weights)
+
+    def _compare_results(self, compute_result: Callable[[BoundBatch], FloatArray]) -> bool:
+        """Compare the programs with eager execution on random samples of the batch."""
+        if self._checks.has_failed:
+            return False
+        samples = self._batch[np.random.default_rng().integers(len(self._batch), size=CHECK_SAMPLE_COUNT)]
+        arguments = self._model, samples, np.ones(len(samples))
+        expected = compute_result(EagerBatch(*arguments))
+        try:
+            # One member's overflowing update must not disable compilation for the others.
+            if np.isfinite(expected).all():
+                check_result(compute_result(_BoundPrograms(*arguments)), expected)
+        except UnsupportedModelError as error:
+            logger.warning("the model runs eagerly from now on: on real inputs, %s", error)
+            self._checks.has_failed = True
+        return not self._checks.has_failed
+
+
+class _BoundPrograms:
+    """Binds each program to the batch at its first use."""
+
+    def __init__(self, model: FlatModel, batch: Batch, sample_weights: FloatArray) -> None:
+        self._model = model
+        self._batch = batch
+        self._sample_weights = sample_weights
+        self._eager = EagerBatch(model, batch, sample_weights)
+        self._forward_programs: dict[type, BoundProgram | None] = {}
+        self._gradient_programs: dict[type, BoundProgram | None] = {}
+
+    def compute_logits(self, weights: FloatArray) -> FloatArray:
+        if (dtype := weights.dtype.type) not in self._forward_programs:
+            self._forward_programs[dtype] = self._bind_forward_program(dtype)
+        program = self._forward_programs[dtype]
+        return program.run(weights)[0] if program else self._eager.compute_logits(weights)
+
+    def compute_gradient(self, weights: FloatArray) -> tuple[FloatArray, FloatArray]:
+        if (dtype := weights.dtype.type) not in self._gradient_programs:
+            self._gradient_programs[dtype] = self._bind_gradient_program(dtype)
+        program = self._gradient_programs[dtype]
+        logits, gradient = program.run(weights) if program else self._eager.compute_gradient(weights)
+        return logits, gradient
+
+    def _bind_forward_program(self, dtype: type) -> BoundProgram | None:
+        mask = self._batch.create_mask()
+        # Float64 passes are too rare to repay a second compilation for unpadded batches.
+        is_padded = dtype is np.float64 or not mask.all()
+        program = get_forward_program(self._model, is_padded, dtype)
+        # A block takes the same time however few of its lanes hold a sample.
+        if program is None or 2 * len(self._batch) < program.lane_count:
+            return None
+        return program.bind(self._batch.tokens, mask) if is_padded else program.bind(self._batch.tokens)
+
+    def _bind_gradient_program(self, dtype: type) -> BoundProgram | None:
+        program = get_gradient_program(self._model, dtype)
+        if program is None:
+            return None
+        label_masks = self._model.mask_labels(self._batch.tasks, self._batch.labels)
+        return program.bind(self._batch.tokens, self._batch.create_mask(), *label_masks, self._sample_weights)

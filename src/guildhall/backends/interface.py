@@ -1,0 +1,57 @@
+"""What training needs from a library that executes a model. Arguments and results are arrays in host memory.
+
+Callers validate their inputs and choose the precision; a backend only computes.
+"""
+
+from collections.abc import Callable
+from typing import Any, Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from guildhall.data.batch import Batch, IntArray
+from guildhall.formats.weights import Vector
+
+# Of float32 or float64.
+FloatArray = NDArray[Any]
+# Activations or their gradient, with shape [sample_count, *cut_shape].
+CutTensor = NDArray[np.float32]
+# Maps the cut gradient to the encoder gradient, summed over samples. Call it at most once.
+BackwardPass = Callable[[CutTensor], Vector]
+
+
+class BoundBatch(Protocol):
+    """A batch for repeated passes in evaluation mode. The dtype of weights selects the precision."""
+
+    def compute_logits(self, weights: FloatArray) -> FloatArray:
+        """Return an array of shape [sample_count, total_label_count]."""
+
+    def compute_gradient(self, weights: FloatArray) -> tuple[FloatArray, FloatArray]:
+        """Return the logits, and the gradient of the weighted sum of the samples' losses."""
+
+
+class Backend(Protocol):
+    """Executes one model. The prepare methods are optional: they do the work of the first call in advance.
+
+    Call them before starting an event loop or forking, so that the children share the result.
+    """
+
+    @property
+    def description(self) -> str:
+        """Names what computes this process's verdicts and scores, for the step record."""
+
+    def prepare_encoder(self) -> None: ...
+
+    def prepare_trunk(self) -> None: ...
+
+    def prepare_evaluation(self) -> None: ...
+
+    def run_encoder(self, weights: Vector, batch: Batch, dropout_seed: int) -> tuple[CutTensor, BackwardPass]:
+        """weights is the encoder prefix, and must not change until the backward pass has run."""
+
+    def run_trunk(
+        self, weights: Vector, activations: CutTensor, tasks: IntArray, labels: IntArray, dropout_seed: int
+    ) -> tuple[CutTensor, Vector]:
+        """Return the gradients of the summed loss with respect to activations and to weights."""
+
+    def bind_batch(self, batch: Batch, sample_weights: FloatArray) -> BoundBatch: ...

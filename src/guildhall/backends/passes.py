@@ -1,0 +1,69 @@
+"""The passes of a model as PyTorch functions, which one backend executes and the other compiles."""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+
+from guildhall.models.flat import FlatModel
+
+# A tensor has one row per sample. A sequence of tensors is flattened, concatenated and summed over samples.
+Outputs = Sequence[Tensor | Sequence[Tensor]]
+TensorFunction = Callable[..., Outputs]
+
+
+@torch.no_grad()
+def compute_logits(model: FlatModel, weights: Tensor, tokens: Tensor, mask: Tensor | None = None) -> Outputs:
+    return [model.compute_logits(model.split_weights(weights), tokens, mask)]
+
+
+def differentiate_model(
+    model: FlatModel,
+    weights: Tensor,
+    tokens: Tensor,
+    mask: Tensor | None,
+    is_label: Tensor,
+    is_other_task: Tensor,
+    sample_weights: Tensor,
+) -> Outputs:
+    """Return the logits and the gradient of the weighted loss, in evaluation mode."""
+    parameters = model.split_weights(weights.requires_grad_())
+    logits = model.compute_logits(parameters, tokens, mask)
+    logit_gradient = _differentiate_loss(logits, is_label, is_other_task) * sample_weights[:, None]
+    return [logits, backpropagate_gradient(logits, logit_gradient, parameters)]
+
+
+def differentiate_trunk(
+    model: FlatModel, dropout_seed: int, weights: Tensor, activations: Tensor, *label_masks: Tensor
+) -> Outputs:
+    parameters, cut = model.split_weights(weights.requires_grad_()), activations.requires_grad_()
+    # Autograd forbids in-place operations on a leaf tensor, and a trunk may start with one.
+    logits = model.trunk.run_forward(parameters, (cut.clone(),), dropout_seed)
+    logit_gradient = _differentiate_loss(logits, *label_masks)
+    cut_gradient, *gradients = backpropagate_gradient(logits, logit_gradient, [cut, *parameters])
+    return [cut_gradient, gradients]
+
+
+def backpropagate_gradient(output: Tensor, gradient: Tensor, inputs: Sequence[Tensor]) -> Sequence[Tensor]:
+    """Return the gradient at each of inputs, given the gradient at output."""
+    if not output.requires_grad:
+        return [torch.zeros_like(tensor) for tensor in inputs]
+    # Passing gradient as grad_outputs gives the same bits, but makes PyTorch import SymPy.
+    return torch.autograd.grad((output * gradient).sum(), inputs, materialize_grads=True)
+
+
+def _differentiate_loss(logits: Tensor, is_label: Tensor, is_other_task: Tensor) -> Tensor:
+    """Return the gradient of the cross-entropy, without the cancellation of probability - 1 in float32."""
+    errors = logits.detach().masked_fill(is_other_task, -torch.inf).softmax(1).masked_fill(is_label, 0)
+    return torch.where(is_label, -errors.sum(1, keepdim=True), errors)
+
+
+def run_eagerly(
+    function: TensorFunction, weights: NDArray[Any], samples: Sequence[NDArray[Any] | None]
+) -> list[NDArray[Any]]:
+    """Return the outputs of function(weights, *samples) as arrays, as its compiled program does."""
+    outputs = function(*(None if x is None else torch.tensor(x) for x in (weights, *samples)))
+    tensors = [x if isinstance(x, Tensor) else torch.cat([part.flatten() for part in x]) for x in outputs]
+    return [tensor.detach().numpy() for tensor in tensors]

@@ -1,0 +1,26 @@
+"""The choice of a process's backend."""
+
+import functools
+import os
+from collections.abc import Callable
+
+from guildhall.backends.compiled import CompiledBackend
+from guildhall.backends.eager import EagerBackend
+from guildhall.backends.interface import Backend
+from guildhall.errors import InvalidInputError
+from guildhall.models.flat import FlatModel
+
+# An environment variable, because commands that read no configuration file also run models.
+BACKEND_VARIABLE = "GUILDHALL_BACKEND"
+# "eager" needs no compilation and no executable memory. It is not the default because a small model's passes
+# take 2 to 5 times as long. Select it if the compiler fails on a machine, or to rule it out as the cause of a
+# result; see journal/compiler-checks.md.
+BACKENDS: dict[str, Callable[[FlatModel], Backend]] = {"compiled": CompiledBackend, "eager": EagerBackend}
+
+
+@functools.lru_cache(maxsize=4)
+def get_backend(model: FlatModel) -> Backend:
+    name = os.environ.get(BACKEND_VARIABLE) or "compiled"
+    if name not in BACKENDS:
+        raise InvalidInputError(f"{BACKEND_VARIABLE}={name!r} is not in {list(BACKENDS)}")
+    return BACKENDS[name](model)
