@@ -14,7 +14,9 @@ from experiments.scoring import Scorer, ScoringInputs
 from guildhall.accounting.control import Member, apply_events
 from guildhall.accounting.entries import Entries, Reason, Status, create_entries
 from guildhall.accounting.events import Change, Event
+from guildhall.accounting.profile_cost import is_throttled
 from guildhall.accounting.profiles import get_skill_names
+from guildhall.accounting.skill_totals import SkillTotals, advance_skill_totals
 from guildhall.formats.weights import Checkpoint, Vector
 from guildhall.learning.contribution import (
     FilterResult,
@@ -22,7 +24,8 @@ from guildhall.learning.contribution import (
     filter_gradient,
     record_filter_result,
 )
-from guildhall.learning.filter import evaluate_rules
+from guildhall.learning.exclusion import count_tasks, list_excluded_tasks, omit_tasks
+from guildhall.learning.filter import RuleContext, evaluate_rules
 from guildhall.learning.planner import compute_quotas, derive_visit_seed, get_sample_indexes
 from guildhall.learning.skill_baseline import ProbeResult, SkillBaseline, evaluate_probe
 from guildhall.learning.traversal import EncoderPass, run_trunk, run_visit
@@ -41,6 +44,7 @@ class StepPlan(UpdateParameters):
     step: int
     weights: Vector
     checkpoint: Checkpoint
+    skill_totals: SkillTotals
     quotas: dict[str, int]
     probe_results: dict[str, ProbeResult]
     scoring: ScoringInputs
@@ -69,6 +73,7 @@ class Trainer:
         self.control = cooperative.control
         self.weights = cooperative.model.initial_weights
         self.checkpoint = cooperative.checkpoint
+        self.skill_totals: SkillTotals = {}
         self._cooperative = cooperative
         self._scorer = scorer
         self._runner = ShardRunner(cooperative, scorer, process_count)
@@ -105,6 +110,7 @@ class Trainer:
             plan.learning_rate,
             plan.batch_size,
         )
+        self.skill_totals = advance_skill_totals(plan.skill_totals, plan.control, entries)
         scores = np.concatenate([shard.scores for shard in shards])[order]
         return StepResult(float(plan.scoring.sample_losses.mean()), entries, scores)
 
@@ -119,6 +125,7 @@ class Trainer:
             step=step,
             weights=self.weights,
             checkpoint=self.checkpoint,
+            skill_totals=self.skill_totals,
             quotas=quotas,
             probe_results={
                 name: evaluate_probe(self._cooperative.skills[name], self.weights)
@@ -167,6 +174,8 @@ class ShardRunner:
         """Also write the path to entry."""
         if not plan.quotas[member.member_id]:
             return FilterResult(Verdict(Status.SKIPPED, Reason.NO_DATA))
+        if is_throttled(plan.control, member, plan.step):
+            return FilterResult(Verdict(Status.SKIPPED, Reason.PROFILE_COST))
         node = next(iter(member.nodes.values()))
         cursors = plan.checkpoint.cursors
         entry["node_index"] = node.index
@@ -179,7 +188,13 @@ class ShardRunner:
         visit_seed = derive_visit_seed(seed, plan.step, member.index)
         context = VisitContext(plan.step, model, plan.weights, plan.scale)
         indexes = get_sample_indexes(seed, node.index, node.sample_count, sample_start, sample_count)
-        batch = agent.read_batch(context, indexes)
+        excluded_tasks = list_excluded_tasks(model.spec, member.profile.rules)
+        batch = omit_tasks(agent.read_batch(context, indexes), excluded_tasks)
+        if len(batch) < sample_count:
+            entry["excluded_count"] = sample_count - len(batch)
+            entry["exclusion_version"] = member.profile.version
+        if not len(batch):
+            return FilterResult(Verdict(Status.SKIPPED, Reason.ALL_EXCLUDED))
         encoder_pass = EncoderPass(model, plan.weights[: model.encoder_parameter_count], batch, visit_seed)
         activations = agent.send_activations(context, encoder_pass.activations)
         cut_gradient, gradient = run_trunk(
@@ -187,10 +202,10 @@ class ShardRunner:
         )
         encoder_gradient = agent.send_gradient(context, encoder_pass.run_backward(cut_gradient))
         gradient[: model.encoder_parameter_count] += encoder_gradient
-        evaluate_profile = functools.partial(
-            evaluate_rules, rules=member.profile.rules, get_baseline=baselines.__getitem__
-        )
-        return filter_gradient(plan, gradient, sample_count, evaluate_profile)
+        skill_totals = plan.skill_totals.get(member.index, {})
+        rule_context = RuleContext(baselines.__getitem__, count_tasks(model.spec, batch.tasks), skill_totals)
+        evaluate_profile = functools.partial(evaluate_rules, rules=member.profile.rules, context=rule_context)
+        return filter_gradient(plan, gradient, len(batch), evaluate_profile)
 
 
 def _set_runner(runner: ShardRunner) -> None:

@@ -17,6 +17,7 @@ from guildhall.accounting.manifest import (
 )
 from guildhall.accounting.profiles import Rules
 from guildhall.accounting.settlement import Payment
+from guildhall.accounting.skill_totals import MemberTotals
 from guildhall.config import Endpoint
 from guildhall.data.examples import Example
 from guildhall.errors import InvalidInputError
@@ -189,6 +190,9 @@ class Visit(Struct, frozen=True, kw_only=True):
     sample_count: int
     attempt: int
     worker: str
+    # The rows that the node omitted, and the profile version whose exclude_task rules selected them.
+    excluded_count: int = 0
+    exclusion_version: int | None = None
 
 
 class Entry(Struct, frozen=True, kw_only=True):
@@ -196,8 +200,8 @@ class Entry(Struct, frozen=True, kw_only=True):
 
     status is applied, vetoed or skipped. An applied entry has a fingerprint, a score in units of 1e-9 loss
     and a null reason. A vetoed entry has the rejecting rule's type as reason, its rule_index in the profile
-    and its measurement. A skipped entry has the reason absent, late, invalid, no_data or rule_error.
-    path is empty when no visit completed.
+    and its measurement. A skipped entry has the reason absent, late, invalid, no_data, rule_error,
+    profile_cost or all_excluded. path is empty when no visit completed.
     """
 
     step: int
@@ -210,6 +214,8 @@ class Entry(Struct, frozen=True, kw_only=True):
     fingerprint: list[float] | None
     rule_index: int | None
     measurement: float | None
+    # The gain under each max_total_skill_gain rule, in profile order and score units. Empty if all are 0.
+    skill_gains: tuple[int, ...] = ()
 
 
 class EntryPage(Struct, frozen=True, kw_only=True):
@@ -302,6 +308,8 @@ class StepInputs(Struct, frozen=True, kw_only=True):
     policy: TrainingPolicy
     member: MemberInfo
     rules: Rules
+    # The nonzero totals of max_total_skill_gain rules before the step, by skill and in score units.
+    skill_totals: MemberTotals = {}
 
 
 class TokenInfo(Struct, frozen=True):

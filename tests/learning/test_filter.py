@@ -7,7 +7,7 @@ from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxSkillLoss, MaxUpdateNorm
 from guildhall.data.synthetic import create_probe, create_validation_set
 from guildhall.learning.evaluation import LossEvaluator
-from guildhall.learning.filter import evaluate_rules
+from guildhall.learning.filter import RuleContext, evaluate_rules
 from guildhall.learning.skill_baseline import SkillBaseline, evaluate_probe
 from guildhall.learning.traversal import run_visit
 from guildhall.learning.verdict import PASSED, Verdict
@@ -29,7 +29,9 @@ class FilterFixture:
         self.reference = CentralizedModel(self.model)
         self.probe_gradient = self.reference.sum_gradients(self.weights, self.probe) / len(self.probe)
         baselines = {"skill": SkillBaseline(evaluator, self.weights, evaluate_probe(evaluator, self.weights))}
-        self.evaluate_rules = functools.partial(evaluate_rules, get_baseline=baselines.__getitem__)
+        self.evaluate_rules = functools.partial(
+            evaluate_rules, context=RuleContext(baselines.__getitem__, {}, {})
+        )
 
     def create_update(self, seed):
         batch = create_validation_set(self.model.spec, seed, 8)

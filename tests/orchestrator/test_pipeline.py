@@ -33,7 +33,9 @@ class Driver:
     def __init__(self, round_trip_seconds=0.0, max_staleness=0, **settings):
         genesis = create_genesis({f"member-{index}": ["node"] for index in range(3)}, max_staleness)
         control = apply_events(None, decode_record(genesis.record).events)
-        state = TrainingState(decode_weights(genesis.weights), decode_checkpoint(genesis.checkpoint), control)
+        state = TrainingState(
+            decode_weights(genesis.weights), decode_checkpoint(genesis.checkpoint), control, {}
+        )
         snapshot = Snapshot(Head(0, compute_sha256(genesis.record), control.sequence), state)
         pool, router = WorkerPool(1), Router(Endpoint(name=name, host=name, port=1) for name in WORKER_NAMES)
         topology = Topology(replicas=(), workers=(), round_trip_seconds=round_trip_seconds)

@@ -35,6 +35,7 @@ from guildhall.accounting.records import (
     decode_record,
 )
 from guildhall.accounting.settlement import Payout, Settlement
+from guildhall.accounting.skill_totals import SkillTotals, advance_skill_totals, verify_skill_gains
 from guildhall.accounting.verification import verify_entries, verify_fingerprints, verify_successor
 from guildhall.errors import GuildhallError, IntegrityError
 from guildhall.formats.weights import Vector, decode_weights
@@ -110,6 +111,7 @@ class _Chain:
         self.fingerprinted_step_count = 0
         self.restored_steps: list[int] = []
         self._weights: Vector | None = None
+        self._skill_totals: SkillTotals = {}
         manifest = self.control.manifest
         parameter_count = sum(map(math.prod, manifest.parameter_shapes.values()))
         self._fingerprinter = Fingerprinter(manifest.seed, parameter_count)
@@ -148,6 +150,8 @@ class _Chain:
     def _apply_step(self, frame: StepFrame, record: StepRecord) -> Entries:
         entries = decode_entries(record.entries)
         verify_entries(record, entries, self.control)
+        verify_skill_gains(record.step, self._skill_totals, self.control, entries)
+        self._skill_totals = advance_skill_totals(self._skill_totals, self.control, entries)
         try:
             self._verify_model(frame, record, entries)
         except IntegrityError as error:

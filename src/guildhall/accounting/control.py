@@ -8,7 +8,15 @@ from msgspec.structs import replace
 from guildhall.accounting import events
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.manifest import Manifest, RetentionPolicy, TrainingPolicy
-from guildhall.accounting.profiles import MaxSkillGain, MaxSkillLoss, Profile, Rule, get_skill_names
+from guildhall.accounting.profiles import (
+    ExcludeTask,
+    MaxSkillLoss,
+    Profile,
+    Rule,
+    SkillRule,
+    get_skill_names,
+    list_total_rules,
+)
 from guildhall.accounting.restores import RestoreState
 from guildhall.errors import (
     ConflictError,
@@ -17,6 +25,7 @@ from guildhall.errors import (
     NotFoundError,
     PermissionDeniedError,
 )
+from guildhall.formats.entries import MAX_TOTAL_RULE_COUNT
 
 MAX_NODES_PER_MEMBER = 64
 MAX_SKILLS_PER_MEMBER = 32
@@ -135,9 +144,18 @@ def apply_events(state: ControlState | None, log: Iterable[events.Event]) -> Con
 
 
 def validate_rules(state: ControlState, member_id: str, rules: Sequence[Rule]) -> None:
-    """Raise InvalidInputError unless member_id may use every skill that rules name."""
+    """Raise InvalidInputError unless member_id may use every skill and task that rules name."""
+    total_skills = [rule.skill for rule in list_total_rules(rules)]
+    if len(total_skills) > min(MAX_TOTAL_RULE_COUNT, len(set(total_skills))):
+        raise InvalidInputError(
+            f"the max_total_skill_gain rules have skills={total_skills}; "
+            f"expected at most {MAX_TOTAL_RULE_COUNT} rules, each with a different skill"
+        )
+    task_names = [task.name for task in state.manifest.model.tasks]
     for rule in rules:
-        if not isinstance(rule, MaxSkillGain | MaxSkillLoss):
+        if isinstance(rule, ExcludeTask) and rule.task not in task_names:
+            raise InvalidInputError(f"task={rule.task!r} does not exist; the tasks are {task_names}")
+        if not isinstance(rule, SkillRule):
             continue
         skill = state.skills.get(rule.skill)
         if skill is None or skill.owner_id not in (None, member_id):

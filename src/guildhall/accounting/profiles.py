@@ -22,6 +22,16 @@ class MaxSkillLoss(Struct, frozen=True, tag="max_skill_loss", forbid_unknown_fie
     limit: Limit = 0.0
 
 
+class MaxTotalSkillGain(Struct, frozen=True, tag="max_total_skill_gain", forbid_unknown_fields=True):
+    skill: Identifier
+    # The bound keeps a total, in units of 1e-9, within 64 bits.
+    limit: Annotated[float, Meta(ge=0, le=1e6)] = 0.0
+
+
+class ExcludeTask(Struct, frozen=True, tag="exclude_task", forbid_unknown_fields=True):
+    task: str
+
+
 class MaxUpdateNorm(Struct, frozen=True, tag="max_update_norm", forbid_unknown_fields=True):
     limit: Limit
 
@@ -30,14 +40,16 @@ class DenyAll(Struct, frozen=True, tag="deny_all", forbid_unknown_fields=True):
     pass
 
 
-Rule = MaxSkillGain | MaxSkillLoss | MaxUpdateNorm | DenyAll
-SkillRule = MaxSkillGain | MaxSkillLoss
+Rule = MaxSkillGain | MaxSkillLoss | MaxTotalSkillGain | ExcludeTask | MaxUpdateNorm | DenyAll
+SkillRule = MaxSkillGain | MaxSkillLoss | MaxTotalSkillGain
 Rules = Annotated[tuple[Rule, ...], Meta(max_length=MAX_RULE_COUNT)]
 VETO_REASONS = {
     MaxSkillGain: Reason.MAX_SKILL_GAIN,
     MaxSkillLoss: Reason.MAX_SKILL_LOSS,
     MaxUpdateNorm: Reason.MAX_UPDATE_NORM,
     DenyAll: Reason.DENY_ALL,
+    ExcludeTask: Reason.EXCLUDE_TASK,
+    MaxTotalSkillGain: Reason.MAX_TOTAL_SKILL_GAIN,
 }
 
 
@@ -51,3 +63,8 @@ class Profile(Struct, frozen=True):
 
 def get_skill_names(rules: Iterable[Rule]) -> set[str]:
     return {rule.skill for rule in rules if isinstance(rule, SkillRule)}
+
+
+def list_total_rules(rules: Iterable[Rule]) -> list[MaxTotalSkillGain]:
+    """Element i of an entry's skill_gains belongs to element i of the result."""
+    return [rule for rule in rules if isinstance(rule, MaxTotalSkillGain)]

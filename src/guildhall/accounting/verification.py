@@ -8,7 +8,7 @@ from guildhall.accounting.epochs import get_generation
 from guildhall.accounting.events import LedgerRestored
 from guildhall.accounting.fingerprints import Fingerprinter, compute_tolerance
 from guildhall.accounting.profile_cost import is_throttled
-from guildhall.accounting.profiles import VETO_REASONS, DenyAll
+from guildhall.accounting.profiles import VETO_REASONS, DenyAll, ExcludeTask
 from guildhall.accounting.records import GENESIS_STEP, StepRecord
 from guildhall.errors import IntegrityError
 from guildhall.formats.weights import Vector
@@ -52,6 +52,7 @@ def verify_entries(record: StepRecord, entries: Entries, control: ControlState) 
                 f"step={record.step}: entry of member_id={members[row].member_id!r} is skipped for "
                 "profile_cost in a step in which its profile contributes"
             )
+    _verify_exclusions(record.step, entries, members)
 
 
 def verify_fingerprints(
@@ -76,6 +77,26 @@ def verify_fingerprints(
             f"the fingerprints of {len(fingerprints)} applied entries differ from the change of the weights "
             f"by residual={residual:.3g}; tolerance={tolerance:.3g}"
         )
+
+
+def _verify_exclusions(step: int, entries: Entries, members: list[Member]) -> None:
+    is_all_excluded = entries["reason"] == Reason.ALL_EXCLUDED
+    rows = np.flatnonzero((entries["excluded_count"] > 0) | is_all_excluded)
+    paths = entries[["sample_count", "excluded_count", "exclusion_version"]][rows].tolist()
+    for row, (sample_count, excluded_count, exclusion_version) in zip(rows.tolist(), paths, strict=True):
+        profile = members[row].profile
+        # The control state has only the pinned version's rules. The member verifies an earlier version's.
+        has_rule = any(isinstance(rule, ExcludeTask) for rule in profile.rules)
+        max_version = profile.version if has_rule else profile.version - 1
+        if not (
+            0 < exclusion_version <= max_version
+            and 0 < excluded_count <= sample_count
+            and is_all_excluded[row] == (excluded_count == sample_count)
+        ):
+            raise IntegrityError(
+                f"{step=}: entry of member_id={members[row].member_id!r} has {excluded_count=} of "
+                f"{sample_count=} and {exclusion_version=}, which contradict its reason or its profile"
+            )
 
 
 def _verify_field(record: StepRecord, name: str, expected: object) -> None:

@@ -13,6 +13,7 @@ from guildhall.formats.wire.agent_messages import (
     Hello,
     VisitKey,
 )
+from guildhall.learning.exclusion import omit_tasks
 from guildhall.learning.traversal import EncoderPass
 from guildhall.models.flat import FlatModel
 from guildhall.transport.tensors import decode_tensor
@@ -41,6 +42,10 @@ class VisitRunner:
         batch = self._samples.read_samples(
             request.permutation_seed, request.node_index, request.sample_start, request.sample_count
         )
+        batch = omit_tasks(batch, request.excluded_tasks)
+        if not len(batch):
+            empty = memoryview(b"")
+            return ForwardReply(request.visit, empty, empty, empty)
         forward_pass = EncoderPass(self._model, weights, batch, request.dropout_seed)
         self._forward_passes = {
             visit: other_pass

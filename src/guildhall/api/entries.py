@@ -9,7 +9,14 @@ from guildhall.schemas import Entry, Visit
 _STATUS_NAMES = {status.value: status.name.lower() for status in Status}
 _REASON_NAMES = {reason.value: reason.name.lower() for reason in Reason if reason != Reason.NONE}
 _VERDICT_COLUMNS = ["status", "reason", "profile_version", "score", "rule_index", "measurement"]
-_PATH_COLUMNS = ["node_index", "sample_start", "sample_count", "attempt"]
+_PATH_COLUMNS = [
+    "node_index",
+    "sample_start",
+    "sample_count",
+    "attempt",
+    "excluded_count",
+    "exclusion_version",
+]
 
 
 def describe_entries(entries: Entries, origins: Iterable[tuple[int, Member, str]]) -> list[Entry]:
@@ -18,9 +25,10 @@ def describe_entries(entries: Entries, origins: Iterable[tuple[int, Member, str]
         entries[_VERDICT_COLUMNS].tolist(),
         entries[_PATH_COLUMNS].tolist(),
         entries["fingerprint"].tolist(),
+        entries["skill_gains"].tolist(),
     )
     described = []
-    for (step, member, worker), verdict, path, fingerprint in zip(origins, *columns, strict=True):
+    for (step, member, worker), verdict, path, fingerprint, gains in zip(origins, *columns, strict=True):
         status, reason, profile_version, score, rule_index, measurement = verdict
         entry = Entry(
             step=step,
@@ -33,13 +41,21 @@ def describe_entries(entries: Entries, origins: Iterable[tuple[int, Member, str]
             fingerprint=fingerprint if status == Status.APPLIED else None,
             rule_index=rule_index if status == Status.VETOED else None,
             measurement=measurement if status == Status.VETOED else None,
+            skill_gains=tuple(gains) if any(gains) else (),
         )
         described.append(entry)
     return described
 
 
 def _describe_path(
-    member: Member, worker: str, node_index: int, sample_start: int, sample_count: int, attempt: int
+    member: Member,
+    worker: str,
+    node_index: int,
+    sample_start: int,
+    sample_count: int,
+    attempt: int,
+    excluded_count: int,
+    exclusion_version: int,
 ) -> tuple[Visit, ...]:
     if sample_count == 0:
         return ()
@@ -50,5 +66,7 @@ def _describe_path(
         sample_count=sample_count,
         attempt=attempt,
         worker=worker,
+        excluded_count=excluded_count,
+        exclusion_version=exclusion_version or None,
     )
     return (visit,)

@@ -59,5 +59,7 @@ def record_filter_result(entry: np.void, result: FilterResult) -> None:
     entry["reason"] = result.verdict.reason
     entry["rule_index"] = result.verdict.rule_index
     entry["measurement"] = result.verdict.measurement
+    if gains := result.verdict.skill_gains:
+        entry["skill_gains"][: len(gains)] = gains
     if result.fingerprint is not None:
         entry["fingerprint"] = result.fingerprint

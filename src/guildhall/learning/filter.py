@@ -1,52 +1,105 @@
 """Evaluation of a member's rules on its update, at the model version that the update would change."""
 
 import logging
-from collections.abc import Callable, Sequence
+import math
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Protocol
 
 import numpy as np
 
-from guildhall.accounting.entries import Reason, Status
+from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS, Reason, Status
 from guildhall.accounting.profiles import (
     VETO_REASONS,
     DenyAll,
+    ExcludeTask,
     MaxSkillGain,
     MaxSkillLoss,
+    MaxTotalSkillGain,
     MaxUpdateNorm,
     Rule,
 )
+from guildhall.accounting.skill_totals import MemberTotals, get_allowed_gain
 from guildhall.formats.weights import Vector
-from guildhall.learning.skill_baseline import SkillBaseline, exceeds_limit
 from guildhall.learning.vectors import compute_norm
 from guildhall.learning.verdict import PASSED, Verdict
+
+# The smallest value of the skill_gains column. Recording a larger gain than the true one is safe.
+MIN_RECORDED_GAIN = -(1 << 63)
 
 logger = logging.getLogger(__name__)
 
 
-def evaluate_rules(
-    update: Vector, rules: Sequence[Rule], get_baseline: Callable[[str], SkillBaseline]
-) -> Verdict:
-    """Return the verdict of the first rule that rejects update or cannot be evaluated, or PASSED."""
-    for rule_index, rule in enumerate(rules):
-        try:
-            measurement = _find_violation(update, rule, get_baseline)
-        except Exception as error:
-            # The model is user code that may raise anything, and no failure may let an update pass.
-            logger.warning("rule_index=%d cannot be evaluated: %r", rule_index, error)
-            return Verdict(Status.SKIPPED, Reason.RULE_ERROR, rule_index)
-        if measurement is not None:
-            return Verdict(Status.VETOED, VETO_REASONS[type(rule)], rule_index, measurement)
-    return PASSED
+class SkillEvaluator(Protocol):
+    """The methods of SkillBaseline, which needs PyTorch."""
+
+    def find_violation(self, update: Vector, sign: int, limit: float) -> float | None: ...
+
+    def compute_gain(self, update: Vector) -> float: ...
 
 
-def _find_violation(update: Vector, rule: Rule, get_baseline: Callable[[str], SkillBaseline]) -> float | None:
-    """Return the measurement that exceeds the limit of rule, or None if update passes."""
+@dataclass(frozen=True)
+class RuleContext:
+    """Everything besides the update that its member's rules read."""
+
+    get_baseline: Callable[[str], SkillEvaluator]
+    # The samples from which the update was computed, by task name.
+    task_counts: Mapping[str, int]
+    # The member's totals before the step.
+    skill_totals: MemberTotals
+
+
+def evaluate_rules(update: Vector, rules: Sequence[Rule], context: RuleContext) -> Verdict:
+    """Evaluate rules in order, until one rejects the update or cannot be evaluated."""
+    return combine_verdicts(
+        evaluate_rule(update, rule, rule_index, context) for rule_index, rule in enumerate(rules)
+    )
+
+
+def combine_verdicts(verdicts: Iterable[Verdict]) -> Verdict:
+    """Return a profile's verdict from those of its rules, which must be in profile order."""
+    skill_gains: tuple[int, ...] = ()
+    for verdict in verdicts:
+        if verdict.status != Status.APPLIED:
+            return verdict
+        skill_gains += verdict.skill_gains
+    return Verdict(Status.APPLIED, Reason.NONE, skill_gains=skill_gains)
+
+
+def evaluate_rule(update: Vector, rule: Rule, rule_index: int, context: RuleContext) -> Verdict:
+    """Return the verdict of one rule. Rules are independent, so they may be evaluated in parallel."""
+    try:
+        return _decide_rule(update, rule, rule_index, context)
+    except Exception as error:
+        # The model is user code that may raise anything, and no failure may let an update pass.
+        logger.warning("rule_index=%d cannot be evaluated: %r", rule_index, error)
+        return Verdict(Status.SKIPPED, Reason.RULE_ERROR, rule_index)
+
+
+def _decide_rule(update: Vector, rule: Rule, rule_index: int, context: RuleContext) -> Verdict:
+    # The measurement that exceeds the limit, or None if update passes.
+    violation: float | None
     match rule:
         case DenyAll():
-            return 0.0
+            violation = 0.0
+        case ExcludeTask(task):
+            violation = context.task_counts.get(task) or None
         case MaxUpdateNorm(limit):
-            norm = compute_norm(update.astype(np.float64))
-            return norm if exceeds_limit(norm, limit) else None
+            if not math.isfinite(norm := compute_norm(update.astype(np.float64))):
+                raise FloatingPointError(f"the update has {norm=}")
+            violation = norm if norm > limit else None
         case MaxSkillGain(skill, limit):
-            return get_baseline(skill).find_violation(update, 1, limit)
+            violation = context.get_baseline(skill).find_violation(update, 1, limit)
         case MaxSkillLoss(skill, limit):
-            return get_baseline(skill).find_violation(update, -1, limit)
+            violation = context.get_baseline(skill).find_violation(update, -1, limit)
+        case MaxTotalSkillGain(skill):
+            allowed_gain = get_allowed_gain(rule, context.skill_totals)
+            exact_gain = context.get_baseline(skill).compute_gain(update)
+            # Rounding up keeps the true sum below the recorded one. math.ceil raises for NaN and infinity.
+            gain = max(MIN_RECORDED_GAIN, math.ceil(exact_gain * SCORE_UNITS_PER_LOSS))
+            if gain <= allowed_gain:
+                return Verdict(Status.APPLIED, Reason.NONE, skill_gains=(gain,))
+            violation = (context.skill_totals.get(skill, 0) + gain) / SCORE_UNITS_PER_LOSS
+    if violation is None:
+        return PASSED
+    return Verdict(Status.VETOED, VETO_REASONS[type(rule)], rule_index, violation)

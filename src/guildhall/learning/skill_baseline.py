@@ -114,7 +114,15 @@ class SkillBaseline:
         else:
             losses = self._evaluator.compute_sample_losses_float32(self._weights + update)
             self._refine_losses(update, losses, parent_losses.sum() - sign * limit * len(losses))
-        change = sign * float((parent_losses - losses).mean())
+        return self._compute_change(update, losses, sign, limit)
+
+    def compute_gain(self, update: Vector) -> float:
+        """Return the measured gain in float64. A total needs the value: float32 errors would accumulate."""
+        losses = self._evaluator.compute_sample_losses_float64(self._add_in_float64(update))
+        return self._compute_change(update, losses, 1, 0.0)
+
+    def _compute_change(self, update: Vector, losses: Float64Array, sign: int, limit: float) -> float:
+        change = sign * float((self._result.sample_losses - losses).mean())
         if abs(change - limit) <= FLOAT64_MARGIN * max(1, self._result.loss):
             # With one program for both losses, an update that cannot affect the probe gives exactly 0.
             compute_loss = self._evaluator.compute_loss_float64

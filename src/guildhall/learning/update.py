@@ -7,6 +7,7 @@ import numpy as np
 from guildhall.accounting.entries import Entries, Status
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.errors import InvalidInputError
+from guildhall.formats.entries import count_used_samples
 from guildhall.formats.weights import Checkpoint, Vector
 from guildhall.formats.wire.step_messages import MomentTransition
 from guildhall.learning.planner import advance_cursors
@@ -74,7 +75,7 @@ def advance_checkpoint(
 
 
 def count_applied_samples(entries: Entries) -> int:
-    return int(entries["sample_count"][entries["status"] == Status.APPLIED].sum())
+    return int(count_used_samples(entries)[entries["status"] == Status.APPLIED].sum())
 
 
 def advance_second_moment(

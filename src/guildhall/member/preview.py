@@ -5,11 +5,12 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 
 from guildhall.accounting.entries import Status
+from guildhall.accounting.skill_totals import MemberTotals, advance_member_totals
 from guildhall.client import Client
 from guildhall.config import AgentConfig
 from guildhall.data.sources import DatasetChangedError
 from guildhall.errors import ExpiredError
-from guildhall.learning.verdict import Verdict
+from guildhall.learning.verdict import PASSED, Verdict
 from guildhall.member.profile_edits import validate_draft
 from guildhall.member.profile_file import ProfileDraft
 from guildhall.member.recomputation import UpdateRecomputer
@@ -23,11 +24,15 @@ class Preview:
 
     start_step: int
     end_step: int
+    # The samples of the paths that could be read, and those among them that the draft's exclude_task omits.
+    sample_count: int = 0
+    excluded_sample_count: int = 0
     evaluated_count: int = 0
     # Updates that the draft withholds, in total and by the first rule that rejects or cannot be evaluated.
     vetoed_count: int = 0
     vetoed_counts_by_rule: list[int]
     # What the evaluated updates earned, and what those among them earned that the draft withholds.
+    # A sample that the draft omits counts as an equal part of its update's score.
     earned_credit: int = 0
     forgone_credit: int = 0
     # Updates that were vetoed and pass the draft. They were never scored, so their credit is unknown.
@@ -42,7 +47,11 @@ class Preview:
     def veto_rate(self) -> float | None:
         return self.vetoed_count / self.evaluated_count if self.evaluated_count else None
 
-    def record_verdict(self, entry: Entry, verdict: Verdict) -> None:
+    def record_verdict(self, entry: Entry, verdict: Verdict, kept_count: int) -> None:
+        """kept_count is the number of the path's samples that the draft does not exclude."""
+        [visit] = entry.path
+        self.sample_count += visit.sample_count
+        self.excluded_sample_count += visit.sample_count - kept_count
         self.evaluated_count += 1
         self.earned_credit += entry.score
         if verdict.status != Status.APPLIED:
@@ -50,7 +59,10 @@ class Preview:
             self.vetoed_counts_by_rule[verdict.rule_index] += 1
             self.forgone_credit += entry.score
         elif entry.status == "vetoed":
-            self.unscored_count += 1
+            self.unscored_count += kept_count > 0
+        else:
+            used_count = visit.sample_count - visit.excluded_count
+            self.forgone_credit += entry.score * max(0, used_count - kept_count) // used_count
 
 
 def preview_draft(
@@ -59,23 +71,30 @@ def preview_draft(
     """Evaluate draft on the member's updates in the latest step_count steps. The draft is not sent anywhere.
 
     Each update is evaluated at its committed parent model, which the draft's vetoes would have changed.
+    Totals start at 0 and cover only the evaluated updates.
     """
     validate_draft(client, draft)
     recomputer = UpdateRecomputer(client, draft.member_id, configs)
     end_step = client.get_status().model_version
     start_step = max(0, end_step - step_count)
     preview = Preview(start_step=start_step, end_step=end_step, vetoed_counts_by_rule=[0] * len(draft.rules))
+    totals: MemberTotals = {}
     entries = client.iterate_entries(draft.member_id, start_step, end_step)
     for entry, download in prefetch_step_states(client, _select_entries(entries, configs, preview)):
         try:
             state = download.result()
-            update = recomputer.recompute_update(entry, state)
+            batch = recomputer.read_visit(entry, state, draft.rules)
         except DatasetChangedError:
             preview.changed_data_count += 1
         except ExpiredError:
             preview.expired_count += 1
         else:
-            preview.record_verdict(entry, recomputer.evaluate_rules(state, update, draft.rules))
+            verdict = PASSED
+            if len(batch):
+                update = recomputer.recompute_update(state, batch)
+                verdict = recomputer.evaluate_rules(state, update, draft.rules, batch, totals)
+            totals = advance_member_totals(totals, draft.rules, verdict.skill_gains)
+            preview.record_verdict(entry, verdict, len(batch))
     return preview
 
 

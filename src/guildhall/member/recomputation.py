@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 from guildhall import schemas
 from guildhall.accounting.profiles import Rule, get_skill_names
+from guildhall.accounting.skill_totals import MemberTotals
 from guildhall.client import Client
 from guildhall.config import AgentConfig
 from guildhall.data.batch import Batch, decode_batch
@@ -12,7 +13,8 @@ from guildhall.data.sources import Dataset, DatasetChangedError
 from guildhall.errors import InvalidInputError
 from guildhall.formats.weights import Vector
 from guildhall.learning.evaluation import LossEvaluator
-from guildhall.learning.filter import evaluate_rules
+from guildhall.learning.exclusion import count_tasks, list_excluded_tasks, omit_tasks
+from guildhall.learning.filter import RuleContext, evaluate_rules
 from guildhall.learning.planner import derive_visit_seed, get_sample_indexes
 from guildhall.learning.skill_baseline import SkillBaseline, evaluate_probe
 from guildhall.learning.traversal import run_visit
@@ -40,21 +42,35 @@ class UpdateRecomputer:
         self._get_dataset = functools.cache(self._open_dataset)
         self._get_evaluator = functools.cache(self._create_evaluator)
 
-    def recompute_update(self, entry: schemas.Entry, state: StepState) -> Vector:
-        """entry must have a path. Raises MissingNodeError or DatasetChangedError."""
+    def read_visit(self, entry: schemas.Entry, state: StepState, rules: Sequence[Rule]) -> Batch:
+        """Return the rows of the entry's path that rules do not exclude.
+
+        Raises MissingNodeError or DatasetChangedError.
+        """
         [visit] = entry.path
         if visit.node_id not in self._configs:
             raise MissingNodeError(
                 f"step={entry.step} visited node_id={visit.node_id!r}; give that node's agent configuration"
             )
-        step, policy, member = state.step, state.inputs.policy, state.inputs.member
-        batch = self._read_samples(entry.step, visit, member.nodes[visit.node_id])
-        dropout_seed = derive_visit_seed(self.manifest.seed, entry.step, member.index)
+        batch = self._read_samples(entry.step, visit, state.inputs.member.nodes[visit.node_id])
+        return omit_tasks(batch, list_excluded_tasks(self._model.spec, rules))
+
+    def recompute_update(self, state: StepState, batch: Batch) -> Vector:
+        step = state.step
+        policy = state.inputs.policy
+        dropout_seed = derive_visit_seed(self.manifest.seed, step.step, state.inputs.member.index)
         gradient = run_visit(self._model, state.traversed_weights, batch, dropout_seed)
         scale = compute_scale(policy, state.second_moment)
         return build_update(gradient, scale, policy, step.learning_rate, len(batch), step.batch_size)
 
-    def evaluate_rules(self, state: StepState, update: Vector, rules: Sequence[Rule]) -> Verdict:
+    def evaluate_rules(
+        self,
+        state: StepState,
+        update: Vector,
+        rules: Sequence[Rule],
+        batch: Batch,
+        skill_totals: MemberTotals,
+    ) -> Verdict:
         # Downloaded first, because the filter would report a network failure as a rule error.
         evaluators = {skill: self._get_evaluator(skill) for skill in get_skill_names(rules)}
 
@@ -62,7 +78,8 @@ class UpdateRecomputer:
             evaluator, weights = evaluators[skill], state.parent_weights
             return SkillBaseline(evaluator, weights, evaluate_probe(evaluator, weights))
 
-        return evaluate_rules(update, rules, get_baseline)
+        context = RuleContext(get_baseline, count_tasks(self._model.spec, batch.tasks), skill_totals)
+        return evaluate_rules(update, rules, context)
 
     def _read_samples(self, step: int, visit: schemas.Visit, node: schemas.NodeInfo) -> Batch:
         dataset = self._get_dataset(node.node_id)

@@ -2,10 +2,11 @@
 
 import math
 from collections.abc import Sequence
+from itertools import zip_longest
 
 import numpy as np
 
-from guildhall.accounting.entries import Status
+from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS, Status
 from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.profiles import DenyAll, Rules
 from guildhall.client import Client
@@ -41,7 +42,11 @@ def verify_entry(client: Client, member_id: str, step: int, configs: Sequence[Ag
     if not entry.path:
         return [*checks, _check_unvisited_entry(entry, rules)]
     recomputer = UpdateRecomputer(client, member_id, configs)
-    return [*checks, *_check_update(recomputer, entry, download_step_state(client, entry), rules)]
+    # A late visit was requested under an earlier version than the one that filtered it.
+    exclusion_version = entry.path[0].exclusion_version
+    visit_rules = client.get_profile(member_id, exclusion_version).rules if exclusion_version else ()
+    state = download_step_state(client, entry)
+    return [*checks, *_check_update(recomputer, entry, state, rules, visit_rules)]
 
 
 def _get_entry(client: Client, member_id: str, step: int) -> Entry:
@@ -66,19 +71,41 @@ def _check_unvisited_entry(entry: Entry, rules: Rules) -> Check:
     return create_check("verdict", is_ok, f"{entry.status} without a visit, {cause}")
 
 
-def _check_update(recomputer: UpdateRecomputer, entry: Entry, state: StepState, rules: Rules) -> list[Check]:
+def _check_update(
+    recomputer: UpdateRecomputer, entry: Entry, state: StepState, rules: Rules, visit_rules: Rules
+) -> list[Check]:
     try:
-        update = recomputer.recompute_update(entry, state)
+        batch = recomputer.read_visit(entry, state, visit_rules)
     except DatasetChangedError as error:
         return [Check("data", "failed", str(error))]
     [visit] = entry.path
+    if (excluded_count := visit.sample_count - len(batch)) != visit.excluded_count or not len(batch):
+        detail = f"recorded excluded_count={visit.excluded_count}; recomputed {excluded_count}"
+        return [Check("data", "failed", f"{detail} of sample_count={visit.sample_count}")]
+    update = recomputer.recompute_update(state, batch)
+    verdict = recomputer.evaluate_rules(state, update, rules, batch, state.inputs.skill_totals)
     checks = [
-        Check("data", "ok", f"{visit.sample_count} samples of node_id={visit.node_id}, which is unchanged"),
-        _check_verdict(entry, recomputer.evaluate_rules(state, update, rules)),
+        Check("data", "ok", f"{len(batch)} samples of node_id={visit.node_id}, which is unchanged"),
+        _check_verdict(entry, verdict),
     ]
     if entry.status == "applied":
         checks.append(_check_fingerprint(entry, update, recomputer.manifest.seed))
+    if entry.skill_gains or verdict.skill_gains:
+        checks.append(_check_skill_gains(entry, verdict))
     return checks
+
+
+def _check_skill_gains(entry: Entry, verdict: Verdict) -> Check:
+    is_close = all(
+        _is_same_measurement(recorded / SCORE_UNITS_PER_LOSS, recomputed / SCORE_UNITS_PER_LOSS)
+        for recorded, recomputed in zip_longest(entry.skill_gains, verdict.skill_gains, fillvalue=0)
+    )
+    detail = f"recorded skill_gains={list(entry.skill_gains)}; recomputed {list(verdict.skill_gains)}"
+    return create_check("gains", is_close, detail)
+
+
+def _is_same_measurement(recorded: float, recomputed: float) -> bool:
+    return math.isclose(recorded, recomputed, rel_tol=RELATIVE_TOLERANCE, abs_tol=MEASUREMENT_TOLERANCE)
 
 
 def _check_verdict(entry: Entry, verdict: Verdict) -> Check:
@@ -92,9 +119,7 @@ def _check_verdict(entry: Entry, verdict: Verdict) -> Check:
             "verdict", recorded == recomputed, f"recorded {recorded}; recomputed {recomputed}"
         )
     measurement = entry.measurement or 0.0
-    is_close = math.isclose(
-        measurement, verdict.measurement, rel_tol=RELATIVE_TOLERANCE, abs_tol=MEASUREMENT_TOLERANCE
-    )
+    is_close = _is_same_measurement(measurement, verdict.measurement)
     detail = f"{recorded}: recorded measurement={measurement:.6g}; recomputed {verdict.measurement:.6g}"
     return create_check("verdict", is_close, detail)
 

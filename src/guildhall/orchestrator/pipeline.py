@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from itertools import chain
 
 from guildhall.accounting.events import Event
+from guildhall.accounting.profiles import list_total_rules
 from guildhall.accounting.records import Head, StepPayload, compute_sha256
 from guildhall.errors import IntegrityError
 from guildhall.formats.wire.step_messages import (
@@ -231,6 +232,11 @@ class Pipeline:
             return sends
         # Only the workers of the oldest unreduced step have received the latest model.
         if unreduced and not membership.shards.keys() <= unreduced[0].awaited_workers:
+            return sends
+        # A plan carries the member's totals, which are known only once the parent is reduced.
+        if unreduced and any(
+            list_total_rules(each.profile.rules) for each in pin.control.list_enrolled_members()
+        ):
             return sends
         state, trees, self._next_pin = self._get_latest_state(), membership.build_trees(), None
         key = StepKey(membership.epoch, self.next_step, state.weights_sha256, len(unreduced))

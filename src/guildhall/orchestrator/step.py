@@ -16,6 +16,7 @@ from guildhall.accounting.records import (
     compute_sha256,
     encode_record,
 )
+from guildhall.accounting.skill_totals import SkillTotals, advance_skill_totals
 from guildhall.accounting.validation_draw import get_held_out_samples
 from guildhall.errors import IntegrityError
 from guildhall.formats.weights import (
@@ -45,11 +46,14 @@ from guildhall.transport.relay import ChunkedSum
 class TrainingState:
     """One model version, committed or speculative, with the optimizer state and cursors that follow it."""
 
-    def __init__(self, weights: Vector, checkpoint: Checkpoint, control: ControlState) -> None:
+    def __init__(
+        self, weights: Vector, checkpoint: Checkpoint, control: ControlState, skill_totals: SkillTotals
+    ) -> None:
         self.weights = weights
         self.checkpoint = checkpoint
         # The control state that the step which produced this version pinned.
         self.control = control
+        self.skill_totals = skill_totals
         self.encoded_weights = encode_weights(weights, control.manifest.parameter_shapes)
         self.weights_sha256 = compute_sha256(self.encoded_weights)
 
@@ -129,10 +133,10 @@ class PendingStep:
         control = self._pin.control
 
         def build_plan(member_id: str) -> MemberPlan:
-            nodes = control.members[member_id].nodes.values()
-            return MemberPlan(
-                member_id, self._quotas[member_id], tuple(self._cursors[node.index] for node in nodes)
-            )
+            member = control.members[member_id]
+            cursors = tuple(self._cursors[node.index] for node in member.nodes.values())
+            skill_totals = self._parent.skill_totals.get(member.index, {})
+            return MemberPlan(member_id, self._quotas[member_id], cursors, skill_totals)
 
         for name, member_ids in self._shards.items():
             request = StartStep(
@@ -174,7 +178,8 @@ class PendingStep:
             self._learning_rate,
             self._batch_size,
         )
-        self.result = TrainingState(weights, checkpoint, control)
+        skill_totals = advance_skill_totals(parent.skill_totals, control, entries)
+        self.result = TrainingState(weights, checkpoint, control, skill_totals)
         self._evaluating_workers.add(evaluating_worker)
         transition = MomentTransition(control.policy, self._learning_rate, sample_count, self._batch_size)
         held_out_set, draw = get_held_out_samples(control)

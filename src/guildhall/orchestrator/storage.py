@@ -39,10 +39,12 @@ class LedgerWriter:
     async def load_snapshot(self, head: Head) -> Snapshot:
         """Return the state at head: from memory after a rollback, and from the replicas after a takeover."""
         if self._committed is None or self._committed.head != head:
-            control = await self._call_replicas(partial(self._replicas.get_control_state, head))
+            state = await self._call_replicas(partial(self._replicas.get_state, head, head.model_version))
             load_state = partial(load_training_state, self._replicas, head, head.model_version)
             weights, checkpoint = await self._call_replicas(load_state)
-            self._committed = Snapshot(head, TrainingState(weights, checkpoint, control))
+            self._committed = Snapshot(
+                head, TrainingState(weights, checkpoint, state.control, state.skill_totals)
+            )
         return self._committed
 
     async def commit_group(

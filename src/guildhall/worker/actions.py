@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from guildhall.accounting.control import Member
 from guildhall.accounting.records import ScoringSubset
+from guildhall.accounting.skill_totals import MemberTotals
 from guildhall.accounting.validation_draw import ValidationDraw
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire.agent_messages import ForwardReply
@@ -66,6 +67,8 @@ class TrunkJob:
 
     visit: Visit
     reply: ForwardReply
+    # The number of samples that reply must have.
+    row_count: int
 
 
 @dataclass(frozen=True, eq=False)
@@ -82,6 +85,9 @@ class FilterJob:
     visit: Visit
     trunk_gradient: Vector
     encoder_gradient: memoryview
+    # The tasks of the ForwardReply on which the trunk ran.
+    tasks: memoryview
+    skill_totals: MemberTotals
 
 
 @dataclass(frozen=True, eq=False)

@@ -8,7 +8,8 @@ import numpy as np
 from guildhall.accounting.entries import Reason, Status
 from guildhall.errors import InvalidInputError
 from guildhall.learning.contribution import FilterResult, filter_gradient
-from guildhall.learning.filter import evaluate_rules
+from guildhall.learning.exclusion import count_tasks
+from guildhall.learning.filter import RuleContext, evaluate_rules
 from guildhall.learning.skill_baseline import SkillBaseline
 from guildhall.learning.traversal import run_trunk
 from guildhall.learning.verdict import Verdict
@@ -25,7 +26,7 @@ class ShardComputation:
 
     def run_trunk_job(self, job: TrunkJob) -> TrunkResult | None:
         """Return None if the agent's reply is invalid."""
-        visit, reply, shape = job.visit, job.reply, (job.visit.sample_count,)
+        visit, reply, shape = job.visit, job.reply, (job.row_count,)
         try:
             activations = decode_tensor(
                 "activations", reply.activations, np.float32, shape + self._model.cut_shape
@@ -44,14 +45,16 @@ class ShardComputation:
         """A rule whose skill is missing from baselines blocks the update."""
         visit, step, encoder_size = job.visit, job.visit.step, self._model.encoder_parameter_count
         gradient = job.trunk_gradient
+        tasks = np.frombuffer(job.tasks, np.int32)
+        context = RuleContext(baselines.__getitem__, count_tasks(self._model.spec, tasks), job.skill_totals)
         evaluate_profile = functools.partial(
-            evaluate_rules, rules=visit.member.profile.rules, get_baseline=baselines.__getitem__
+            evaluate_rules, rules=visit.member.profile.rules, context=context
         )
         try:
             gradient[:encoder_size] += decode_tensor(
                 "encoder_gradient", job.encoder_gradient, np.float32, (encoder_size,)
             )
-            return filter_gradient(step, gradient, visit.sample_count, evaluate_profile)
+            return filter_gradient(step, gradient, len(tasks), evaluate_profile)
         except InvalidInputError as error:
             _log_invalid_reply(visit, error)
             return FilterResult(Verdict(Status.SKIPPED, Reason.INVALID))

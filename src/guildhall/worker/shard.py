@@ -136,6 +136,9 @@ class ShardStep:
             if visit := traversal.completed_visit:
                 entry["node_index"], entry["attempt"] = visit.node_index, visit.attempt
                 entry["sample_start"], entry["sample_count"] = visit.sample_start, visit.sample_count
+            if traversal.excluded_count:
+                entry["excluded_count"] = traversal.excluded_count
+                entry["exclusion_version"] = traversal.member.profile.version
             if result := traversal.result:
                 record_filter_result(entry, result)
                 if result.update is not None:

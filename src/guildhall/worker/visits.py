@@ -6,7 +6,9 @@ that job waits for the parent model, and an attempt waits while its node serves 
 """
 
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
+
+import numpy as np
 
 from guildhall.accounting.control import Node
 from guildhall.accounting.entries import Reason, Status
@@ -23,6 +25,7 @@ from guildhall.formats.wire.agent_messages import (
 )
 from guildhall.formats.wire.step_messages import MemberPlan
 from guildhall.learning.contribution import FilterResult
+from guildhall.learning.exclusion import list_excluded_tasks
 from guildhall.learning.planner import derive_visit_seed, order_nodes
 from guildhall.learning.verdict import Verdict
 from guildhall.worker.actions import (
@@ -42,6 +45,8 @@ class Attempt:
     visit: Visit
     session: AgentSession
     is_hedged: bool = False
+    # Set by the ForwardReply.
+    tasks: memoryview = field(init=False)
     trunk_gradient: Vector | None = None
 
 
@@ -59,6 +64,9 @@ class MemberTraversal:
         self.member = step.control.members[plan.member_id]
         self.result: FilterResult | None = None
         self.completed_visit: Visit | None = None
+        # The rows of completed_visit's range that the node omitted.
+        self.excluded_count = 0
+        self._excluded_tasks = list_excluded_tasks(step.control.manifest.model, self.member.profile.rules)
         self._step = step
         self._plan = plan
         self._sessions = sessions
@@ -110,12 +118,23 @@ class MemberTraversal:
         if attempt is None or attempt.session is not session:
             return
         if isinstance(reply, ForwardReply):
-            yield TrunkJob(attempt.visit, reply)
+            attempt.tasks = reply.tasks
+            if row_count := self._count_rows(attempt):
+                yield TrunkJob(attempt.visit, reply, row_count)
+            else:
+                self.skip_member(Reason.ALL_EXCLUDED)
+                self._record_path(attempt)
         elif isinstance(reply, BackwardReply) and attempt.trunk_gradient is not None:
             session.consecutive_timeout_count = 0
             self._attempts.clear()
-            self.completed_visit = attempt.visit
-            self._waiting_job = FilterJob(attempt.visit, attempt.trunk_gradient, reply.encoder_gradient)
+            self._record_path(attempt)
+            self._waiting_job = FilterJob(
+                attempt.visit,
+                attempt.trunk_gradient,
+                reply.encoder_gradient,
+                attempt.tasks,
+                self._plan.skill_totals,
+            )
             yield from self._start_filter_job()
         else:
             yield from self._replace_attempt(attempt, Reason.NO_DATA, now)
@@ -151,6 +170,19 @@ class MemberTraversal:
                 self._sessions.record_delay(session, elapsed_seconds)
                 yield from self._start_attempt(Reason.LATE, now)
                 yield session.send_ping(now)
+
+    def _count_rows(self, attempt: Attempt) -> int:
+        """Return the number of samples that the ForwardReply must have. Only an exclusion allows fewer."""
+        sample_count = attempt.visit.sample_count
+        return (
+            min(sample_count, attempt.tasks.nbytes // np.int32().itemsize)
+            if self._excluded_tasks
+            else sample_count
+        )
+
+    def _record_path(self, attempt: Attempt) -> None:
+        self.completed_visit = attempt.visit
+        self.excluded_count = attempt.visit.sample_count - self._count_rows(attempt)
 
     def _start_filter_job(self) -> Iterator[FilterJob]:
         if self._parent_step and (job := self._waiting_job):
@@ -195,6 +227,7 @@ class MemberTraversal:
             sample_start=visit.sample_start,
             sample_count=visit.sample_count,
             encoder_weights=self._encoder_weights,
+            excluded_tasks=self._excluded_tasks,
         )
         yield _send_request(session, request, ForwardReply, now)
 

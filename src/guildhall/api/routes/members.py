@@ -7,6 +7,7 @@ import msgspec
 from guildhall import schemas
 from guildhall.accounting.control import ControlState, Member, Node
 from guildhall.accounting.events import MemberAdmitted, MemberRemoved, NodeEnrolled, SampleLimitChanged
+from guildhall.accounting.profiles import list_total_rules
 from guildhall.api.access import PROFILE_READERS, READERS, STAFF
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup, PathNumber
@@ -57,8 +58,15 @@ async def get_step_inputs(context: RequestContext, member_id: str, step: PathNum
     require_committed_step(context.view, step)
     control = (await context.ledger.replicas.get_state(context.view.head, step + 1)).control
     member = control.get_member(member_id)
+    skill_totals = {}
+    if list_total_rules(member.profile.rules):
+        parent = await context.ledger.replicas.get_state(context.view.head, step)
+        skill_totals = parent.skill_totals.get(member.index, {})
     return schemas.StepInputs(
-        policy=control.policy, member=_describe_member(member), rules=member.profile.rules
+        policy=control.policy,
+        member=_describe_member(member),
+        rules=member.profile.rules,
+        skill_totals=skill_totals,
     )
 
 

@@ -95,6 +95,8 @@ class ForwardRequest(Message, frozen=True):
     sample_start: int
     sample_count: Annotated[int, Meta(ge=1, le=65535)]
     encoder_weights: memoryview
+    # The node omits the rows of these tasks from the range. If none remains, an empty reply ends the visit.
+    excluded_tasks: tuple[int, ...] = ()
 
 
 class BackwardRequest(Message, frozen=True):

@@ -14,6 +14,7 @@ from guildhall.accounting.control import ControlState
 from guildhall.accounting.events import Event, NodeDataChanged
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.records import ScoringSubset
+from guildhall.accounting.skill_totals import MemberTotals
 from guildhall.accounting.validation_draw import ValidationDraw
 
 
@@ -49,6 +50,8 @@ class MemberPlan(Struct, frozen=True, array_like=True):
     quota: int
     # The cursor of each of the member's nodes, in the order of Member.nodes.
     cursors: tuple[int, ...]
+    # The member's totals after the parent step.
+    skill_totals: MemberTotals = {}
 
 
 class RelayNode(Struct, frozen=True, array_like=True):

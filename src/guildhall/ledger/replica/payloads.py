@@ -7,6 +7,7 @@ import numpy as np
 from guildhall.accounting.entries import decode_entries
 from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.records import StepPayload, StepRecord, compute_sha256
+from guildhall.accounting.skill_totals import verify_skill_gains
 from guildhall.accounting.verification import verify_entries, verify_fingerprints, verify_successor
 from guildhall.errors import IntegrityError
 from guildhall.formats.weights import Vector, decode_weights
@@ -51,6 +52,7 @@ class PayloadVerifier:
         entries = decode_entries(record.entries)
         verify_successor(parent.record, parent.head.hash, record)
         verify_entries(record, entries, state.control)
+        verify_skill_gains(record.step, parent.skill_totals, state.control, entries)
         is_cached = parent.record.weights_sha256 == self._weights_sha256
         parent_vector = self._vector if is_cached else decode_weights(read_parent_weights())
         vector = decode_weights(weights)

@@ -19,6 +19,7 @@ from guildhall.accounting.records import (
     decode_record,
     decode_record_header,
 )
+from guildhall.accounting.skill_totals import SkillTotals, advance_skill_totals
 from guildhall.errors import IntegrityError
 from guildhall.formats.snapshots import decode_snapshot_header, decode_stored_snapshot, encode_stored_snapshot
 from guildhall.formats.versions import SNAPSHOT_FORMAT
@@ -33,6 +34,7 @@ class LedgerState:
     encoded_record: bytes
     control: ControlState
     balances: Balances
+    skill_totals: SkillTotals
     # The number of entries so far, by member index.
     entry_counts: NDArray[np.int64]
     # The SHA-256 of every validation set and probe that an event has named.
@@ -64,6 +66,7 @@ class _SnapshotHeader(msgspec.Struct, frozen=True, kw_only=True):
 class _Snapshot(_SnapshotHeader, frozen=True, kw_only=True):
     control: ControlState
     balances: bytes
+    skill_totals: SkillTotals = {}
     assets: list[str]
     past_retention: tuple[RetentionPeriod, ...]
 
@@ -98,6 +101,7 @@ def advance_state(parent: LedgerState | None, encoded_record: bytes) -> LedgerSt
         encoded_record=encoded_record,
         control=control,
         balances=(parent.balances if parent else Balances.create_empty()).add_entries(entries),
+        skill_totals=advance_skill_totals(parent.skill_totals if parent else {}, control, entries),
         entry_counts=entry_counts,
         assets=assets,
         past_retention=past_retention,
@@ -109,6 +113,7 @@ def encode_snapshot(state: LedgerState) -> bytes:
         record=state.encoded_record,
         control=state.control,
         balances=encode_balances(state.balances),
+        skill_totals=state.skill_totals,
         entry_counts=state.entry_counts.tolist(),
         profile_versions=[member.profile.version for member in state.control.members.values()],
         assets=sorted(state.assets),
@@ -133,6 +138,7 @@ def decode_snapshot(data: bytes) -> LedgerState:
         encoded_record=snapshot.record,
         control=snapshot.control,
         balances=decode_balances(snapshot.balances),
+        skill_totals=snapshot.skill_totals,
         entry_counts=np.array(snapshot.entry_counts, np.int64),
         assets=frozenset(snapshot.assets),
         past_retention=snapshot.past_retention,

@@ -16,7 +16,9 @@ CONNECT_TIMEOUT_SECONDS = 5.0
 
 
 class SimulatedAgent:
-    def __init__(self, workers: Sequence[Endpoint], context: ssl.SSLContext) -> None:
+    def __init__(self, workers: Sequence[Endpoint], context: ssl.SSLContext, can_exclude: bool) -> None:
+        """An agent without can_exclude ignores excluded_tasks, as those of release 0.1.0 do."""
+        self._can_exclude = can_exclude
         self.connector = Connector(workers, self._serve_worker)
         self._context = context
 
@@ -44,9 +46,14 @@ class SimulatedAgent:
                     features, labels = model.get_samples(
                         request.node_index, request.sample_start, request.sample_count
                     )
+                    tasks = model.get_tasks(request.sample_start, request.sample_count)
+                    is_kept = ~np.isin(tasks, request.excluded_tasks if self._can_exclude else ())
+                    features = features[is_kept]
                     activations = features * np.frombuffer(request.encoder_weights, np.float32)
                     connection.send_message(
-                        messages.ForwardReply(visit, activations.data, memoryview(b""), labels.data)
+                        messages.ForwardReply(
+                            visit, activations.ravel().data, tasks[is_kept].data, labels[is_kept].data
+                        )
                     )
                 case messages.BackwardRequest(visit, cut_gradient):
                     gradient = (

@@ -9,11 +9,12 @@ from msgspec.structs import replace
 
 from guildhall.accounting import events
 from guildhall.accounting.manifest import MAX_STALENESS
-from guildhall.accounting.profiles import DenyAll, MaxUpdateNorm, Rules
+from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxTotalSkillGain, MaxUpdateNorm, Rules
 from guildhall.errors import ConflictError, UnavailableError
 from guildhall.ledger.metadata import LedgerView, MetadataStore
 from guildhall.ledger.replica_client import ReplicaClient
 from guildhall.ledger.treasury import Treasury
+from guildhall.testing.simulator import model
 from guildhall.testing.simulator.checker import SafetyChecker
 
 MAX_REQUEST_INTERVAL_SECONDS = 0.8
@@ -65,6 +66,12 @@ class SimulatedClient:
     async def _edit_profile(self, view: LedgerView) -> None:
         member = self._random.choice(list(view.control.members.values()))
         choices: list[Rules] = [(), (), (DenyAll(),), (MaxUpdateNorm(self._random.uniform(0, 0.012)),)]
+        exclusion = ExcludeTask(self._random.choice(model.TASKS).name)
+        first, second = (
+            MaxTotalSkillGain(skill, self._random.choice((0.0, 0.002)))
+            for skill in self._random.sample(list(model.SKILL_TARGETS), 2)
+        )
+        choices += [(exclusion,), (first,), (first, exclusion, second)]
         rules = self._random.choice(choices)
         await self._append_change(events.ProfileEdited(member.member_id, member.profile.version + 1, rules))
 

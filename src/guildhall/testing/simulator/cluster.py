@@ -124,7 +124,8 @@ class SimulatedCluster:
         shape, context = self._shape, create_tls_context(_TLS, is_server=False)
         match process.identity.role:
             case "agent":
-                await SimulatedAgent(self.topology.workers, context).connector.run()
+                can_exclude = process.scheduler.random.random() < 0.8
+                await SimulatedAgent(self.topology.workers, context, can_exclude).connector.run()
             case "worker":
                 await SimulatedWorker(
                     process, self.topology, shape.max_scoring_seconds, shape.scorer_failure_probability

@@ -30,6 +30,20 @@ VALIDATION_ASSET = b"validation set"
 VALIDATION_SHA256 = compute_sha256(VALIDATION_ASSET)
 HELD_OUT_ASSET = b"held-out set"
 HELD_OUT_SHA256 = compute_sha256(HELD_OUT_ASSET)
+TASKS = (Task("common", ("low", "high")), Task("rare", ("low", "high")))
+# The loss of a skill is half the squared distance from the effective weights to its target.
+SKILL_TARGETS = {"first": (1.0, 1.0), "second": (-1.0, -1.5)}
+
+
+def get_tasks(start: int, count: int) -> NDArray[np.int32]:
+    """Return the task indexes at those positions. Runs of 5 make some visits consist of one task."""
+    return np.array(np.arange(start, start + count) // 5 % 3 == 0, np.int32)
+
+
+def compute_skill_gain(skill: str, weights: Floats, update: Floats) -> float:
+    errors = np.stack([weights, weights + update]).reshape(2, 2, -1).prod(axis=1) - SKILL_TARGETS[skill]
+    loss, updated_loss = np.square(errors).sum(axis=1) / 2
+    return float(loss - updated_loss)
 
 
 def get_samples(node_index: int, start: int, count: int) -> tuple[Floats, Floats]:
@@ -56,7 +70,7 @@ def create_genesis(node_ids_by_member: Mapping[str, Sequence[str]], max_stalenes
     """Only each member's first node has data in the record, so the orchestrator must append the others'."""
     manifest = Manifest(
         name="simulated",
-        model=ModelSpec(tasks=(Task("regression", ("low", "high")),)),
+        model=ModelSpec(tasks=TASKS),
         model_digest=MODEL_DIGEST,
         parameter_shapes={"encoder": (FEATURE_COUNT,), "trunk": (FEATURE_COUNT,)},
         seed=SEED,
@@ -74,6 +88,8 @@ def create_genesis(node_ids_by_member: Mapping[str, Sequence[str]], max_stalenes
         events.CooperativeCreated(manifest, policy, VALIDATION_SHA256),
         events.HeldOutSetReplaced(HELD_OUT_SHA256),
     ]
+    # Replicas store every probe, but nothing decodes one, so the validation asset serves.
+    changes += [events.SkillRegistered(name, compute_sha256(VALIDATION_ASSET), 1) for name in SKILL_TARGETS]
     for member_id, node_ids in node_ids_by_member.items():
         changes.append(events.MemberAdmitted(member_id))
         changes += [events.NodeEnrolled(member_id, node_id, (CERTIFICATE_SERIAL,)) for node_id in node_ids]

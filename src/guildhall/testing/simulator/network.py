@@ -129,7 +129,11 @@ class Stream(asyncio.Transport):
             "organizationalUnitName": peer.role,
             "organizationName": peer.member_id,
         }
-        return {"subject": [subject.items()], "serialNumber": peer.serial}
+        return {
+            "subject": [subject.items()],
+            "serialNumber": peer.serial,
+            "notAfter": "Dec 31 23:59:59 9999 GMT",
+        }
 
     def is_closing(self) -> bool:
         return self._is_closed or not self.process.is_alive

@@ -2,15 +2,16 @@
 
 import math
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
 from guildhall.accounting import events
 from guildhall.accounting.entries import Status, decode_entries
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.profiles import DenyAll, MaxUpdateNorm, Rules
+from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxTotalSkillGain, MaxUpdateNorm, Rules
 from guildhall.accounting.records import StepPayload, StepRecord, decode_record
+from guildhall.accounting.skill_totals import MIN_TOTAL
 from guildhall.formats.weights import decode_checkpoint, decode_weights
 from guildhall.testing.simulator import model
 from guildhall.testing.simulator.loop import ViolationError
@@ -39,7 +40,12 @@ class _Member:
     index: int
     is_enrolled: bool = True
     profile_version: int = 0
-    rules: Rules = ()
+    rules_by_version: dict[int, Rules] = field(default_factory=lambda: {0: ()})
+    skill_totals: dict[str, int] = field(default_factory=dict)
+
+    @property
+    def rules(self) -> Rules:
+        return self.rules_by_version[self.profile_version]
 
 
 class ReferenceModel:
@@ -74,7 +80,8 @@ class ReferenceModel:
         if record.validation_loss is not None:
             loss = model.compute_validation_loss(weights, model.HELD_OUT_SHA256, None)
             _check_close(f"the validation loss of step={record.step}", record.validation_loss, loss, 1e-9)
-        applied_sample_count = int(entries["sample_count"][entries["status"] == Status.APPLIED].sum())
+        applied = entries[entries["status"] == Status.APPLIED]
+        applied_sample_count = int((applied["sample_count"] - applied["excluded_count"]).sum())
         self._advance_optimizer(weights, applied_sample_count / record.batch_size)
         self.scores.append(dict(zip(enrolled, entries["score"].tolist(), strict=True)))
         if payload.checkpoint:
@@ -92,7 +99,8 @@ class ReferenceModel:
                 case events.MemberRemoved(member_id):
                     self.members[member_id].is_enrolled = False
                 case events.ProfileEdited(member_id, version, rules):
-                    self.members[member_id].profile_version, self.members[member_id].rules = version, rules
+                    self.members[member_id].profile_version = version
+                    self.members[member_id].rules_by_version[version] = rules
 
     def _check_entry(self, record: StepRecord, member: _Member, entry: np.void) -> Floats:
         """Return the update that entry contributes to the model."""
@@ -100,23 +108,39 @@ class ReferenceModel:
         check_equal(f"the profile version {subject}", entry["profile_version"], member.profile_version)
         node_index, sample_count = int(entry["node_index"]), int(entry["sample_count"])
         update = np.zeros(model.PARAMETER_COUNT)
+        task_names: list[str] = []
         if sample_count:
             if record.staleness:
                 self._cursors[node_index] = max(self._cursors[node_index], int(entry["sample_start"]))
             check_equal(f"the sample cursor {subject}", entry["sample_start"], self._cursors[node_index])
-            update = self._compute_update(node_index, sample_count, record)
+            names = [model.TASKS[task].name for task in model.get_tasks(entry["sample_start"], sample_count)]
+            visit_rules = member.rules_by_version[entry["exclusion_version"]]
+            rows = [row for row, name in enumerate(names) if ExcludeTask(name) not in visit_rules]
+            check_equal(f"the excluded_count {subject}", entry["excluded_count"], sample_count - len(rows))
+            task_names = [names[row] for row in rows]
+            if rows:
+                update = self._compute_update(node_index, rows, record)
             self._cursors[node_index] += sample_count
-        status, norm = Status(entry["status"]), math.hypot(*update)
+        skills = [rule.skill for rule in member.rules if isinstance(rule, MaxTotalSkillGain)]
+        member.skill_totals = {skill: member.skill_totals.get(skill, 0) for skill in skills}
+        skill_gains = {skill: model.compute_skill_gain(skill, self._weights, update) for skill in skills}
+        status = Status(entry["status"])
+        norm = math.hypot(*update)
         verdicts = {
-            _evaluate_rules(member.rules, norm + margin) for margin in (-WEIGHT_TOLERANCE, WEIGHT_TOLERANCE)
+            _evaluate_rules(member, norm, task_names, skill_gains, margin)
+            for margin in (-WEIGHT_TOLERANCE, WEIGHT_TOLERANCE)
         }
         if status != Status.SKIPPED and status not in verdicts:
             raise ViolationError(
-                f"the status {subject} is {status.name} at norm={norm}, rules={member.rules}"
+                f"the status {subject} is {status.name} at norm={norm}, rules={member.rules}, "
+                f"skill_totals={member.skill_totals}"
             )
         if status != Status.APPLIED:
             check_equal(f"the score {subject}", entry["score"], 0)
             return np.zeros_like(update)
+        for skill, recorded_gain in zip(skills, entry["skill_gains"].tolist(), strict=False):
+            _check_close(f"the gain {subject}", recorded_gain, skill_gains[skill] * 1e9, SCORE_TOLERANCE)
+            member.skill_totals[skill] = max(MIN_TOTAL, member.skill_totals[skill] + recorded_gain)
         loss_before, loss_after = (
             model.compute_validation_loss(weights, record.validation_set, record.validation_draw)
             for weights in (self._weights, self._weights + update)
@@ -125,14 +149,15 @@ class ReferenceModel:
         _check_close(f"the score {subject}", entry["score"], gain * 1e9, SCORE_TOLERANCE)
         return update
 
-    def _compute_update(self, node_index: int, sample_count: int, record: StepRecord) -> Floats:
-        features, labels = model.get_samples(node_index, self._cursors[node_index], sample_count)
+    def _compute_update(self, node_index: int, rows: list[int], record: StepRecord) -> Floats:
+        samples = model.get_samples(node_index, self._cursors[node_index], rows[-1] + 1)
+        features, labels = (column[rows] for column in samples)
         encoder, trunk = self._models[record.step - record.staleness].reshape(2, -1)
         product_gradient = (features @ (encoder * trunk) - labels) @ features
         gradient = np.concatenate([product_gradient * trunk, product_gradient * encoder])
         update: Floats = -self._get_step_sizes() * gradient / record.batch_size
         max_norm = self._policy.clip_factor * self._policy.learning_rate
-        max_norm *= math.sqrt(model.PARAMETER_COUNT * sample_count / record.batch_size)
+        max_norm *= math.sqrt(model.PARAMETER_COUNT * len(rows) / record.batch_size)
         return update * max_norm / max(max_norm, math.hypot(*update))
 
     def _get_step_sizes(self) -> Floats:
@@ -154,6 +179,19 @@ class ReferenceModel:
         check_equal(f"the sample cursor list after step={step}", cursors, self._cursors)
 
 
-def _evaluate_rules(rules: Rules, norm: float) -> Status:
-    limits = [rule.limit for rule in rules if isinstance(rule, MaxUpdateNorm)]
-    return Status.VETOED if DenyAll() in rules or norm > min(limits, default=math.inf) else Status.APPLIED
+def _evaluate_rules(
+    member: _Member, norm: float, task_names: list[str], skill_gains: dict[str, float], margin: float
+) -> Status:
+    for rule in member.rules:
+        match rule:
+            case MaxUpdateNorm(limit):
+                is_vetoed = norm + margin > limit
+            case ExcludeTask(task):
+                is_vetoed = task in task_names
+            case MaxTotalSkillGain(skill, limit):
+                is_vetoed = skill_gains[skill] + margin > max(0, limit - member.skill_totals[skill] / 1e9)
+            case _:
+                is_vetoed = rule == DenyAll()
+        if is_vetoed:
+            return Status.VETOED
+    return Status.APPLIED

@@ -4,12 +4,11 @@ import asyncio
 import functools
 import ssl
 from collections.abc import Iterable
+from dataclasses import dataclass
 
 import msgspec
 import numpy as np
 
-from guildhall.accounting.entries import Reason, Status
-from guildhall.accounting.profiles import MaxUpdateNorm, Rules
 from guildhall.config import Topology
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire.agent_messages import (
@@ -20,7 +19,8 @@ from guildhall.formats.wire.agent_messages import (
 )
 from guildhall.formats.wire.step_messages import OrchestratorMessage
 from guildhall.learning.contribution import FilterResult, filter_gradient
-from guildhall.learning.verdict import PASSED, Verdict
+from guildhall.learning.exclusion import count_tasks
+from guildhall.learning.filter import RuleContext, evaluate_rules
 from guildhall.testing.simulator import model
 from guildhall.testing.simulator.network import Process
 from guildhall.transport.connection import Channel, Connection, serve_connections
@@ -124,16 +124,24 @@ def _filter_update(job: actions.FilterJob) -> FilterResult:
     visit = job.visit
     gradient = job.trunk_gradient.copy()
     gradient[: model.FEATURE_COUNT] = np.frombuffer(job.encoder_gradient)
-    evaluate_profile = functools.partial(_evaluate_rules, visit.member.profile.rules)
-    return filter_gradient(visit.step, gradient, visit.sample_count, evaluate_profile)
+    tasks = np.frombuffer(job.tasks, np.int32)
+    task_counts = count_tasks(visit.step.control.manifest.model, tasks)
+    context = RuleContext(functools.partial(_Skill, visit.step.weights), task_counts, job.skill_totals)
+    evaluate_profile = functools.partial(evaluate_rules, rules=visit.member.profile.rules, context=context)
+    return filter_gradient(visit.step, gradient, len(tasks), evaluate_profile)
 
 
-def _evaluate_rules(rules: Rules, update: Vector) -> Verdict:
-    norm = float(np.linalg.norm(update))
-    for index, rule in enumerate(rules):
-        if isinstance(rule, MaxUpdateNorm) and norm > rule.limit:
-            return Verdict(Status.VETOED, Reason.MAX_UPDATE_NORM, index, norm)
-    return PASSED
+@dataclass(frozen=True)
+class _Skill:
+    weights: Vector
+    name: str
+
+    def compute_gain(self, update: Vector) -> float:
+        return model.compute_skill_gain(self.name, self.weights.astype(np.float64), update.astype(np.float64))
+
+    def find_violation(self, update: Vector, sign: int, limit: float) -> float | None:
+        change = sign * self.compute_gain(update)
+        return change if change > limit else None
 
 
 def _run_trunk(job: actions.TrunkJob) -> actions.TrunkResult:
