@@ -9,9 +9,10 @@ from guildhall.client import Client
 from guildhall.cluster.spec import MemberSpec
 from guildhall.config import AgentConfig, ApiConfig, load_config, write_config
 from guildhall.errors import ConflictError, PermissionDeniedError
+from guildhall.formats.wire.protocols import WireProtocol
 from guildhall.member.enrollment import enroll_node
 from guildhall.member.preflight import run_preflight
-from guildhall.transport import connection
+from guildhall.transport.agent_handshake import AGENT_CHANNEL
 from guildhall.transport.certificates import Authority, create_key_and_request
 from guildhall.transport.node_credentials import read_identity
 from tests.support.certificates import save_tls_config
@@ -175,6 +176,6 @@ def test_preflight_with_another_model_fails_and_preserves_the_index(cluster, tmp
 
 
 def test_preflight_names_another_protocol_version(cluster, monkeypatch):
-    monkeypatch.setattr(connection, "PROTOCOL_VERSION", 200)
+    monkeypatch.setattr(AGENT_CHANNEL, "protocol", WireProtocol("agent-worker", 200))
     failures = get_failures(run_preflight(load_config(cluster.get_config_path(RUNNING_NODE), AgentConfig)))
     assert "; expected 200" in failures["worker-0"]

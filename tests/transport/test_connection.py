@@ -6,10 +6,10 @@ import msgspec
 import pytest
 import uvloop
 
+from guildhall.formats.wire.protocols import WireProtocol
 from guildhall.transport.connection import (
     FRAME_HEADER,
     MAX_QUEUED_MESSAGES,
-    PROTOCOL_VERSION,
     Channel,
     ConnectionClosedError,
     ProtocolError,
@@ -26,7 +26,8 @@ class Message(msgspec.Struct):
     data: memoryview
 
 
-CHANNEL = Channel(msgspec.msgpack.Decoder(Message), TIMEOUT_SECONDS, max_frame_bytes=4 << 20)
+PROTOCOL = WireProtocol("test", 7)
+CHANNEL = Channel(PROTOCOL, msgspec.msgpack.Decoder(Message), TIMEOUT_SECONDS, max_frame_bytes=4 << 20)
 
 
 @contextlib.asynccontextmanager
@@ -59,7 +60,7 @@ def test_messages_arrive_in_order_across_fragments_and_a_full_queue(link):
     payloads = [bytes([index % 256]) * (index * 37) for index in range(5 * MAX_QUEUED_MESSAGES)] + [
         bytes(3 << 20)
     ]
-    stream = b"".join(encode_frame(Message(memoryview(payload))) for payload in payloads)
+    stream = b"".join(encode_frame(Message(memoryview(payload)), PROTOCOL) for payload in payloads)
 
     async def run_scenario():
         async with connect_stream(link) as (writer, connection):
@@ -75,15 +76,15 @@ def test_messages_arrive_in_order_across_fragments_and_a_full_queue(link):
 @pytest.mark.parametrize(
     ("frame", "expected_message"),
     [
-        (FRAME_HEADER.pack(PROTOCOL_VERSION + 1, 0), "protocol_version="),
-        (FRAME_HEADER.pack(PROTOCOL_VERSION, 5 << 20), "exceeds max_frame_bytes="),
-        (FRAME_HEADER.pack(PROTOCOL_VERSION, 1) + b"\x01", "malformed message"),
+        (FRAME_HEADER.pack(PROTOCOL.version + 1, 0), "protocol_version=8; expected 7 on the test link"),
+        (FRAME_HEADER.pack(PROTOCOL.version, 5 << 20), "exceeds max_frame_bytes="),
+        (FRAME_HEADER.pack(PROTOCOL.version, 1) + b"\x01", "malformed message"),
     ],
 )
 def test_invalid_frame_closes_the_connection_after_earlier_messages(link, frame, expected_message):
     async def run_scenario():
         async with connect_stream(link) as (writer, connection):
-            writer.write(encode_frame(Message(memoryview(b"valid"))) + frame)
+            writer.write(encode_frame(Message(memoryview(b"valid")), PROTOCOL) + frame)
             assert (await connection.receive_message()).data == b"valid"
             with pytest.raises(ProtocolError, match=expected_message):
                 await connection.receive_message()

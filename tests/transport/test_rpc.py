@@ -6,6 +6,7 @@ import pytest
 import uvloop
 
 from guildhall.errors import FencedError, UnavailableError
+from guildhall.formats.wire.protocols import REPLICA_PROTOCOL
 from guildhall.transport import rpc
 from guildhall.transport.connection import ConnectionClosedError, ProtocolError
 from guildhall.transport.rpc import RpcClient, serve_rpc
@@ -29,10 +30,14 @@ class Service:
         self.link = link
         self.received_texts = []
         self.is_unblocked = asyncio.Event()
-        self.client = RpcClient(link.endpoint, link.client_context, "ledger", TIMEOUT_SECONDS)
+        self.client = RpcClient(
+            link.endpoint, link.client_context, REPLICA_PROTOCOL, "ledger", TIMEOUT_SECONDS
+        )
 
     def run_server(self):
-        return self.link.run_server(serve_rpc, Command, ["api"], self.handle_request, TIMEOUT_SECONDS)
+        return self.link.run_server(
+            serve_rpc, REPLICA_PROTOCOL, Command, ["api"], self.handle_request, TIMEOUT_SECONDS
+        )
 
     async def handle_request(self, request, peer):
         self.received_texts.append(request.text)
@@ -95,7 +100,9 @@ async def test_concurrent_requests_are_bounded_per_peer(service):
     with pytest.raises(UnavailableError, match="peer=client has more than"):
         await service.start_call("refused")
     context = service.link.create_client_context("other", "api")
-    with contextlib.closing(RpcClient(service.link.endpoint, context, "ledger", TIMEOUT_SECONDS)) as client:
+    with contextlib.closing(
+        RpcClient(service.link.endpoint, context, REPLICA_PROTOCOL, "ledger", TIMEOUT_SECONDS)
+    ) as client:
         assert await client.call(Command("text"), str, TIMEOUT_SECONDS) == "other:text"
     service.is_unblocked.set()
     await asyncio.gather(*blocked_calls)

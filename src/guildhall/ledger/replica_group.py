@@ -13,6 +13,7 @@ import msgspec
 from guildhall.accounting.records import CHECKPOINT_INTERVAL
 from guildhall.config import TlsConfig, Topology
 from guildhall.errors import GuildhallError, NotFoundError, UnavailableError
+from guildhall.formats.wire.protocols import REPLICA_PROTOCOL
 from guildhall.ledger.replica_messages import REPLICA_ROLE, GetAsset, GetBlob, GetRecords, ReplicaRequest
 from guildhall.ledger.replica_transfer import CancelTransfer, Fragment, receive_response, send_request
 from guildhall.ledger.request_cost import add_cost
@@ -42,7 +43,9 @@ class ReplicaGroup:
         context = create_tls_context(tls, is_server=False)
         self._topology = topology
         self._clients = {
-            replica.name: RpcClient(replica, context, REPLICA_ROLE, topology.failure_timeout_seconds)
+            replica.name: RpcClient(
+                replica, context, REPLICA_PROTOCOL, REPLICA_ROLE, topology.failure_timeout_seconds
+            )
             for replica in topology.replicas
         }
         # The replica that answered last comes first. The random start spreads the callers over replicas.

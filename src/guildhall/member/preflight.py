@@ -17,8 +17,13 @@ from guildhall.member.node_data import open_node_dataset
 from guildhall.models.disclosure import check_disclosure
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
-from guildhall.transport.agent_handshake import CONNECT_TIMEOUT_SECONDS, connect_to_worker, receive_request
-from guildhall.transport.connection import PROTOCOL_VERSION, Connection, ConnectionClosedError, ProtocolError
+from guildhall.transport.agent_handshake import (
+    AGENT_CHANNEL,
+    CONNECT_TIMEOUT_SECONDS,
+    connect_to_worker,
+    receive_request,
+)
+from guildhall.transport.connection import Connection, ConnectionClosedError, ProtocolError
 from guildhall.transport.node_credentials import read_identity, require_writable_credentials
 from guildhall.transport.tls import create_tls_context
 
@@ -119,7 +124,8 @@ async def _check_worker(worker: Endpoint, tls: TlsConfig, hello: Hello) -> Check
             await _receive_acceptance(connection)
     except GuildhallError as error:
         return Check(worker.name, "failed", str(error))
-    detail = f"{address} accepts the certificate, protocol_version={PROTOCOL_VERSION}, model and tokenizer"
+    version = AGENT_CHANNEL.protocol.version
+    detail = f"{address} accepts the certificate, protocol_version={version}, model and tokenizer"
     return Check(worker.name, "ok", detail)
 
 

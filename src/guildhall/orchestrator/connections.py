@@ -8,6 +8,7 @@ from typing import Protocol
 import msgspec
 
 from guildhall.config import Endpoint, OrchestratorConfig
+from guildhall.formats.wire.protocols import ORCHESTRATOR_PROTOCOL
 from guildhall.formats.wire.step_messages import WorkerMessage
 from guildhall.orchestrator.broadcast import Send
 from guildhall.orchestrator.metrics import CONNECTED_WORKERS
@@ -42,12 +43,14 @@ class WorkerConnections:
         self.pool = WorkerPool(self._timeout_seconds)
         self.listener: WorkerListener | None = None
         self._context = create_tls_context(config.tls, is_server=False)
-        self._channel = Channel(msgspec.msgpack.Decoder(WorkerMessage), self._timeout_seconds)
+        self._channel = Channel(
+            ORCHESTRATOR_PROTOCOL, msgspec.msgpack.Decoder(WorkerMessage), self._timeout_seconds
+        )
         self._connections: dict[str, Connection] = {}
 
     def send_messages(self, sends: Iterable[Send]) -> None:
         for send in sends:
-            frame = encode_frame(send.message)
+            frame = encode_frame(send.message, ORCHESTRATOR_PROTOCOL)
             for name in send.worker_names:
                 self._connections[name].send_frame(frame)
 

@@ -15,13 +15,14 @@ from guildhall.formats.wire.agent_messages import (
     RenewCertificate,
     Route,
 )
+from guildhall.formats.wire.protocols import AGENT_PROTOCOL
 from guildhall.transport.connection import Channel, Connection, open_connection
 from guildhall.transport.proxy import find_proxy_url
 from guildhall.transport.tls import create_tls_context
 
 CONNECT_TIMEOUT_SECONDS = 10.0
 
-AGENT_CHANNEL = Channel(msgspec.msgpack.Decoder(MessageToAgent), AGENT_IDLE_TIMEOUT_SECONDS)
+AGENT_CHANNEL = Channel(AGENT_PROTOCOL, msgspec.msgpack.Decoder(MessageToAgent), AGENT_IDLE_TIMEOUT_SECONDS)
 
 
 async def connect_to_worker(

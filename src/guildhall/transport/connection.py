@@ -1,6 +1,6 @@
 """Typed messages over a TLS stream, with heartbeats and bounded buffers.
 
-A frame is the protocol version (1 byte), the body length (4 bytes, big-endian) and a MessagePack body.
+A frame is the link's protocol version (1 byte), the body length (4 bytes, big-endian) and a MessagePack body.
 A frame with an empty body is a heartbeat.
 """
 
@@ -17,10 +17,10 @@ import msgspec
 
 from guildhall.config import Endpoint
 from guildhall.errors import UnavailableError
+from guildhall.formats.wire.protocols import WireProtocol
 from guildhall.transport.proxy import open_tunnel
 from guildhall.transport.tls import PeerIdentity, get_peer_identity
 
-PROTOCOL_VERSION = 1
 FRAME_HEADER = struct.Struct(">BI")
 HEARTBEATS_PER_TIMEOUT = 4
 # Reading from the socket pauses while this many messages wait for receive_message.
@@ -43,6 +43,7 @@ class ProtocolError(ConnectionClosedError):
 class Channel:
     """What one end of a connection accepts. Both ends must use the same idle_timeout_seconds."""
 
+    protocol: WireProtocol
     decoder: msgspec.msgpack.Decoder[Any]
     idle_timeout_seconds: float
     max_frame_bytes: int = 1 << 30
@@ -50,10 +51,10 @@ class Channel:
     max_buffered_bytes: int = 1 << 30
 
 
-def encode_frame(message: msgspec.Struct) -> bytearray:
+def encode_frame(message: msgspec.Struct, protocol: WireProtocol) -> bytearray:
     frame = bytearray()
     _encoder.encode_into(message, frame, FRAME_HEADER.size)
-    FRAME_HEADER.pack_into(frame, 0, PROTOCOL_VERSION, len(frame) - FRAME_HEADER.size)
+    FRAME_HEADER.pack_into(frame, 0, protocol.version, len(frame) - FRAME_HEADER.size)
     return frame
 
 
@@ -78,7 +79,8 @@ class Connection(asyncio.Protocol):
 
     def send_message(self, message: msgspec.Struct) -> None:
         """Queue message without blocking. On a closed connection the message is dropped."""
-        self.send_frame(encode_frame(message))
+        if not self._error:
+            self.send_frame(encode_frame(message, self._channel.protocol))
 
     def send_frame(self, frame: bytes | bytearray) -> None:
         if self._error or self._transport.is_closing():
@@ -131,8 +133,12 @@ class Connection(asyncio.Protocol):
         while not self._error and len(self._buffer) >= FRAME_HEADER.size:
             version, body_size = FRAME_HEADER.unpack_from(self._buffer)
             frame_size = FRAME_HEADER.size + body_size
-            if version != PROTOCOL_VERSION:
-                self.close(f"protocol_version={version}; expected {PROTOCOL_VERSION}", ProtocolError)
+            if version != (protocol := self._channel.protocol).version:
+                self.close(
+                    f"protocol_version={version}; expected {protocol.version} on the {protocol.name} link; "
+                    "upgrade the end with the lower version",
+                    ProtocolError,
+                )
             elif body_size > (limit := self._channel.max_frame_bytes):
                 self.close(f"frame of {body_size} bytes exceeds max_frame_bytes={limit}", ProtocolError)
             elif len(self._buffer) < frame_size:
@@ -156,7 +162,7 @@ class Connection(asyncio.Protocol):
     def _send_heartbeat(self) -> None:
         interval_seconds = self._channel.idle_timeout_seconds / HEARTBEATS_PER_TIMEOUT
         self._timer = asyncio.get_running_loop().call_later(interval_seconds, self._handle_tick)
-        self.send_frame(FRAME_HEADER.pack(PROTOCOL_VERSION, 0))
+        self.send_frame(FRAME_HEADER.pack(self._channel.protocol.version, 0))
 
     def _handle_tick(self) -> None:
         # Counting ticks instead of elapsed time keeps a pause of this process from expiring its peers.

@@ -12,6 +12,7 @@ import msgspec
 
 from guildhall.config import Endpoint
 from guildhall.errors import GuildhallError, UnavailableError
+from guildhall.formats.wire.protocols import WireProtocol
 from guildhall.transport.connection import (
     Channel,
     Connection,
@@ -50,12 +51,19 @@ class RpcClient:
     """Calls one server. Connects on demand, and again at the first call after a connection failure."""
 
     def __init__(
-        self, endpoint: Endpoint, context: ssl.SSLContext, peer_role: str, idle_timeout_seconds: float
+        self,
+        endpoint: Endpoint,
+        context: ssl.SSLContext,
+        protocol: WireProtocol,
+        peer_role: str,
+        idle_timeout_seconds: float,
     ) -> None:
         self.endpoint = endpoint
         self._context = context
         self._peer_role = peer_role
-        self._channel = Channel(msgspec.msgpack.Decoder(Response[msgspec.Raw]), idle_timeout_seconds)
+        self._channel = Channel(
+            protocol, msgspec.msgpack.Decoder(Response[msgspec.Raw]), idle_timeout_seconds
+        )
         self._request_ids = itertools.count()
         self._pending: dict[int, tuple[Request[Any], asyncio.Future[Response[msgspec.Raw]]]] = {}
         self._connection: Connection | None = None
@@ -150,6 +158,7 @@ async def serve_rpc(
     host: str,
     port: int,
     context: ssl.SSLContext,
+    protocol: WireProtocol,
     request_type: Any,
     peer_roles: Iterable[str],
     handle_request: Callable[[Any, PeerIdentity], Awaitable[object]],
@@ -192,7 +201,7 @@ async def serve_rpc(
         while True:
             start_request(connection, await connection.receive_message())
 
-    channel = Channel(msgspec.msgpack.Decoder(Request[request_type]), idle_timeout_seconds)
+    channel = Channel(protocol, msgspec.msgpack.Decoder(Request[request_type]), idle_timeout_seconds)
     try:
         await serve_connections(host, port, context, dict.fromkeys(peer_roles, channel), receive_requests)
     finally:

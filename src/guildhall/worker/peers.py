@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable
 import msgspec
 
 from guildhall.config import Topology
+from guildhall.formats.wire.protocols import PEER_PROTOCOL
 from guildhall.formats.wire.step_messages import PeerMessage
 from guildhall.transport.connection import Channel, Connection, ConnectionClosedError, open_connection
 from guildhall.transport.relay import compute_relay_parents
@@ -24,7 +25,9 @@ class PeerConnections:
     def __init__(
         self, topology: Topology, core: WorkerCore, perform_actions: Callable[[Iterable[Action]], None]
     ) -> None:
-        self.channel = Channel(msgspec.msgpack.Decoder(PeerMessage), topology.failure_timeout_seconds)
+        self.channel = Channel(
+            PEER_PROTOCOL, msgspec.msgpack.Decoder(PeerMessage), topology.failure_timeout_seconds
+        )
         self._topology = topology
         self._core = core
         self._perform_actions = perform_actions

@@ -19,6 +19,7 @@ from guildhall.formats.wire.agent_messages import (
     Rejection,
     RenewCertificate,
 )
+from guildhall.formats.wire.protocols import AGENT_PROTOCOL, ORCHESTRATOR_PROTOCOL
 from guildhall.formats.wire.step_messages import OrchestratorMessage, StartStep
 from guildhall.models.flat import FlatModel
 from guildhall.models.tensors import count_dense_parameters
@@ -84,6 +85,7 @@ class WorkerServer:
         self._peers = PeerConnections(config.topology, self._core, self._perform_actions)
         self._certificates = CertificateGuard(config, self._handle_connection)
         self._agent_channel = Channel(
+            AGENT_PROTOCOL,
             msgspec.msgpack.Decoder(MessageFromAgent | RenewCertificate),
             AGENT_IDLE_TIMEOUT_SECONDS,
             max_frame_bytes=0,
@@ -98,7 +100,9 @@ class WorkerServer:
             "agent": self._agent_channel,
             "worker": self._peers.channel,
             "orchestrator": Channel(
-                msgspec.msgpack.Decoder(OrchestratorMessage), topology.failure_timeout_seconds
+                ORCHESTRATOR_PROTOCOL,
+                msgspec.msgpack.Decoder(OrchestratorMessage),
+                topology.failure_timeout_seconds,
             ),
         }
         context = self._certificates.create_server_context()

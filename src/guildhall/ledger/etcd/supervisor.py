@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from guildhall.config import Endpoint, LedgerConfig, ReplicaEndpoint
 from guildhall.errors import GuildhallError
+from guildhall.formats.wire.protocols import GUARD_PROTOCOL
 from guildhall.ledger.etcd.binary import find_etcd_binary
 from guildhall.ledger.etcd.guard import Guard, Inspect, Register, RunMember, Task
 from guildhall.ledger.etcd.member import MemberRunner
@@ -72,12 +73,23 @@ class EtcdSupervisor:
 
         context = create_tls_context(self._config.tls, is_server=True)
         host, port = self._config.listen_host, self._guard.replica.guard_port
-        await serve_rpc(host, port, context, GuardRequest, [PEER_ROLE], handle_request, self._timeout_seconds)
+        await serve_rpc(
+            host,
+            port,
+            context,
+            GUARD_PROTOCOL,
+            GuardRequest,
+            [PEER_ROLE],
+            handle_request,
+            self._timeout_seconds,
+        )
 
     async def _poll_peer(self, replica: ReplicaEndpoint) -> None:
         endpoint = Endpoint(name=replica.name, host=replica.host, port=replica.guard_port)
         context = create_tls_context(self._config.tls, is_server=False)
-        with contextlib.closing(RpcClient(endpoint, context, PEER_ROLE, self._timeout_seconds)) as client:
+        with contextlib.closing(
+            RpcClient(endpoint, context, GUARD_PROTOCOL, PEER_ROLE, self._timeout_seconds)
+        ) as client:
             while True:
                 request, status = self._guard.get_request(replica.name), None
                 with contextlib.suppress(GuildhallError):

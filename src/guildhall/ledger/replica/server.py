@@ -13,6 +13,7 @@ from prometheus_client import Gauge, Histogram
 from guildhall.accounting.records import Head
 from guildhall.config import LedgerConfig
 from guildhall.errors import GuildhallError, NotFoundError, UnavailableError
+from guildhall.formats.wire.protocols import REPLICA_PROTOCOL
 from guildhall.ledger import replica_messages as messages
 from guildhall.ledger.metadata import MetadataStore
 from guildhall.ledger.replica.capacity import CapacityMonitor
@@ -99,6 +100,7 @@ class ReplicaServer:
             self._config.listen_host,
             port,
             create_tls_context(self._config.tls, is_server=True),
+            REPLICA_PROTOCOL,
             TransferMessage,
             CALLER_ROLES,
             TransferServer(self._handle_request).handle_message,

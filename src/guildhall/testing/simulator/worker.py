@@ -17,6 +17,7 @@ from guildhall.formats.wire.agent_messages import (
     MessageFromAgent,
     Rejection,
 )
+from guildhall.formats.wire.protocols import AGENT_PROTOCOL, ORCHESTRATOR_PROTOCOL
 from guildhall.formats.wire.step_messages import OrchestratorMessage
 from guildhall.learning.contribution import FilterResult, filter_gradient
 from guildhall.learning.exclusion import count_tasks
@@ -54,9 +55,13 @@ class SimulatedWorker:
     async def run(self, context: ssl.SSLContext) -> None:
         timeout_seconds = self._topology.failure_timeout_seconds
         channels = {
-            "agent": Channel(msgspec.msgpack.Decoder(MessageFromAgent), AGENT_IDLE_TIMEOUT_SECONDS),
+            "agent": Channel(
+                AGENT_PROTOCOL, msgspec.msgpack.Decoder(MessageFromAgent), AGENT_IDLE_TIMEOUT_SECONDS
+            ),
             "worker": self._peers.channel,
-            "orchestrator": Channel(msgspec.msgpack.Decoder(OrchestratorMessage), timeout_seconds),
+            "orchestrator": Channel(
+                ORCHESTRATOR_PROTOCOL, msgspec.msgpack.Decoder(OrchestratorMessage), timeout_seconds
+            ),
         }
         self._handle_tick()
         await asyncio.gather(
