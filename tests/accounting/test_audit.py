@@ -12,7 +12,6 @@ from guildhall.accounting.balances import Balances, encode_balances
 from guildhall.accounting.entries import Reason, Status, decode_entries, encode_entries
 from guildhall.accounting.events import MemberAdmitted, MemberRemoved, ProfileEdited
 from guildhall.accounting.export_format import (
-    FORMAT_LINE,
     AssetFrame,
     BalancesFrame,
     ExportEncoder,
@@ -21,6 +20,8 @@ from guildhall.accounting.export_format import (
 from guildhall.accounting.profiles import DenyAll
 from guildhall.accounting.records import Head, compute_sha256, encode_record
 from guildhall.errors import IntegrityError, InvalidInputError
+from guildhall.formats.exports import FORMAT_LINE
+from guildhall.formats.heads import encode_stored_head
 from guildhall.formats.weights import decode_weights, encode_weights
 from guildhall.ledger import keys
 from guildhall.ledger.export import stream_credit_export, stream_export
@@ -66,7 +67,7 @@ def export_ledger(ledger, tmp_path):
 def replace_last_record(ledger, **changes):
     record = ledger.replicas.records[-1] = replace(ledger.replicas.records[-1], **changes)
     head = Head(record.model_version, compute_sha256(encode_record(record)), record.control_sequence)
-    ledger.store.execute_transaction([], [Put(keys.HEAD, keys.encode_value(head))])
+    ledger.store.execute_transaction([], [Put(keys.HEAD, encode_stored_head(head))])
     ledger.head = head
 
 

@@ -23,7 +23,6 @@ def test_encoding_round_trips_a_strided_batch():
 @pytest.mark.parametrize(
     "columns",
     [
-        {"format_version": np.int32([2])},
         {"extra": np.int32([1])},
         {"labels": BATCH.labels[:5]},
         {"tokens": BATCH.labels},

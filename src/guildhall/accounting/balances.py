@@ -7,9 +7,7 @@ from numpy.typing import NDArray
 
 from guildhall.accounting.entries import Entries
 from guildhall.errors import IntegrityError
-
-_FORMAT_HEADER = b"GHBAL001"
-_TOTAL_DTYPE = np.dtype("<i8")
+from guildhall.formats.balances import decode_totals, encode_totals
 
 
 @dataclass(frozen=True, eq=False)
@@ -50,10 +48,8 @@ class Balances:
 
 
 def encode_balances(balances: Balances) -> bytes:
-    return _FORMAT_HEADER + np.array([balances.credit, balances.penalty], _TOTAL_DTYPE).tobytes()
+    return encode_totals(balances.credit, balances.penalty)
 
 
 def decode_balances(data: bytes) -> Balances:
-    if not data.startswith(_FORMAT_HEADER) or (len(data) - len(_FORMAT_HEADER)) % (2 * _TOTAL_DTYPE.itemsize):
-        raise IntegrityError(f"balances of {len(data)} bytes are not in format {_FORMAT_HEADER.decode()}")
-    return Balances(*np.split(np.frombuffer(data, _TOTAL_DTYPE, offset=len(_FORMAT_HEADER)), 2))
+    return Balances(*decode_totals(data))

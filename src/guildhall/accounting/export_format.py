@@ -1,4 +1,4 @@
-"""The export file: a format line, length-prefixed frames, an empty frame and a SHA-256 digest.
+"""The frames of an export file.
 
 Frames are in this order: the header; each step from genesis on, followed by the assets that it introduces;
 the balances at the head; the settlements. Settlements are JSON, because cents may exceed 64 bits; the other
@@ -6,11 +6,8 @@ frames are MessagePack. A credit export, which reveals no profile, has a Members
 and an EntriesFrame instead of each later step.
 """
 
-import hashlib
-import struct
 from collections.abc import Iterator
 from pathlib import Path
-from typing import BinaryIO
 
 import msgspec
 from msgspec import Struct
@@ -19,11 +16,8 @@ from guildhall.accounting.control import ControlState
 from guildhall.accounting.months import Month
 from guildhall.accounting.records import Head
 from guildhall.accounting.settlement import Payout, Settlement
-from guildhall.errors import IntegrityError, InvalidInputError
-
-FORMAT_LINE = b"guildhall export 1\n"
-MAX_FRAME_BYTES = 2 << 30
-_LENGTH = struct.Struct("<I")
+from guildhall.errors import IntegrityError
+from guildhall.formats.exports import ExportWriter, read_export_bodies
 
 
 class HeaderFrame(Struct, frozen=True, tag="header"):
@@ -77,49 +71,21 @@ def create_members_frame(control: ControlState) -> MembersFrame:
     return MembersFrame(tuple(control.members), control.manifest.currency, control.manifest.first_month)
 
 
-class ExportEncoder:
-    """Produces the bytes that follow FORMAT_LINE."""
-
-    def __init__(self) -> None:
-        self._digest = hashlib.sha256()
-
+class ExportEncoder(ExportWriter):
     def encode_frame(self, frame: Frame) -> bytes:
         encode = msgspec.json.encode if isinstance(frame, SettlementFrame) else msgspec.msgpack.encode
-        data = encode(frame)
-        self._digest.update(data)
-        return _LENGTH.pack(len(data)) + data
-
-    def encode_trailer(self) -> bytes:
-        return _LENGTH.pack(0) + self._digest.digest()
+        return self.encode_body(encode(frame))
 
 
 def read_export(path: Path) -> Iterator[Frame]:
     """Yield the frames of an export one at a time. Exhaust the iterator to verify the digest.
 
-    Raises InvalidInputError for another file format, and IntegrityError for a truncated or damaged export.
+    Raises InvalidInputError for another file format, UnsupportedFormatError for an unknown version, and
+    IntegrityError for a truncated or damaged export.
     """
-    digest = hashlib.sha256()
-    with path.open("rb") as file:
-        if file.read(len(FORMAT_LINE)) != FORMAT_LINE:
-            raise InvalidInputError(
-                f"{path} is not an export: its first line is not {FORMAT_LINE.decode()!r}"
-            )
-        while length := _LENGTH.unpack(_read_exactly(file, _LENGTH.size))[0]:
-            if length > MAX_FRAME_BYTES:
-                raise IntegrityError(f"{path} is damaged: frame length={length} at offset={file.tell()}")
-            data = _read_exactly(file, length)
-            digest.update(data)
-            try:
-                frame = (_json_decoder if data.startswith(b"{") else _msgpack_decoder).decode(data)
-            except (msgspec.DecodeError, UnicodeDecodeError) as error:
-                raise IntegrityError(f"{path} is damaged before offset={file.tell()}: {error}") from error
-            yield frame
-        if _read_exactly(file, digest.digest_size) != digest.digest() or file.read(1):
-            raise IntegrityError(f"{path} is damaged: its contents do not match its SHA-256 digest")
-
-
-def _read_exactly(file: BinaryIO, byte_count: int) -> bytes:
-    data = file.read(byte_count)
-    if len(data) < byte_count:
-        raise IntegrityError(f"{file.name} is truncated at offset={file.tell()}; export the ledger again")
-    return data
+    for index, data in enumerate(read_export_bodies(path)):
+        try:
+            frame = (_json_decoder if data.startswith(b"{") else _msgpack_decoder).decode(data)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise IntegrityError(f"{path} is damaged in frame_index={index}: {error}") from error
+        yield frame

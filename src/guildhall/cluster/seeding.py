@@ -6,11 +6,14 @@ from guildhall.accounting.records import StepPayload
 from guildhall.cluster.layout import HostLayout
 from guildhall.durable_files import sync_directory
 from guildhall.errors import ConflictError
+from guildhall.formats.documents import decode_document
+from guildhall.formats.versions import GENESIS_FILE_FORMAT
 from guildhall.ledger.data_directory import check_no_ledger_data
 from guildhall.ledger.maintenance.initialize import initialize_replica
 
 
 class Genesis(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: int = GENESIS_FILE_FORMAT.version
     payload: StepPayload
     assets: list[bytes]
 
@@ -28,7 +31,7 @@ def seed_replicas(host: HostLayout) -> list[str]:
     for directory in directories.values():
         if directory.exists():
             check_no_ledger_data(directory)
-    genesis = msgspec.msgpack.decode(host.genesis_file.read_bytes(), type=Genesis)
+    genesis = decode_document(host.genesis_file.read_bytes(), Genesis, GENESIS_FILE_FORMAT)
     for directory in directories.values():
         initialize_replica(directory, genesis.payload, genesis.assets)
     host.genesis_file.unlink()

@@ -3,13 +3,12 @@
 from dataclasses import dataclass
 
 import numpy as np
-import safetensors.numpy
 from numpy.typing import NDArray
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.errors import InvalidInputError
+from guildhall.formats.batches import decode_batch_columns, encode_batch_columns
 
-BATCH_FORMAT_VERSION = 1
 Indexes = NDArray[np.int64]
 IntArray = NDArray[np.int32]
 
@@ -36,18 +35,15 @@ class Batch:
 
 def encode_batch(batch: Batch) -> bytes:
     columns = {name: np.ascontiguousarray(column, np.int32) for name, column in vars(batch).items()}
-    return safetensors.numpy.save(columns | {"format_version": np.array([BATCH_FORMAT_VERSION], np.int32)})
+    return encode_batch_columns(columns)
 
 
 def decode_batch(data: bytes) -> Batch:
     """Raise InvalidInputError unless data is a well-formed batch. validate_batch checks the values."""
     try:
-        columns = safetensors.numpy.load(data)
-        format_version = columns.pop("format_version").item()
-        if format_version != BATCH_FORMAT_VERSION:
-            raise ValueError(f"format_version={format_version}; expected {BATCH_FORMAT_VERSION}")
+        columns = decode_batch_columns(data)
         batch = Batch(**columns)
-    except (safetensors.SafetensorError, KeyError, TypeError, ValueError) as error:
+    except (TypeError, ValueError) as error:
         raise InvalidInputError(f"batch cannot be decoded: {error}") from error
     for name, column in columns.items():
         expected_rank = 2 if name == "tokens" else 1

@@ -26,10 +26,11 @@ from guildhall.data.examples import Example, encode_examples, stream_examples
 from guildhall.data.tokenizer import load_tokenizer
 from guildhall.durable_files import write_file_atomically
 from guildhall.errors import GuildhallError, InvalidInputError
+from guildhall.formats.indexes import mark_index_directory
+from guildhall.formats.versions import INDEX_FORMAT
 
 logger = logging.getLogger(__name__)
 
-INDEX_FORMAT_VERSION = 1
 EXAMPLES_PER_WRITE = 128
 _CONTENT_DIGEST_FILE = "content-digest"
 _DIGEST_BYTES = 32
@@ -82,8 +83,9 @@ class _IndexedFile:
         directory = cache_directory / compute_sha256(os.fsencode(path.absolute()))
         # The tokens reveal the text, so only the owner may read them.
         directory.mkdir(mode=0o700, exist_ok=True)
+        mark_index_directory(directory)
         content_digest = self._load_content_digest(directory / _CONTENT_DIGEST_FILE)
-        name = compute_sha256(msgspec.json.encode([INDEX_FORMAT_VERSION, content_digest, encoding]))
+        name = compute_sha256(msgspec.json.encode([INDEX_FORMAT.version, content_digest, encoding]))
         self._index_path = directory / f"{name}.index"
         if not self._load_trailer():
             _write_index(path, spec, self._index_path, self._check_signature)

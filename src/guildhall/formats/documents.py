@@ -16,6 +16,11 @@ class _VersionField(msgspec.Struct):
     format_version: int = 1
 
 
+def decode_version(data: bytes) -> int:
+    """A map without the field has version 1. Raises msgspec.DecodeError unless data is a map."""
+    return msgspec.msgpack.decode(data, type=_VersionField).format_version
+
+
 def decode_document(
     data: bytes,
     document_type: type[T],
@@ -27,7 +32,7 @@ def decode_document(
     Verify the checksum or digest of data first, so that damage to the version is reported as damage.
     """
     try:
-        version = msgspec.msgpack.decode(data, type=_VersionField).format_version
+        version = decode_version(data)
         stored_format.check_version(version)
         if version == 1 and migrate_version_1:
             fields = msgspec.msgpack.decode(data)

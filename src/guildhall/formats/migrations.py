@@ -25,6 +25,8 @@ POLICY_MIGRATION = Migration(
     added={
         # Release 0.1.0 had no budget, which let one profile stall every member.
         "probe_sample_budget": 768,
+        # Has no effect until the cooperative adopts the pay rules of version 2.
+        "validation_draw_size": 1024,
     },
     removed=(),
 )

@@ -5,7 +5,6 @@ from collections.abc import AsyncIterator, Awaitable
 from guildhall.accounting.balances import encode_balances
 from guildhall.accounting.events import list_event_assets
 from guildhall.accounting.export_format import (
-    FORMAT_LINE,
     AssetFrame,
     BalancesFrame,
     EntriesFrame,
@@ -18,6 +17,7 @@ from guildhall.accounting.export_format import (
 )
 from guildhall.accounting.records import GENESIS_STEP, Head, decode_record
 from guildhall.errors import ExpiredError
+from guildhall.formats.exports import FORMAT_LINE
 from guildhall.ledger.client import LedgerClient
 from guildhall.ledger.metadata import LedgerView
 from guildhall.ledger.replica_client import ReplicaClient

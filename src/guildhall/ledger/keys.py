@@ -1,4 +1,4 @@
-"""The ledger's keys in etcd and the encodings of their values. PREFIX carries the format version."""
+"""The ledger's keys in etcd and the encodings of their values. HEAD carries the format version."""
 
 from collections.abc import Mapping
 
@@ -8,6 +8,7 @@ from guildhall.accounting.epochs import get_restored_epoch
 from guildhall.accounting.months import Month, parse_month
 from guildhall.accounting.records import Head
 from guildhall.errors import UnavailableError
+from guildhall.formats.heads import decode_stored_head, encode_stored_head
 from guildhall.ledger.transactions import Get, KeyValue, TransactionResult
 
 PREFIX = "guildhall/1/"
@@ -72,7 +73,7 @@ def decode_number(result: TransactionResult, key: str) -> int:
 
 
 def decode_head(data: bytes) -> Head:
-    return msgspec.json.decode(data, type=Head)
+    return decode_stored_head(data, Head)
 
 
 def get_head(result: TransactionResult) -> Head:
@@ -87,7 +88,7 @@ def create_initial_keys(head: Head, first_month: str) -> dict[str, bytes]:
         NEXT_STEP: encode_number(head.model_version),
         SEQUENCE: encode_number(head.control_sequence),
         CALENDAR: encode_value(Calendar((Month(first_month, 0),))),
-        HEAD: encode_value(head),
+        HEAD: encode_stored_head(head),
     }
 
 

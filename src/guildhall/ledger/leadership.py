@@ -9,6 +9,7 @@ from msgspec import Struct
 from guildhall.accounting.events import Event
 from guildhall.accounting.records import Head
 from guildhall.errors import ConflictError, FencedError
+from guildhall.formats.heads import encode_stored_head
 from guildhall.ledger import control_log, keys
 from guildhall.ledger.transactions import Get, Put, TransactionResult, TransactionStore, ValueCondition
 
@@ -75,7 +76,11 @@ class Leadership:
                 Put(keys.LEADER, keys.encode_number(0) + keys.encode_value(heartbeat)),
                 Put(keys.NEXT_STEP, keys.encode_number(head.model_version)),
             ]
-            conditions = [_create_fence(observed.epoch), ValueCondition(keys.HEAD, keys.encode_value(head))]
+            stored_head = result.values[keys.HEAD].value
+            if stored_head != encode_stored_head(head):
+                # Upgrades the format, since commit_steps compares encodings.
+                writes.append(Put(keys.HEAD, encode_stored_head(head)))
+            conditions = [_create_fence(observed.epoch), ValueCondition(keys.HEAD, stored_head)]
             result = await self._store.run_transaction(conditions, [*writes, *reads], reads)
         return epoch, keys.get_head(result)
 
@@ -127,12 +132,12 @@ class Leadership:
         Raises FencedError if epoch is over, and ConflictError if the head is not previous_head or a replica
         has restarted since it acknowledged, in which case the payloads must be stored again.
         """
-        conditions = [_create_fence(epoch), ValueCondition(keys.HEAD, keys.encode_value(previous_head))]
+        conditions = [_create_fence(epoch), ValueCondition(keys.HEAD, encode_stored_head(previous_head))]
         for name, incarnation in incarnations.items():
             conditions.append(ValueCondition(keys.INCARNATIONS + name, keys.encode_number(incarnation)))
         result = await self._store.run_transaction(
             conditions,
-            [Put(keys.HEAD, keys.encode_value(head)), control_log.create_event_trim(head.control_sequence)],
+            [Put(keys.HEAD, encode_stored_head(head)), control_log.create_event_trim(head.control_sequence)],
             [Get(keys.EPOCH), Get(keys.HEAD)],
         )
         if result.succeeded or (current_head := keys.get_head(result)) == head:

@@ -12,6 +12,7 @@ from guildhall.ledger.data_directory import lock_data_directory
 from guildhall.ledger.etcd.supervisor import EtcdSupervisor
 from guildhall.ledger.replica.server import ReplicaServer
 from guildhall.ledger.replica_client import ReplicaClient
+from guildhall.ledger.upgrade import upgrade_data_directory
 from guildhall.metrics import start_metrics_server
 from guildhall.runtime import configure_process, run_until_signal, trim_heap_periodically
 
@@ -23,6 +24,7 @@ def run_ledger(config: LedgerConfig) -> None:
         raise InvalidInputError(f"name={config.name!r} is not among topology.replicas: {sorted(ports)}")
     configure_process(config.name)
     with lock_data_directory(config.data_directory):
+        upgrade_data_directory(config.data_directory)
         start_metrics_server(config)
         gc.freeze()
         run_until_signal(run_with_certificate_reports(config, _serve_ledger(config, ports[config.name])))

@@ -141,7 +141,7 @@ class MetadataStore:
         reads = [Get(key), Get(keys.EPOCH), Get(keys.HEAD)]
         result = await self._store.run_transaction([], reads)
         # An initialization in progress could overwrite the incarnation.
-        keys.get_required(result, keys.HEAD)
+        keys.get_head(result)
         previous = result.values.get(key)
         write = Put(key, keys.encode_number(int(previous.value) + 1 if previous else 1))
         condition = RevisionCondition(key, previous.mod_revision if previous else 0)
@@ -152,7 +152,7 @@ class MetadataStore:
     async def dump_keys(self) -> dict[str, bytes]:
         """Return all keys at one revision. keys.create_restored_keys prepares them for a new cluster."""
         result = await self._store.run_transaction([], [keys.create_prefix_read(keys.PREFIX)])
-        keys.get_required(result, keys.HEAD)
+        keys.get_head(result)
         return {key: stored.value for key, stored in result.values.items()}
 
     async def _read_batch(self, requests: Sequence[None]) -> list[LedgerView]:

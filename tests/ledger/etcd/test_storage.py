@@ -45,7 +45,7 @@ def test_corrupt_log_is_not_replaced_by_an_older_one(storage, tmp_path):
 def test_used_bootstrap_is_deleted_and_cannot_be_written_again(storage, tmp_path):
     _, directory = create_seed(storage)
     storage.confirm_member(directory)
-    assert list((tmp_path / "etcd").iterdir()) == [directory]
+    assert set((tmp_path / "etcd").iterdir()) == {directory, tmp_path / "etcd" / "promise.v1"}
     with pytest.raises(ConflictError, match="already holds an etcd member"):
         write_bootstrap(tmp_path, {})
 

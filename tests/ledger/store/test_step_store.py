@@ -5,13 +5,12 @@ import pytest
 
 from guildhall.accounting.records import compute_sha256
 from guildhall.errors import InvalidInputError
+from guildhall.formats.frames import encode_frames, read_frames
 from guildhall.ledger.replica.core import initialize_storage
 from guildhall.ledger.store.layout import (
     STEPS_PER_SEGMENT,
-    encode_frames,
     get_segment_index,
     get_segment_versions,
-    read_frames,
 )
 from guildhall.ledger.store.step_store import StepStore
 from tests.support.replica_chain import Chain

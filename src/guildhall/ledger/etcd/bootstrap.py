@@ -2,21 +2,22 @@
 
 import zlib
 from pathlib import Path
-from typing import Literal
 
 import msgspec
 
 from guildhall.durable_files import create_directory, write_file_atomically
-from guildhall.errors import ConflictError, IntegrityError
+from guildhall.errors import ConflictError
+from guildhall.formats.documents import decode_document
+from guildhall.formats.versions import BOOTSTRAP_FORMAT
 from guildhall.ledger.etcd.checksums import append_checksum, remove_checksum
+from guildhall.ledger.etcd.promise import ETCD_DIRECTORY_NAME, write_promise
 
-ETCD_DIRECTORY_NAME = "etcd"
 BOOTSTRAP_FILE_NAME = "bootstrap"
 
 
 class Bootstrap(msgspec.Struct, frozen=True):
     key_values: dict[str, bytes]
-    format_version: Literal[1] = 1
+    format_version: int = BOOTSTRAP_FORMAT.version
 
     @property
     def ledger_id(self) -> int:
@@ -34,13 +35,12 @@ def write_bootstrap(data_directory: Path, key_values: dict[str, bytes]) -> None:
     create_directory(directory, 0o700)
     if any(path.is_dir() for path in directory.iterdir()):
         raise ConflictError(f"data_directory={data_directory} already holds an etcd member")
+    write_promise(data_directory, 0)
     content = msgspec.msgpack.encode(Bootstrap(key_values))
     write_file_atomically(directory / BOOTSTRAP_FILE_NAME, append_checksum(BOOTSTRAP_FILE_NAME, content))
 
 
 def read_bootstrap(path: Path) -> Bootstrap:
-    """Raises IntegrityError if the file is corrupt or has another format_version."""
-    try:
-        return msgspec.msgpack.decode(remove_checksum(BOOTSTRAP_FILE_NAME, path.read_bytes()), type=Bootstrap)
-    except msgspec.DecodeError as error:
-        raise IntegrityError(f"{path}: {error}") from error
+    """Raises IntegrityError if the file is corrupt, and UnsupportedFormatError for an unknown version."""
+    content = remove_checksum(BOOTSTRAP_FILE_NAME, path.read_bytes())
+    return decode_document(content, Bootstrap, BOOTSTRAP_FORMAT)

@@ -6,14 +6,13 @@ import shutil
 from collections.abc import Iterable
 from pathlib import Path
 
-from guildhall.durable_files import create_directory, sync_directory, write_file_atomically
+from guildhall.durable_files import create_directory, sync_directory
 from guildhall.errors import IntegrityError
-from guildhall.ledger.etcd.bootstrap import BOOTSTRAP_FILE_NAME, ETCD_DIRECTORY_NAME, read_bootstrap
-from guildhall.ledger.etcd.checksums import append_checksum, remove_checksum
+from guildhall.ledger.etcd.bootstrap import BOOTSTRAP_FILE_NAME, read_bootstrap
+from guildhall.ledger.etcd.promise import ETCD_DIRECTORY_NAME, read_promise, write_promise
 from guildhall.ledger.etcd.raft_log import SNAPSHOT_PATH, RaftLog, create_bootstrap_log, read_log, write_log
 from guildhall.ledger.etcd.wal import SEGMENT_BYTES
 
-PROMISE_FILE_NAME = "promise.v1"
 MEMBER_PREFIX = "member-"
 # etcd preallocates two log segments; the third allows for the database.
 MIN_FREE_BYTES = 3 * SEGMENT_BYTES
@@ -29,6 +28,7 @@ class MemberStorage:
     """
 
     def __init__(self, data_directory: Path) -> None:
+        self._data_directory = data_directory
         self._directory = data_directory / ETCD_DIRECTORY_NAME
         # Member directories are built and deleted under this name, so that none is ever seen incomplete.
         self._scratch_directory = self._directory / "scratch"
@@ -38,11 +38,7 @@ class MemberStorage:
         return self._find_log()[1]
 
     def read_promise(self) -> int:
-        """Return the highest generation that this replica took part in; 0 if the record is lost."""
-        try:
-            return int(remove_checksum(PROMISE_FILE_NAME, (self._directory / PROMISE_FILE_NAME).read_bytes()))
-        except (OSError, IntegrityError):
-            return 0
+        return read_promise(self._data_directory)
 
     def prepare_generation(self, generation: int) -> None:
         """Durably promise generation and delete superseded data. Raises OSError if no new member fits."""
@@ -53,10 +49,7 @@ class MemberStorage:
             # Data older than an unreadable source is kept until a new member is confirmed.
             candidates = sources[: sources.index(source)] if source and not log else sources
             self._remove_sources(path for path in candidates if path != source)
-        promise = str(max(generation, self.read_promise())).encode()
-        write_file_atomically(
-            self._directory / PROMISE_FILE_NAME, append_checksum(PROMISE_FILE_NAME, promise)
-        )
+        write_promise(self._data_directory, generation)
         if (free_bytes := shutil.disk_usage(self._directory).free) < MIN_FREE_BYTES:
             raise OSError(
                 errno.ENOSPC, f"{self._directory} has free_bytes={free_bytes}; etcd needs {MIN_FREE_BYTES}"

@@ -13,6 +13,9 @@ from guildhall.accounting.events import list_event_assets
 from guildhall.accounting.records import Head
 from guildhall.durable_files import PRIVATE_FILE_MODE, write_file_atomically
 from guildhall.errors import ConflictError, ExpiredError, IntegrityError, InvalidInputError
+from guildhall.formats.documents import decode_document
+from guildhall.formats.frames import encode_frames, read_frames
+from guildhall.formats.versions import BACKUP_FORMAT
 from guildhall.ledger import keys
 from guildhall.ledger.data_directory import lock_data_directory
 from guildhall.ledger.metadata import MetadataStore
@@ -22,20 +25,17 @@ from guildhall.ledger.replica.repair import Repairer
 from guildhall.ledger.replica.writer import Writer
 from guildhall.ledger.replica_client import ReplicaClient
 from guildhall.ledger.store.layout import (
-    encode_frames,
     get_segment_index,
     list_blob_kinds,
-    read_frames,
 )
 from guildhall.ledger.store.retention import Retention, get_checkpoint_version
 from guildhall.ledger.store.step_store import StepStore
 
-BACKUP_FORMAT_VERSION = 1
 MANIFEST_FILE = "manifest"
 
 
 class BackupManifest(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: int = BACKUP_FORMAT_VERSION
+    format_version: int = BACKUP_FORMAT.version
     # The keys that a new etcd cluster starts with, in the order of writing.
     key_values: dict[str, bytes]
     assets: list[str]
@@ -50,13 +50,17 @@ class BackupManifest(msgspec.Struct, frozen=True, kw_only=True):
 async def create_backup(metadata: MetadataStore, replicas: ReplicaClient, backup_directory: Path) -> Head:
     """Copy the committed ledger to backup_directory, or update the backup there. Returns its head."""
     with lock_data_directory(backup_directory):
+        # Refuse a backup of a later release before recover_from_storage writes to it.
+        has_manifest = (backup_directory / MANIFEST_FILE).exists()
+        previous_head = read_manifest(backup_directory).head if has_manifest else None
+        store = StepStore(backup_directory)
+        store.check_formats()
         key_values = keys.create_restored_keys(await metadata.dump_keys())
         head = keys.decode_head(key_values[keys.HEAD])
-        store = StepStore(backup_directory)
         history = History(ReplicaCore(store), store)
         with contextlib.closing(Writer(history, replicas)) as writer:
             await writer.recover_from_storage()
-            await _check_same_chain(backup_directory, history, replicas, head)
+            await _check_same_chain(backup_directory, previous_head, history, replicas, head)
             await writer.catch_up(head)
             # A later view names every asset of the events that head does not embed yet.
             view = await metadata.read_view()
@@ -83,14 +87,9 @@ def read_manifest(backup_directory: Path) -> BackupManifest:
         )
     try:
         with path.open("rb") as file:
-            manifest = msgspec.msgpack.decode(b"".join(read_frames(file)), type=BackupManifest)
-    except msgspec.DecodeError as error:
+            return decode_document(b"".join(read_frames(file)), BackupManifest, BACKUP_FORMAT)
+    except IntegrityError as error:
         raise IntegrityError(f"{path} is damaged: {error}") from error
-    if manifest.format_version != BACKUP_FORMAT_VERSION:
-        raise InvalidInputError(
-            f"{path} has format_version={manifest.format_version}; expected {BACKUP_FORMAT_VERSION}"
-        )
-    return manifest
 
 
 def _write_manifest(backup_directory: Path, manifest: BackupManifest) -> None:
@@ -99,12 +98,12 @@ def _write_manifest(backup_directory: Path, manifest: BackupManifest) -> None:
 
 
 async def _check_same_chain(
-    backup_directory: Path, history: History, replicas: ReplicaClient, head: Head
+    backup_directory: Path, previous_head: Head | None, history: History, replicas: ReplicaClient, head: Head
 ) -> None:
     """Raise ConflictError unless head extends what a completed or an interrupted backup has left."""
     old_heads = [state.head] if (state := history.get_committed_state()) else []
-    if (backup_directory / MANIFEST_FILE).exists():
-        old_heads.append(read_manifest(backup_directory).head)
+    if previous_head:
+        old_heads.append(previous_head)
     for old_head in old_heads:
         version = old_head.model_version
         if not await replicas.contains_head(head, old_head):

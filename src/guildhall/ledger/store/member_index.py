@@ -17,10 +17,11 @@ from guildhall.accounting.entries import ENTRY_DTYPE, Entries, encode_entries
 from guildhall.accounting.events import ProfileEdited
 from guildhall.accounting.profiles import Profile
 from guildhall.accounting.records import StepRecord
+from guildhall.formats.frames import FRAME_HEADER, decode_frame, encode_frames
+from guildhall.formats.versions import MEMBER_INDEX_FORMAT
 from guildhall.ledger.store.files import FileTree, list_names, read_file
-from guildhall.ledger.store.layout import FRAME_HEADER, STEPS_PER_SEGMENT, decode_frame, encode_frames
+from guildhall.ledger.store.layout import STEPS_PER_SEGMENT
 
-INDEX_FORMAT_VERSION = 1
 MAX_HEADER_BYTES = 1 << 20
 
 # NumPy copies opaque rows with memcpy, and structured rows field by field.
@@ -80,7 +81,7 @@ class MemberIndex:
     """Any thread may read. One thread may write."""
 
     def __init__(self, store_directory: Path) -> None:
-        self._directory = store_directory / f"member-index-{INDEX_FORMAT_VERSION}"
+        self._directory = store_directory / f"member-index-{MEMBER_INDEX_FORMAT.version}"
         self._files = FileTree()
         self._files.mark_changed(self._directory)
         # The segments whose file exists and is not known to be damaged.

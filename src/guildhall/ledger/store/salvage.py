@@ -1,16 +1,8 @@
 """Reassembles a segment from the intact frames of several damaged copies. No I/O."""
 
-import re
 from collections.abc import Iterable
 
 from guildhall.accounting.records import compute_sha256, decode_record_header
-from guildhall.ledger.store.layout import FRAME_MAGIC, decode_frame
-
-
-def find_intact_frames(data: bytes) -> list[bytes]:
-    """Return the body of every frame with a valid checksum, including those after a damaged one."""
-    bodies = (decode_frame(data, match.start()) for match in re.finditer(FRAME_MAGIC, data))
-    return list(filter(None, bodies))
 
 
 def assemble_chain(candidates: Iterable[bytes], last_hash: str, record_count: int) -> list[bytes] | None:

@@ -15,20 +15,19 @@ from typing import TypeVar
 import numpy as np
 
 from guildhall.accounting.records import RecordHeader, StepRecord, compute_sha256
-from guildhall.errors import IntegrityError, InvalidInputError
+from guildhall.errors import IntegrityError, InvalidInputError, UnsupportedFormatError
+from guildhall.formats.frames import FRAME_HEADER, encode_frames, find_intact_frames, read_frames
+from guildhall.formats.records import check_record_format
 from guildhall.ledger.store.files import FileTree, evict_cached_pages, list_names, parse_file, read_file
 from guildhall.ledger.store.layout import (
-    FRAME_HEADER,
     BlobKind,
-    encode_frames,
     get_blob_digest,
     get_segment_index,
     get_segment_versions,
     list_blob_kinds,
-    read_frames,
 )
 from guildhall.ledger.store.retention import Retention
-from guildhall.ledger.store.salvage import assemble_chain, find_intact_frames
+from guildhall.ledger.store.salvage import assemble_chain
 from guildhall.ledger.store.state import (
     LedgerState,
     SnapshotSummary,
@@ -45,6 +44,8 @@ SNAPSHOT_FILE = "snapshot"
 
 class StepStore:
     """Reads return None for missing or damaged data; writes raise OSError.
+
+    Reading or replacing data of an unknown format raises UnsupportedFormatError and changes nothing.
 
     A segment is open until it has a snapshot, and sealed afterward. One thread writes the open segments.
     Any thread may read, and may write blobs, assets and sealed segments.
@@ -64,6 +65,16 @@ class StepStore:
     def measure_size(self) -> int:
         return self._files.measure_size()
 
+    def check_formats(self) -> None:
+        """Raise UnsupportedFormatError unless the latest snapshot and the records after it are readable."""
+        try:
+            for segment_index in reversed(self._list_segments()):
+                if self.read_snapshot_summary(segment_index):
+                    return
+                self._check_segment_formats(segment_index)
+        except UnsupportedFormatError as error:
+            raise UnsupportedFormatError(f"{self._get_directory(segment_index)}: {error}") from error
+
     def read_segment(self, segment_index: int) -> list[bytes]:
         """Return the records before the first damaged frame. The caller verifies the chain."""
         return parse_file(self._get_directory(segment_index) / RECORDS_FILE, read_frames)
@@ -79,7 +90,7 @@ class StepStore:
         if not (
             is_extension and self._files.append_to_file(path, encode_frames(records[len(durable) :]), size)
         ):
-            self._files.replace_file(path, encode_frames(records))
+            self.replace_segment(segment_index, records)
         self._durable_records[segment_index] = list(records)
 
     def repair_open_segments(self) -> None:
@@ -89,6 +100,7 @@ class StepStore:
                 self.replace_segment(segment_index, records)
 
     def replace_segment(self, segment_index: int, records: Sequence[bytes]) -> None:
+        self._check_segment_formats(segment_index)
         self._files.replace_file(self._get_directory(segment_index) / RECORDS_FILE, encode_frames(records))
 
     def read_sealed_segment(self, segment_index: int, last_hash: str) -> list[bytes] | None:
@@ -129,6 +141,8 @@ class StepStore:
     def write_snapshot(self, state: LedgerState) -> None:
         """Seal the segment that ends at the committed state."""
         segment_index = get_segment_index(state.model_version)
+        # Raises for an existing snapshot of an unknown format.
+        self.read_snapshot_summary(segment_index)
         path = self._get_directory(segment_index) / SNAPSHOT_FILE
         self._files.replace_file(path, encode_frames([encode_snapshot(state)]))
         for open_index in list(self._durable_records):
@@ -174,6 +188,13 @@ class StepStore:
             evict_cached_pages(directory / name)
         self._files.delete_temporary_files(directory)
         self._files.mark_changed(directory)
+
+    def _check_segment_formats(self, segment_index: int) -> None:
+        self.read_snapshot_summary(segment_index)
+        # read_segment checks the version of the frames, but stops at the first damaged one.
+        self.read_segment(segment_index)
+        for record in self.read_intact_frames(segment_index):
+            check_record_format(record, StepRecord)
 
     def _scan_blobs(self, segment_index: int) -> Iterator[tuple[int, BlobKind, bool]]:
         names = list_names(self._get_directory(segment_index))

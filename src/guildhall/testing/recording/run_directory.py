@@ -1,7 +1,6 @@
 """The files that a run records, which are all that its verification reads."""
 
 from pathlib import Path
-from typing import Literal
 
 from msgspec import Struct
 
@@ -10,9 +9,8 @@ from guildhall.testing.workload.spec import WORKLOAD_FILE
 
 
 class TimedInterval(Struct, frozen=True, kw_only=True):
-    """format_version covers every file of the run directory. Times are on the clock of the history."""
+    """Times are on the clock of the history."""
 
-    format_version: Literal[1] = 1
     start_time: float
     end_time: float
     usage: ResourceUsage

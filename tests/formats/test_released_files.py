@@ -1,0 +1,205 @@
+"""Everything that release 0.1.0 stored opens whole. tests/e2e/test_upgrade.py runs its cluster."""
+
+import os
+
+import msgspec
+import numpy as np
+import pytest
+
+from guildhall.accounting.audit import audit_export
+from guildhall.accounting.entries import Reason, Status, decode_entries
+from guildhall.accounting.export_format import StepFrame, read_export
+from guildhall.accounting.manifest import ModelSpec, TrainingPolicy
+from guildhall.accounting.records import compute_sha256, decode_record
+from guildhall.config import (
+    AgentConfig,
+    ApiConfig,
+    FileSource,
+    LedgerConfig,
+    OrchestratorConfig,
+    SyntheticSource,
+    WorkerConfig,
+    load_config,
+)
+from guildhall.data.batch import decode_batch, encode_batch
+from guildhall.data.sources import open_dataset
+from guildhall.data.synthetic import SYNTHETIC_TASKS
+from guildhall.data.tokenizer import HashingTokenizer
+from guildhall.formats import migrations
+from guildhall.formats.weights import decode_checkpoint, decode_weights
+from guildhall.learning.planner import get_sample_indexes
+from guildhall.ledger.maintenance.restore import restore_replica
+from guildhall.ledger.store.state import advance_state
+from guildhall.ledger.store.step_store import StepStore
+from guildhall.member.profile_file import read_draft
+from guildhall.models.prediction import Predictor
+from tests.support.released import EXPECTED, assert_released_values, extract_files
+
+MODEL_VERSION = EXPECTED["model"]["version"]
+
+
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("released")
+    extract_files(directory)
+    return directory
+
+
+@pytest.fixture(scope="module")
+def records(directory):
+    frames = [frame for frame in read_export(directory / "ledger.export") if isinstance(frame, StepFrame)]
+    return {record.step: record for record in (decode_record(frame.record) for frame in frames)}
+
+
+def test_replica_store_replays_to_its_snapshots_and_has_every_file(directory):
+    store = StepStore(directory / "cluster/data/ledger-0")
+    state = None
+    for segment_index in range(3):
+        for record in store.read_segment(segment_index):
+            state = advance_state(state, record)
+            weights = decode_weights(store.read_blob(state.record, "weights"))
+            if state.record.checkpoint_sha256:
+                checkpoint = decode_checkpoint(store.read_blob(state.record, "checkpoint"))
+                assert checkpoint.second_moment.shape == weights.shape
+        if segment_index < 2:
+            snapshot = store.read_snapshot(segment_index)
+            assert (snapshot.head, snapshot.control) == (state.head, state.control)
+            assert snapshot.balances == state.balances
+
+    assert state.model_version == MODEL_VERSION
+    for member_id, totals in EXPECTED["balances"]["balances"].items():
+        member_index = state.control.members[member_id].index
+        assert state.balances.get_totals(member_index) == (totals["credit"], totals["penalty"])
+    assert len(state.assets) == 4
+    for sha256 in state.assets:
+        assert compute_sha256(encode_batch(decode_batch(store.read_asset(sha256)))) == sha256
+
+
+@pytest.mark.parametrize("kind", EXPECTED["entries"])
+def test_entry_has_the_released_value_in_every_column(records, kind):
+    expected = EXPECTED["entries"][kind]
+    record = records[expected["step"]]
+    member_ids = [member["member_id"] for member in EXPECTED["members"]]
+    entries = decode_entries(record.entries)
+    [entry] = entries[entries["member_index"] == member_ids.index(expected["member_id"])]
+
+    assert Status(entry["status"]).name.lower() == expected["status"]
+    assert Reason(entry["reason"]).name.lower() == (expected["reason"] or "none")
+    for name in ("profile_version", "score", "fingerprint", "rule_index", "measurement"):
+        assert np.all(entry[name] == (expected[name] or 0)), name
+    for visit in expected["path"]:
+        assert record.workers[entry["worker_index"]] == visit["worker"]
+        assert kind.endswith(f"lag-{entry['lag']}")
+        for name in ("node_index", "sample_start", "sample_count", "attempt"):
+            assert entry[name] == visit[name], name
+
+
+def test_records_have_all_14_types_of_event(records):
+    assert len({type(event.change) for record in records.values() for event in record.events}) == 14
+
+
+@pytest.mark.parametrize("name", ["ledger.export", "credit.export"])
+def test_export_passes_the_audit_and_reproduces_the_month_to_the_cent(directory, name):
+    report = audit_export(directory / name)
+
+    assert report.head.model_version == MODEL_VERSION
+    assert report.fingerprinted_step_count == (MODEL_VERSION if name == "ledger.export" else 0)
+    assert_released_values(list(report.settlements.values()), [EXPECTED["settlement"]])
+    assert_released_values(list(report.payouts.values()), EXPECTED["payouts"])
+
+
+def test_backup_restores_every_model_version(directory, tmp_path):
+    head, lost_versions = restore_replica(directory / "backup", tmp_path)
+    assert (head.model_version, lost_versions) == (MODEL_VERSION, [])
+
+
+def test_model_export_predicts_the_same_probabilities(directory):
+    prediction = Predictor(directory / "model").classify_text("it was great", "sentiment")
+    assert prediction.probabilities == pytest.approx(EXPECTED["prediction"]["probabilities"], abs=1e-5)
+
+
+def test_profile_file_has_the_same_rules(directory):
+    draft = read_draft(directory / "profile.toml")
+    assert draft.base_version == EXPECTED["profiles"]["gain"]["version"]
+    assert_released_values(draft.rules, EXPECTED["profiles"]["gain"]["rules"])
+
+
+@pytest.mark.parametrize(
+    ("name", "config_type"),
+    [
+        ("ledger-0", LedgerConfig),
+        ("orchestrator-0", OrchestratorConfig),
+        ("worker-0", WorkerConfig),
+        ("api-0", ApiConfig),
+        ("open-node-0", AgentConfig),
+    ],
+)
+def test_configuration_loads(directory, name, config_type):
+    assert load_config(directory / f"cluster/config/{name}.toml", config_type).name == name
+
+
+def test_dataset_has_the_released_samples_with_its_old_index_and_with_a_new_one(directory, tmp_path):
+    source = FileSource(paths=(directory / "open.jsonl",))
+    model = load_config(directory / "cluster/config/open-node-0.toml", AgentConfig).model
+    [index_directory] = filter(os.path.isdir, (directory / "index").iterdir())
+    index_directory.rename(directory / "index" / compute_sha256(bytes(source.paths[0])))
+
+    old = open_dataset(source, model, directory / "index")
+    new = open_dataset(source, model, tmp_path)
+
+    assert old.digest == new.digest == EXPECTED["members"][0]["nodes"]["open-node-0"]["dataset_digest"]
+    assert encode_batch(old.read_batch(np.arange(100))) == encode_batch(new.read_batch(np.arange(100)))
+
+
+@pytest.mark.parametrize(("arguments", "expected"), EXPECTED["permutations"])
+def test_sample_permutation_is_unchanged(arguments, expected):
+    assert get_sample_indexes(*arguments).tolist() == expected
+
+
+def test_hashing_tokenizer_is_unchanged():
+    tokenizer = HashingTokenizer(8192, 16)
+    assert {text: tokenizer.encode_text(text) for text in EXPECTED["tokens"]} == EXPECTED["tokens"]
+
+
+def test_synthetic_samples_are_unchanged(tmp_path):
+    dataset = open_dataset(
+        SyntheticSource(seed=5, sample_count=1000), ModelSpec(tasks=SYNTHETIC_TASKS), tmp_path
+    )
+    batch = dataset.read_batch(get_sample_indexes(0, 0, 1000, 0, 2))
+
+    assert dataset.digest == EXPECTED["synthetic_digest"]
+    for name, expected in EXPECTED["synthetic_samples"].items():
+        assert getattr(batch, name).tolist() == expected
+
+
+def test_policy_migration_lists_every_added_and_removed_field():
+    released_fields = set(EXPECTED["policy"])
+    current_fields = set(TrainingPolicy.__struct_fields__)
+    assert set(migrations.POLICY_MIGRATION.added) == current_fields - released_fields
+    assert set(migrations.POLICY_MIGRATION.removed) == released_fields - current_fields
+
+
+@pytest.mark.parametrize(("format_version", "expected_max_quota"), [(1, 77), (2, TrainingPolicy().max_quota)])
+def test_only_a_version_1_policy_gets_the_values_of_the_migration(
+    directory, monkeypatch, format_version, expected_max_quota
+):
+    [genesis] = StepStore(directory / "backup").read_segment(0)
+    fields = msgspec.msgpack.decode(genesis) | {"format_version": format_version}
+    fields["events"][0]["change"]["policy"] = {}
+    monkeypatch.setattr(migrations, "POLICY_MIGRATION", migrations.Migration(added={"max_quota": 77}))
+
+    assert (
+        decode_record(msgspec.msgpack.encode(fields)).events[0].change.policy.max_quota == expected_max_quota
+    )
+
+
+def test_removed_key_is_accepted_in_a_version_1_configuration(directory, tmp_path, monkeypatch):
+    text = (directory / "cluster/config/ledger-0.toml").read_text()
+    path = tmp_path / "ledger.toml"
+    path.write_text(text.replace("[topology]\n", "[topology]\nremoved_key = 1\n"))
+    assert "removed_key" in path.read_text()
+    monkeypatch.setitem(
+        migrations.CONFIG_MIGRATIONS, "topology", migrations.Migration(removed=("removed_key",))
+    )
+
+    assert len(load_config(path, LedgerConfig).topology.replicas) == 3

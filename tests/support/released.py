@@ -1,0 +1,96 @@
+"""The files that release 0.1.0 wrote, and the values that it read from them."""
+
+import json
+import os
+import re
+import tarfile
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+import msgspec
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
+
+from guildhall.cluster.local import LocalCluster
+from guildhall.cluster.ports import allocate_ports
+from guildhall.ledger.etcd.wal import SEGMENT_BYTES
+from guildhall.transport.certificates import write_secret
+
+FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures" / "version-1"
+EXPECTED = json.loads((FIXTURE_DIRECTORY / "expected.json").read_text())
+PORT_PATTERN = re.compile(r"(?<=port = )[0-9]+|(?<=127\.0\.0\.1:)[0-9]+")
+
+
+def extract_files(directory, *prefixes):
+    """Extract the files whose names start with one of prefixes, or all files."""
+    with tarfile.open(FIXTURE_DIRECTORY / "files.tar.xz") as archive:
+        members = (member for member in archive if member.name.startswith(prefixes or ""))
+        for member in members:
+            path = directory / member.name
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_bytes(archive.extractfile(member).read())
+    for path in directory.rglob("*.wal"):
+        os.truncate(path, SEGMENT_BYTES)
+    for path in directory.rglob("*.toml"):
+        path.write_text(path.read_text().replace("/FIXTURE", str(directory)))
+
+
+def extract_cluster(directory):
+    """Return the stopped cluster, with free ports and with certificates that are valid today."""
+    extract_files(directory)
+    texts = {path: path.read_text() for path in directory.rglob("*.toml")}
+    old_ports = {port for text in texts.values() for port in PORT_PATTERN.findall(text)}
+    new_ports = dict(zip(old_ports, allocate_ports(len(old_ports)), strict=True))
+    for path, text in texts.items():
+        path.write_text(PORT_PATTERN.sub(lambda match: str(new_ports[match[0]]), text))
+    reissue_certificates(directory)
+    return LocalCluster(directory / "cluster")
+
+
+def reissue_certificates(directory):
+    """Give each certificate a new key and validity period. The ledger names the serials, so those stay."""
+    files = {path: x509.load_pem_x509_certificates(path.read_bytes()) for path in directory.rglob("*.crt")}
+    subjects = {certificate.subject for certificates in files.values() for certificate in certificates}
+    keys = {subject: ec.generate_private_key(ec.SECP256R1()) for subject in subjects}
+    start_time = datetime.now(UTC) - timedelta(days=1)
+
+    def reissue_certificate(original):
+        builder = x509.CertificateBuilder(
+            issuer_name=original.issuer,
+            subject_name=original.subject,
+            public_key=keys[original.subject].public_key(),
+            serial_number=original.serial_number,
+            extensions=list(original.extensions),
+        )
+        lifetime = original.not_valid_after_utc - original.not_valid_before_utc
+        builder = builder.not_valid_before(start_time).not_valid_after(start_time + lifetime)
+        return builder.sign(keys[original.issuer], hashes.SHA256()).public_bytes(Encoding.PEM)
+
+    for path, certificates in files.items():
+        path.write_bytes(b"".join(map(reissue_certificate, certificates)))
+        key_pem = keys[certificates[0].subject].private_bytes(
+            Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()
+        )
+        write_secret(path.with_suffix(".key"), key_pem.decode())
+
+
+def assert_released_values(actual, expected):
+    """Assert that actual has every value of expected. It may have fields that release 0.1.0 lacked."""
+
+    def select_fields(value, template):
+        if isinstance(template, dict):
+            return {name: select_fields(value[name], field) for name, field in template.items()}
+        if isinstance(template, list):
+            return [select_fields(*pair) for pair in zip(value, template, strict=True)]
+        return value
+
+    assert select_fields(msgspec.to_builtins(actual), expected) == expected
+
+
+def read_files(directory):
+    """Return the content and modification time of each file, to show that nothing was written."""
+    return {
+        path: (path.read_bytes(), path.stat().st_mtime_ns) for path in directory.rglob("*") if path.is_file()
+    }
