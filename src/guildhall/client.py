@@ -12,6 +12,7 @@ from guildhall import schemas
 from guildhall.accounting.events import TokenRole
 from guildhall.accounting.manifest import RetentionPolicy, TrainingPolicy
 from guildhall.accounting.months import Month, parse_month
+from guildhall.accounting.pool_sensitivity import PoolSensitivity
 from guildhall.accounting.profiles import Profile, Rule
 from guildhall.accounting.settlement import Payment, Payout, Settlement
 from guildhall.data.examples import Example
@@ -175,6 +176,17 @@ class Client:
     def download_validation_set(self) -> bytes:
         """Return the input of data.batch.decode_batch."""
         return self._download("/validation-set")
+
+    def replace_held_out_set(self, examples: Sequence[Example]) -> schemas.ValidationSet:
+        body = schemas.ValidationSetRequest(list(examples))
+        return self._call("PUT", "/held-out-set", schemas.ValidationSet, body, BULK_TIMEOUT_SECONDS)
+
+    def download_held_out_set(self) -> bytes:
+        return self._download("/held-out-set")
+
+    def get_pool_sensitivity(self, step_count: int = 1000) -> PoolSensitivity:
+        path = "/validation-set/sensitivity"
+        return self._call("GET", path, PoolSensitivity, None, BULK_TIMEOUT_SECONDS, step_count=step_count)
 
     # Members, nodes and tokens
 

@@ -45,6 +45,6 @@ def test_each_of_fifty_steps_follows_an_independent_centralized_run(tmp_path, cu
 
     assert full_step_count >= 50
     assert compute_relative_error(run.weights[-1] - run.weights[0], weights - run.weights[0]) < 1e-4
-    expected_loss = run.reference.compute_loss(weights, run.validation_set)
+    expected_loss = run.reference.compute_loss(weights, run.held_out_set)
     assert run.steps[-1].validation_loss == pytest.approx(expected_loss, abs=1e-6)
     assert len({visit.node_id for entry in run.list_entries() for visit in entry.path}) == 8

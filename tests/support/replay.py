@@ -33,6 +33,7 @@ class RecordedRun:
                 np.float64(decode_weights(client.download_weights(v))) for v in range(version + 1)
             ]
             self.validation_set = decode_batch(client.download_validation_set())
+            self.held_out_set = decode_batch(client.download_held_out_set())
             self._probes = {
                 skill.name: decode_batch(client.download_probe(skill.name)) for skill in spec.skills
             }
@@ -61,8 +62,8 @@ class RecordedRun:
         return Batch(*map(np.concatenate, zip(*batches, strict=True)))
 
     def create_optimizer(self):
-        gradient = self.reference.sum_gradients(self.weights[0], self.validation_set)
-        return CentralizedOptimizer(self.spec.policy, gradient / len(self.validation_set))
+        gradient = self.reference.sum_gradients(self.weights[0], self.held_out_set)
+        return CentralizedOptimizer(self.spec.policy, gradient / len(self.held_out_set))
 
     def verify_steps(self):
         """Recompute every update serially, and assert every path, verdict, score and model version."""

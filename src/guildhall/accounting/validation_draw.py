@@ -2,11 +2,13 @@
 
 import random
 
+import numpy as np
 from msgspec import Struct
 
 from guildhall.accounting.control import ControlState
 
 SEED_BIT_COUNT = 63
+HALF_DIFFERENCE_DTYPE = np.dtype("<f4")
 
 
 class ValidationDraw(Struct, frozen=True, array_like=True):

@@ -14,14 +14,16 @@ from guildhall.accounting.records import (
     compute_sha256,
 )
 from guildhall.cluster.seeding import Genesis
-from guildhall.cluster.spec import CooperativeSpec, SyntheticProbe, SyntheticValidation
+from guildhall.cluster.spec import CooperativeSpec, SyntheticProbe
 from guildhall.config import FileSource, SyntheticSource
 from guildhall.data.batch import Batch, count_shared_samples, encode_batch
 from guildhall.data.examples import encode_examples, read_examples
+from guildhall.data.held_out import MAX_HELD_OUT_SAMPLES, split_held_out_set
 from guildhall.data.sources import open_dataset
 from guildhall.data.synthetic import create_probe, create_validation_set
 from guildhall.errors import InvalidInputError
 from guildhall.learning.evaluation import LossEvaluator
+from guildhall.learning.step_scoring import choose_held_out_interval
 from guildhall.learning.update import create_second_moment
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
@@ -33,10 +35,12 @@ def create_genesis(
     """Return the initial ledger content. certificate_serials maps each node_id of spec to its serial."""
     model = build_model(spec.model)
     manifest = _create_manifest(spec, model)
-    validation = _load_samples(spec.model, spec.validation)
+    validation, held_out_set = _load_validation_samples(spec)
+    held_out_sets = [held_out_set] if held_out_set else []
     probes = _load_probes(spec, validation)
     changes: list[events.Change] = [
         events.CooperativeCreated(manifest, spec.policy, _hash_batch(validation)),
+        *(events.HeldOutSetReplaced(_hash_batch(batch)) for batch in held_out_sets),
         events.RetentionChanged(spec.retention),
         *(events.MemberAdmitted(member.member_id) for member in spec.members),
         *_create_node_changes(spec, certificate_serials),
@@ -47,10 +51,12 @@ def create_genesis(
         *(events.ProfileEdited(member.member_id, 1, member.rules) for member in spec.members if member.rules),
         *tokens,
     ]
-    loss, gradient = LossEvaluator(model, validation).compute_gradient_eagerly(model.initial_weights)
+    loss, gradient = LossEvaluator(model, held_out_set or validation).compute_gradient_eagerly(
+        model.initial_weights
+    )
     second_moment = create_second_moment(gradient)
     payload = create_genesis_payload(changes, model.initial_weights, second_moment, loss, time.time())
-    assets = [encode_batch(batch) for batch in (validation, *probes)]
+    assets = [encode_batch(batch) for batch in (validation, *held_out_sets, *probes)]
     return Genesis(payload=payload, assets=assets)
 
 
@@ -68,6 +74,7 @@ def _create_manifest(spec: CooperativeSpec, model: FlatModel) -> Manifest:
         first_month=spec.first_month or current_month,
         time_zone=spec.time_zone,
         currency=spec.currency,
+        held_out_interval=choose_held_out_interval(model),
     )
 
 
@@ -86,6 +93,16 @@ def _create_node_changes(
                     )
 
 
+def _load_validation_samples(spec: CooperativeSpec) -> tuple[Batch, Batch | None]:
+    """Return the pool and the held-out set."""
+    source = spec.validation
+    if isinstance(source, FileSource):
+        return split_held_out_set(_load_samples(spec.model, source))
+    held_out_count = min(source.sample_count, MAX_HELD_OUT_SAMPLES)
+    samples = create_validation_set(spec.model, source.seed, held_out_count + source.sample_count)
+    return samples[held_out_count:], samples[:held_out_count]
+
+
 def _load_probes(spec: CooperativeSpec, validation: Batch) -> list[Batch]:
     probes = [_load_samples(spec.model, skill.probe) for skill in spec.skills]
     for skill, probe in zip(spec.skills, probes, strict=True):
@@ -96,10 +113,8 @@ def _load_probes(spec: CooperativeSpec, validation: Batch) -> list[Batch]:
     return probes
 
 
-def _load_samples(model: ModelSpec, source: SyntheticValidation | SyntheticProbe | FileSource) -> Batch:
+def _load_samples(model: ModelSpec, source: SyntheticProbe | FileSource) -> Batch:
     match source:
-        case SyntheticValidation():
-            return create_validation_set(model, source.seed, source.sample_count)
         case SyntheticProbe():
             return create_probe(model, source.seed, source.task_index, source.sample_count)
         case FileSource():

@@ -8,20 +8,27 @@ Call order, at the step's parent model, where samples is select_samples(pool, dr
 4. UpdateScorer.score_update for each applied update, in any process.
 """
 
+import math
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
+from torch import nn
 
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.records import ScoringSubset
 from guildhall.data.batch import Batch
+from guildhall.data.held_out import MAX_HELD_OUT_SAMPLES
 from guildhall.formats.weights import Vector
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.sampling import Floats, choose_subset, estimate_loss
 from guildhall.learning.scoring import compute_score
 from guildhall.learning.validation_pool import DrawEvaluation, PartEvaluation, compute_half_difference
 from guildhall.models.flat import FlatModel
+
+# Averaged over steps, the held-out set gets about one CPU second per step.
+HELD_OUT_FLOPS_PER_STEP = 1.5e11
+MAX_HELD_OUT_INTERVAL = 16
 
 
 @dataclass(frozen=True, eq=False)
@@ -86,6 +93,15 @@ class UpdateScorer:
         loss = estimate_loss(subset_loss, baseline.correction_gradient, update)
         half_difference = compute_half_difference(baseline.half_difference_gradient, update)
         return UpdateScore(compute_score(baseline.loss, loss), half_difference)
+
+
+def choose_held_out_interval(model: FlatModel) -> int:
+    """Return a power of two, so that the strides of the loss history select measured versions."""
+    layers = (module for module in model.module.modules() if not isinstance(module, nn.Embedding))
+    parameter_count = sum(tensor.numel() for layer in layers for tensor in layer.parameters(recurse=False))
+    flop_count = 2 * parameter_count * model.spec.sequence_length * MAX_HELD_OUT_SAMPLES
+    exponent = math.ceil(math.log2(max(1.0, flop_count / HELD_OUT_FLOPS_PER_STEP)))
+    return min(1 << exponent, MAX_HELD_OUT_INTERVAL)
 
 
 def _create_evaluator(model: FlatModel, samples: Batch, subset: ScoringSubset | None) -> LossEvaluator:

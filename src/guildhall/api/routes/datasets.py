@@ -1,31 +1,43 @@
-"""Skills' probes and the validation set. The server tokenizes the examples and stores no text."""
+"""Skills' probes, the validation pool and the held-out set. The server stores tokens, not text."""
 
 import asyncio
 import contextlib
 from collections.abc import Sequence
+from typing import Annotated
 
 import msgspec
+from fastapi import Query
 
 from guildhall import schemas
 from guildhall.accounting.control import ControlState
-from guildhall.accounting.events import SkillRegistered, ValidationSetReplaced
-from guildhall.accounting.records import compute_sha256
+from guildhall.accounting.events import HeldOutSetReplaced, SkillRegistered, ValidationSetReplaced
+from guildhall.accounting.pool_sensitivity import HalfTotals, PoolSensitivity
+from guildhall.accounting.records import compute_sha256, decode_record
+from guildhall.accounting.validation_draw import get_draw_size
 from guildhall.api.access import PROFILE_READERS, can_access_member
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup
 from guildhall.data.batch import Batch, count_shared_samples, decode_batch, encode_batch
 from guildhall.data.examples import Example, encode_examples
+from guildhall.data.held_out import remove_held_out_samples
 from guildhall.errors import ConflictError, InvalidInputError, NotFoundError
 from guildhall.ledger.admission import ChangeAdmission, normalize_change
 
 group = OperationGroup("datasets")
 
 MAX_PROBE_BODY_BYTES = 8 << 20
-MAX_VALIDATION_BODY_BYTES = 64 << 20
+MAX_VALIDATION_BODY_BYTES = 512 << 20
+# Each host of the service keeps the pool in memory, at 4 bytes per token position.
+MAX_POOL_TOKEN_COUNT = 1 << 25
+# For the sets that a step evaluates whole.
+MAX_EVALUATED_SAMPLES = 65536
+MAX_SENSITIVITY_STEP_COUNT = 10_000
+
+SampleChange = SkillRegistered | ValidationSetReplaced | HeldOutSetReplaced
 
 
 class _UncheckedAssetError(ConflictError):
-    """A concurrent request added a probe or replaced the validation set during the disjointness check."""
+    """A concurrent request added a probe or replaced a set during the disjointness check."""
 
 
 @group.add_operation("GET", "/v1/skills", PROFILE_READERS)
@@ -41,7 +53,7 @@ async def list_skills(context: RequestContext) -> list[schemas.Skill]:
 async def register_skill(context: RequestContext, name: str, body: schemas.SkillRequest) -> schemas.Skill:
     """Register an immutable skill that the caller owns. An identical retry returns the same response.
 
-    The examples must be disjoint from the validation set. Fewer than 256 need allow_small_probe.
+    An operator's examples must be disjoint from the pool. Fewer than 256 need allow_small_probe.
     """
     if len(body.examples) < schemas.RECOMMENDED_PROBE_SAMPLES and not body.allow_small_probe:
         raise InvalidInputError(
@@ -79,12 +91,76 @@ async def download_validation_set(context: RequestContext) -> bytes:
 async def replace_validation_set(
     context: RequestContext, body: schemas.ValidationSetRequest
 ) -> schemas.ValidationSet:
-    """Replace the validation set from the next step that begins. It must be disjoint from every probe."""
+    """Replace the validation pool from the next step that begins. It may not overlap an operator's probe.
+
+    Examples of the held-out set are left out, and sample_count does not include them.
+    """
+    control = context.view.control
+    max_pool_size = MAX_POOL_TOKEN_COUNT // control.manifest.model.sequence_length
+    _require_sample_count(body, max(MAX_EVALUATED_SAMPLES, max_pool_size if get_draw_size(control) else 0))
     validation_set = await _tokenize_examples(context, body.examples)
+    if control.held_out_set:
+        held_out_set = decode_batch(await context.ledger.replicas.get_asset(control.held_out_set))
+        validation_set = await asyncio.to_thread(remove_held_out_samples, validation_set, held_out_set)
+    if not len(validation_set):
+        raise InvalidInputError("every example is in the held-out set, so the validation pool would be empty")
     sha256 = compute_sha256(encode_batch(validation_set))
     if sha256 != context.view.control.validation_set:
         await _append_disjoint_samples(context, ValidationSetReplaced(sha256), validation_set)
     return schemas.ValidationSet(sha256, len(validation_set))
+
+
+@group.add_operation("GET", "/v1/validation-set/sensitivity", ("operator", "auditor"), is_bulk=True)
+async def get_pool_sensitivity(
+    context: RequestContext, step_count: Annotated[int, Query(ge=2, le=MAX_SENSITIVITY_STEP_COUNT)] = 1000
+) -> PoolSensitivity:
+    """Compare the payouts that the two halves of the validation pool give over the last step_count steps."""
+    head, control = context.view.head, context.view.control
+    totals = HalfTotals(len(control.members))
+    step = start_step = max(0, head.model_version - step_count)
+    while step < head.model_version:
+        for record in map(
+            decode_record, await context.ledger.replicas.get_records(head, step, head.model_version)
+        ):
+            if record.validation_set == control.validation_set:
+                totals.add_record(record)
+            step += 1
+            # Other requests run between the records.
+            await asyncio.sleep(0)
+    if totals.step_count < 2:
+        raise ConflictError(
+            f"only {totals.step_count} of the steps from start_step={start_step} on drew samples from the "
+            "current validation pool and applied an update; at least 2 are required"
+        )
+    return totals.compute_sensitivity()
+
+
+@group.add_operation("GET", "/v1/held-out-set", ("operator", "auditor"), is_bulk=True)
+async def download_held_out_set(context: RequestContext) -> bytes:
+    """Return the tokenized samples on which validation_loss is measured, as safetensors."""
+    if context.view.control.held_out_set is None:
+        raise NotFoundError("there is no held-out set; validation_loss is measured on the validation pool")
+    return await context.ledger.replicas.get_asset(context.view.control.held_out_set)
+
+
+@group.add_operation(
+    "PUT", "/v1/held-out-set", ("operator",), is_bulk=True, max_body_bytes=MAX_VALIDATION_BODY_BYTES
+)
+async def replace_held_out_set(
+    context: RequestContext, body: schemas.ValidationSetRequest
+) -> schemas.ValidationSet:
+    """Replace the held-out set from the next step that begins. It must be disjoint from the pool."""
+    _require_sample_count(body, MAX_EVALUATED_SAMPLES)
+    held_out_set = await _tokenize_examples(context, body.examples)
+    sha256 = compute_sha256(encode_batch(held_out_set))
+    if sha256 != context.view.control.held_out_set:
+        await _append_disjoint_samples(context, HeldOutSetReplaced(sha256), held_out_set)
+    return schemas.ValidationSet(sha256, len(held_out_set))
+
+
+def _require_sample_count(body: schemas.ValidationSetRequest, max_sample_count: int) -> None:
+    if len(body.examples) > max_sample_count:
+        raise InvalidInputError(f"sample_count={len(body.examples)} exceeds {max_sample_count=}")
 
 
 async def _store_skill(context: RequestContext, skill: SkillRegistered, probe: Batch) -> None:
@@ -93,10 +169,8 @@ async def _store_skill(context: RequestContext, skill: SkillRegistered, probe: B
     await _append_disjoint_samples(context, skill, probe)
 
 
-async def _append_disjoint_samples(
-    context: RequestContext, change: SkillRegistered | ValidationSetReplaced, samples: Batch
-) -> None:
-    """Store samples and append change, unless a probe would then overlap the validation set."""
+async def _append_disjoint_samples(context: RequestContext, change: SampleChange, samples: Batch) -> None:
+    """Store samples and append change, unless the pool would then overlap a probe or the held-out set."""
     checked_assets: set[str] = set()
 
     def require_checked_assets(control: ControlState) -> None:
@@ -104,10 +178,10 @@ async def _append_disjoint_samples(
             raise _UncheckedAssetError
 
     while True:
-        for sha256, skill_name in _list_counterparts(context.view.control, change).items():
+        for sha256, description in _list_counterparts(context.view.control, change).items():
             if sha256 not in checked_assets:
                 counterpart = decode_batch(await context.ledger.replicas.get_asset(sha256))
-                await _require_disjoint(skill_name, samples, counterpart)
+                await _require_disjoint(description, samples, counterpart)
                 checked_assets.add(sha256)
         await _store_asset(context, encode_batch(samples))
         with contextlib.suppress(_UncheckedAssetError):
@@ -122,23 +196,30 @@ async def _store_asset(context: RequestContext, data: bytes) -> None:
     await context.ledger.replicas.put_asset(data)
 
 
-def _list_counterparts(
-    control: ControlState, change: SkillRegistered | ValidationSetReplaced
-) -> dict[str, str]:
-    """Return the assets that the samples of change must not overlap: the affected skill, by SHA-256."""
+def _list_counterparts(control: ControlState, change: SampleChange) -> dict[str, str]:
+    """Return the assets that the samples of change must not overlap, each with the side other than the pool.
+
+    A member's probe has none: a refusal would tell the member which of its texts are in the pool.
+    """
     if isinstance(change, SkillRegistered):
-        return {control.validation_set: change.name}
-    return {skill.probe: skill.name for skill in control.skills.values()}
+        return (
+            {control.validation_set: f"the probe of skill={change.name!r}"} if change.owner_id is None else {}
+        )
+    if isinstance(change, HeldOutSetReplaced):
+        return {control.validation_set: "the held-out set"}
+    skills = (skill for skill in control.skills.values() if skill.owner_id is None)
+    probes = {skill.probe: f"the probe of skill={skill.name!r}" for skill in skills}
+    return probes | ({control.held_out_set: "the held-out set"} if control.held_out_set else {})
 
 
 async def _tokenize_examples(context: RequestContext, examples: Sequence[Example]) -> Batch:
     return await asyncio.to_thread(encode_examples, context.view.control.manifest.model, examples)
 
 
-async def _require_disjoint(skill_name: str, first: Batch, second: Batch) -> None:
+async def _require_disjoint(description: str, first: Batch, second: Batch) -> None:
     if shared_count := await asyncio.to_thread(count_shared_samples, first, second):
         raise InvalidInputError(
-            f"the probe of skill={skill_name!r} and the validation set have shared_count={shared_count} "
+            f"{description} and the validation set have shared_count={shared_count} "
             "samples in common; they must be disjoint"
         )
 

@@ -1,0 +1,60 @@
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.data.synthetic import create_validation_set
+from guildhall.learning import step_scoring
+from guildhall.learning.traversal import run_visit
+from guildhall.learning.validation_pool import combine_parts, split_draw
+from guildhall.models.factory import build_model
+from tests.support.centralized import CentralizedModel
+from tests.support.models import STANDIN_SPEC, create_small_spec
+
+SPEC = create_small_spec()
+SAMPLES = create_validation_set(SPEC, 0, 48)
+
+
+def create_scorer(model, policy):
+    weights = model.initial_weights
+    control = SimpleNamespace(policy=policy, manifest=SimpleNamespace(seed=0))
+    parts = [step_scoring.evaluate_part(model, SAMPLES[part], weights) for part in split_draw(48, 2)]
+    evaluation = combine_parts(parts)
+    subset = step_scoring.choose_scoring_subset(control, 0, SAMPLES, evaluation.losses)
+    baseline = step_scoring.create_scoring_baseline(model, SAMPLES, weights, evaluation, subset)
+    return subset, step_scoring.UpdateScorer(model, SAMPLES, weights, baseline)
+
+
+@pytest.mark.parametrize(
+    ("scoring", "subset_size", "has_subset"),
+    [("direct", 16, False), ("sampled", 48, False), ("sampled", 16, True)],
+)
+def test_score_and_half_difference_match_float64(scoring, subset_size, has_subset):
+    model = build_model(SPEC)
+    reference = CentralizedModel(model)
+    weights = model.initial_weights.astype(np.float64)
+    update = -0.01 * run_visit(model, model.initial_weights, create_validation_set(SPEC, 1, 8))
+    subset, scorer = create_scorer(model, TrainingPolicy(scoring=scoring, scoring_subset_size=subset_size))
+
+    rows = [SAMPLES[index : index + 1] for index in range(48)]
+    linear_gains = np.array([-reference.sum_gradients(weights, row) @ update for row in rows])
+    gains = [
+        reference.compute_loss(weights, row) - reference.compute_loss(weights + update, row) for row in rows
+    ]
+    remainders = gains - linear_gains
+    remainder = remainders[list(subset.indexes)] @ subset.sample_weights if subset else remainders.mean()
+    expected = np.array(
+        [linear_gains.mean() + remainder, linear_gains[:24].mean() - linear_gains[24:].mean()]
+    )
+
+    assert bool(subset) == has_subset
+    assert np.abs(expected).min() > 1e-5
+    assert np.array(scorer.score_update(update)) == pytest.approx(expected * 1e9, abs=200)
+    assert scorer.score_update(np.zeros_like(update)) == (0, 0)
+
+
+def test_held_out_interval_follows_the_cost_of_the_model():
+    specs = STANDIN_SPEC, replace(STANDIN_SPEC, options={"feed_forward_width": 8192}, sequence_length=128)
+    assert [step_scoring.choose_held_out_interval(build_model(spec)) for spec in specs] == [1, 4]
