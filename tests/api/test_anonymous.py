@@ -33,7 +33,8 @@ class LimitedServer:
 @run_async
 async def server(monkeypatch):
     """The default address has used up its limit."""
-    monkeypatch.setattr(rate_limits, "ANONYMOUS_LIMIT", rate_limits.RateLimit(0, BURST_SIZE))
+    monkeypatch.setattr(rate_limits, "ANONYMOUS_REQUESTS_PER_SECOND", 0)
+    monkeypatch.setattr(rate_limits, "ANONYMOUS_BURST_SIZE", BURST_SIZE)
     monkeypatch.setattr(anonymous, "REFUSAL_DELAY_SECONDS", 0)
     server = LimitedServer()
     await server.issue_token("valid")

@@ -1,29 +1,86 @@
+import asyncio
+import contextlib
+from types import SimpleNamespace
+
 import pytest
 
 from guildhall.accounting.events import TokenIssued
-from guildhall.api.rate_limits import MEMBER_LIMITS, RateLimiter
-from guildhall.errors import RateLimitError
+from guildhall.api import rate_limits
+from guildhall.api.rate_limits import MEMBER_LIMITS, QueueFullError, RequestQueues
+from guildhall.errors import NotFoundError, RateLimitError
+from guildhall.ledger.request_cost import add_cost
+from tests.support.coroutines import run_async
 
 CALLER = TokenIssued("a" * 64, "member", "member-000")
-LIMIT = MEMBER_LIMITS["write"]
+LIMIT = MEMBER_LIMITS["read"]
 
 
-def exhaust_limit(limiter, expected_count, now):
-    for _ in range(expected_count):
-        limiter.admit_request(CALLER, "write", now)
-    with pytest.raises(RateLimitError, match=f"requests_per_second={LIMIT.requests_per_second}"):
-        limiter.admit_request(CALLER, "write", now)
+@pytest.fixture(autouse=True)
+def clock(monkeypatch):
+    clock = SimpleNamespace(now=0.0)
+    monkeypatch.setattr(rate_limits, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    return clock
 
 
-def test_bucket_refills_at_its_rate_up_to_the_burst_size():
-    limiter = RateLimiter()
-    exhaust_limit(limiter, LIMIT.burst_size, now=0)
-    exhaust_limit(limiter, LIMIT.requests_per_second, now=1)
-    exhaust_limit(limiter, LIMIT.burst_size, now=3600)
+async def run_request(queues, cost_seconds, caller=CALLER, kind="read"):
+    async with queues.get_queue(caller, kind).run_request(max_wait_seconds=0):
+        add_cost(cost_seconds)
 
 
-def test_other_tokens_and_kinds_have_their_own_buckets():
-    limiter = RateLimiter()
-    limiter.admit_request(CALLER, "read", now=0)
-    limiter.admit_request(TokenIssued("b" * 64, "member", "member-001"), "write", now=0)
-    exhaust_limit(limiter, LIMIT.burst_size, now=0)
+@run_async
+async def test_expensive_request_is_repaid_before_the_next_one_runs(clock):
+    queues = RequestQueues()
+    await run_request(queues, 0)
+    clock.now = 3600
+    await run_request(queues, LIMIT.burst_cpu_seconds + 10 * LIMIT.cpu_seconds_per_second)
+    clock.now += 9.9
+    with pytest.raises(RateLimitError, match="member_id='member-000' exceed cpu_seconds_per_second"):
+        await run_request(queues, 0)
+    clock.now += 0.2
+    await run_request(queues, 0)
+
+
+@run_async
+async def test_debt_applies_to_all_tokens_of_a_member_and_to_no_other_member_or_kind():
+    queues = RequestQueues()
+    await run_request(queues, 100)
+    for role in "member", "enrollment":
+        with pytest.raises(RateLimitError):
+            await run_request(queues, 0, TokenIssued("b" * 64, role, CALLER.member_id))
+    await run_request(queues, 0, TokenIssued("c" * 64, "member", "member-001"))
+    await run_request(queues, 0, kind="edit")
+
+
+@run_async
+async def test_failed_request_is_charged_for_its_tasks():
+    async def load_value():
+        add_cost(100)
+        raise NotFoundError
+
+    queue = RequestQueues().get_queue(CALLER, "read")
+    with pytest.raises(NotFoundError):
+        async with queue.run_request(0):
+            await asyncio.create_task(load_value())
+    assert queue.is_in_debt
+
+
+@run_async
+async def test_concurrent_requests_cannot_all_start_before_the_first_is_charged():
+    async def run_slow_request():
+        async with queue.run_request(0):
+            await asyncio.sleep(0)
+            add_cost(100)
+
+    queue = RequestQueues().get_queue(CALLER, "read")
+    outcomes = await asyncio.gather(*(run_slow_request() for _ in range(64)), return_exceptions=True)
+    assert outcomes.count(None) == LIMIT.max_running_count
+
+
+def test_pending_requests_are_bounded():
+    queue = RequestQueues().get_queue(CALLER, "read")
+    for _ in range(2):
+        with contextlib.ExitStack() as stack:
+            for _ in range(LIMIT.max_pending_count):
+                stack.enter_context(queue.admit_request())
+            with pytest.raises(QueueFullError):
+                stack.enter_context(queue.admit_request())

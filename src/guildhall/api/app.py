@@ -7,7 +7,7 @@ from fastapi import FastAPI, Response
 from guildhall.api.anonymous import AnonymousRequestLimit
 from guildhall.api.context import Services
 from guildhall.api.dashboard import add_dashboard
-from guildhall.api.dispatch import create_endpoint, encode_unavailability, start_deadline
+from guildhall.api.dispatch import OtherRequestLimit, create_endpoint, encode_unavailability, start_deadline
 from guildhall.api.node_renewal import add_renewal_route
 from guildhall.api.openapi import HEALTH_PATH, create_openapi_document
 from guildhall.api.responses import add_error_handlers, encode_result
@@ -52,6 +52,8 @@ def create_app(services: Services) -> FastAPI:
     # Without openapi_url FastAPI serves no documentation pages, which would load scripts from other hosts.
     app = FastAPI(title="Guildhall", version="1", description=DESCRIPTION, openapi_url=None)
     add_error_handlers(app)
+    app.add_middleware(OtherRequestLimit, services.queues)
+    # Added last, so that it runs first.
     app.add_middleware(AnonymousRequestLimit, lambda: services.ledger.metadata.latest_view)
     for group in GROUPS:
         for operation in group.operations:

@@ -5,7 +5,8 @@ from dataclasses import dataclass
 from guildhall.accounting.events import Change, Event, TokenIssued
 from guildhall.api.access import get_unrevoked_token
 from guildhall.api.monitor import ClusterMonitor
-from guildhall.api.rate_limits import RateLimiter
+from guildhall.api.overload import ReadAdmission
+from guildhall.api.rate_limits import RequestQueues
 from guildhall.api.reader import LedgerReader
 from guildhall.api.views import ViewThrottle
 from guildhall.config import Topology
@@ -25,7 +26,8 @@ class Services:
         self.views = ViewThrottle(ledger.metadata.read_view)
         self.reader = LedgerReader(ledger.replicas)
         self.monitor = ClusterMonitor(ledger, topology)
-        self.rate_limiter = RateLimiter()
+        self.queues = RequestQueues()
+        self.reads = ReadAdmission(self.views.read_view)
 
 
 @dataclass

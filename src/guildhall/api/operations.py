@@ -13,6 +13,9 @@ from guildhall.api.rate_limits import RequestKind
 Handler = TypeVar("Handler", bound=Callable[..., Awaitable[Any]])
 
 DEFAULT_MAX_BODY_BYTES = 64 << 10
+BASE_COST_SECONDS: dict[RequestKind, float] = {"read": 0.0005, "edit": 0.004, "write": 0.004, "bulk": 0.004}
+# Of a request that reads many or large etcd values, in transactions that no other request shares.
+ETCD_SCAN_COST_SECONDS = 0.02
 # Leaves room for arithmetic on a step number within 64 bits.
 MAX_NUMBER = 2**53
 PathNumber = Annotated[int, Path(ge=0, le=MAX_NUMBER)]
@@ -31,6 +34,8 @@ class Operation:
     roles: Roles
     kind: RequestKind
     max_body_bytes: int
+    # The CPU time of a request, apart from its bytes and its replica reads.
+    base_cost_seconds: float
     handler: Callable[..., Awaitable[Any]]
 
     @property
@@ -62,13 +67,20 @@ class OperationGroup:
         roles: Roles,
         *,
         is_bulk: bool = False,
+        is_edit: bool = False,
+        base_cost_seconds: float | None = None,
         max_body_bytes: int = DEFAULT_MAX_BODY_BYTES,
     ) -> Callable[[Handler], Handler]:
         """Return a decorator that registers a handler. is_bulk selects the long deadline and a lower rate."""
-        kind: RequestKind = "bulk" if is_bulk else "read" if method == "GET" else "write"
+        kind: RequestKind = (
+            "bulk" if is_bulk else "edit" if is_edit else "read" if method == "GET" else "write"
+        )
+        cost_seconds = base_cost_seconds or BASE_COST_SECONDS[kind]
 
         def register_handler(handler: Handler) -> Handler:
-            self.operations.append(Operation(method, path, roles, kind, max_body_bytes, handler))
+            self.operations.append(
+                Operation(method, path, roles, kind, max_body_bytes, cost_seconds, handler)
+            )
             return handler
 
         return register_handler

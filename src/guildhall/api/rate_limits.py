@@ -1,60 +1,149 @@
-"""Request rate limits of one server, per API token or client address. No I/O."""
+"""Shares one server's capacity among members by the CPU time that their requests cause."""
 
+import asyncio
+import contextlib
+import time
 from collections import OrderedDict
-from collections.abc import Hashable
+from collections.abc import AsyncIterator, Iterator
 from typing import Literal, NamedTuple
 
 from guildhall.accounting.events import TokenIssued
 from guildhall.errors import RateLimitError
+from guildhall.ledger.request_cost import measure_cost
 
-# A bulk request transfers a model or a dataset, or runs many ledger operations.
-RequestKind = Literal["read", "write", "bulk"]
-MAX_BUCKET_COUNT = 16384
+# A bulk request transfers a model or a dataset, or runs many ledger operations. Profile edits are a kind of
+# their own, so that a member's other requests never delay its veto.
+RequestKind = Literal["read", "edit", "write", "bulk"]
+
+MAX_ADDRESS_COUNT = 16384
+ANONYMOUS_REQUESTS_PER_SECOND = 20
+ANONYMOUS_BURST_SIZE = 300
 
 
-class RateLimit(NamedTuple):
-    requests_per_second: int
-    burst_size: int
+class CostLimit(NamedTuple):
+    cpu_seconds_per_second: float
+    burst_cpu_seconds: float
+    # A cost is known only afterward, so this bounds the debt as well as the concurrent work.
+    max_running_count: int
+    # Includes the requests that wait, and those whose response is being sent.
+    max_pending_count: int
 
 
-MEMBER_LIMITS: dict[RequestKind, RateLimit] = {
-    "read": RateLimit(1000, 2000),
-    "write": RateLimit(50, 300),
-    "bulk": RateLimit(50, 200),
+MEMBER_LIMITS: dict[RequestKind, CostLimit] = {
+    "read": CostLimit(0.15, 1.0, max_running_count=4, max_pending_count=64),
+    "edit": CostLimit(0.1, 1.0, max_running_count=4, max_pending_count=64),
+    "write": CostLimit(0.03, 1.0, max_running_count=4, max_pending_count=64),
+    "bulk": CostLimit(0.1, 1.0, max_running_count=1, max_pending_count=16),
 }
-STAFF_LIMITS: dict[RequestKind, RateLimit] = {
-    "read": RateLimit(10000, 20000),
-    "write": RateLimit(1000, 5000),
-    "bulk": RateLimit(500, 1000),
+STAFF_LIMITS: dict[RequestKind, CostLimit] = {
+    "read": CostLimit(0.5, 10.0, max_running_count=16, max_pending_count=256),
+    "edit": MEMBER_LIMITS["edit"],
+    "write": CostLimit(3.0, 20.0, max_running_count=128, max_pending_count=1024),
+    "bulk": CostLimit(0.5, 10.0, max_running_count=4, max_pending_count=32),
 }
-ANONYMOUS_LIMIT = RateLimit(20, 300)
 
 
-class RateLimiter:
-    """Token buckets. Evicting the least recently used bucket refills it."""
+class QueueFullError(RateLimitError):
+    """The request was refused without waiting."""
+
+
+class TokenBucket:
+    """Refills at rate per second up to capacity. The balance may become negative."""
+
+    def __init__(self, rate: float, capacity: float) -> None:
+        self._rate = rate
+        self._capacity = capacity
+        self._balance = capacity
+        self._update_time = time.monotonic()
+
+    def get_balance(self) -> float:
+        return min(self._capacity, self._balance + (time.monotonic() - self._update_time) * self._rate)
+
+    def withdraw_amount(self, amount: float) -> None:
+        self._balance = self.get_balance() - amount
+        self._update_time = time.monotonic()
+
+
+class RequestQueue:
+    """The requests of one kind from one member, with any of its tokens, or from one staff role."""
+
+    def __init__(self, description: str, limit: CostLimit) -> None:
+        self._description = description
+        self._limit = limit
+        self._bucket = TokenBucket(limit.cpu_seconds_per_second, limit.burst_cpu_seconds)
+        self._running_slots = asyncio.Semaphore(limit.max_running_count)
+        self.pending_count = 0
+
+    @property
+    def is_in_debt(self) -> bool:
+        return self._bucket.get_balance() < 0
+
+    @contextlib.contextmanager
+    def admit_request(self) -> Iterator[None]:
+        """Count a request as pending during the block, or raise QueueFullError."""
+        if self.pending_count >= self._limit.max_pending_count:
+            raise QueueFullError(
+                f"{self._description} exceed max_pending_count={self._limit.max_pending_count}"
+            )
+        self.pending_count += 1
+        try:
+            yield
+        finally:
+            self.pending_count -= 1
+
+    @contextlib.asynccontextmanager
+    async def run_request(self, max_wait_seconds: float) -> AsyncIterator[None]:
+        """Wait for a slot and for the repayment of the debt, then charge the block's add_cost calls.
+
+        Raises RateLimitError if a debt remains after max_wait_seconds.
+        """
+        deadline = time.monotonic() + max_wait_seconds
+        async with self._running_slots:
+            await self._wait_for_balance(deadline)
+            with measure_cost() as cost:
+                try:
+                    yield
+                finally:
+                    self._bucket.withdraw_amount(cost.cpu_seconds)
+
+    async def _wait_for_balance(self, deadline: float) -> None:
+        rate = self._limit.cpu_seconds_per_second
+        while (balance := self._bucket.get_balance()) < 0:
+            if (remaining_seconds := deadline - time.monotonic()) <= 0:
+                raise RateLimitError(
+                    f"{self._description} exceed cpu_seconds_per_second={rate}; send fewer or smaller ones"
+                )
+            # uvloop rounds a sleep below 1 ms to zero.
+            await asyncio.sleep(min(-balance / rate, remaining_seconds) + 0.001)
+
+
+class RequestQueues:
+    def __init__(self) -> None:
+        self._queues: dict[tuple[str, RequestKind], RequestQueue] = {}
+
+    def get_queue(self, caller: TokenIssued, kind: RequestKind) -> RequestQueue:
+        owner = f"member_id={caller.member_id!r}" if caller.member_id else f"role={caller.role}"
+        if (owner, kind) not in self._queues:
+            limits = MEMBER_LIMITS if caller.member_id else STAFF_LIMITS
+            self._queues[owner, kind] = RequestQueue(f"the {kind} requests of {owner}", limits[kind])
+        return self._queues[owner, kind]
+
+
+class AddressLimiter:
+    """Limits the requests without a valid token. Evicting the least recently used bucket refills it."""
 
     def __init__(self) -> None:
-        # The remaining requests, and the time at which they were counted.
-        self._buckets: OrderedDict[Hashable, tuple[float, float]] = OrderedDict()
+        self._buckets: OrderedDict[str, TokenBucket] = OrderedDict()
 
-    def admit_request(self, caller: TokenIssued, kind: RequestKind, now: float) -> None:
-        """Count one request at the monotonic time now, or raise RateLimitError."""
-        limit = (STAFF_LIMITS if caller.member_id is None else MEMBER_LIMITS)[kind]
-        self._count_request((caller.token_sha256, kind), limit, now, f"the token's {kind} requests")
-
-    def admit_anonymous_request(self, address: str, now: float) -> None:
-        description = f"the requests from address={address} without a valid token"
-        self._count_request(address, ANONYMOUS_LIMIT, now, description)
-
-    def _count_request(self, key: Hashable, limit: RateLimit, now: float, description: str) -> None:
-        remaining, update_time = self._buckets.get(key, (limit.burst_size, now))
-        remaining = min(limit.burst_size, remaining + (now - update_time) * limit.requests_per_second)
-        if remaining < 1:
-            raise RateLimitError(
-                f"{description} exceeded requests_per_second={limit.requests_per_second} and "
-                f"burst_size={limit.burst_size}"
-            )
-        self._buckets[key] = remaining - 1, now
-        self._buckets.move_to_end(key)
-        if len(self._buckets) > MAX_BUCKET_COUNT:
+    def admit_request(self, address: str) -> None:
+        if address not in self._buckets:
+            self._buckets[address] = TokenBucket(ANONYMOUS_REQUESTS_PER_SECOND, ANONYMOUS_BURST_SIZE)
+        self._buckets.move_to_end(address)
+        if len(self._buckets) > MAX_ADDRESS_COUNT:
             self._buckets.popitem(last=False)
+        if self._buckets[address].get_balance() < 1:
+            raise RateLimitError(
+                f"the requests from address={address} without a valid token exceed "
+                f"requests_per_second={ANONYMOUS_REQUESTS_PER_SECOND} and burst_size={ANONYMOUS_BURST_SIZE}"
+            )
+        self._buckets[address].withdraw_amount(1)

@@ -5,13 +5,15 @@ import contextlib
 import socket
 from collections import OrderedDict
 from collections.abc import Generator
-from typing import ClassVar
+from typing import ClassVar, cast
 
 import uvicorn
 from fastapi import FastAPI
+from starlette.types import Scope
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
 from guildhall.api.anonymous import KNOWN_TOKEN_KEY
+from guildhall.api.dispatch import DISCONNECTED_KEY
 from guildhall.api.responses import encode_problem
 from guildhall.config import TlsConfig
 
@@ -53,6 +55,8 @@ class _BoundedHttpProtocol(HttpToolsProtocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self._header_timer.cancel()
         self._anonymous_connections.pop(self, None)
+        if self.cycle:
+            cast(Scope, self.cycle.scope)[DISCONNECTED_KEY] = True
         super().connection_lost(exc)
 
     def data_received(self, data: bytes | memoryview) -> None:

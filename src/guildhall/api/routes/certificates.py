@@ -9,7 +9,7 @@ from guildhall import schemas
 from guildhall.accounting.control import Member
 from guildhall.api.access import READERS, can_access_member
 from guildhall.api.context import RequestContext
-from guildhall.api.operations import OperationGroup
+from guildhall.api.operations import ETCD_SCAN_COST_SECONDS, OperationGroup
 from guildhall.ledger.certificate_reports import read_reported_certificates
 from guildhall.ledger.metadata import LedgerView
 from guildhall.transport.certificates import get_serial_expiry
@@ -21,7 +21,9 @@ NODE_EXPIRY = Gauge(
 )
 
 
-@group.add_operation("GET", "/v1/certificates", READERS, is_bulk=True)
+@group.add_operation(
+    "GET", "/v1/certificates", READERS, is_bulk=True, base_cost_seconds=ETCD_SCAN_COST_SECONDS
+)
 async def list_certificates(context: RequestContext) -> list[schemas.CertificateExpiry]:
     """List the authorities and the certificates of services and nodes, earliest expiry first.
 

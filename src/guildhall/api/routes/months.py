@@ -7,7 +7,7 @@ from guildhall.accounting.months import Month, parse_month
 from guildhall.accounting.settlement import Payout, Settlement
 from guildhall.api.access import READERS, STAFF, can_access_member
 from guildhall.api.context import RequestContext
-from guildhall.api.operations import OperationGroup
+from guildhall.api.operations import ETCD_SCAN_COST_SECONDS, OperationGroup
 
 group = OperationGroup("months")
 
@@ -39,7 +39,9 @@ async def settle_month(context: RequestContext, month: str, body: schemas.Settle
     return await context.ledger.treasury.settle_month(month, body.revenue_cents, body.end_early)
 
 
-@group.add_operation("GET", "/v1/months/{month}/settlement", READERS)
+@group.add_operation(
+    "GET", "/v1/months/{month}/settlement", READERS, base_cost_seconds=ETCD_SCAN_COST_SECONDS
+)
 async def get_settlement(context: RequestContext, month: str) -> Settlement:
     """Return a month's settlement, or 404 until it is settled. A member receives only its own amount."""
     settlement = await context.ledger.treasury.get_settlement(month)
@@ -53,7 +55,7 @@ async def get_settlement(context: RequestContext, month: str) -> Settlement:
     )
 
 
-@group.add_operation("GET", "/v1/months/{month}/payouts", READERS)
+@group.add_operation("GET", "/v1/months/{month}/payouts", READERS, base_cost_seconds=ETCD_SCAN_COST_SECONDS)
 async def list_payouts(context: RequestContext, month: str) -> list[Payout]:
     """List the month's requested or paid payouts. A member receives only its own.
 
@@ -65,7 +67,9 @@ async def list_payouts(context: RequestContext, month: str) -> list[Payout]:
     return [payout for payout in payouts if can_access_member(context.caller, payout.member_id)]
 
 
-@group.add_operation("POST", "/v1/months/{month}/payouts/{member_id}", ("member",))
+@group.add_operation(
+    "POST", "/v1/months/{month}/payouts/{member_id}", ("member",), base_cost_seconds=ETCD_SCAN_COST_SECONDS
+)
 async def request_payout(context: RequestContext, month: str, member_id: str) -> schemas.PayoutReceipt:
     """Request the member's one payout. Idempotent; 409 unless the month is settled."""
     payout = await context.ledger.treasury.request_payout(month, member_id)

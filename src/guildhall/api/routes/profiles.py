@@ -25,7 +25,7 @@ async def get_profile(
     return await context.services.reader.get_profile(context.view, member_id, version)
 
 
-@group.add_operation("PUT", "/v1/members/{member_id}/profile", ("member",))
+@group.add_operation("PUT", "/v1/members/{member_id}/profile", ("member",), is_edit=True)
 async def edit_profile(
     context: RequestContext, member_id: str, body: schemas.ProfileEdit
 ) -> schemas.ProfileReceipt:

@@ -1,0 +1,38 @@
+"""Keeps a server responsive when all callers together send more reads than it can answer."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+from guildhall.errors import UnavailableError
+from guildhall.ledger.metadata import LedgerView
+
+MAX_WAITING_READS = 512
+# Once half of the queue is in use, the rest is for callers with at most this many pending reads.
+MAX_READS_PER_CALLER_UNDER_OVERLOAD = 4
+# An edit takes about 20 iterations of the event loop, so each iteration must be short.
+READS_PER_ITERATION = 4
+
+
+class OverloadError(UnavailableError):
+    """The read was refused before any work."""
+
+
+class ReadAdmission:
+    def __init__(self, read_view: Callable[[], Awaitable[LedgerView]]) -> None:
+        self._read_view = read_view
+        self._waiting_count = 0
+        self._iteration_slots = asyncio.Semaphore(READS_PER_ITERATION)
+
+    async def read_view(self, caller_pending_count: int) -> LedgerView:
+        """Return a linearizable view once the read may run, or raise OverloadError."""
+        is_light_caller = caller_pending_count <= MAX_READS_PER_CALLER_UNDER_OVERLOAD
+        if self._waiting_count >= (MAX_WAITING_READS if is_light_caller else MAX_WAITING_READS // 2):
+            raise OverloadError(f"the server is overloaded: waiting_read_count={self._waiting_count}")
+        self._waiting_count += 1
+        try:
+            view = await self._read_view()
+            async with self._iteration_slots:
+                await asyncio.sleep(0)
+            return view
+        finally:
+            self._waiting_count -= 1
