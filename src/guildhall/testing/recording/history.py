@@ -92,6 +92,15 @@ class FaultRecord(Struct, frozen=True, kw_only=True):
     effects: dict[str, int] = {}
 
 
+def list_outcomes(operations: Iterable[Operation]) -> list[Operation]:
+    """Return the attempt that ended each open-loop request."""
+    outcomes: dict[int, Operation] = {}
+    for operation in operations:
+        if operation.scheduled_time and (operation.is_final or not operation.server):
+            outcomes.setdefault(operation.request_id, operation)
+    return list(outcomes.values())
+
+
 def encode_body(body: Struct) -> Raw:
     return Raw(msgspec.json.encode(body))
 

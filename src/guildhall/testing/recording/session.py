@@ -6,6 +6,7 @@ import itertools
 import ssl
 import statistics
 from collections import deque
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Self, TypeVar
 
@@ -17,6 +18,7 @@ from guildhall.accounting.records import compute_sha256
 from guildhall.cluster.admin import AdminDirectory
 from guildhall.errors import UnavailableError
 from guildhall.testing.recording.history import NULL, Operation, OperationKind, Request, read_clock
+from guildhall.transport.retry_budget import RetryBudget
 
 T = TypeVar("T")
 
@@ -33,6 +35,8 @@ MAX_BACKOFF_SECONDS = 1.0
 # After a failure or a hedge, new requests start at another server for this long.
 SERVER_EXCLUSION_SECONDS = 1.0
 MAX_CONNECTIONS_PER_SERVER = 96
+# A further open-loop read fails at once, which bounds the client's memory and its drain.
+MAX_ACTIVE_REQUESTS = 8192
 RECOVERY_TIMEOUT_SECONDS = 180.0
 
 ROUTES: dict[OperationKind, tuple[str, str]] = {
@@ -70,6 +74,7 @@ class RecordingSession:
         context = ssl.create_default_context(cafile=admin.ca_file)
         self._http = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=context, limit=0),
+            cookie_jar=aiohttp.DummyCookieJar(),
             timeout=aiohttp.ClientTimeout(ATTEMPT_TIMEOUT_SECONDS),
         )
         self._connection_limits = {
@@ -80,6 +85,7 @@ class RecordingSession:
         self._history_file = history_path.open("wb")
         self._request_ids = itertools.count()
         self._latencies = deque([0.0], maxlen=RECENT_ATTEMPT_COUNT)
+        self._retry_budget = RetryBudget()
         self._failure_times = dict.fromkeys(admin.api_urls, 0.0)
 
     async def __aenter__(self) -> Self:
@@ -117,12 +123,18 @@ class RecordingSession:
             response_time=0.0,
             status_code=0,
         )
+        if scheduled_time and request.kind != "edit" and len(self._active_request_ids) >= MAX_ACTIVE_REQUESTS:
+            return self._record_operation(unanswered)
+        self._retry_budget.record_request()
         self._active_request_ids.add(unanswered.request_id)
         try:
             async with asyncio.timeout(timeout_seconds):
                 return await self._retry_request(unanswered)
         except TimeoutError:
             return self._record_operation(unanswered)
+        except asyncio.CancelledError:
+            self._record_operation(unanswered)
+            raise
         finally:
             self._active_request_ids.remove(unanswered.request_id)
 
@@ -137,9 +149,9 @@ class RecordingSession:
                 self._attempts.add(pending[server])
                 pending[server].add_done_callback(self._attempts.remove)
             delay_seconds = max(MIN_HEDGE_DELAY_SECONDS, HEDGE_FACTOR * statistics.median(self._latencies))
-            done, _ = await asyncio.wait(
-                pending.values(), timeout=delay_seconds, return_when=asyncio.FIRST_COMPLETED
-            )
+            done = await _wait_for_attempts(pending.values(), delay_seconds)
+            if not done and len(pending) < len(self._api_urls):
+                done = await _wait_for_attempts(pending.values(), self._retry_budget.reserve_retry())
             for operation in (attempt.result() for attempt in done):
                 if operation.is_final:
                     self._latencies.append(operation.response_time - operation.invocation_time)
@@ -147,7 +159,7 @@ class RecordingSession:
                 del pending[operation.server]
             self._failure_times[server] = read_clock()
             if done:
-                await asyncio.sleep(backoff_seconds)
+                await asyncio.sleep(max(backoff_seconds, self._retry_budget.reserve_retry()))
                 backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
 
     def _order_servers(self, request_id: int) -> list[str]:
@@ -188,3 +200,10 @@ class RecordingSession:
         operation = replace(operation, response_time=read_clock())
         self._history_file.write(msgspec.json.encode(operation) + b"\n")
         return operation
+
+
+async def _wait_for_attempts(
+    attempts: Iterable[asyncio.Task[Operation]], timeout_seconds: float
+) -> set[asyncio.Task[Operation]]:
+    done, _ = await asyncio.wait(attempts, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED)
+    return done

@@ -1,6 +1,7 @@
 """The clients of a run: open-loop readers and editors, the treasurer and the operator."""
 
 import asyncio
+import contextlib
 import gc
 import itertools
 from collections import defaultdict
@@ -18,6 +19,8 @@ STATUS_REQUEST = Request("status", "auditor")
 STATUS_INTERVAL_SECONDS = 0.05
 STATUS_TIMEOUT_SECONDS = 2.0
 READ_TIMEOUT_SECONDS = 15.0
+# Requests that are unanswered this long after the timed interval count as failed.
+DRAIN_TIMEOUT_SECONDS = 20.0
 # uvloop rounds a shorter sleep to zero, which would turn waiting into polling.
 TIMER_RESOLUTION_SECONDS = 0.001
 # One edit in this many is followed by a delayed retry, a conflicting edit and an unauthorized edit.
@@ -42,6 +45,10 @@ class TrafficGenerator:
         self._first_edits: dict[str, Request] = {}
         self._edit_counter = itertools.count()
         self._model_version = workload.preloaded_step_count
+
+    def exclude_member(self, member_id: str) -> None:
+        self._ranked_ids.remove(member_id)
+        self._cumulative_weights.pop()
 
     async def load_profiles(self) -> None:
         for start in range(0, len(self._ranked_ids), CONCURRENT_PROFILE_READS):
@@ -171,11 +178,14 @@ async def _run_open_loop(
 ) -> None:
     """Start send_request(scheduled_time) after each interval, without waiting for earlier responses."""
     scheduled_time = read_clock() + next(intervals)
-    async with asyncio.TaskGroup() as tasks:
-        while not stop.is_set():
-            await sleep_until(
-                min(scheduled_time, read_clock() + STATUS_INTERVAL_SECONDS) + TIMER_RESOLUTION_SECONDS
-            )
-            while scheduled_time <= read_clock():
-                tasks.create_task(send_request(scheduled_time))
-                scheduled_time += next(intervals)
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(None) as drain_timeout, asyncio.TaskGroup() as tasks:
+            while not stop.is_set():
+                await sleep_until(
+                    min(scheduled_time, read_clock() + STATUS_INTERVAL_SECONDS) + TIMER_RESOLUTION_SECONDS
+                )
+                now = read_clock()
+                while scheduled_time <= now:
+                    tasks.create_task(send_request(scheduled_time))
+                    scheduled_time += next(intervals)
+            drain_timeout.reschedule(asyncio.get_running_loop().time() + DRAIN_TIMEOUT_SECONDS)

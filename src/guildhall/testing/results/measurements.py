@@ -10,7 +10,7 @@ from guildhall.schemas import ProfileReceipt
 from guildhall.testing.checks.evidence import Evidence, Times
 from guildhall.testing.checks.profiles import find_last_step_below_version
 from guildhall.testing.checks.progress import HEALTHY_AFTER_SECONDS
-from guildhall.testing.recording.history import FaultRecord, Operation
+from guildhall.testing.recording.history import FaultRecord, Operation, list_outcomes
 from guildhall.testing.results.loss_target import LossTargetResult, measure_loss_target
 
 
@@ -97,12 +97,9 @@ def _list_commit_gaps(evidence: Evidence, start_time: float, end_time: float) ->
 
 def _list_outcomes(evidence: Evidence) -> tuple[list[Operation], list[Operation]]:
     """Return the attempt that ended each open-loop read, and each open-loop edit."""
-    attempts: dict[int, Operation] = {}
-    for operation in evidence.operations:
-        if operation.scheduled_time and (operation.is_final or not operation.server):
-            attempts.setdefault(operation.request_id, operation)
-    reads = [operation for operation in attempts.values() if operation.request.kind != "edit"]
-    return reads, [operation for operation in attempts.values() if operation.request.kind == "edit"]
+    outcomes = list_outcomes(evidence.operations)
+    reads = [outcome for outcome in outcomes if outcome.request.kind != "edit"]
+    return reads, [outcome for outcome in outcomes if outcome.request.kind == "edit"]
 
 
 def _compute_latency_p99_ms(attempts: Sequence[Operation], start_time: float, end_time: float) -> float:
