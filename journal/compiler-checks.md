@@ -35,3 +35,22 @@ schedule. A check costs about seven compiled passes, or 0.3% of the passes betwe
   be disabled sooner or later.
 - **A check per evaluator.** Sampled scoring creates two evaluators per step, which now use the check of the whole set.
 - **A check on agents.** Eager passes need 3 MiB more memory in each agent, and an update is vetoed and scored as it arrives.
+
+## Tolerances derived from scores
+
+Those tolerances (1e-6 per sample or 8 times the eager error, and 1% of a gradient) accepted results that miss the 2e-7 of a
+score, and eager float32 was no safe fallback either: `x + 1e4 - 1e4` is equally wrong in both. With float64 programs, one
+comparison became two, each of which can be strict:
+
+1. **Is the program right?** Compiled float64 against eager float64, to 1e-10, on 8 random samples in every 32nd pass. Sign changes
+   no longer force a loose tolerance. A model whose Python code reads a value that depends on the weights is not compiled for evaluation.
+2. **Is float32 accurate enough?** Float32 against float64 in every 64th pass. The weighted errors must predict a deviation of at most
+   3.5e-8 in a loss; the stand-in and the convolutional model have 0.8e-8 to 2.7e-8 on subsets of 32. A gradient may be off by 1e-5 of its norm; theirs are
+   off by 2e-7 to 4e-7. Models with kinks compute gradients in float64, since a sample of passes would not find a rare sign change.
+
+## The abort beside CUDA libraries
+
+With PyPI's torch 2.14.1, compiling MiniLM aborted in 2 of 2 runs: LLVM mapped code and constants more than 2 GiB apart. We first tried llvmlite's
+memory manager, which reserves all sections together, but it aborts too ("All memory must be pre-allocated"), for example on softmax. The large
+code model works. Against the small one, a forward pass took 2% longer with static relocation and 5% with position-independent code, and gradients the
+same time (medians of 80 alternating runs).

@@ -62,3 +62,27 @@ below the probability of its wrong labels. The table above predates this change.
 
 The float64 gradient still delays about 5% of steps by 50 to 200 ms, so we considered a smaller directional margin. After
 600 steps on clean data, however, the directional error reached 8e-7 on 12 samples and 2e-7 on 64. The margin stays.
+
+## Margins that hold for any model
+
+The margins above were wrong for the convolutional example. When float32 rounding changes the sign of a ReLU's input or
+the winner of a max, the gradient gains or loses a whole term. In two runs of 3,000 steps, the directional error exceeded
+the margin once each (1.1e-5 and 3.4e-5); a review had seen 2.5e-4 and an update applied wrongly.
+
+| Option | Outcome |
+| --- | --- |
+| A larger margin | Rejected on paper: no size is safe, and more steps would wait for an eager float64 gradient. |
+| Repeat in float64 the samples with an input near a kink | Rejected on paper: it misses smooth but ill-conditioned models, and keeps the eager fallback. |
+| Always an eager float64 gradient | 48 ms for the stand-in and 10 ms for the convolutional model, against 7.0 and 1.7 ms. |
+| **Always a compiled float64 gradient** | 13.9 and 4.2 ms. The largest directional difference from eager float64 in 3,000 steps was 8e-17. |
+
+Times are medians of CPU time for 64 samples, on a shared machine. The compiler needed a type parameter and more accurate `exp`
+and `erfc`. The only remaining directional margin is the worst-case bound of a float32 dot product; inside it, a
+float64 dot product decides. No step waits for a fallback any more.
+
+The float64 logits also measure the float32 error of this model, at these weights, on this probe. One more float32 pass
+(16.0 and 4.7 ms in all) replaces both fixed margins of the measured gain by four times the largest logit error, added
+over samples instead of in quadrature. That error is 0.6e-6 to 1.8e-6 for both models. After 600 steps, a measured rule takes 2.2 ms
+on average, of which the float32 pass is 1.9 ms. This margin is still not a proof, because it transfers an error from the parent
+model to the updated one. Two cases cannot be measured and use float64 throughout: probes below 16 samples, and models
+whose logits may jump, which `models/smoothness.py` recognizes by a list of the operators that cannot.
