@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import TypeVar
 
@@ -83,11 +84,15 @@ class Driver:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.traffic.generate_load(stop_load))
             start_time = read_clock()
+            start_cpu_seconds = time.thread_time()
             await scenario(self)
             end_time = read_clock()
+            utilization = (time.thread_time() - start_cpu_seconds) / max(1.0, end_time - start_time)
             stop_load.set()
             usage = await asyncio.to_thread(meter.read_usage) if meter else ResourceUsage()
-        return TimedInterval(start_time=start_time, end_time=end_time, usage=usage)
+        return TimedInterval(
+            start_time=start_time, end_time=end_time, usage=usage, client_utilization=utilization
+        )
 
 
 async def poll_until(

@@ -14,6 +14,8 @@ class TimedInterval(Struct, frozen=True, kw_only=True):
     start_time: float
     end_time: float
     usage: ResourceUsage
+    # The fraction of one core that the client's event loop used.
+    client_utilization: float = 0.0
 
 
 class RunDirectory:

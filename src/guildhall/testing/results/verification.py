@@ -12,6 +12,7 @@ from guildhall.testing.checks import profiles, quotas, reads, settlements, steps
 from guildhall.testing.checks.evidence import Evidence
 from guildhall.testing.checks.progress import Participation, find_learning_shortfalls
 from guildhall.testing.checks.recomputation import RecomputationResult, choose_steps, recompute_steps
+from guildhall.testing.checks.requests import find_request_shortfalls
 from guildhall.testing.recording.run_directory import RunDirectory
 from guildhall.testing.results.measurements import measure_run
 from guildhall.testing.results.report import Findings, Report
@@ -33,7 +34,11 @@ def verify_run(run: RunDirectory) -> Report:
         operation_count=len(evidence.operations),
         violations=find_violations(evidence, read_export(run.export_file), recomputation),
         shortfalls=_collect_findings(
-            {"participation": participation.find_shortfalls(), "learning": find_learning_shortfalls(evidence)}
+            {
+                "participation": participation.find_shortfalls(),
+                "requests": find_request_shortfalls(evidence),
+                "learning": find_learning_shortfalls(evidence),
+            }
         ),
         recomputation=recomputation,
         measurements=measure_run(evidence, participation.counted_steps),
