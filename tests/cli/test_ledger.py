@@ -4,13 +4,10 @@ import contextlib
 import json
 
 import pytest
-import uvloop
 
-from guildhall.accounting.events import MemberAdmitted
 from guildhall.accounting.manifest import RetentionPolicy
 from guildhall.cluster.local import LocalCluster
-from guildhall.errors import ExpiredError, UnavailableError
-from guildhall.ledger.client import LedgerClient
+from guildhall.errors import ExpiredError
 from guildhall.testing.workload.preload import preload_history
 from tests.support.cluster import create_test_spec, run_cluster, wait_for_status, wait_for_steps
 from tests.support.commands import run_guildhall
@@ -23,15 +20,6 @@ PRELOADED_STEP_COUNT = 600
 def run_ledger_command(cluster, name, *arguments, expected_exit_code=0):
     config_path = cluster.get_config_path(name)
     return run_guildhall("ledger", *arguments, "--config", config_path, expected_exit_code=expected_exit_code)
-
-
-def call_metadata(cluster, operation):
-    async def run_operation():
-        async with LedgerClient(cluster.admin_config.topology, cluster.admin_config.tls) as ledger:
-            with contextlib.suppress(UnavailableError):
-                return await operation(ledger.metadata)
-
-    return wait_until(lambda: uvloop.run(run_operation()))
 
 
 @contextlib.contextmanager
@@ -59,24 +47,9 @@ def test_replaced_replica_copies_the_whole_ledger(tmp_path):
         statuses = json.loads(run_ledger_command(cluster, "ledger-0", "status", "--json").stdout)
         assert statuses["ledger-1"]["model_version"] > PRELOADED_STEP_COUNT
         wait_for_steps(cluster, 3)
-
-
-def test_training_continues_from_a_restored_backup(tmp_path):
-    with run_preloaded_cluster(tmp_path / "cluster") as cluster:
-        call_metadata(cluster, lambda metadata: metadata.append_change(MemberAdmitted("before-backup")))
-        assert "Backed up" in run_ledger_command(cluster, "ledger-0", "backup", tmp_path / "backup").stdout
-        call_metadata(cluster, lambda metadata: metadata.append_change(MemberAdmitted("after-backup")))
         cluster.stop()
         status = run_ledger_command(cluster, "ledger-0", "status", expected_exit_code=1)
         assert status.stdout.count("unreachable") == 3
-        for name in cluster.list_names("ledger"):
-            run_ledger_command(cluster, name, "replace")
-            assert run_ledger_command(cluster, name, "restore", tmp_path / "backup").stderr == ""
-        cluster.start()
-        wait_for_steps(cluster, 3)
-        members = call_metadata(cluster, lambda metadata: metadata.read_view()).control.members
-        assert "before-backup" in members
-        assert "after-backup" not in members
 
 
 def test_training_pauses_at_max_storage_bytes_until_retention_frees_space(tmp_path):

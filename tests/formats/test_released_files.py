@@ -1,6 +1,10 @@
 """Everything that release 0.1.0 stored opens whole. tests/e2e/test_upgrade.py runs its cluster."""
 
+import asyncio
+import functools
+import itertools
 import os
+from unittest.mock import AsyncMock
 
 import msgspec
 import numpy as np
@@ -28,11 +32,15 @@ from guildhall.data.tokenizer import HashingTokenizer
 from guildhall.formats import migrations
 from guildhall.formats.weights import decode_checkpoint, decode_weights
 from guildhall.learning.planner import get_sample_indexes
+from guildhall.ledger.etcd.bootstrap import read_bootstrap
 from guildhall.ledger.maintenance.restore import restore_replica
+from guildhall.ledger.metadata import MetadataStore
+from guildhall.ledger.store.layout import get_segment_index
 from guildhall.ledger.store.state import advance_state
 from guildhall.ledger.store.step_store import StepStore
 from guildhall.member.profile_file import read_draft
 from guildhall.models.prediction import Predictor
+from guildhall.testing.memory_store import MemoryStore
 from tests.support.released import EXPECTED, assert_released_values, extract_files
 
 MODEL_VERSION = EXPECTED["model"]["version"]
@@ -111,6 +119,19 @@ def test_export_passes_the_audit_and_reproduces_the_month_to_the_cent(directory,
 def test_backup_restores_every_model_version(directory, tmp_path):
     head, lost_versions = restore_replica(directory / "backup", tmp_path)
     assert (head.model_version, lost_versions) == (MODEL_VERSION, [])
+
+
+def test_restored_backup_suspends_members_tokens_and_payments(directory, tmp_path):
+    restore_replica(directory / "backup", tmp_path)
+    store = StepStore(tmp_path)
+    segments = map(store.read_segment, range(get_segment_index(MODEL_VERSION) + 1))
+    state = functools.reduce(advance_state, itertools.chain(*segments), None)
+    key_values = read_bootstrap(tmp_path / "etcd/bootstrap").key_values
+    metadata = MetadataStore(MemoryStore(key_values), AsyncMock(return_value=state.control))
+    control = asyncio.run(metadata.read_view()).control
+    assert state.control.tokens and not control.tokens
+    assert all(member.withholding_reason for member in control.members.values())
+    assert control.restore.needs_reconciliation
 
 
 def test_model_export_predicts_the_same_probabilities(directory):

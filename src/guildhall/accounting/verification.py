@@ -107,6 +107,8 @@ def _verify_field(record: StepRecord, name: str, expected: object) -> None:
 def _verify_pin(parent_record: StepRecord, record: StepRecord) -> None:
     """Verify that record is the first step that began after each of its events was acknowledged."""
     is_restored = get_generation(record.epoch) > get_generation(parent_record.epoch)
+    if is_restored:
+        _verify_restore(record)
     parent_revision = 0 if is_restored else parent_record.begin_revision
     if record.begin_revision <= parent_revision:
         raise IntegrityError(

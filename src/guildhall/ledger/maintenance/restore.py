@@ -4,15 +4,19 @@ import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
+from guildhall.accounting.events import LedgerRestored, TokenIssued
 from guildhall.accounting.records import Head, StepRecord
-from guildhall.errors import IntegrityError
+from guildhall.errors import ConflictError, IntegrityError
+from guildhall.ledger.control_log import add_initial_changes
 from guildhall.ledger.data_directory import check_no_ledger_data, lock_data_directory
 from guildhall.ledger.etcd.bootstrap import write_bootstrap
 from guildhall.ledger.maintenance.backup import BackupManifest, read_manifest
+from guildhall.ledger.metadata import MetadataStore
 from guildhall.ledger.store.layout import get_segment_index, get_segment_versions, list_blob_kinds
 from guildhall.ledger.store.retention import get_checkpoint_version
 from guildhall.ledger.store.state import advance_state
 from guildhall.ledger.store.step_store import StepStore
+from guildhall.tokens import create_token, hash_token
 
 
 def restore_replica(backup_directory: Path, data_directory: Path) -> tuple[Head, list[int]]:
@@ -35,8 +39,20 @@ def restore_replica(backup_directory: Path, data_directory: Path) -> tuple[Head,
         except BaseException:
             shutil.rmtree(destination.directory, ignore_errors=True)
             raise
-        write_bootstrap(data_directory, manifest.key_values)
+        write_bootstrap(data_directory, add_initial_changes(manifest.key_values, [LedgerRestored()]))
     return manifest.head, lost_versions
+
+
+async def issue_recovery_token(metadata: MetadataStore) -> str:
+    """Return a new operator token for a restored ledger.
+
+    No token of the backup may authorize the review, because each could have been revoked afterward.
+    """
+    if (await metadata.read_view()).control.restore.step is None:
+        raise ConflictError("the ledger was not restored from a backup; use `guildhall token issue`")
+    token = create_token()
+    await metadata.append_change(TokenIssued(hash_token(token), "operator"))
+    return token
 
 
 def _copy_records(source: StepStore, destination: StepStore, head: Head) -> Iterator[StepRecord]:

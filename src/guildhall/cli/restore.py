@@ -1,0 +1,167 @@
+"""guildhall restore: what the operator, the treasurer and the members do after `ledger restore`."""
+
+import asyncio
+from pathlib import Path
+from typing import Annotated
+
+import rich
+import typer
+from rich.table import Column, Table
+
+from guildhall.accounting.money import format_amount, parse_amount
+from guildhall.accounting.payment_file import read_payments
+from guildhall.cli.connection import MemberOption, pass_client, resolve_member_id
+from guildhall.cli.ledger import AccessConfig, AccessConfigOption
+from guildhall.cli.month import get_currency
+from guildhall.cli.options import JsonOption, YesOption, print_json
+from guildhall.cli.payout import MembersOption
+from guildhall.cli.token import TOKEN_ID_LENGTH, create_token_file, find_token
+from guildhall.client import Client
+from guildhall.config import load_config
+from guildhall.errors import InvalidInputError
+from guildhall.ledger.client import LedgerClient
+from guildhall.ledger.maintenance.restore import issue_recovery_token
+from guildhall.member.profile_edits import describe_rule
+from guildhall.schemas import MemberInfo, RestoreStatus
+
+app = typer.Typer(
+    add_completion=False, no_args_is_help=True, help="Resume service after `guildhall ledger restore`."
+)
+
+
+@app.command("token")
+def issue_operator_token(
+    config_file: AccessConfigOption, output: Annotated[Path, typer.Option(help="A new file.")]
+) -> None:
+    """Issue an operator token with the operator's certificate, because every old token is suspended."""
+    config = load_config(config_file, AccessConfig)
+
+    async def issue_token() -> str:
+        async with LedgerClient(config.topology, config.tls) as ledger:
+            return await issue_recovery_token(ledger.metadata)
+
+    with create_token_file(output) as file:
+        print(asyncio.run(issue_token()), file=file)
+    print(f"Wrote an operator token to {output}.")
+
+
+@app.command("status")
+@pass_client
+def show_status(client: Client, as_json: JsonOption = False) -> None:
+    """List the suspended tokens, and the members that await review or confirmation."""
+    status = client.get_restore_status()
+    if as_json:
+        print_json(status)
+        return
+    table = Table("Awaits", "Kind", Column("Member", overflow="fold"), Column("ID", overflow="fold"))
+    for token in status.suspended_tokens:
+        table.add_row("review", f"{token.role} token", token.member_id, token.token_sha256[:TOKEN_ID_LENGTH])
+    for member in client.list_members():
+        if member.is_enrolled and member.needs_review:
+            table.add_row("review", "member and nodes", member.member_id, _format_nodes(member))
+    for member_id in status.unconfirmed_member_ids:
+        table.add_row("confirmation", "profile", member_id)
+    if table.rows:
+        rich.print(table)
+    _print_summary(status)
+
+
+@app.command("reinstate")
+@pass_client
+def reinstate_credentials(
+    client: Client,
+    member_ids: MembersOption = None,
+    token_ids: Annotated[list[str] | None, typer.Option("--token", help="Token ID; repeatable.")] = None,
+    include_all: Annotated[bool, typer.Option("--all", help="Every suspended member and token.")] = False,
+    is_confirmed: YesOption = False,
+) -> None:
+    """As the operator, accept members with their node certificates, and tokens. Repeat revocations first."""
+    if bool(member_ids or token_ids) == include_all:
+        raise InvalidInputError("pass either --all, or any of --member and --token")
+    if include_all:
+        status = client.get_restore_status()
+        member_ids = status.unreviewed_member_ids
+        tokens = status.suspended_tokens
+    else:
+        member_ids = member_ids or []
+        known_tokens = client.list_tokens()
+        tokens = [find_token(known_tokens, token_id) for token_id in token_ids or []]
+    if not is_confirmed:
+        typer.confirm(
+            f"Have you checked that none of these {len(member_ids)} members, their nodes and "
+            f"{len(tokens)} tokens was removed or revoked after the backup, by you or by its holder?",
+            abort=True,
+        )
+    _print_summary(client.reinstate_credentials(member_ids, [token.token_sha256 for token in tokens]))
+
+
+@app.command("confirm")
+@pass_client
+def confirm_profile(client: Client, member_id: MemberOption = None, is_confirmed: YesOption = False) -> None:
+    """As a member, check your restored profile, nodes and tokens, and allow training to resume."""
+    member = client.get_member(resolve_member_id(client, member_id))
+    profile = client.get_profile(member.member_id)
+    rules = "; ".join(map(describe_rule, profile.rules)) or "no rules, so every update passes"
+    print(f"Profile version {profile.version}: {rules}")
+    print(f"Nodes: {_format_nodes(member)}")
+    print(f"Tokens: {', '.join(token.token_sha256[:TOKEN_ID_LENGTH] for token in client.list_tokens())}")
+    if not is_confirmed:
+        typer.confirm("Changes after the backup are lost. Train with these rules and nodes?", abort=True)
+    client.confirm_profile(member.member_id, profile.version)
+    print(f"Confirmed profile version {profile.version} of {member.member_id}.")
+
+
+@app.command("reconcile")
+@pass_client
+def reconcile_payments(
+    client: Client,
+    settlements: Annotated[
+        list[str] | None,
+        typer.Option("--settled", help="MONTH=REVENUE of a month settled after the backup; repeatable."),
+    ] = None,
+    payment_files: Annotated[
+        list[Path] | None,
+        typer.Option("--payments", help="A payout export with the references of the transfers; repeatable."),
+    ] = None,
+    accept_differences: Annotated[
+        bool, typer.Option("--accept-differences", help="Allow transfers that differ from the settlement.")
+    ] = False,
+    is_confirmed: YesOption = False,
+) -> None:
+    """As the treasurer, record every settlement and payment since the backup, and allow new ones."""
+    currency = get_currency(client)
+    revenues = _parse_revenues(settlements or [], currency)
+    payments = [payment for path in payment_files or [] for payment in read_payments(path)]
+    summary = f"{len(revenues)} settlements and {len(payments)} payments"
+    if not is_confirmed:
+        typer.confirm(f"Do the bank's records show nothing since the backup but these {summary}?", abort=True)
+    for payout in client.reconcile_payments(revenues, payments, accept_differences):
+        transferred = format_amount(payout.transferred_cents or 0, currency)
+        print(
+            f"{payout.payout_id}: paid {transferred}, settled {format_amount(payout.amount_cents, currency)}"
+        )
+    print(f"Recorded {summary}.")
+
+
+def _parse_revenues(settlements: list[str], currency: str) -> dict[str, int]:
+    revenues: dict[str, int] = {}
+    for text in settlements:
+        month, separator, revenue = text.partition("=")
+        if not separator or month in revenues:
+            raise InvalidInputError(f"--settled {text!r} must be MONTH=REVENUE, once per month")
+        revenues[month] = parse_amount(revenue, currency)
+    return revenues
+
+
+def _format_nodes(member: MemberInfo) -> str:
+    return ", ".join(node.node_id for node in member.nodes.values() if node.certificate_serials) or "none"
+
+
+def _print_summary(status: RestoreStatus) -> None:
+    if status.step is None:
+        print("The ledger was not restored from a backup.")
+        return
+    print(f"Restored before step {status.step}.")
+    print(f"To review: {len(status.unreviewed_member_ids)} members, {len(status.suspended_tokens)} tokens")
+    print(f"To confirm: {len(status.unconfirmed_member_ids)} profiles")
+    print(f"Payments: {'to be reconciled' if status.needs_reconciliation else 'reconciled'}")

@@ -1,0 +1,94 @@
+"""Follows docs/restore.md on a real cluster whose backup lacks a veto, revocations and a payment."""
+
+import pytest
+
+from guildhall.accounting.audit import audit_export
+from guildhall.accounting.profiles import DenyAll
+from guildhall.cli.token import TOKEN_ID_LENGTH
+from guildhall.errors import ConflictError
+from guildhall.problems import AuthenticationError
+from tests.support.api import create_client
+from tests.support.cluster import create_test_spec, run_cluster, wait_for_status, wait_for_steps
+from tests.support.docs import DocumentRunner
+from tests.support.waiting import wait_until
+
+VETOING_ID, REMOVED_ID, TRAINING_ID, SILENT_ID = (f"member-00{index}" for index in range(4))
+REVOKED_NODE_ID = f"{TRAINING_ID}-node-0"
+
+
+def connect_as(cluster, name):
+    return create_client(cluster, cluster.admin.read_token(name))
+
+
+def assert_token_refused(cluster, token, expected_message):
+    with create_client(cluster, token) as client, pytest.raises(AuthenticationError, match=expected_message):
+        client.get_identity()
+
+
+def make_changes_after_the_backup(cluster, month, leaked_token, payment_file):
+    with connect_as(cluster, VETOING_ID) as member:
+        member.edit_profile(VETOING_ID, 0, [DenyAll()])
+    with connect_as(cluster, "operator") as operator:
+        operator.revoke_token(leaked_token.token_sha256)
+        operator.revoke_node(TRAINING_ID, REVOKED_NODE_ID)
+        operator.remove_member(REMOVED_ID)
+    with connect_as(cluster, "treasurer") as treasurer:
+        treasurer.settle_month(month, 1_250_000)
+        payout = treasurer.mark_paid(month, TRAINING_ID, "Wire 1")
+    payment_file.write_text(
+        f"payout_id,amount_cents,payment_reference\n{payout.payout_id},{payout.amount_cents},Wire 1\n"
+    )
+    return payout
+
+
+def test_restore_overrides_no_later_change(tmp_path):
+    spec = create_test_spec(orchestrator_count=1, worker_count=1, api_count=1)
+    with run_cluster(tmp_path / "cluster", spec) as cluster, connect_as(cluster, "treasurer") as treasurer:
+        wait_for_steps(cluster, 5)
+        month = treasurer.end_month(treasurer.get_status().open_month).month
+        with connect_as(cluster, "operator") as operator:
+            leaked_token = operator.issue_token("operator")
+        replacements = {"2027-01": month, "0123456789abcdef": leaked_token.token_sha256[:TOKEN_ID_LENGTH]}
+        runner = DocumentRunner("docs/restore.md", tmp_path, replacements)
+        runner.run_section("Back up")
+        payout = make_changes_after_the_backup(cluster, month, leaked_token, tmp_path / "paid.csv")
+
+        runner.run_section("Restore")
+        for token in (leaked_token.token, *map(cluster.admin.read_token, cluster.admin.token_files)):
+            assert_token_refused(cluster, token, "suspended")
+
+        assert "To confirm: 3 profiles" in runner.run_section("Operator: review")
+        assert_token_refused(cluster, leaked_token.token, "revoked")
+        restored_step = treasurer.get_restore_status().step
+        status = wait_for_status(cluster, lambda status: "restore" in (status.pause_reason or ""))
+        assert status.model_version == restored_step
+
+        with pytest.raises(ConflictError, match="reconcile"):
+            treasurer.settle_month(month, 1)
+        with pytest.raises(ConflictError, match="reconcile"):
+            treasurer.list_payouts(month)
+        runner.run_section("Treasurer: reconcile")
+        assert treasurer.list_payouts(month) == [payout]
+        assert payout.payout_id not in (tmp_path / "payments.csv").read_text()
+
+        with connect_as(cluster, TRAINING_ID) as member:
+            member.confirm_profile(TRAINING_ID, 0)
+        wait_for_steps(cluster, 5)
+        (tmp_path / "profile.toml").write_text(
+            f'member_id = "{VETOING_ID}"\nbase_version = 0\n[[rules]]\ntype = "deny_all"\n'
+        )
+        assert "deny_all" in runner.run_section("Members: confirm")
+
+        def list_reasons(member_id):
+            return {entry.reason for entry in treasurer.iterate_entries(member_id, restored_step)}
+
+        wait_until(lambda: "deny_all" in list_reasons(VETOING_ID))
+        assert list_reasons(VETOING_ID) == {"unconfirmed", "deny_all"}
+        assert list_reasons(SILENT_ID) == {"unconfirmed"}
+        assert list_reasons(REMOVED_ID) == set()
+        entries = treasurer.iterate_entries(TRAINING_ID, restored_step)
+        assert {visit.node_id for entry in entries for visit in entry.path} == {f"{TRAINING_ID}-node-1"}
+        with connect_as(cluster, "auditor") as auditor:
+            auditor.download_export(tmp_path / "ledger.export")
+    assert audit_export(tmp_path / "ledger.export").restored_steps == [restored_step]
+    assert runner.remaining_headings == []
