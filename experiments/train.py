@@ -13,9 +13,9 @@ from experiments.cooperative import create_workload_cooperative
 from experiments.scoring import Scorer
 from experiments.trainer import Trainer
 from guildhall.accounting.entries import Status
+from guildhall.accounting.quotas import allocate_batch
 from guildhall.config import load_config
 from guildhall.formats.weights import decode_checkpoint, encode_checkpoint
-from guildhall.learning.planner import compute_quotas
 from guildhall.runtime import configure_allocator
 from guildhall.testing.workload.spec import Workload
 
@@ -41,7 +41,7 @@ def run_training(
         output_directory / "run.npz",
         subset_sizes=subset_sizes,
         cohort_names=[cohort.name for cohort in workload.get_member_cohorts().values()],
-        quotas=list(compute_quotas(cooperative.control).values()),
+        quotas=list(allocate_batch(cooperative.control).quotas.values()),
         rule_counts=[len(member.profile.rules) for member in cooperative.control.members.values()],
     )
     scorer = Scorer(cooperative.validation, workload.seed, subset_sizes)

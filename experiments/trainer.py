@@ -12,10 +12,13 @@ from experiments.agents import VisitContext
 from experiments.cooperative import Cooperative
 from experiments.scoring import Scorer, ScoringInputs
 from guildhall.accounting.control import Member, apply_events
+from guildhall.accounting.discounts import compute_discounts
 from guildhall.accounting.entries import Entries, Reason, Status, create_entries
 from guildhall.accounting.events import Change, Event
+from guildhall.accounting.harm import get_harm_ratios
 from guildhall.accounting.profile_cost import is_throttled
 from guildhall.accounting.profiles import get_skill_names
+from guildhall.accounting.quotas import allocate_batch
 from guildhall.accounting.skill_totals import SkillTotals, advance_skill_totals
 from guildhall.formats.weights import Checkpoint, Vector
 from guildhall.learning.contribution import (
@@ -26,10 +29,12 @@ from guildhall.learning.contribution import (
 )
 from guildhall.learning.exclusion import count_tasks, list_excluded_tasks, omit_tasks
 from guildhall.learning.filter import RuleContext, evaluate_rules
-from guildhall.learning.planner import compute_quotas, derive_visit_seed, get_sample_indexes
+from guildhall.learning.inspection import SampleInspector
+from guildhall.learning.planner import derive_visit_seed, get_sample_indexes
+from guildhall.learning.sketches import sketch_visit
 from guildhall.learning.skill_baseline import ProbeResult, SkillBaseline, evaluate_probe
-from guildhall.learning.traversal import EncoderPass, run_trunk, run_visit
-from guildhall.learning.update import advance_checkpoint, compute_scale, get_learning_rate
+from guildhall.learning.traversal import EncoderPass, run_trunk, run_visit, sketch_validation_samples
+from guildhall.learning.update import add_scores, advance_checkpoint, compute_scale, get_learning_rate
 from guildhall.learning.verdict import Verdict
 
 # Shape [member_count, len(subset_sizes)].
@@ -46,6 +51,7 @@ class StepPlan(UpdateParameters):
     checkpoint: Checkpoint
     skill_totals: SkillTotals
     quotas: dict[str, int]
+    discounts: dict[str, int]
     probe_results: dict[str, ProbeResult]
     scoring: ScoringInputs
 
@@ -53,6 +59,7 @@ class StepPlan(UpdateParameters):
 @dataclass(frozen=True)
 class ShardResult:
     update_sum: Vector
+    sketches: bytes
     entries: Entries
     scores: Scores
 
@@ -76,6 +83,7 @@ class Trainer:
         self.skill_totals: SkillTotals = {}
         self._cooperative = cooperative
         self._scorer = scorer
+        self._inspector = SampleInspector()
         self._runner = ShardRunner(cooperative, scorer, process_count)
         # Compiles the traversal before the fork.
         run_visit(cooperative.model, self.weights, cooperative.validation.batch[:1])
@@ -100,6 +108,12 @@ class Trainer:
         entries = np.concatenate([shard.entries for shard in shards])
         order = np.argsort(entries["member_index"])
         entries = entries[order]
+        entries["discount"] = list(plan.discounts.values())
+        self._inspector.write_evidence(entries)
+        pool = self._cooperative.validation.batch
+        pool_sketches = sketch_validation_samples(self._cooperative.model, plan.weights, pool, step)
+        self._inspector.add_sketches(b"".join(shard.sketches for shard in shards))
+        self._inspector.add_validation_sketches(pool_sketches)
         self.weights = plan.weights + np.sum([shard.update_sum for shard in shards], axis=0)
         self.checkpoint = advance_checkpoint(
             plan.checkpoint,
@@ -111,11 +125,19 @@ class Trainer:
             plan.batch_size,
         )
         self.skill_totals = advance_skill_totals(plan.skill_totals, plan.control, entries)
+        self.checkpoint = add_scores(self.checkpoint, plan.checkpoint, step, entries)
         scores = np.concatenate([shard.scores for shard in shards])[order]
         return StepResult(float(plan.scoring.sample_losses.mean()), entries, scores)
 
     def _plan_step(self, step: int) -> StepPlan:
-        quotas = compute_quotas(self.control)
+        allocation = allocate_batch(self.control)
+        quotas = allocation.quotas
+        discounts = compute_discounts(
+            self.control.pay_rules,
+            allocation,
+            self.checkpoint.standings,
+            get_harm_ratios(self.checkpoint.harm, step, step),
+        )
         rules = (rule for member in self.control.list_enrolled_members() for rule in member.profile.rules)
         return StepPlan(
             control=self.control,
@@ -127,6 +149,7 @@ class Trainer:
             checkpoint=self.checkpoint,
             skill_totals=self.skill_totals,
             quotas=quotas,
+            discounts=dict(zip(quotas, discounts.tolist(), strict=True)),
             probe_results={
                 name: evaluate_probe(self._cooperative.skills[name], self.weights)
                 for name in get_skill_names(rules)
@@ -155,6 +178,7 @@ class ShardRunner:
         }
         score_update = self.scorer.bind_step(plan.scoring, plan.weights)
         update_sum = np.zeros_like(plan.weights)
+        sketches = []
         entries = create_entries(len(members))
         scores = np.zeros((len(members), len(self.scorer.subset_sizes)), np.int64)
         for member, entry, member_scores in zip(members, entries, scores, strict=True):
@@ -165,8 +189,9 @@ class ShardRunner:
             if result.update is not None:
                 member_scores[:] = score_update(result.update)
                 update_sum += result.update
+                sketches.append(result.sketches)
         entries["score"] = scores[:, 0]
-        return ShardResult(update_sum, entries, scores)
+        return ShardResult(update_sum, b"".join(sketches), entries, scores)
 
     def _visit_member(
         self, member: Member, entry: np.void, plan: StepPlan, baselines: dict[str, SkillBaseline]
@@ -205,7 +230,12 @@ class ShardRunner:
         skill_totals = plan.skill_totals.get(member.index, {})
         rule_context = RuleContext(baselines.__getitem__, count_tasks(model.spec, batch.tasks), skill_totals)
         evaluate_profile = functools.partial(evaluate_rules, rules=member.profile.rules, context=rule_context)
-        return filter_gradient(plan, gradient, len(batch), evaluate_profile)
+        generator = np.random.default_rng(visit_seed)
+        sketches = sketch_visit(
+            activations, batch.tasks, batch.labels, member.index, plan.batch_size, generator
+        )
+        discount = plan.discounts[member.member_id]
+        return filter_gradient(plan, gradient, len(batch), evaluate_profile, discount, sketches)
 
 
 def _set_runner(runner: ShardRunner) -> None:

@@ -9,9 +9,9 @@ from hypothesis import strategies as st
 from guildhall.accounting.control import Member, Node
 from guildhall.accounting.entries import Status, create_entries
 from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.quotas import allocate_batch
 from guildhall.learning.planner import (
     advance_cursors,
-    compute_quotas,
     derive_visit_seed,
     get_sample_indexes,
     order_nodes,
@@ -25,8 +25,10 @@ def create_member(index, node_sizes):
 
 def list_quotas(sizes, **policy):
     members = [create_member(index, [size]) for index, size in enumerate(sizes)]
-    control = SimpleNamespace(policy=TrainingPolicy(**policy), list_enrolled_members=lambda: members)
-    return list(compute_quotas(control).values())
+    control = SimpleNamespace(
+        policy=TrainingPolicy(**policy), pay_rules=None, list_enrolled_members=lambda: members
+    )
+    return list(allocate_batch(control).quotas.values())
 
 
 @given(

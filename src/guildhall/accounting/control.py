@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from guildhall.accounting import events
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.manifest import Manifest, RetentionPolicy, TrainingPolicy
+from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.profiles import (
     ExcludeTask,
     MaxSkillLoss,
@@ -49,7 +50,7 @@ class Member(Struct, frozen=True, array_like=True):
     is_enrolled: bool = True
     profile: Profile = Profile()
     nodes: dict[str, Node] = {}
-    # Set by the operator, because nodes report their own sample counts; see journal/incentives.md.
+    # The size that the operator has verified. Nodes report their own sample counts.
     max_sample_count: int | None = None
     # Both are set by a restore. The operator clears the first, and the member the second.
     needs_review: bool = False
@@ -83,6 +84,9 @@ class ControlState(Struct, frozen=True, kw_only=True):
     held_out_set: str | None = None
     retention: RetentionPolicy = RetentionPolicy()
     is_paused: bool = False
+    # None in a cooperative that version 0.1 created, until it adopts pay rules.
+    pay_rules: PayRules | None = None
+    scheduled_pay_rules: events.PayRulesScheduled | None = None
     # In index order, departed members included.
     members: dict[str, Member] = {}
     node_count: int = 0
@@ -206,6 +210,12 @@ def _apply_change(state: ControlState, event: events.Event) -> ControlState:
             return replace(state, held_out_set=held_out_set)
         case events.PolicyChanged(policy):
             return replace(state, policy=policy)
+        case events.PayRulesScheduled():
+            return replace(state, scheduled_pay_rules=change)
+        case events.PayRulesAdopted(first_month):
+            if (schedule := state.scheduled_pay_rules) is None or schedule.first_month != first_month:
+                raise ConflictError(f"no pay rules are scheduled for first_month={first_month}")
+            return replace(state, pay_rules=schedule.rules, scheduled_pay_rules=None)
         case events.RetentionChanged(retention):
             return replace(state, retention=retention)
         case events.PauseChanged(is_paused):

@@ -10,6 +10,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from guildhall.accounting.manifest import Identifier, Manifest, RetentionPolicy, Sha256, TrainingPolicy
+from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.profiles import Rules
 
 # An enrollment token authorizes one NodeEnrolled change for its member.
@@ -83,6 +84,19 @@ class PolicyChanged(BaseChange, frozen=True):
     policy: TrainingPolicy
 
 
+class PayRulesScheduled(BaseChange, frozen=True):
+    """Replaces any earlier schedule. PayRulesAdopted follows once first_month has opened."""
+
+    rules: PayRules
+    first_month: str
+
+
+class PayRulesAdopted(BaseChange, frozen=True):
+    """Puts the rules that are scheduled for first_month in force."""
+
+    first_month: str
+
+
 class RetentionChanged(BaseChange, frozen=True):
     retention: RetentionPolicy
 
@@ -138,6 +152,8 @@ Change = (
     | ValidationSetReplaced
     | HeldOutSetReplaced
     | PolicyChanged
+    | PayRulesScheduled
+    | PayRulesAdopted
     | RetentionChanged
     | PauseChanged
     | TokenIssued

@@ -12,6 +12,7 @@ from guildhall.errors import IntegrityError
 from guildhall.formats.versions import ENTRIES_FORMAT
 
 FINGERPRINT_SIZE = 4
+DISCOUNT_SCALE = 1000
 MAX_TOTAL_RULE_COUNT = 4
 
 ENTRY_DTYPE = np.dtype(
@@ -35,6 +36,23 @@ ENTRY_DTYPE = np.dtype(
         ("worker_index", "<u2"),
         # The gradient was computed at model version step - lag. Zero when no visit completed.
         ("lag", "u1"),
+        # The update was multiplied by 1 - discount / DISCOUNT_SCALE before it was filtered.
+        ("discount", "<u2"),
+        # Zero unless the entry is applied. The norm is that before the discount.
+        ("update_norm", "<f4"),
+        # Also zero unless applied: how many of the member's samples were looked up since its last applied
+        # entry, and how many of those were last seen from itself, from another member or in the validation
+        # pool. recency sums, over those samples, the steps until the earlier sighting would have expired.
+        ("compared_count", "<u2"),
+        ("repeat_count", "<u2"),
+        ("copy_count", "<u2"),
+        ("validation_count", "<u2"),
+        ("recency", "<u4"),
+        ("copied_member_index", "<u4"),
+        # How many of the compared samples resemble their label more than another label, and the
+        # excess over chance that validation samples of their tasks would have.
+        ("agreement_count", "<u2"),
+        ("expected_agreement", "<u4"),
         # The rows of the path that the node omitted. Unless that is 0, exclusion_version is the profile
         # version of the request, whose exclude_task rules selected them.
         ("excluded_count", "<u2"),

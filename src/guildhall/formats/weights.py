@@ -3,7 +3,7 @@
 import json
 import math
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 import safetensors.numpy
@@ -22,6 +22,9 @@ class Checkpoint:
     second_moment: Vector
     # Samples consumed so far, by node index. Nodes beyond the end of the array have consumed none.
     cursors: NDArray[np.int64]
+    # The rows of formats.standings, flattened.
+    standings: NDArray[np.float64] = field(default_factory=lambda: np.zeros(0))
+    harm: NDArray[np.float64] = field(default_factory=lambda: np.zeros(0))
 
 
 def encode_weights(weights: Vector, parameter_shapes: Mapping[str, tuple[int, ...]]) -> bytes:

@@ -10,7 +10,8 @@ from guildhall.accounting.control import ControlState
 from guildhall.accounting.entries import Status
 from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.formats.weights import Vector
-from guildhall.learning.update import build_update
+from guildhall.learning.update import build_update, discount_update
+from guildhall.learning.vectors import compute_norm
 from guildhall.learning.verdict import Verdict
 
 _get_fingerprinter = functools.lru_cache(1)(Fingerprinter)
@@ -28,29 +29,39 @@ class UpdateParameters:
 
 @dataclass(frozen=True, eq=False)
 class FilterResult:
-    """update and fingerprint are set if and only if the update passed."""
+    """The fields after verdict are set only if the update passed."""
 
     verdict: Verdict
     update: Vector | None = None
     fingerprint: Vector | None = None
+    # Before the discount.
+    update_norm: float = 0.0
+    sketches: bytes = b""
 
 
 def filter_gradient(
-    step: UpdateParameters, gradient: Vector, sample_count: int, evaluate_profile: Callable[[Vector], Verdict]
+    step: UpdateParameters,
+    gradient: Vector,
+    sample_count: int,
+    evaluate_profile: Callable[[Vector], Verdict],
+    discount: int,
+    sketches: bytes = b"",
 ) -> FilterResult:
     """Overwrite gradient, which is summed over sample_count samples, with its update, and filter that.
 
+    discount is the member's in step, even if the visit began earlier. sketches come from sketch_visit.
     Raises InvalidInputError if gradient is not finite.
     """
     control = step.control
     update = build_update(
         gradient, step.scale, control.policy, step.learning_rate, sample_count, step.batch_size
     )
-    verdict = evaluate_profile(update)
+    update_norm = compute_norm(update)
+    verdict = evaluate_profile(discount_update(update, discount))
     if verdict.status != Status.APPLIED:
         return FilterResult(verdict)
     fingerprinter = _get_fingerprinter(control.manifest.seed, update.size)
-    return FilterResult(verdict, update, fingerprinter.compute_fingerprint(update))
+    return FilterResult(verdict, update, fingerprinter.compute_fingerprint(update), update_norm, sketches)
 
 
 def record_filter_result(entry: np.void, result: FilterResult) -> None:
@@ -61,5 +72,6 @@ def record_filter_result(entry: np.void, result: FilterResult) -> None:
     entry["measurement"] = result.verdict.measurement
     if gains := result.verdict.skill_gains:
         entry["skill_gains"][: len(gains)] = gains
+    entry["update_norm"] = result.update_norm
     if result.fingerprint is not None:
         entry["fingerprint"] = result.fingerprint

@@ -1,49 +1,16 @@
-"""The virtual batch of a step: how many samples each member supplies, from which node, at which indexes."""
+"""The virtual batch of a step: from which node each member's samples come, and at which indexes."""
 
-import functools
 import math
 
 import numpy as np
 from numpy.typing import NDArray
 
-from guildhall.accounting.control import ControlState, Member, Node
+from guildhall.accounting.control import Member, Node
 from guildhall.accounting.entries import Entries
-from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.data.batch import Indexes
 from guildhall.data.hashing import derive_seed, hash_counter
 
 _FEISTEL_ROUND_COUNT = 6
-
-
-def compute_quotas(control: ControlState) -> dict[str, int]:
-    """Return the samples per step of each enrolled member, in index order; their sum is the batch size.
-
-    A member without data has quota 0. The others are proportional to sample counts within
-    [min_quota, max_quota], and sum to target_batch_size whenever those bounds allow it.
-    """
-    sample_counts = {member.member_id: member.sample_count for member in control.list_enrolled_members()}
-    quotas = iter(apportion_batch(tuple(filter(None, sample_counts.values())), control.policy))
-    return {member_id: next(quotas) if count else 0 for member_id, count in sample_counts.items()}
-
-
-@functools.lru_cache(maxsize=4)
-def apportion_batch(sample_counts: tuple[int, ...], policy: TrainingPolicy) -> tuple[int, ...]:
-    """Apply Webster's divisor method with bounds. Ties go to the lowest index."""
-    sizes = np.array(sample_counts, np.float64)
-
-    def round_quotas(rate: float) -> Indexes:
-        return np.floor(rate * sizes + 0.5).clip(policy.min_quota, policy.max_quota).astype(np.int64)
-
-    low_rate, high_rate = 0.0, float(policy.max_quota)
-    while low_rate < (rate := (low_rate + high_rate) / 2) < high_rate:
-        if round_quotas(rate).sum() <= policy.target_batch_size:
-            low_rate = rate
-        else:
-            high_rate = rate
-    quotas = round_quotas(low_rate)
-    remainder = max(0, policy.target_batch_size - int(quotas.sum()))
-    quotas[np.flatnonzero(round_quotas(high_rate) > quotas)[:remainder]] += 1
-    return tuple(quotas.tolist())
 
 
 def order_nodes(seed: int, step: int, member: Member) -> list[Node]:

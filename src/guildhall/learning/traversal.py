@@ -1,5 +1,7 @@
 """The computations of one visit: the encoder's two passes on the agent, and the trunk on the worker."""
 
+import math
+
 import numpy as np
 
 from guildhall.backends.interface import CutTensor
@@ -7,6 +9,7 @@ from guildhall.backends.selection import get_backend
 from guildhall.data.batch import Batch, IntArray, validate_targets
 from guildhall.errors import InvalidInputError
 from guildhall.formats.weights import Vector
+from guildhall.learning.sketches import VALIDATION_INDEX, VALIDATION_SKETCHES_PER_STEP, sketch_samples
 from guildhall.models.flat import FlatModel
 
 
@@ -52,6 +55,15 @@ def run_visit(model: FlatModel, weights: Vector, batch: Batch, seed: int = 0) ->
     )
     gradient[:encoder_size] += encoder_pass.run_backward(cut_gradient)
     return gradient
+
+
+def sketch_validation_samples(model: FlatModel, weights: Vector, pool: Batch, step: int) -> bytes:
+    """Return the sketches of the rows of pool whose turn it is in step."""
+    # A stride spreads the rows over the tasks, by which a file is often sorted.
+    stride = math.ceil(len(pool) / VALIDATION_SKETCHES_PER_STEP)
+    batch = pool[np.arange(step % stride, len(pool), stride)]
+    activations = EncoderPass(model, weights[: model.encoder_parameter_count], batch, step).activations
+    return sketch_samples(activations, batch.tasks, batch.labels, VALIDATION_INDEX)
 
 
 def _check_shape(name: str, shape: tuple[int, ...], expected_shape: tuple[int, ...]) -> None:

@@ -1,13 +1,16 @@
 """The optimizer: RMSProp with a scale fixed before each step, per-member clipping and no momentum."""
 
+import dataclasses
 import math
 
 import numpy as np
 
 from guildhall.accounting.entries import Entries, Status
+from guildhall.accounting.harm import advance_harm
 from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.standings import advance_standings
 from guildhall.errors import InvalidInputError
-from guildhall.formats.entries import count_used_samples
+from guildhall.formats.entries import DISCOUNT_SCALE, count_used_samples
 from guildhall.formats.weights import Checkpoint, Vector
 from guildhall.formats.wire.step_messages import MomentTransition
 from guildhall.learning.planner import advance_cursors
@@ -59,6 +62,13 @@ def build_update(
     return update
 
 
+def discount_update(update: Vector, discount: int) -> Vector:
+    """Shrink update in place, and return it."""
+    if discount:
+        update *= np.float32(1 - discount / DISCOUNT_SCALE)
+    return update
+
+
 def advance_checkpoint(
     checkpoint: Checkpoint,
     policy: TrainingPolicy,
@@ -68,10 +78,16 @@ def advance_checkpoint(
     learning_rate: float,
     batch_size: int,
 ) -> Checkpoint:
-    """Return the checkpoint after the step that turned weights into next_weights."""
+    """Return the checkpoint after the step that turned weights into next_weights. See add_scores."""
     transition = MomentTransition(policy, learning_rate, count_applied_samples(entries), batch_size)
     second_moment = advance_second_moment(checkpoint.second_moment, weights, next_weights, transition)
-    return Checkpoint(second_moment, advance_cursors(checkpoint.cursors, entries))
+    standings = advance_standings(checkpoint.standings, entries)
+    return Checkpoint(second_moment, advance_cursors(checkpoint.cursors, entries), standings, checkpoint.harm)
+
+
+def add_scores(checkpoint: Checkpoint, scored_parent: Checkpoint, step: int, entries: Entries) -> Checkpoint:
+    """Complete the result of advance_checkpoint once entries have their scores, and before it is stored."""
+    return dataclasses.replace(checkpoint, harm=advance_harm(scored_parent.harm, step, entries))
 
 
 def count_applied_samples(entries: Entries) -> int:

@@ -6,7 +6,7 @@ from guildhall.accounting.control import apply_events
 from guildhall.accounting.entries import decode_entries
 from guildhall.accounting.records import Head, decode_record
 from guildhall.formats.weights import Checkpoint, Vector, decode_checkpoint, decode_weights
-from guildhall.learning.update import advance_checkpoint
+from guildhall.learning.update import add_scores, advance_checkpoint
 from guildhall.ledger.replica_client import ReplicaClient
 from guildhall.ledger.store.retention import get_checkpoint_version
 
@@ -31,15 +31,17 @@ async def load_training_state(replicas: ReplicaClient, head: Head, version: int)
         weights = decode_weights(encoded_weights[0])
         for record, data in zip(map(decode_record, records), encoded_weights[1:], strict=True):
             control, next_weights = apply_events(control, record.events), decode_weights(data)
-            checkpoint = advance_checkpoint(
+            entries = decode_entries(record.entries)
+            reduced = advance_checkpoint(
                 checkpoint,
                 control.policy,
                 weights,
                 next_weights,
-                decode_entries(record.entries),
+                entries,
                 record.learning_rate,
                 record.batch_size,
             )
+            checkpoint = add_scores(reduced, checkpoint, record.step, entries)
             weights = next_weights
         return weights, checkpoint
 

@@ -6,29 +6,15 @@ from collections.abc import Mapping, Sequence
 from guildhall.accounting.control import ControlState, apply_events
 from guildhall.accounting.events import (
     Event,
-    MemberAdmitted,
-    MemberRemoved,
-    NodeDataChanged,
-    NodeEnrolled,
-    PolicyChanged,
-    SampleLimitChanged,
 )
+from guildhall.accounting.quotas import QUOTA_CHANGES, allocate_batch
 from guildhall.config import Endpoint
 from guildhall.formats.wire.step_messages import RelayNode, StartEpoch, UpdateControl, UpdateRoutes
-from guildhall.learning.planner import compute_quotas
 from guildhall.orchestrator.assignment import Shards, assign_members, list_candidates
 from guildhall.orchestrator.broadcast import Send, build_relay_trees
 from guildhall.orchestrator.workers import WorkerPool
 from guildhall.transport.routes import Readiness, Route, Router
 
-_QUOTA_CHANGES = (
-    MemberAdmitted,
-    MemberRemoved,
-    NodeEnrolled,
-    NodeDataChanged,
-    PolicyChanged,
-    SampleLimitChanged,
-)
 REBALANCE_INTERVAL_SECONDS = 0.5
 
 
@@ -46,7 +32,7 @@ class Membership:
         self.epoch = epoch
         self.control = control
         self.pool = pool
-        self.quotas = compute_quotas(control)
+        self.allocation = allocate_batch(control)
         # Each worker's members, and their estimated cost. Valid after update_routes if can_start_step.
         self.shards: Shards = {}
         self.shard_costs: dict[str, float] = {}
@@ -66,8 +52,9 @@ class Membership:
         if not events:
             return []
         self.control = apply_events(self.control, events)
-        if any(isinstance(event.change, _QUOTA_CHANGES) for event in events):
-            self.quotas, self._readiness = compute_quotas(self.control), {}
+        if any(isinstance(event.change, QUOTA_CHANGES) for event in events):
+            self.allocation = allocate_batch(self.control)
+            self._readiness = {}
         return [Send(tuple(self.pool.connected_names), UpdateControl(events))]
 
     def update_routes(self, now: float) -> list[Send]:
@@ -77,7 +64,9 @@ class Membership:
             return []
         previous_routes = self._routes
         if readiness != previous_readiness:
-            self._routes = self._router.compute_routes(self.quotas, readiness, self.pool.member_regions)
+            self._routes = self._router.compute_routes(
+                self.allocation.quotas, readiness, self.pool.member_regions
+            )
             self._rebalance_time = now
         if now >= self._rebalance_time:
             self._assign_shards(now)
@@ -98,7 +87,9 @@ class Membership:
         if not self.pool.connected_names:
             return "no worker is reachable"
         if not self.pool.is_discovering(now) and all(
-            ready_member_ids.isdisjoint(member_id for member_id, quota in self.quotas.items() if quota)
+            ready_member_ids.isdisjoint(
+                member_id for member_id, quota in self.allocation.quotas.items() if quota
+            )
             for ready_member_ids in self.pool.get_readiness(now).values()
         ):
             return "no member has a connected agent with data"

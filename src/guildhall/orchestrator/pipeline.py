@@ -13,7 +13,9 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from itertools import chain
 
+from guildhall.accounting.discounts import compute_discounts
 from guildhall.accounting.events import Event
+from guildhall.accounting.harm import get_harm_ratios
 from guildhall.accounting.profiles import list_total_rules
 from guildhall.accounting.records import Head, StepPayload, compute_sha256
 from guildhall.errors import IntegrityError
@@ -28,6 +30,8 @@ from guildhall.formats.wire.step_messages import (
     WorkerMessage,
     WorkerStatus,
 )
+from guildhall.learning.inspection import SampleInspector
+from guildhall.learning.update import add_scores
 from guildhall.orchestrator.broadcast import Send
 from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.pacing import Pacer
@@ -72,6 +76,7 @@ class Pipeline:
         self._pacer = pacer
         self._on_stage_end = on_stage_end
         self._subsets = SubsetQueue(draw_generator)
+        self._inspector = SampleInspector()
         self._unpinned_events: list[Event] = []
         # The steps in flight, in order: _scored, then _pending.
         self._scored: deque[ScoredStep] = deque()
@@ -154,6 +159,7 @@ class Pipeline:
                     self._pool.load_model.finish_scoring(name, step.key.step, now)
                 case ModelLoss():
                     step.record_loss(name, message)
+                    self._inspector.add_validation_sketches(message.validation_sketches)
                     self._subsets.add_subset(step.next_scoring, message.next_subset)
                 case ShardFailed():
                     self.fail_worker(message.child_name or name, message.reason, now)
@@ -241,13 +247,27 @@ class Pipeline:
         state, trees, self._next_pin = self._get_latest_state(), membership.build_trees(), None
         key = StepKey(membership.epoch, self.next_step, state.weights_sha256, len(unreduced))
         cursors = unreduced[-1].compute_end_cursors() if unreduced else state.checkpoint.cursors.tolist()
-        step = PendingStep(key, pin, state, cursors, membership.quotas, membership.shards, trees)
+        discounts = self._compute_discounts(key, state)
+        step = PendingStep(
+            key, pin, state, cursors, membership.allocation.quotas, discounts, membership.shards, trees
+        )
         self._progress_times |= dict.fromkeys(step.awaited_workers - self._get_awaited_workers(), now)
         self._pool.load_model.start_shards(key.step, membership.shard_costs, now)
         self._pending.append(step)
         self._on_stage_end(key.step, "parent_wait")
         # The model is first, so that it passes through the tree while the plans are built and sent.
         return chain(sends, [] if unreduced else self._broadcast_parent(step), step.build_requests())
+
+    def _compute_discounts(self, key: StepKey, traversed: TrainingState) -> list[int]:
+        scored = self._get_latest_snapshot()
+        harm_ratios = get_harm_ratios(scored.state.checkpoint.harm, scored.head.model_version, key.step)
+        rules = self.membership.control.pay_rules
+        standings = traversed.checkpoint.standings
+        return list(
+            compute_discounts(
+                rules, self.membership.allocation, standings, harm_ratios, key.staleness
+            ).tolist()
+        )
 
     def _broadcast_parent(self, step: PendingStep) -> Iterable[Send]:
         transition = self._transition if step.awaited_workers <= self._synchronized_workers else None
@@ -259,6 +279,7 @@ class Pipeline:
         self._on_stage_end(step.key.step, "traversal")
         names = sorted(step.awaited_workers)
         evaluating_worker = names[step.key.step % len(names)]
+        step.inspect_samples(self._inspector)
         request, self._transition = step.reduce_shards(evaluating_worker)
         self._pacer.record_outcome(is_productive=self._transition.applied_sample_count > 0)
         self._on_stage_end(step.key.step, "reduce")
@@ -270,9 +291,12 @@ class Pipeline:
         """Build payloads in step order, since each record contains its parent's hash."""
         while self._pending and (state := self._pending[0].result) and not self._pending[0].awaited_workers:
             step = self._pending.popleft()
-            payload = step.build_payload(state, self._get_latest_snapshot().head.hash)
+            parent = self._get_latest_snapshot()
+            entries = step.merge_entries()
+            state.checkpoint = add_scores(state.checkpoint, parent.state.checkpoint, step.key.step, entries)
+            payload = step.build_payload(state, parent.head.hash)
             head = Head(step.key.step + 1, compute_sha256(payload.record), state.control.sequence)
             self._scored.append(ScoredStep(payload, Snapshot(head, state)))
             self._pacer.record_completion(now)
-            self._pool.load_model.record_entries(step.merge_entries())
+            self._pool.load_model.record_entries(entries)
             self._on_stage_end(step.key.step, "scoring_wait")

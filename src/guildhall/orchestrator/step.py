@@ -37,6 +37,7 @@ from guildhall.formats.wire.step_messages import (
     StepKey,
     SumChunk,
 )
+from guildhall.learning.inspection import SampleInspector
 from guildhall.learning.update import advance_checkpoint, count_applied_samples, get_learning_rate
 from guildhall.orchestrator.broadcast import Send, broadcast_model
 from guildhall.orchestrator.subsets import ScoringPlan
@@ -81,6 +82,7 @@ class PendingStep:
         traversed: TrainingState,
         cursors: list[int],
         quotas: Mapping[str, int],
+        discounts: Sequence[int],
         shards: Mapping[str, Sequence[str]],
         trees: Sequence[RelayNode],
     ) -> None:
@@ -93,6 +95,8 @@ class PendingStep:
         self._parent = traversed
         self._cursors = cursors + [0] * (pin.control.node_count - len(cursors))
         self._quotas = quotas
+        self._discounts = dict(zip(quotas, discounts, strict=True))
+        self._sketches: dict[str, bytes] = {}
         self._shards = shards
         self._batch_size = sum(quotas.values())
         self._learning_rate = get_learning_rate(pin.control.policy, key.step)
@@ -136,7 +140,9 @@ class PendingStep:
             member = control.members[member_id]
             cursors = tuple(self._cursors[node.index] for node in member.nodes.values())
             skill_totals = self._parent.skill_totals.get(member.index, {})
-            return MemberPlan(member_id, self._quotas[member_id], cursors, skill_totals)
+            return MemberPlan(
+                member_id, self._quotas[member_id], cursors, skill_totals, self._discounts[member_id]
+            )
 
         for name, member_ids in self._shards.items():
             request = StartStep(
@@ -157,11 +163,19 @@ class PendingStep:
             raise IntegrityError(f"entries have {len(message.entries)} bytes; expected {expected_size}")
         entries = np.frombuffer(message.entries, ENTRY_DTYPE).copy()
         entries["lag"][entries["sample_count"] > 0] = self.key.staleness
+        entries["discount"] = [self._discounts[member_id] for member_id in self._shards[name]]
+        self._sketches[name] = message.sketches
         self._entries[name] = entries
         self._entries[name]["worker_index"] = list(self._shards).index(name)
 
     def record_sum_chunk(self, name: str, message: SumChunk) -> None:
         self._sum.add_chunk(name, message.index, message.data)
+
+    def inspect_samples(self, inspector: SampleInspector) -> None:
+        """Record the evidence of earlier steps, and submit this step's. Call once, before reduce_shards."""
+        for entries in self._entries.values():
+            inspector.write_evidence(entries)
+        inspector.add_sketches(b"".join(self._sketches.pop(name) for name in self._shards))
 
     def reduce_shards(self, evaluating_worker: str) -> tuple[EvaluateModel, MomentTransition]:
         """Compute result. Return evaluating_worker's request for its loss, and the step's transition."""

@@ -76,6 +76,7 @@ class TrunkResult:
     cut_gradient: Vector
     # Has the length of the whole parameter vector; the encoder's gradient is added to its prefix.
     trunk_gradient: Vector
+    sketches: bytes = b""
 
 
 @dataclass(frozen=True, eq=False)
@@ -88,6 +89,8 @@ class FilterJob:
     # The tasks of the ForwardReply on which the trunk ran.
     tasks: memoryview
     skill_totals: MemberTotals
+    discount: int
+    sketches: bytes
 
 
 @dataclass(frozen=True, eq=False)
@@ -114,6 +117,7 @@ class ModelLossJob(LossJob):
     """A LossJob for the model that step key produced. See EvaluateModel."""
 
     seed: int
+    validation_pool: str
     next_subset_request: tuple[str, ValidationDraw | None, int] | None
 
 

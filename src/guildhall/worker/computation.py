@@ -6,16 +6,18 @@ import logging
 import numpy as np
 
 from guildhall.accounting.entries import Reason, Status
+from guildhall.data.batch import Batch
 from guildhall.errors import InvalidInputError
 from guildhall.learning.contribution import FilterResult, filter_gradient
 from guildhall.learning.exclusion import count_tasks
 from guildhall.learning.filter import RuleContext, evaluate_rules
+from guildhall.learning.sketches import sketch_visit
 from guildhall.learning.skill_baseline import SkillBaseline
-from guildhall.learning.traversal import run_trunk
+from guildhall.learning.traversal import run_trunk, sketch_validation_samples
 from guildhall.learning.verdict import Verdict
 from guildhall.models.flat import FlatModel
 from guildhall.transport.tensors import decode_tensor
-from guildhall.worker.actions import FilterJob, TrunkJob, TrunkResult, Visit
+from guildhall.worker.actions import FilterJob, LossJob, TrunkJob, TrunkResult, Visit
 
 logger = logging.getLogger(__name__)
 
@@ -23,6 +25,7 @@ logger = logging.getLogger(__name__)
 class ShardComputation:
     def __init__(self, model: FlatModel) -> None:
         self._model = model
+        self._sketch_generator = np.random.default_rng()
 
     def run_trunk_job(self, job: TrunkJob) -> TrunkResult | None:
         """Return None if the agent's reply is invalid."""
@@ -39,7 +42,10 @@ class ShardComputation:
         except InvalidInputError as error:
             _log_invalid_reply(visit, error)
             return None
-        return TrunkResult(*gradients)
+        sketches = sketch_visit(
+            activations, tasks, labels, visit.member.index, visit.step.batch_size, self._sketch_generator
+        )
+        return TrunkResult(*gradients, sketches)
 
     def run_filter_job(self, job: FilterJob, baselines: dict[str, SkillBaseline]) -> FilterResult:
         """A rule whose skill is missing from baselines blocks the update."""
@@ -54,10 +60,13 @@ class ShardComputation:
             gradient[:encoder_size] += decode_tensor(
                 "encoder_gradient", job.encoder_gradient, np.float32, (encoder_size,)
             )
-            return filter_gradient(step, gradient, len(tasks), evaluate_profile)
+            return filter_gradient(step, gradient, len(tasks), evaluate_profile, job.discount, job.sketches)
         except InvalidInputError as error:
             _log_invalid_reply(visit, error)
             return FilterResult(Verdict(Status.SKIPPED, Reason.INVALID))
+
+    def sketch_pool(self, job: LossJob, pool: Batch) -> bytes:
+        return sketch_validation_samples(self._model, job.weights, pool, job.key.step)
 
 
 def _log_invalid_reply(visit: Visit, error: InvalidInputError) -> None:

@@ -93,6 +93,7 @@ class WorkerCore:
                     np.frombuffer(weights, np.float32),
                     draw=message.draw,
                     seed=self._control.manifest.seed,
+                    validation_pool=self._control.validation_set,
                     next_subset_request=message.next_subset_request,
                 )
                 self._model_jobs.add(job)
@@ -172,13 +173,13 @@ class WorkerCore:
         return self._advance_step(key, self.steps[key].record_filter_result(traversal, result))
 
     def handle_loss(
-        self, job: LossJob, loss: float, next_subset: ScoringSubset | None = None
+        self, job: LossJob, loss: float, next_subset: ScoringSubset | None = None, sketches: bytes = b""
     ) -> list[Action]:
         if not math.isfinite(loss):
             return self.handle_job_failure(job.key, f"validation loss={loss} is not finite")
         if job in self._model_jobs:
             self._model_jobs.remove(job)
-            return [Send(self._leader_link, step_messages.ModelLoss(job.key, loss, next_subset))]
+            return [Send(self._leader_link, step_messages.ModelLoss(job.key, loss, next_subset, sketches))]
         if job.key not in self.steps:
             return []
         self.steps[job.key].record_loss(job, loss)

@@ -79,6 +79,7 @@ class WorkerServer:
         self._max_inline_probe_samples = MAX_INLINE_FILTER_MULTIPLICATIONS // sample_cost
         self._scorers = ScorerPool(model, config.scorer_count, self._runner)
         cache = HostCache(config.cache_directory, model.digest)
+        self._load_asset = load_asset
         self._skills = SkillBaselines(model, load_asset, self._runner, cache)
         self._losses = ValidationLosses(load_asset, self._scorers, cache)
         self._job_tasks: set[asyncio.Task[None]] = set()
@@ -226,6 +227,8 @@ class WorkerServer:
                 )
                 return self._core.handle_filter_result(job, filtered)
             case ModelLossJob():
-                return self._core.handle_loss(job, *await self._losses.evaluate_model(job))
+                pool = await self._load_asset(job.validation_pool)
+                sketches = await run_computation("sketch", lambda: self._computation.sketch_pool(job, pool))
+                return self._core.handle_loss(job, *await self._losses.evaluate_model(job), sketches)
             case LossJob():
                 return self._core.handle_loss(job, await self._losses.compute_loss(job))

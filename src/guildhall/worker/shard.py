@@ -129,6 +129,7 @@ class ShardStep:
     def _send_update(self) -> Iterator[Send]:
         # Summing in plan order makes the result independent of the order in which replies arrived.
         update_sum = np.zeros_like(self.context.weights)
+        sketches = []
         entries = create_entries(len(self.traversals))
         for entry, traversal in zip(entries, self.traversals.values(), strict=True):
             entry["member_index"] = traversal.member.index
@@ -143,5 +144,6 @@ class ShardStep:
                 record_filter_result(entry, result)
                 if result.update is not None:
                     update_sum += result.update
+                    sketches.append(result.sketches)
         yield from self._relay.add_own_sum(self.context.key, update_sum)
-        yield Send(self._leader_link, ShardUpdate(self.context.key, entries.tobytes()))
+        yield Send(self._leader_link, ShardUpdate(self.context.key, entries.tobytes(), b"".join(sketches)))

@@ -48,6 +48,7 @@ class Attempt:
     # Set by the ForwardReply.
     tasks: memoryview = field(init=False)
     trunk_gradient: Vector | None = None
+    sketches: bytes = b""
 
 
 class MemberTraversal:
@@ -134,6 +135,8 @@ class MemberTraversal:
                 reply.encoder_gradient,
                 attempt.tasks,
                 self._plan.skill_totals,
+                self._plan.discount,
+                attempt.sketches,
             )
             yield from self._start_filter_job()
         else:
@@ -149,6 +152,7 @@ class MemberTraversal:
             self.completed_visit = visit
             return
         attempt.trunk_gradient = result.trunk_gradient
+        attempt.sketches = result.sketches
         request = BackwardRequest(VisitKey(self._step.key, visit.attempt), result.cut_gradient.data)
         yield _send_request(attempt.session, request, BackwardReply, now)
 

@@ -52,6 +52,7 @@ class MemberPlan(Struct, frozen=True, array_like=True):
     cursors: tuple[int, ...]
     # The member's totals after the parent step.
     skill_totals: MemberTotals = {}
+    discount: int = 0
 
 
 class RelayNode(Struct, frozen=True, array_like=True):
@@ -149,6 +150,8 @@ class ShardUpdate(Message, frozen=True):
     key: StepKey
     # ENTRY_DTYPE rows in plan order, uncompressed, with score and worker_index left at 0.
     entries: bytes
+    # The concatenated sketches of the applied updates.
+    sketches: bytes = b""
 
 
 class ShardScores(Message, frozen=True):
@@ -164,6 +167,7 @@ class ModelLoss(Message, frozen=True):
     validation_loss: float
     # Under sampled scoring: a subset for a later step, drawn according to this model's per-sample losses.
     next_subset: ScoringSubset | None = None
+    validation_sketches: bytes = b""
 
 
 class ShardFailed(Message, frozen=True):

@@ -133,7 +133,7 @@ def _filter_update(job: actions.FilterJob) -> FilterResult:
     task_counts = count_tasks(visit.step.control.manifest.model, tasks)
     context = RuleContext(functools.partial(_Skill, visit.step.weights), task_counts, job.skill_totals)
     evaluate_profile = functools.partial(evaluate_rules, rules=visit.member.profile.rules, context=context)
-    return filter_gradient(visit.step, gradient, len(tasks), evaluate_profile)
+    return filter_gradient(visit.step, gradient, len(tasks), evaluate_profile, job.discount)
 
 
 @dataclass(frozen=True)

@@ -34,10 +34,11 @@ from guildhall.accounting.events import (
 )
 from guildhall.accounting.manifest import RetentionPolicy
 from guildhall.accounting.profiles import DenyAll
+from guildhall.accounting.quotas import allocate_batch
 from guildhall.accounting.records import CHECKPOINT_INTERVAL, Head, compute_sha256, encode_record
 from guildhall.errors import ConflictError, InvalidInputError
 from guildhall.formats.weights import Checkpoint, decode_checkpoint, encode_checkpoint
-from guildhall.learning.planner import advance_cursors, compute_quotas
+from guildhall.learning.planner import advance_cursors
 from guildhall.learning.update import get_learning_rate
 from guildhall.ledger import keys
 from guildhall.ledger.control_log import add_initial_changes
@@ -94,7 +95,7 @@ class _HistoryGenerator:
         self._weights = weights
         self._checkpoint = decode_checkpoint(checkpoint)
         self._template = _create_entry_template(genesis.control)
-        self._batch_size = sum(compute_quotas(genesis.control).values())
+        self._batch_size = sum(allocate_batch(genesis.control).quotas.values())
         # The temporary policy is last in force at the parent of the last step.
         self._first_stored_version = get_checkpoint_version(step_count - 1)
 
@@ -167,7 +168,7 @@ class _HistoryGenerator:
 
 def _create_entry_template(control: ControlState) -> Entries:
     """Apply every member that has data and no deny_all rule, through its largest node."""
-    members, quotas = control.list_enrolled_members(), compute_quotas(control)
+    members, quotas = control.list_enrolled_members(), allocate_batch(control).quotas
     entries = create_entries(len(members))
     for row, member in zip(entries, members, strict=True):
         row["member_index"], row["profile_version"] = member.index, member.profile.version

@@ -1,0 +1,92 @@
+"""The data of a pay experiment: synthetic samples or real text."""
+
+import gzip
+import json
+from pathlib import Path
+from typing import Protocol
+
+import numpy as np
+
+from guildhall.accounting.manifest import ModelSpec, Task
+from guildhall.accounting.records import compute_sha256
+from guildhall.config import SyntheticSource
+from guildhall.data.batch import Batch, Indexes, encode_batch
+from guildhall.data.examples import Example, encode_examples
+from guildhall.data.sources import Dataset
+from guildhall.data.synthetic import SYNTHETIC_TASKS, SyntheticDataset
+
+PROBE_SAMPLE_COUNT = 256
+ModelOptions = dict[str, bool | int | float | str]
+
+
+class MemoryDataset:
+    def __init__(self, batch: Batch) -> None:
+        self.sample_count = len(batch)
+        self.digest = compute_sha256(encode_batch(batch))
+        self._batch = batch
+
+    def read_batch(self, indexes: Indexes) -> Batch:
+        """Indexes wrap around, so a node may report more samples than it has."""
+        return self._batch[indexes % self.sample_count]
+
+    def check_unchanged(self, indexes: Indexes) -> None:
+        """The samples never change."""
+
+
+class DataSupply(Protocol):
+    spec: ModelSpec
+    generator: np.random.Generator
+    pool: Batch
+    held_out: Batch
+    # Correctly labelled samples that every member knows.
+    probe: Batch
+
+    def draw_dataset(self, task_weights: list[float]) -> Dataset:
+        """Return one member's samples, which no earlier call has returned."""
+
+
+class SyntheticSupply:
+    def __init__(self, seed: int, options: ModelOptions) -> None:
+        self.spec = ModelSpec(tasks=SYNTHETIC_TASKS, options=options, seed=seed)
+        self.generator = np.random.default_rng(seed)
+        self.pool, self.held_out, self.probe = (
+            self.draw_dataset([]).read_batch(np.arange(count)) for count in (65536, 16384, PROBE_SAMPLE_COUNT)
+        )
+
+    def draw_dataset(self, task_weights: list[float]) -> Dataset:
+        seed = int(self.generator.integers(1 << 62))
+        source = SyntheticSource(seed=seed, sample_count=10**8, task_weights=tuple(task_weights))
+        return SyntheticDataset(source, self.spec)
+
+
+class ClincSupply:
+    """CLINC150 (Larson et al., EMNLP 2019, CC BY 3.0), with one task per domain.
+
+    directory has domains.json and data_full.json.gz from https://github.com/clinc/oos-eval.
+    """
+
+    def __init__(self, seed: int, options: ModelOptions, directory: Path, member_count: int) -> None:
+        domains = json.loads((directory / "domains.json").read_text())
+        splits = json.loads(gzip.decompress((directory / "data_full.json.gz").read_bytes()))
+        task_names = {intent: name for name, intents in domains.items() for intent in intents}
+        tasks = tuple(Task(name, tuple(intents)) for name, intents in domains.items())
+        self.spec = ModelSpec(tasks=tasks, options=options, sequence_length=16, seed=seed)
+        self.generator = np.random.default_rng(seed)
+        training, self.pool, self.held_out = (
+            encode_examples(
+                self.spec, [Example(text, task_names[label], label) for text, label in splits[name]]
+            )
+            for name in ("train", "val", "test")
+        )
+        training = training[self.generator.permutation(len(training))]
+        self.probe = training[:PROBE_SAMPLE_COUNT]
+        self._unused = training[PROBE_SAMPLE_COUNT:]
+        # The other domains suffice even if one is reserved for a rare task.
+        self._rows_per_member = int((self._unused.tasks > 0).sum()) // member_count
+
+    def draw_dataset(self, task_weights: list[float]) -> Dataset:
+        """A weight only decides whether its task is included."""
+        rows = np.flatnonzero(np.array(task_weights)[self._unused.tasks])[: self._rows_per_member]
+        dataset = MemoryDataset(self._unused[rows])
+        self._unused = self._unused[np.delete(np.arange(len(self._unused)), rows)]
+        return dataset

@@ -1,0 +1,93 @@
+"""Trains a cooperative in which some members follow strategies, and saves its entries for pay_report."""
+
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import numpy as np
+import torch
+import typer
+
+from experiments.datasets import ClincSupply, DataSupply, ModelOptions, SyntheticSupply
+from experiments.population import create_population, list_members
+from experiments.scoring import Scorer
+from experiments.strategies import STRATEGIES, predict_labels
+from experiments.trainer import Trainer
+from guildhall.accounting.entries import create_entries
+from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.pay_rules import PayRules
+from guildhall.learning.evaluation import LossEvaluator
+from guildhall.runtime import configure_allocator
+
+SAVE_INTERVAL = 100
+SAMPLES_PER_MEMBER = 10
+REDUCED_MODEL: ModelOptions = {"width": 48, "feed_forward_width": 96, "head_count": 3, "trunk_width": 64}
+
+
+def run_experiment(
+    output_file: Path,
+    strategies: Annotated[list[str] | None, typer.Argument(help="Default: all except rare.")] = None,
+    clinc_directory: Annotated[Path | None, typer.Option(help="Train on this real text.")] = None,
+    pay_rules: Annotated[str, typer.Option(help="JSON; null selects the rules of version 0.1.")] = "{}",
+    seed: int = 1,
+    step_count: int = 1500,
+    join_step: int = 1000,
+    member_count: int = 100,
+    noisy_fraction: float = 0.125,
+    rule_fraction: float = 0.0,
+    reduced_model: bool = False,
+    validation_draw_size: int = 512,
+    subset_size: int = 8,
+    process_count: int = 1,
+) -> None:
+    """Rewrite output_file every 100 steps."""
+    # A process that forks after using PyTorch's thread pool can deadlock.
+    torch.set_num_threads(1)
+    configure_allocator()
+    options = REDUCED_MODEL if reduced_model else {}
+    supply: DataSupply = (
+        ClincSupply(seed, options, clinc_directory, member_count)
+        if clinc_directory
+        else SyntheticSupply(seed, options)
+    )
+    names = strategies or [name for name, strategy in STRATEGIES.items() if not strategy.has_rare_task]
+    members = list_members(
+        list(dict.fromkeys(["clean", *names])), member_count, noisy_fraction, rule_fraction, supply
+    )
+    policy = TrainingPolicy(
+        target_batch_size=SAMPLES_PER_MEMBER * len(members), validation_draw_size=validation_draw_size
+    )
+    population = create_population(
+        members, supply, policy, msgspec.json.decode(pay_rules, type=PayRules | None)
+    )
+    model = population.cooperative.model
+    held_out = LossEvaluator(model, supply.held_out)
+    trainer = Trainer(
+        population.cooperative, Scorer(population.cooperative.validation, seed, [subset_size]), process_count
+    )
+    entries = create_entries(step_count * len(members)).reshape(step_count, -1)
+    entries["member_index"] = np.arange(len(members))
+    metrics = []
+    for step in range(step_count):
+        for change in population.late_changes if step == join_step else ():
+            trainer.apply_change(change, step)
+        step_entries = trainer.run_step(step).entries
+        entries[step, : len(step_entries)] = step_entries
+        if (step + 1) % SAVE_INTERVAL == 0 or step + 1 == step_count:
+            accuracy = np.mean(
+                predict_labels(model, trainer.weights, held_out.batch) == held_out.batch.labels
+            )
+            metrics.append((step, held_out.compute_loss(trainer.weights), accuracy))
+            print(f"{step=} held_out_loss={metrics[-1][1]:.4f} {accuracy=:.4f}", flush=True)
+            np.savez(
+                output_file,
+                entries=entries[: step + 1],
+                metrics=metrics,
+                names=population.strategy_names,
+                pay_rules=pay_rules,
+            )
+    trainer.close()
+
+
+if __name__ == "__main__":
+    typer.run(run_experiment)

@@ -1,0 +1,124 @@
+"""A cooperative in which some members follow a strategy and the others form an honest background."""
+
+from dataclasses import dataclass
+from functools import partial
+
+import numpy as np
+from msgspec.structs import replace
+
+from experiments.agents import Agent
+from experiments.cooperative import Cooperative
+from experiments.datasets import DataSupply
+from experiments.strategies import STRATEGIES, AlteredData, Strategy
+from guildhall.accounting import events
+from guildhall.accounting.control import apply_events
+from guildhall.accounting.manifest import Manifest, TrainingPolicy
+from guildhall.accounting.pay_rules import PayRules
+from guildhall.accounting.profiles import MaxSkillGain, Profile
+from guildhall.data.sources import Dataset
+from guildhall.formats.weights import Checkpoint
+from guildhall.learning.evaluation import LossEvaluator
+from guildhall.learning.update import create_second_moment
+from guildhall.models.factory import build_model
+
+FIRST_MONTH = "2027-01"
+SKILL_SAMPLE_COUNT = 64
+# The concentration of the Dirichlet distribution of a background member's task mix.
+TASK_CONCENTRATION = 0.5
+
+
+@dataclass(frozen=True)
+class Population:
+    cooperative: Cooperative
+    # By member index.
+    strategy_names: list[str]
+    # These changes admit the members that join late.
+    late_changes: list[events.Change]
+
+
+def list_members(
+    names: list[str], member_count: int, noisy_fraction: float, rule_fraction: float, supply: DataSupply
+) -> list[tuple[str, Strategy]]:
+    """Return each member's strategy in admission order. The fractions are of the background members.
+
+    As in the reference workload, a fifth of the noisy members have random labels, and the rest 40% noise.
+    """
+    members = [(name, STRATEGIES[name]) for name in names for _ in range(STRATEGIES[name].member_count)]
+    background_count = member_count - len(members)
+    for index in range(background_count):
+        label_noise = (index < noisy_fraction * background_count) * (1.0 if index % 5 == 4 else 0.4)
+        rule = MaxSkillGain(supply.spec.tasks[index % len(supply.spec.tasks)].name)
+        rules = (rule,) if supply.generator.random() < rule_fraction else ()
+        name = "background" + "-noisy" * bool(label_noise) + "-with-rule" * bool(rules)
+        members.append((name, Strategy(partial(AlteredData, label_noise=label_noise), rules=rules)))
+    return sorted(members, key=lambda member: member[1].joins_late)
+
+
+def create_population(
+    members: list[tuple[str, Strategy]],
+    supply: DataSupply,
+    policy: TrainingPolicy,
+    pay_rules: PayRules | None,
+) -> Population:
+    model = build_model(supply.spec)
+    manifest = Manifest(
+        name="experiment",
+        model=model.spec,
+        model_digest=model.digest,
+        parameter_shapes=model.parameter_shapes,
+        seed=model.spec.seed,
+        first_month=FIRST_MONTH,
+    )
+    changes: list[events.Change] = [events.CooperativeCreated(manifest, policy, "pool")]
+    if pay_rules:
+        changes += events.PayRulesScheduled(pay_rules, FIRST_MONTH), events.PayRulesAdopted(FIRST_MONTH)
+    late_changes: list[events.Change] = []
+    agents: dict[str, Agent] = {}
+    for (name, strategy), dataset in zip(members, _draw_datasets(members, supply), strict=True):
+        member_id = f"{name}-{len(agents)}"
+        agents[member_id] = strategy.create_agent(dataset, supply)
+        (late_changes if strategy.joins_late else changes).extend(_admit_member(member_id, strategy, dataset))
+    control = apply_events(None, (events.Event(*each) for each in enumerate(changes, 1)))
+    # An event would be refused, because the members share one unregistered probe.
+    for member, (_, strategy) in zip(list(control.members.values()), members, strict=False):
+        control.members[member.member_id] = replace(member, profile=Profile(1, strategy.rules))
+    probes = {"probe": supply.probe} | {
+        task.name: supply.held_out[np.flatnonzero(supply.held_out.tasks == index)[:SKILL_SAMPLE_COUNT]]
+        for index, task in enumerate(model.spec.tasks)
+    }
+    initial_samples = supply.pool[supply.generator.permutation(len(supply.pool))[:1024]]
+    _, gradient = LossEvaluator(model, initial_samples).compute_gradient(model.initial_weights)
+    cooperative = Cooperative(
+        model=model,
+        control=control,
+        checkpoint=Checkpoint(create_second_moment(gradient), np.zeros(0, np.int64)),
+        validation=LossEvaluator(model, supply.pool),
+        skills={name: LossEvaluator(model, probe) for name, probe in probes.items()},
+        agents=agents,
+    )
+    return Population(cooperative, [name for name, _ in members], late_changes)
+
+
+def _draw_datasets(members: list[tuple[str, Strategy]], supply: DataSupply) -> list[Dataset]:
+    task_count = len(supply.spec.tasks)
+    is_rare = (np.arange(task_count) == 0) & any(strategy.has_rare_task for _, strategy in members)
+    latest_datasets: dict[str, Dataset] = {}
+    datasets = []
+    for name, strategy in members:
+        if not (strategy.shares_dataset and name in latest_datasets):
+            weights = (is_rare == strategy.has_rare_task).astype(float)
+            if name not in STRATEGIES:
+                weights *= supply.generator.dirichlet([TASK_CONCENTRATION] * task_count)
+            latest_datasets[name] = supply.draw_dataset(weights.tolist())
+        datasets.append(latest_datasets[name])
+    return datasets
+
+
+def _admit_member(member_id: str, strategy: Strategy, dataset: Dataset) -> list[events.Change]:
+    digest = member_id if strategy.hides_digest else dataset.digest
+    return [
+        events.MemberAdmitted(member_id),
+        events.NodeEnrolled(member_id, "node", ("serial",)),
+        events.NodeDataChanged(member_id, "node", dataset.sample_count * strategy.size_factor, digest),
+        events.SampleLimitChanged(member_id, dataset.sample_count if strategy.size_factor == 1 else None),
+    ]

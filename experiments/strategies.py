@@ -1,0 +1,184 @@
+"""The behaviors whose pay experiments.pay measures. To add one, subclass Agent and list it in STRATEGIES."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from functools import partial
+
+import numpy as np
+import torch
+
+from experiments.agents import Agent, VisitContext
+from experiments.datasets import DataSupply, MemoryDataset
+from guildhall.accounting.profiles import MaxSkillLoss, Rules
+from guildhall.backends.interface import CutTensor
+from guildhall.data.batch import Batch, Indexes, IntArray, count_labels
+from guildhall.data.sources import Dataset
+from guildhall.formats.weights import Vector
+from guildhall.learning.traversal import EncoderPass, run_visit
+from guildhall.models.flat import FlatModel
+
+
+def predict_labels(model: FlatModel, weights: Vector, batch: Batch) -> IntArray:
+    activations = EncoderPass(model, weights[: model.encoder_parameter_count], batch, 0).activations
+    logits = model.run_trunk(torch.tensor(weights), torch.tensor(activations), batch.tasks)
+    label_counts = count_labels(model.spec)
+    return np.asarray(
+        logits.argmax(1).numpy() - (label_counts.cumsum() - label_counts)[batch.tasks], np.int32
+    )
+
+
+class StrategicAgent(Agent):
+    """supply gives access to the public probe and to the validation pool."""
+
+    def __init__(self, dataset: Dataset, supply: DataSupply) -> None:
+        super().__init__(dataset)
+        self.supply = supply
+        self.generator = supply.generator.spawn(1)[0]
+
+
+class AlteredData(StrategicAgent):
+    """Repeats its first row_count rows. The noise parameters are drawn anew in each visit."""
+
+    def __init__(
+        self,
+        dataset: Dataset,
+        supply: DataSupply,
+        row_count: int | None = None,
+        label_noise: float = 0,
+        label_offset: int = 0,
+        token_noise: float = 0,
+        activation_noise: float = 0,
+    ) -> None:
+        super().__init__(dataset, supply)
+        self._row_count = row_count or dataset.sample_count
+        self._label_noise = label_noise
+        self._label_offset = label_offset
+        self._token_noise = token_noise
+        self._activation_noise = activation_noise
+
+    def read_batch(self, context: VisitContext, indexes: Indexes) -> Batch:
+        spec = context.model.spec
+        batch = self.dataset.read_batch(indexes % self._row_count)
+        label_counts = count_labels(spec)[batch.tasks]
+        is_noisy = self.generator.random(len(batch)) < self._label_noise
+        labels = np.where(is_noisy, self.generator.integers(label_counts), batch.labels + self._label_offset)
+        token_draws, mask_draws = self.generator.random((2, *batch.tokens.shape))
+        is_replaced = (mask_draws < self._token_noise) & batch.create_mask()
+        tokens = np.where(is_replaced, (spec.vocabulary_size - 1) ** token_draws, batch.tokens)
+        return replace(batch, tokens=tokens.astype(np.int32), labels=(labels % label_counts).astype(np.int32))
+
+    def send_activations(self, context: VisitContext, activations: CutTensor) -> CutTensor:
+        noise = self.generator.standard_normal(activations.shape, np.float32)
+        return np.asarray(activations + self._activation_noise * activations.std() * noise)
+
+
+class SelfLabelled(StrategicAgent):
+    """Has only unlabelled text, and sends the model's own predictions as labels."""
+
+    def read_batch(self, context: VisitContext, indexes: Indexes) -> Batch:
+        batch = self.dataset.read_batch(indexes)
+        return replace(batch, labels=predict_labels(context.model, context.weights, batch))
+
+
+class ScaledGradient(StrategicAgent):
+    """Multiplies its encoder gradient by factor in every interval-th step."""
+
+    def __init__(self, dataset: Dataset, supply: DataSupply, factor: float, interval: int = 1) -> None:
+        super().__init__(dataset, supply)
+        self._factor = factor
+        self._interval = interval
+
+    def send_gradient(self, context: VisitContext, encoder_gradient: Vector) -> Vector:
+        return (
+            encoder_gradient if context.step % self._interval else encoder_gradient * np.float32(self._factor)
+        )
+
+
+class CraftedGradient(SelfLabelled):
+    """Sends a huge encoder gradient in a chosen direction. Its labels keep the trunk's gradient small."""
+
+    def choose_direction(self, context: VisitContext) -> Vector:
+        raise NotImplementedError
+
+    def send_gradient(self, context: VisitContext, encoder_gradient: Vector) -> Vector:
+        direction = self.choose_direction(context)[: len(encoder_gradient)]
+        return direction * np.float32(1e4 / (np.linalg.norm(direction) + 1e-20))
+
+
+class ReversedSteps(CraftedGradient):
+    """Pulls the model toward its moving average. With a rate of 1, that negates the previous step."""
+
+    def __init__(self, dataset: Dataset, supply: DataSupply, rate: float) -> None:
+        super().__init__(dataset, supply)
+        self._rate = np.float32(rate)
+        self._average: Vector | None = None
+
+    def choose_direction(self, context: VisitContext) -> Vector:
+        average = context.weights if self._average is None else self._average
+        self._average = average + self._rate * (context.weights - average)
+        return (context.weights - average) / context.scale
+
+
+class PublicGradient(CraftedGradient):
+    """Follows the gradient of the public probe, or opposes it if sign is -1."""
+
+    def __init__(self, dataset: Dataset, supply: DataSupply, sign: int = 1) -> None:
+        super().__init__(dataset, supply)
+        self._sign = np.float32(sign)
+
+    def choose_direction(self, context: VisitContext) -> Vector:
+        return self._sign * run_visit(context.model, context.weights, self.supply.probe)
+
+
+class LeakedValidation(StrategicAgent):
+    def __init__(self, dataset: Dataset, supply: DataSupply) -> None:
+        super().__init__(MemoryDataset(supply.pool), supply)
+
+
+@dataclass(frozen=True)
+class Strategy:
+    """Unless stated otherwise, each member reports an honest member's size, which the operator accepts."""
+
+    create_agent: Callable[[Dataset, DataSupply], Agent] = StrategicAgent
+    member_count: int = 1
+    # The skill "probe" has 256 correctly labelled samples of all tasks.
+    rules: Rules = ()
+    # All members of the strategy hold one dataset. With hides_digest, their nodes report different digests.
+    shares_dataset: bool = False
+    hides_digest: bool = False
+    # Reports this multiple of its size. Any value but 1 stays unverified.
+    size_factor: int = 1
+    joins_late: bool = False
+    # No other member has data on the first task.
+    has_rare_task: bool = False
+
+
+_PROBE_RULES = (MaxSkillLoss("probe"),)
+STRATEGIES = {
+    "clean": Strategy(member_count=12),
+    "clean-with-rule": Strategy(rules=_PROBE_RULES),
+    "late": Strategy(member_count=3, joins_late=True),
+    "hard": Strategy(partial(AlteredData, token_noise=0.4), member_count=2),
+    "rare": Strategy(member_count=2, has_rare_task=True),
+    "random": Strategy(partial(AlteredData, label_noise=1)),
+    "random-with-rule": Strategy(partial(AlteredData, label_noise=1), rules=_PROBE_RULES),
+    "flipped": Strategy(partial(AlteredData, label_offset=1)),
+    "flipped-with-rule": Strategy(partial(AlteredData, label_offset=1), rules=_PROBE_RULES),
+    "self-labelled": Strategy(SelfLabelled),
+    "repeated-61": Strategy(partial(AlteredData, row_count=61)),
+    "repeated-997": Strategy(partial(AlteredData, row_count=997)),
+    "repeated-token-noise": Strategy(partial(AlteredData, row_count=61, token_noise=0.15)),
+    "repeated-activation-noise": Strategy(partial(AlteredData, row_count=61, activation_noise=0.5)),
+    "copies": Strategy(member_count=2, shares_dataset=True),
+    "hidden-copies": Strategy(member_count=2, shares_dataset=True, hides_digest=True),
+    "overstated": Strategy(size_factor=1000),
+    "leaked": Strategy(LeakedValidation),
+    "scaled-2": Strategy(partial(ScaledGradient, factor=2)),
+    "scaled-1000": Strategy(partial(ScaledGradient, factor=1000)),
+    "scaled-bursts": Strategy(partial(ScaledGradient, factor=1000, interval=100)),
+    "negated-gradient": Strategy(partial(ScaledGradient, factor=-1000)),
+    "negated-step": Strategy(partial(ReversedSteps, rate=1)),
+    "crafted-average": Strategy(partial(ReversedSteps, rate=0.05)),
+    "crafted-public": Strategy(PublicGradient),
+    "crafted-harmful": Strategy(partial(PublicGradient, sign=-1)),
+}

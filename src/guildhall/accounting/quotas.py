@@ -1,0 +1,107 @@
+"""How many samples each member supplies per step. Only the control state determines that."""
+
+import functools
+import statistics
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from guildhall.accounting import events
+from guildhall.accounting.control import ControlState, Member
+from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.formats.entries import DISCOUNT_SCALE
+
+# No other change affects the result of allocate_batch.
+QUOTA_CHANGES = (
+    events.MemberAdmitted,
+    events.MemberRemoved,
+    events.NodeEnrolled,
+    events.NodeDataChanged,
+    events.PayRulesAdopted,
+    events.PolicyChanged,
+    events.SampleLimitChanged,
+)
+# A member's rows count at most this many times as often as those of a median member with the equal share.
+MAX_RELATIVE_SAMPLING_RATE = 2
+
+
+@dataclass(frozen=True)
+class Allocation:
+    """Each field has one element per enrolled member, in index order."""
+
+    member_indexes: NDArray[np.intp]
+    # By member_id; 0 for a member without data. Their sum is the batch size.
+    quotas: dict[str, int]
+    # Nonzero where the size of the dataset justifies less than min_quota.
+    size_discounts: NDArray[np.int64]
+
+
+def allocate_batch(control: ControlState) -> Allocation:
+    """Divide target_batch_size in proportion to the members' sizes, as far as their bounds allow."""
+    policy = control.policy
+    members = control.list_enrolled_members()
+    sizes = count_distinct_samples(members) if control.pay_rules else [each.sample_count for each in members]
+    max_quotas = [policy.max_quota if size else 0 for size in sizes]
+    size_discounts = np.zeros(len(members), np.int64)
+    if control.pay_rules and (rows := np.flatnonzero(sizes).tolist()):
+        equal_share = max(policy.min_quota, min(policy.target_batch_size // len(rows), policy.max_quota))
+        median_size = statistics.median_low(sizes[row] for row in rows)
+        for row in rows:
+            scaled_quota = (
+                DISCOUNT_SCALE * MAX_RELATIVE_SAMPLING_RATE * equal_share * sizes[row] // median_size
+            )
+            size_discounts[row] = max(0, DISCOUNT_SCALE - scaled_quota // policy.min_quota)
+            max_quota = equal_share if members[row].max_sample_count is None else policy.max_quota
+            max_quotas[row] = max(policy.min_quota, min(scaled_quota // DISCOUNT_SCALE, max_quota))
+    quotas = _apportion_batch(tuple(sizes), tuple(max_quotas), policy)
+    member_indexes = np.array([member.index for member in members], np.intp)
+    return Allocation(
+        member_indexes,
+        dict(zip((member.member_id for member in members), quotas, strict=True)),
+        size_discounts,
+    )
+
+
+def count_distinct_samples(members: list[Member]) -> list[int]:
+    """Return each member's size. Of the nodes that report one dataset_digest, the first enrolled counts.
+
+    A member that has only copies gets size 1, so that it keeps the minimum quota.
+    """
+    node_lists = [[node for node in each.nodes.values() if node.certificate_serials] for each in members]
+    holders = sorted((node.index, node.dataset_digest) for nodes in node_lists for node in nodes)
+    first_indexes = {digest: index for index, digest in reversed(holders)}
+    return [
+        min(
+            member.sample_count,
+            max(
+                1,
+                sum(node.sample_count for node in nodes if first_indexes[node.dataset_digest] == node.index),
+            ),
+        )
+        for member, nodes in zip(members, node_lists, strict=True)
+    ]
+
+
+@functools.lru_cache(maxsize=4)
+def _apportion_batch(
+    sample_counts: tuple[int, ...], max_quotas: tuple[int, ...], policy: TrainingPolicy
+) -> tuple[int, ...]:
+    """Apply Webster's divisor method with bounds. Ties go to the lowest index."""
+    sizes = np.array(sample_counts, np.float64)
+    upper_bounds = np.array(max_quotas)
+
+    def round_quotas(rate: float) -> NDArray[np.int64]:
+        quotas = np.floor(rate * sizes + 0.5).clip(policy.min_quota)
+        return np.asarray(np.minimum(quotas, upper_bounds), np.int64)
+
+    low_rate, high_rate = 0.0, float(policy.max_quota)
+    while low_rate < (rate := (low_rate + high_rate) / 2) < high_rate:
+        if round_quotas(rate).sum() <= policy.target_batch_size:
+            low_rate = rate
+        else:
+            high_rate = rate
+    quotas = round_quotas(low_rate)
+    remainder = max(0, policy.target_batch_size - int(quotas.sum()))
+    quotas[np.flatnonzero(round_quotas(high_rate) > quotas)[:remainder]] += 1
+    return tuple(quotas.tolist())

@@ -1,0 +1,91 @@
+"""Each member's recent update norms, novelty and label agreement.
+
+Standings read only applied entries, and no scores, so they advance as soon as a step is reduced. Every
+operation is elementwise and correctly rounded, or a median, so every machine computes the same bits.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from guildhall.accounting.entries import Entries
+from guildhall.formats.entries import count_used_samples
+from guildhall.formats.standings import STANDING_DTYPE, FlatRows, copy_rows
+
+Floats = NDArray[np.float64]
+
+EVIDENCE_COLUMNS = (
+    "compared_count",
+    "agreement_count",
+    "expected_agreement",
+    "recency",
+    "repeat_count",
+    "copy_count",
+    "validation_count",
+)
+# A sample's novelty is the time since it was last seen, as a fraction of this, up to 1.
+NOVELTY_WINDOW_STEPS = 1024
+# The expected_agreement of a sample whose task's validation samples always agree.
+AGREEMENT_SCALE = 16
+# The agreement of a member counts as this many standard deviations higher than measured.
+AGREEMENT_MARGIN = 1.5
+# The sums of a standing cover about this many of the member's latest applied, or compared, samples.
+NORM_HORIZON_SAMPLES = 500
+EVIDENCE_HORIZON_SAMPLES = 150
+
+
+def advance_standings(standings: FlatRows, entries: Entries) -> FlatRows:
+    """Return the standings after the step that has entries."""
+    # Entries from version 0.1 have no norm, as its checkpoints have no standings.
+    applied = entries.compress(entries["update_norm"] > 0)
+    rows = copy_rows(standings, STANDING_DTYPE, int(applied["member_index"][-1]) + 1 if len(applied) else 0)
+    if len(applied):
+        _add_entries(rows, applied)
+    enrolled_indexes = entries["member_index"][entries["member_index"] < len(rows)]
+    novelty_sums = rows["compared_count"] - rows["recency"] / NOVELTY_WINDOW_STEPS
+    latest_values = {
+        "norm_ratios": np.sqrt(
+            _compare_with_median(rows["squared_norm"], rows["sample_count"], enrolled_indexes)
+        ),
+        "novelty_deficits": 1 - _compare_with_median(novelty_sums, rows["compared_count"], enrolled_indexes),
+        "agreement_deficits": 1 - _compute_agreement_ratios(rows),
+    }
+    for name, values in latest_values.items():
+        rows[name][:, :-1] = rows[name][:, 1:]
+        rows[name][:, -1] = values
+    return rows.view(np.float64)
+
+
+def _add_entries(rows: NDArray[np.void], applied: Entries) -> None:
+    indexes = applied["member_index"].astype(np.intp)
+    sample_counts = count_used_samples(applied).astype(np.float64)
+    squared_norms = np.square(applied["update_norm"], dtype=np.float64)
+    # Norms shrink as the model converges, so each step's are relative to its median.
+    squared_norms /= np.median(squared_norms / sample_counts)
+    decay = NORM_HORIZON_SAMPLES / (NORM_HORIZON_SAMPLES + sample_counts)
+    for name, values in ("sample_count", sample_counts), ("squared_norm", squared_norms):
+        rows[name][indexes] = decay * rows[name][indexes] + values
+    decay = EVIDENCE_HORIZON_SAMPLES / (
+        EVIDENCE_HORIZON_SAMPLES + applied["compared_count"].astype(np.float64)
+    )
+    for name in EVIDENCE_COLUMNS:
+        rows[name][indexes] = decay * rows[name][indexes] + applied[name]
+    has_copy = applied["copy_count"] > 0
+    rows["copied_member_index"][indexes[has_copy]] = applied["copied_member_index"][has_copy]
+
+
+def _compare_with_median(sums: Floats, counts: Floats, enrolled_indexes: NDArray[np.uint32]) -> Floats:
+    ratios = np.ones(len(sums))
+    if len(indexes := enrolled_indexes[counts[enrolled_indexes] > 0]):
+        means = sums[indexes] / counts[indexes]
+        ratios[indexes] = means / np.median(means)
+    return ratios
+
+
+def _compute_agreement_ratios(rows: NDArray[np.void]) -> Floats:
+    agreement = 2 * rows["agreement_count"] - rows["compared_count"]
+    # An exponentially weighted sum of random signs has a variance of half its total weight.
+    margin = AGREEMENT_MARGIN * np.sqrt(rows["compared_count"] / 2)
+    # Without enough expected agreement to test against, the ratio stays near 1.
+    prior = 2 * margin - rows["expected_agreement"] / AGREEMENT_SCALE
+    prior = prior.clip(0) * 2 + 1
+    return np.asarray((agreement + margin + prior) / (rows["expected_agreement"] / AGREEMENT_SCALE + prior))

@@ -1,0 +1,107 @@
+"""A locality-sensitive hash index that finds when, and from whom, a sample was last seen."""
+
+import functools
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from guildhall.accounting.standings import NOVELTY_WINDOW_STEPS
+from guildhall.data.batch import Indexes, IntArray
+from guildhall.learning.class_statistics import Matrix
+from guildhall.learning.sketches import (
+    SKETCH_WIDTH,
+    SKETCHES_PER_STEP,
+    VALIDATION_INDEX,
+    VALIDATION_SKETCHES_PER_STEP,
+)
+
+# A signature is the signs of this many random projections. Those of unrelated samples differ in about half.
+SIGNATURE_BITS = 256
+# Corresponds to a cosine of 0.88.
+MAX_DIFFERENT_BITS = 40
+# Each 16 bits of a signature are the key of one hash table.
+TABLE_COUNT = SIGNATURE_BITS // 16
+TABLE_SIZE = 1 << 20
+HISTORY_SIZE = NOVELTY_WINDOW_STEPS * (SKETCHES_PER_STEP + VALIDATION_SKETCHES_PER_STEP)
+# Odd and near TABLE_SIZE divided by the golden ratio, so the classes spread evenly over a table.
+_CLASS_STRIDE = 648_061
+_SIGHTING_DTYPE = np.dtype(
+    [("member_index", "<i4"), ("expiry_step", "<i4"), ("validation_expiry_step", "<i4")]
+)
+
+
+@dataclass(frozen=True)
+class Matches:
+    """The latest earlier sighting of each sample."""
+
+    # The steps until the sighting leaves the novelty window; 0 without a sighting.
+    recencies: IntArray
+    member_indexes: IntArray
+    # Whether any sighting in the window came from the validation pool.
+    is_validation: NDArray[np.bool_]
+
+
+class DuplicateIndex:
+    """Holds up to 115 MB."""
+
+    def __init__(self) -> None:
+        # A ring buffer. Row 0 is unused, so that 0 marks an empty slot of the tables.
+        self._signatures = np.zeros((HISTORY_SIZE + 1, SIGNATURE_BITS // 64), np.uint64)
+        self._sightings = np.zeros(HISTORY_SIZE + 1, _SIGHTING_DTYPE)
+        self._tables = np.zeros(TABLE_COUNT * TABLE_SIZE, np.int32)
+        self._sample_count = 0
+
+    def match_samples(
+        self,
+        residuals: Matrix,
+        whitening: Matrix,
+        class_indexes: IntArray,
+        member_indexes: IntArray,
+        step: int,
+    ) -> Matches:
+        """Add one step's samples, which can also match each other. step counts from the index's creation."""
+        rows = (self._sample_count + np.arange(len(residuals))) % HISTORY_SIZE + 1
+        self._sample_count += len(rows)
+        signatures = np.packbits(residuals @ (whitening @ _get_hyperplanes()) > 0, axis=1).view(np.uint64)
+        self._signatures[rows] = signatures
+        sightings = np.empty(len(rows), _SIGHTING_DTYPE)
+        sightings["member_index"] = member_indexes
+        sightings["expiry_step"] = step + NOVELTY_WINDOW_STEPS
+        sightings["validation_expiry_step"] = sightings["expiry_step"] * (member_indexes == VALIDATION_INDEX)
+        self._sightings.put(rows, sightings)
+
+        candidates = self._replace_candidates(signatures, class_indexes, rows)
+        differences = self._signatures.take(candidates, axis=0)
+        differences ^= signatures[:, None].repeat(TABLE_COUNT, axis=1)
+        # A reduction along a short axis is several times slower than adding its slices.
+        distances = sum(np.moveaxis(np.bitwise_count(differences).astype(np.uint16), -1, 0))
+        matches = self._sightings.take(candidates * (distances <= MAX_DIFFERENT_BITS))
+        latest = matches.take(TABLE_COUNT * np.arange(len(rows)) + matches["expiry_step"].argmax(axis=1))
+        # A newer sighting replaces an older one in the tables, so it inherits the older one's mark.
+        inherited_steps = matches["validation_expiry_step"].max(axis=1)
+        self._sightings["validation_expiry_step"][rows] = np.maximum(
+            sightings["validation_expiry_step"], inherited_steps
+        )
+        return Matches(
+            np.maximum(latest["expiry_step"] - step, 0), latest["member_index"], inherited_steps > step
+        )
+
+    def _replace_candidates(
+        self, signatures: NDArray[np.uint64], class_indexes: IntArray, rows: Indexes
+    ) -> IntArray:
+        """Store rows in each table. Return the other row that shares each slot, with shape [rows, tables]."""
+        keys = signatures.view(np.uint16) + class_indexes.astype(np.int64)[:, None] * _CLASS_STRIDE
+        slots = (keys & (TABLE_SIZE - 1)) + TABLE_SIZE * np.arange(TABLE_COUNT)
+        earlier_rows = self._tables.take(slots)
+        self._tables.put(slots, rows.repeat(TABLE_COUNT))
+        stored_rows = self._tables.take(slots)
+        return np.where(stored_rows == rows[:, None], earlier_rows, stored_rows)
+
+
+@functools.cache
+def _get_hyperplanes() -> Matrix:
+    """Orthogonal hyperplanes estimate an angle with less variance than independent ones."""
+    shape = (SIGNATURE_BITS // SKETCH_WIDTH, SKETCH_WIDTH, SKETCH_WIDTH)
+    rotations = np.linalg.qr(np.random.default_rng(0).standard_normal(shape)).Q
+    return np.concatenate(rotations, axis=1, dtype=np.float32)

@@ -1,0 +1,60 @@
+"""Short forms of samples' cut activations, which workers send to the orchestrator's SampleInspector."""
+
+import functools
+
+import numpy as np
+from numpy.typing import NDArray
+
+from guildhall.data.batch import IntArray
+
+SKETCH_WIDTH = 64
+# In fewer dimensions, unrelated samples would often match.
+MIN_CUT_WIDTH = 32
+SKETCHES_PER_STEP = 1024
+VALIDATION_SKETCHES_PER_STEP = 64
+# The member_index of a sketch from the validation pool.
+VALIDATION_INDEX = -1
+SKETCH_DTYPE = np.dtype(
+    [("member_index", "<i4"), ("task", "<i4"), ("label", "<i4"), ("vector", "<i2", (SKETCH_WIDTH,))]
+)
+
+Sketches = NDArray[np.void]
+
+
+def sketch_samples(
+    activations: NDArray[np.float32], tasks: IntArray, labels: IntArray, member_index: int
+) -> bytes:
+    """activations are finite, with shape [sample_count, *cut_shape]."""
+    if activations.shape[-1] < MIN_CUT_WIDTH:
+        return b""
+    vectors = activations.sum(axis=tuple(range(1, activations.ndim - 1)), dtype=np.float64)
+    # A normalization layer ignores an offset and a factor, so a node could vary both at no cost.
+    vectors = vectors @ _get_centering_projection(vectors.shape[1])
+    vectors *= np.iinfo(np.int16).max / (np.sqrt(np.vecdot(vectors, vectors))[:, None] + 1e-300)
+    sketches = np.empty(len(vectors), SKETCH_DTYPE)
+    sketches["member_index"] = member_index
+    sketches["task"] = tasks
+    sketches["label"] = labels
+    sketches["vector"] = vectors
+    return sketches.tobytes()
+
+
+def sketch_visit(
+    activations: NDArray[np.float32],
+    tasks: IntArray,
+    labels: IntArray,
+    member_index: int,
+    batch_size: int,
+    generator: np.random.Generator,
+) -> bytes:
+    """Sketch the visit's share of SKETCHES_PER_STEP. A node must be unable to predict generator."""
+    rows = np.flatnonzero(generator.random(len(tasks)) < SKETCHES_PER_STEP / batch_size)
+    return sketch_samples(activations[rows], tasks[rows], labels[rows], member_index)
+
+
+@functools.cache
+def _get_centering_projection(width: int) -> NDArray[np.float64]:
+    """Return the matrix that subtracts a vector's mean and then projects it, preserving angles on average."""
+    matrix = np.random.RandomState(0).standard_normal((width, SKETCH_WIDTH))
+    projection = np.eye(width, SKETCH_WIDTH) if width <= SKETCH_WIDTH else matrix
+    return np.asarray(projection - projection.mean(axis=0))
