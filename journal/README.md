@@ -22,6 +22,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Step store](step-store.md) | Segments with snapshots as the only index |
 | [Replica repair](replica-repair.md) | Copying the head first and the history later |
 | [etcd guard](etcd-guard.md) | Restarting etcd safely on old, empty or corrupt disks |
+| [Restore](restore.md) | Suspending whatever a lost change could have withdrawn |
 | [Long ledger](long-ledger.md) | Statements and exports at a million steps |
 | [Service memory](service-memory.md) | Slowly filling caches, heap fragmentation and connection buffers |
 | [API requests](api-requests.md) | One linearizable read per request, and msgspec bodies |
