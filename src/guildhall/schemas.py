@@ -25,7 +25,7 @@ from guildhall.errors import InvalidInputError
 MAX_PAGE_SIZE = 1000
 MAX_REVIEW_SIZE = 8192
 MAX_PROBE_SAMPLES = 4096
-MAX_VALIDATION_SAMPLES = 65536
+MAX_VALIDATION_SAMPLES = 1 << 20
 # A smaller probe represents its skill poorly, so registering one needs allow_small_probe.
 RECOMMENDED_PROBE_SAMPLES = 256
 

@@ -153,7 +153,7 @@ class MemoryLedger:
             timestamp=0.0,
             batch_size=6,
             learning_rate=0.003,
-            scoring="direct",
+            scoring=self.control.policy.scoring,
             validation_set=self.control.validation_set,
             validation_loss=1.0,
             weights_sha256=compute_sha256(encoded_weights),

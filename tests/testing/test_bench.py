@@ -54,7 +54,7 @@ def run_bench(*arguments, expected_exit_code=0):
 def test_local_run_is_valid_until_its_history_shows_a_lost_step(tmp_path, workload_file):
     output = tmp_path / "output"
     summary, text = run_bench("--workload", workload_file, "--seed", "7", "--output-directory", output)
-    assert (summary["valid"], summary["scoring"]) == (True, "direct")
+    assert (summary["valid"], summary["scoring"]) == (True, "sampled")
     assert (summary["member_count"], summary["agent_process_count"]) == (5, 8)
     assert all(summary[name] > 0 for name in SUMMARY_FIGURES)
     assert "Seed: 7" in text

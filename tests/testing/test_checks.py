@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.events import Event, ProfileEdited, SampleLimitChanged
+from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.months import Month, get_next_month
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxUpdateNorm
 from guildhall.accounting.records import ScoringSubset
@@ -43,6 +44,7 @@ def run_directory(tmp_path_factory):
         await driver.wait_for_new_steps(60)
 
     workload = create_test_workload(
+        policy=TrainingPolicy(target_batch_size=48, scoring="direct", validation_draw_size=32),
         stragglers=Stragglers(absent_fraction=0, delayed_fraction=0),
         rules=RuleMix(member_fraction=0.5, probe_sample_count=16),
         traffic=Traffic(reads_per_second=30, edits_per_second=5),

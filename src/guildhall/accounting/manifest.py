@@ -80,11 +80,11 @@ class TrainingPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     clip_factor: Annotated[float, Meta(gt=0, le=1e12)] = 0.5
     second_moment_rate: Annotated[float, Meta(gt=0, lt=1)] = 0.05
     epsilon: Annotated[float, Meta(ge=1e-12, le=1)] = 1e-5
-    # "sampled" evaluates scoring_subset_size validation samples per update instead of all, which multiplies
-    # the step rate. It is off because each score is then an unbiased estimate and not the exact value. Turn
-    # it on when scoring limits the rate and the members accept that; see journal/sampled-scoring.md.
-    scoring: ScoringMethod = "direct"
-    scoring_subset_size: Annotated[int, Meta(ge=1, le=1024)] = 32
+    # "direct" evaluates each update on the whole draw, which makes its score exact for that draw. It is off
+    # because it takes several times the CPU time of a step and moves far less pay than the draw itself does.
+    # Turn it on if the members require exact scores; see journal/sampled-scoring.md.
+    scoring: ScoringMethod = "sampled"
+    scoring_subset_size: Annotated[int, Meta(ge=1, le=1024)] = 64
     # Each step draws this many samples from the validation pool.
     validation_draw_size: Annotated[int, Meta(ge=2, le=65536)] = 1024
     # A member whose rules have more probe samples in total contributes less often; see profile_cost.py.

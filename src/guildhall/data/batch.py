@@ -84,9 +84,13 @@ def count_labels(spec: ModelSpec) -> Indexes:
 
 
 def count_shared_samples(first: Batch, second: Batch) -> int:
-    """Return how many samples of first have the tokens and task of a sample of second, with any label."""
+    return int(find_shared_samples(first, second).sum())
+
+
+def find_shared_samples(first: Batch, second: Batch) -> NDArray[np.bool_]:
+    """Return which samples of first have the tokens and task of a sample of second, with any label."""
     second_keys = set(_list_sample_keys(second))
-    return sum(key in second_keys for key in _list_sample_keys(first))
+    return np.array([key in second_keys for key in _list_sample_keys(first)], np.bool_)
 
 
 def _list_sample_keys(batch: Batch) -> list[tuple[int, bytes]]:

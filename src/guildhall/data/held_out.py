@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from guildhall.data.batch import Batch, _list_sample_keys
+from guildhall.data.batch import Batch, find_shared_samples
 from guildhall.data.hashing import hash_counter
 
 MAX_HELD_OUT_SAMPLES = 1024
@@ -20,5 +20,4 @@ def split_held_out_set(samples: Batch) -> tuple[Batch, Batch | None]:
 
 
 def remove_held_out_samples(samples: Batch, held_out_set: Batch) -> Batch:
-    keys = set(_list_sample_keys(held_out_set))
-    return samples[np.flatnonzero([key not in keys for key in _list_sample_keys(samples)])]
+    return samples[np.flatnonzero(~find_shared_samples(samples, held_out_set))]

@@ -25,7 +25,7 @@ def test_defaults_are_the_reference_workload():
     assert (spec.policy.target_batch_size, spec.policy.learning_rate, spec.policy.scoring) == (
         4096,
         0.003,
-        "direct",
+        "sampled",
     )
     assert spec.validation.sample_count == 1024
     assert (spec.replica_count, spec.orchestrator_count, spec.api_count, spec.overrides) == (3, 2, 2, {})
