@@ -60,6 +60,8 @@ class StepRecord(Struct, frozen=True, kw_only=True):
     weights_sha256: str
     checkpoint_sha256: str | None
     workers: tuple[str, ...]
+    # The distinct backends with which those workers started.
+    backends: tuple[str, ...] = ()
     # The output of encode_entries.
     entries: bytes
 

@@ -248,8 +248,17 @@ class Pipeline:
         key = StepKey(membership.epoch, self.next_step, state.weights_sha256, len(unreduced))
         cursors = unreduced[-1].compute_end_cursors() if unreduced else state.checkpoint.cursors.tolist()
         discounts = self._compute_discounts(key, state)
+        backends = {self._pool.statuses[name].backend for name in membership.shards}
         step = PendingStep(
-            key, pin, state, cursors, membership.allocation.quotas, discounts, membership.shards, trees
+            key,
+            pin,
+            state,
+            cursors,
+            membership.allocation.quotas,
+            discounts,
+            membership.shards,
+            trees,
+            backends,
         )
         self._progress_times |= dict.fromkeys(step.awaited_workers - self._get_awaited_workers(), now)
         self._pool.load_model.start_shards(key.step, membership.shard_costs, now)

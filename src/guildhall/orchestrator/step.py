@@ -85,8 +85,10 @@ class PendingStep:
         discounts: Sequence[int],
         shards: Mapping[str, Sequence[str]],
         trees: Sequence[RelayNode],
+        backends: set[str],
     ) -> None:
         self.key = key
+        self._backends = backends
         # The speculative model; None until reduce_shards.
         self.result: TrainingState | None = None
         self.next_scoring = pin.next_scoring
@@ -245,6 +247,7 @@ class PendingStep:
             weights_sha256=result.weights_sha256,
             checkpoint_sha256=compute_sha256(checkpoint) if checkpoint else None,
             workers=tuple(self._shards),
+            backends=tuple(sorted(self._backends)),
             entries=encode_entries(self.merge_entries()),
         )
         return StepPayload(encode_record(record), result.encoded_weights, checkpoint)

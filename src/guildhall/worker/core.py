@@ -48,7 +48,9 @@ class WorkerCore:
         encoder_parameter_count: int,
         latency: LatencyTracker,
         reference_output: ReferenceOutput = (),
+        backend: str = "",
     ) -> None:
+        self._backend = backend
         self.sessions = SessionRegistry(latency)
         self.steps: dict[StepKey, ShardStep] = {}
         self._admission = AgentAdmission(self.sessions, workers, model_digest, reference_output)
@@ -267,7 +269,7 @@ class WorkerCore:
     def _send_status(self) -> Iterator[Send]:
         if self._leader_link is not None and self._control and self.sessions.is_status_stale:
             status = self.sessions.build_status(self._epoch, self._control)
-            status = replace(status, peer_names=frozenset(self._relay.peers))
+            status = replace(status, peer_names=frozenset(self._relay.peers), backend=self._backend)
             if status != self._sent_status:
                 self._sent_status = status
                 yield Send(self._leader_link, status)

@@ -9,6 +9,7 @@ from collections.abc import Iterable
 import msgspec
 from prometheus_client import Counter, Gauge
 
+from guildhall.backends.selection import get_backend
 from guildhall.computation_runner import ComputationRunner
 from guildhall.config import WorkerConfig
 from guildhall.errors import GuildhallError
@@ -72,6 +73,7 @@ class WorkerServer:
             model.encoder_parameter_count,
             latency,
             model.reference_output,
+            get_backend(model).description,
         )
         self._runner = ComputationRunner()
         self._computation = ShardComputation(model)

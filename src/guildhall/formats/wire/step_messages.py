@@ -144,6 +144,8 @@ class WorkerStatus(Message, frozen=True):
     peer_names: frozenset[str] = frozenset()
     # The region of each connected member whose agents name one.
     member_regions: dict[str, str] = {}
+    # See Backend.description.
+    backend: str = ""
 
 
 class ShardUpdate(Message, frozen=True):
