@@ -1,10 +1,18 @@
 import functools
+from dataclasses import replace
 
 import numpy as np
 import pytest
 
 from guildhall.accounting.entries import Reason, Status
-from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxSkillLoss, MaxUpdateNorm
+from guildhall.accounting.profiles import (
+    DenyAll,
+    ExcludeTask,
+    MaxSkillGain,
+    MaxSkillLoss,
+    MaxTotalSkillGain,
+    MaxUpdateNorm,
+)
 from guildhall.data.synthetic import create_probe, create_validation_set
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.filter import RuleContext, evaluate_rules
@@ -29,9 +37,8 @@ class FilterFixture:
         self.reference = CentralizedModel(self.model)
         self.probe_gradient = self.reference.sum_gradients(self.weights, self.probe) / len(self.probe)
         baselines = {"skill": SkillBaseline(evaluator, self.weights, evaluate_probe(evaluator, self.weights))}
-        self.evaluate_rules = functools.partial(
-            evaluate_rules, context=RuleContext(baselines.__getitem__, {}, {})
-        )
+        self.context = RuleContext(baselines.__getitem__, {}, {})
+        self.evaluate_rules = functools.partial(evaluate_rules, context=self.context)
 
     def create_update(self, seed):
         batch = create_validation_set(self.model.spec, seed, 8)
@@ -129,4 +136,30 @@ def test_zero_update_passes_every_limit_but_not_deny_all(fixture):
 )
 def test_rule_that_cannot_be_evaluated_skips_the_update(fixture, rule, factor):
     verdict = fixture.evaluate_rules(np.float32(factor * fixture.probe_gradient), [rule])
+    assert verdict == Verdict(Status.SKIPPED, Reason.RULE_ERROR)
+
+
+def test_total_rule_records_the_gain_rounded_up_and_decides_to_the_unit(fixture):
+    update = np.float32(-0.01 * fixture.probe_gradient)
+    rules = [MaxUpdateNorm(1.0), MaxTotalSkillGain("skill", 1.0)]
+    [gain] = fixture.evaluate_rules(update, rules).skill_gains
+    assert 0 <= gain - fixture.compute_gains(update)[1] * 1e9 < 1
+
+    at_limit, above_limit = (
+        fixture.evaluate_rules(update, rules, context=replace(fixture.context, skill_totals={"skill": total}))
+        for total in (10**9 - gain, 10**9 - gain + 1)
+    )
+    assert at_limit == Verdict(Status.APPLIED, Reason.NONE, skill_gains=(gain,))
+    assert above_limit == Verdict(Status.VETOED, Reason.MAX_TOTAL_SKILL_GAIN, 1, 1.000000001)
+
+
+def test_update_that_a_later_rule_vetoes_has_no_gain(fixture):
+    rules = [MaxTotalSkillGain("skill", 1.0), ExcludeTask("absent"), ExcludeTask("present")]
+    context = replace(fixture.context, task_counts={"present": 2})
+    verdict = fixture.evaluate_rules(fixture.create_update(0), rules, context=context)
+    assert verdict == Verdict(Status.VETOED, Reason.EXCLUDE_TASK, 2, 2)
+
+
+def test_total_rule_withholds_an_update_whose_gain_is_not_finite(fixture):
+    verdict = fixture.evaluate_rules(np.full_like(fixture.weights, np.nan), [MaxTotalSkillGain("skill")])
     assert verdict == Verdict(Status.SKIPPED, Reason.RULE_ERROR)

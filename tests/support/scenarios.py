@@ -64,7 +64,9 @@ async def wait_for_recovery(driver):
     await poll_until(driver.get_health, is_healthy, "full health")
     await poll_until(
         read_new_step,
-        lambda step: all(entry.status != "skipped" for entry in step.entries),
+        lambda step: all(
+            entry.status != "skipped" or entry.reason == "all_excluded" for entry in step.entries
+        ),
         "a complete step",
     )
 

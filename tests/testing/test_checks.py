@@ -8,7 +8,7 @@ from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.events import Event, ProfileEdited, SampleLimitChanged
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.months import Month, get_next_month
-from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxUpdateNorm
+from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxSkillGain, MaxTotalSkillGain, MaxUpdateNorm
 from guildhall.accounting.records import ScoringSubset
 from guildhall.formats.weights import Checkpoint, decode_checkpoint, encode_checkpoint
 from guildhall.schemas import ProfileReceipt
@@ -154,6 +154,23 @@ def veto_update_that_the_rules_pass(run):
     credit_update_without_applying_it(run)
     run.entries[["status", "reason", "score"]][index] = Status.VETOED, Reason.MAX_UPDATE_NORM, 0
     run.entries["fingerprint"][index] = 0
+
+
+@expect_detection("recomputation")
+def apply_update_with_an_excluded_task(run):
+    rules = tuple(ExcludeTask(task.name) for task in run.ledger.creation.manifest.model.tasks)
+    pin_rules(run, run.list_applied_indexes()[0], rules)
+
+
+@expect_detection("recomputation")
+def omit_gain_from_a_total(run):
+    pin_rules(run, run.list_applied_indexes()[0], (MaxTotalSkillGain("insurance-risk", 1.0),))
+
+
+@expect_detection("audit", "check_gains_stay_within_total_limits")
+def exceed_a_total_limit_by_one_unit(run):
+    omit_gain_from_a_total(run)
+    run.entries["skill_gains"][run.list_applied_indexes()[0], 0] = 10**9 + 1
 
 
 @expect_detection("audit", "check_statuses_agree_with_the_rules")

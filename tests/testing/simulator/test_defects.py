@@ -12,7 +12,8 @@ from guildhall.ledger.leadership import Leadership
 from guildhall.ledger.replica import payloads
 from guildhall.orchestrator import storage
 from guildhall.orchestrator.pipeline import Pipeline
-from guildhall.orchestrator.step import PendingStep
+from guildhall.orchestrator.step import PendingStep, TrainingState
+from guildhall.testing.simulator import worker
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.faults import Phase
 from guildhall.testing.simulator.loop import Scheduler, ViolationError
@@ -77,6 +78,16 @@ def reset_cursors_on_failover(monkeypatch):
     )
 
 
+def reset_skill_totals_on_failover(monkeypatch):
+    monkeypatch.setattr(storage, "TrainingState", lambda *arguments: TrainingState(*arguments[:-1], {}))
+    # The replicas would refuse some of these steps.
+    monkeypatch.setattr(payloads, "verify_skill_gains", lambda *_: None)
+
+
+def trust_nodes_to_exclude_tasks(monkeypatch):
+    monkeypatch.setattr(worker, "count_tasks", lambda *_: {})
+
+
 def apply_updates_twice(monkeypatch):
     record_sum_chunk = PendingStep.record_sum_chunk
 
@@ -109,6 +120,8 @@ DEFECTS = [
     (pin_stale_profiles, "its begin transaction requires|does not pin the acknowledged"),
     (reset_optimizer_on_failover, "the (score|status|model|optimizer state) "),
     (reset_cursors_on_failover, "the sample cursor"),
+    (reset_skill_totals_on_failover, "the status .*MaxTotalSkillGain"),
+    (trust_nodes_to_exclude_tasks, "is APPLIED .*ExcludeTask"),
     (apply_updates_twice, "the model after"),
     (swap_scores, "the score of"),
     (ignore_lost_workers, "skips no member"),

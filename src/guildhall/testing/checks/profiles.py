@@ -1,14 +1,16 @@
 """Checks that profile edits are durable and ordered, and that steps honor them."""
 
 import bisect
+import itertools
 from collections import defaultdict
 from collections.abc import Iterator
 
 import numpy as np
 
 from guildhall.accounting import events
-from guildhall.accounting.entries import Reason, Status
-from guildhall.accounting.profiles import DenyAll, Profile
+from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS, Reason, Status
+from guildhall.accounting.profiles import DenyAll, Profile, list_total_rules
+from guildhall.accounting.skill_totals import MIN_TOTAL
 from guildhall.schemas import ProfileEdit, ProfileReceipt
 from guildhall.testing.checks.evidence import Check, Evidence, Observation, find_regressions
 from guildhall.testing.checks.ledger import ExportedLedger, get_revision_order
@@ -127,6 +129,38 @@ def check_statuses_agree_with_the_rules(evidence: Evidence) -> Iterator[str]:
                 yield f"{ledger.describe_entry(step, index)} is vetoed by a rule that its profile lacks"
 
 
+def replay_skill_totals(ledger: ExportedLedger, member_id: str) -> Iterator[dict[str, int]]:
+    """Yield, for each step, the total before it of each skill that the entry's profile limits."""
+    index = ledger.member_indexes[member_id]
+    rules = {version: list_total_rules(each.rules) for version, each in ledger.profiles[member_id].items()}
+    if not any(rules.values()):
+        yield from itertools.repeat({}, ledger.step_count)
+        return
+    totals: dict[str, int] = {}
+    for entry, is_enrolled in zip(ledger.entries[:, index], ledger.entry_counts[:, index], strict=True):
+        if is_enrolled:
+            totals = {
+                rule.skill: totals.get(rule.skill, 0) for rule in rules.get(entry["profile_version"], ())
+            }
+        yield dict(totals)
+        for skill, gain in zip(totals, entry["skill_gains"].tolist(), strict=False):
+            totals[skill] = max(MIN_TOTAL, totals[skill] + gain)
+
+
+def check_gains_stay_within_total_limits(evidence: Evidence) -> Iterator[str]:
+    ledger = evidence.ledger
+    for index in np.flatnonzero(ledger.entries["skill_gains"].any(axis=(0, 2))).tolist():
+        member_id = ledger.member_ids[index]
+        for step, totals in enumerate(replay_skill_totals(ledger, member_id)):
+            entry = ledger.entries[step, index]
+            rules = ledger.profiles[member_id].get(entry["profile_version"], Profile()).rules
+            for rule, gain in zip(list_total_rules(rules), entry["skill_gains"].tolist(), strict=False):
+                if gain > 0 and (total := totals[rule.skill] + gain) > round(
+                    rule.limit * SCORE_UNITS_PER_LOSS
+                ):
+                    yield f"{ledger.describe_entry(step, index)} raises {rule} to {total=}"
+
+
 CHECKS: tuple[Check, ...] = (
     check_acknowledged_edits_are_retained,
     check_versions_come_from_accepted_edits,
@@ -136,4 +170,5 @@ CHECKS: tuple[Check, ...] = (
     check_old_profiles_end_within_the_in_flight_limit,
     check_entries_record_the_pinned_profiles,
     check_statuses_agree_with_the_rules,
+    check_gains_stay_within_total_limits,
 )

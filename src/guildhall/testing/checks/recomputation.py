@@ -22,10 +22,12 @@ from guildhall.accounting.records import CHECKPOINT_INTERVAL
 from guildhall.config import SyntheticSource
 from guildhall.data.batch import decode_batch
 from guildhall.errors import InvalidInputError
+from guildhall.formats.entries import count_used_samples
 from guildhall.formats.weights import decode_checkpoint, decode_weights
 from guildhall.runtime import configure_allocator
 from guildhall.testing.checks.evidence import Evidence
 from guildhall.testing.checks.ledger import ExportedLedger
+from guildhall.testing.checks.profiles import replay_skill_totals
 from guildhall.testing.checks.reference_entries import (
     ChunkResult,
     LossBaseline,
@@ -114,7 +116,7 @@ class Recomputation:
 
     def _advance_second_moment(self, step: int, second_moment: Vector64, change: Vector64) -> Vector64:
         ledger, record, policy = self._ledger, self._ledger.steps[step], self._ledger.policies[step]
-        sample_count = ledger.entries["sample_count"][step, ledger.is_applied[step]].sum()
+        sample_count = count_used_samples(ledger.entries[step, ledger.is_applied[step]]).sum()
         decay = 1 - policy.second_moment_rate * sample_count / max(1, record.batch_size)
         gradient = change * (np.sqrt(second_moment) + policy.epsilon) / record.learning_rate
         return np.asarray(decay * second_moment + policy.second_moment_rate * gradient**2)
@@ -208,7 +210,10 @@ def list_recorded_entries(evidence: Evidence, step: int) -> list[RecordedEntry]:
         member_id, node_id = ledger.nodes[row["node_index"]]
         rules = ledger.profiles[member_id].get(row["profile_version"], Profile()).rules
         source = cast(SyntheticSource, members[member_id].get_node_sources()[node_id])
-        entries.append(RecordedEntry(ledger.describe_entry(step, row["member_index"]), row, rules, source))
+        visit_rules = ledger.profiles[member_id].get(row["exclusion_version"], Profile()).rules
+        totals = next(islice(replay_skill_totals(ledger, member_id), step, None))
+        description = ledger.describe_entry(step, row["member_index"])
+        entries.append(RecordedEntry(description, row, rules, source, visit_rules, totals))
     return entries
 
 

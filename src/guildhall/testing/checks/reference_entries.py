@@ -9,7 +9,14 @@ import numpy as np
 
 from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS, Status
 from guildhall.accounting.manifest import Manifest, ModelSpec, TrainingPolicy
-from guildhall.accounting.profiles import MaxSkillGain, MaxSkillLoss, MaxUpdateNorm, Rule
+from guildhall.accounting.profiles import (
+    ExcludeTask,
+    MaxSkillGain,
+    MaxSkillLoss,
+    MaxTotalSkillGain,
+    MaxUpdateNorm,
+    Rule,
+)
 from guildhall.accounting.records import StepRecord
 from guildhall.config import SyntheticSource
 from guildhall.data.batch import Batch
@@ -72,6 +79,9 @@ class RecordedEntry:
     row: np.void
     rules: Sequence[Rule]
     source: SyntheticSource
+    # The rules of the row's exclusion_version, and the member's totals before the step.
+    visit_rules: Sequence[Rule]
+    skill_totals: dict[str, int]
 
 
 @dataclass
@@ -85,12 +95,16 @@ class ChunkResult:
 def recompute_entries(inputs: StepInputs, entries: Sequence[RecordedEntry]) -> ChunkResult:
     result = ChunkResult(np.zeros_like(inputs.weights))
     for entry in entries:
+        excluded_count = int(entry.row["sample_count"]) - len(_read_samples(inputs.manifest, entry))
+        if excluded_count != entry.row["excluded_count"]:
+            result.violations.append(f"{entry.description} does not record its {excluded_count=}")
         update = compute_update(inputs, entry)
         result.violations += _check_verdict(inputs, entry, update)
         if entry.row["status"] != Status.APPLIED:
             continue
         result.applied_sum += update
         result.applied_norms.append(float(np.linalg.norm(update)))
+        result.violations += _check_skill_gains(inputs, entry, update)
         expected = _compute_score(inputs, update)
         actual = int(entry.row["score"]) / SCORE_UNITS_PER_LOSS
         result.score_errors.append(abs(actual - expected))
@@ -101,8 +115,8 @@ def recompute_entries(inputs: StepInputs, entries: Sequence[RecordedEntry]) -> C
     return result
 
 
-def compute_update(inputs: StepInputs, entry: RecordedEntry) -> Vector64:
-    manifest, record, row = inputs.manifest, inputs.record, entry.row
+def _read_samples(manifest: Manifest, entry: RecordedEntry) -> Batch:
+    row = entry.row
     indexes = get_sample_indexes(
         manifest.seed,
         int(row["node_index"]),
@@ -111,7 +125,15 @@ def compute_update(inputs: StepInputs, entry: RecordedEntry) -> Vector64:
         row["sample_count"],
     )
     batch = SyntheticDataset(entry.source, manifest.model).read_batch(indexes)
-    dropout_seed = derive_visit_seed(manifest.seed, record.step, int(row["member_index"]))
+    names = [manifest.model.tasks[task].name for task in batch.tasks]
+    return batch[np.flatnonzero([ExcludeTask(name) not in entry.visit_rules for name in names])]
+
+
+def compute_update(inputs: StepInputs, entry: RecordedEntry) -> Vector64:
+    manifest = inputs.manifest
+    record = inputs.record
+    batch = _read_samples(manifest, entry)
+    dropout_seed = derive_visit_seed(manifest.seed, record.step, int(entry.row["member_index"]))
     model = get_reference_model(manifest.model)
     gradient = model.compute_visit_gradient(inputs.traversed_weights, batch, dropout_seed)
     scale = 1 / (np.sqrt(inputs.second_moment) + inputs.policy.epsilon)
@@ -133,7 +155,7 @@ def _check_verdict(inputs: StepInputs, entry: RecordedEntry, update: Vector64) -
     is_applied = entry.row["status"] == Status.APPLIED
     for rule_index, rule in enumerate(entry.rules):
         if is_applied or rule_index == entry.row["rule_index"]:
-            excess, magnitude = _measure_excess(inputs, rule, update)
+            excess, magnitude = _measure_excess(inputs, entry, rule, update)
             tolerance = VERDICT_RELATIVE_TOLERANCE * magnitude + VERDICT_ABSOLUTE_TOLERANCE
             if is_applied and not excess <= tolerance:
                 yield f"{entry.description} is applied, but exceeds {rule} by {excess:.3g} in float64"
@@ -141,15 +163,35 @@ def _check_verdict(inputs: StepInputs, entry: RecordedEntry, update: Vector64) -
                 yield f"{entry.description} is vetoed, but passes {rule} by {-excess:.3g} in float64"
 
 
-def _measure_excess(inputs: StepInputs, rule: Rule, update: Vector64) -> tuple[float, float]:
+def _check_skill_gains(inputs: StepInputs, entry: RecordedEntry, update: Vector64) -> Iterator[str]:
+    skills = [rule.skill for rule in entry.rules if isinstance(rule, MaxTotalSkillGain)]
+    for skill, gain in zip(skills, entry.row["skill_gains"] / SCORE_UNITS_PER_LOSS, strict=False):
+        probe = inputs.probes[skill]
+        expected = probe.measure_gain(inputs.weights + update)
+        tolerance = VERDICT_RELATIVE_TOLERANCE * np.abs(probe.gradient * update).sum()
+        if not abs(gain - expected) <= tolerance + 1 / SCORE_UNITS_PER_LOSS:
+            yield f"{entry.description} has {gain=:.9f} on {skill=}; float64 gives {expected:.9f}"
+
+
+def _measure_excess(
+    inputs: StepInputs, entry: RecordedEntry, rule: Rule, update: Vector64
+) -> tuple[float, float]:
     """Return the rule's measurement minus its limit, and the total magnitude of the measurement's terms."""
     if isinstance(rule, MaxUpdateNorm):
         norm = float(np.linalg.norm(update))
         return norm - rule.limit, norm
-    if not isinstance(rule, MaxSkillGain | MaxSkillLoss):
+    if isinstance(rule, ExcludeTask):
+        names = [
+            inputs.manifest.model.tasks[task].name for task in _read_samples(inputs.manifest, entry).tasks
+        ]
+        return names.count(rule.task) - 0.5, 0.0
+    if not isinstance(rule, MaxSkillGain | MaxSkillLoss | MaxTotalSkillGain):
         return math.inf, 0.0
     probe = inputs.probes[rule.skill]
     terms = -probe.gradient * update
+    if isinstance(rule, MaxTotalSkillGain):
+        allowed_gain = max(0, rule.limit - entry.skill_totals[rule.skill] / SCORE_UNITS_PER_LOSS)
+        return probe.measure_gain(inputs.weights + update) - allowed_gain, float(np.abs(terms).sum())
     gains = np.array([terms.sum(), probe.measure_gain(inputs.weights + update)])
     measurement = gains.max() if isinstance(rule, MaxSkillGain) else -gains.min()
     return float(measurement - rule.limit), float(np.abs(terms).sum())

@@ -4,7 +4,14 @@ import random
 from typing import Any
 
 from guildhall.accounting.manifest import ModelSpec
-from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxUpdateNorm, Rule
+from guildhall.accounting.profiles import (
+    DenyAll,
+    ExcludeTask,
+    MaxSkillGain,
+    MaxTotalSkillGain,
+    MaxUpdateNorm,
+    Rule,
+)
 from guildhall.cluster.spec import ClusterSpec, MemberSpec, SkillSpec, SyntheticProbe, SyntheticValidation
 from guildhall.config import SyntheticSource
 from guildhall.data.synthetic import SYNTHETIC_TASKS
@@ -67,6 +74,8 @@ def draw_rules(mix: RuleMix, rule_count: int, generator: random.Random) -> tuple
     for skill_index in generator.sample(range(mix.skill_count), rule_count):
         candidates: dict[RuleType, Rule] = {
             "max_skill_gain": MaxSkillGain(_get_skill_name(skill_index), mix.skill_gain_limit),
+            "max_total_skill_gain": MaxTotalSkillGain(_get_skill_name(skill_index), mix.skill_gain_limit),
+            "exclude_task": ExcludeTask(SYNTHETIC_TASKS[skill_index % len(SYNTHETIC_TASKS)].name),
             "max_update_norm": MaxUpdateNorm(mix.update_norm_limit),
             "deny_all": DenyAll(),
         }

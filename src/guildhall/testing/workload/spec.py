@@ -9,6 +9,7 @@ from msgspec import Meta, field
 from guildhall.accounting.manifest import Identifier, TrainingPolicy
 from guildhall.config import PositiveInt, Seconds, Settings
 from guildhall.data.synthetic import SYNTHETIC_TASKS
+from guildhall.formats.entries import MAX_TOTAL_RULE_COUNT
 
 WORKLOAD_FILE = "workload.toml"
 
@@ -16,7 +17,7 @@ Count = Annotated[int, Meta(ge=0)]
 Fraction = Annotated[float, Meta(ge=0, le=1)]
 Rate = Annotated[float, Meta(ge=0, le=100_000)]
 PositiveFloat = Annotated[float, Meta(gt=0, le=1e9)]
-RuleType = Literal["max_skill_gain", "max_update_norm", "deny_all"]
+RuleType = Literal["max_skill_gain", "max_total_skill_gain", "exclude_task", "max_update_norm", "deny_all"]
 ReadKind = Literal["status", "model", "balance", "balances", "profile", "entries", "step", "weights"]
 FaultRole = Literal["agent", "worker", "scorer", "orchestrator", "ledger", "api"]
 FaultKind = Literal[
@@ -121,6 +122,11 @@ class RuleMix(Settings, frozen=True, kw_only=True):
         if self.rules_per_member > self.skill_count:
             raise ValueError(
                 f"rules_per_member={self.rules_per_member} exceeds skill_count={self.skill_count}"
+            )
+        if "max_total_skill_gain" in self.type_weights and self.rules_per_member > MAX_TOTAL_RULE_COUNT:
+            raise ValueError(
+                f"rules_per_member={self.rules_per_member} exceeds the {MAX_TOTAL_RULE_COUNT} "
+                "max_total_skill_gain rules that a profile may have"
             )
 
 
