@@ -15,6 +15,8 @@ from guildhall.accounting.entries import Reason, Status, decode_entries
 from guildhall.accounting.export_format import StepFrame, read_export
 from guildhall.accounting.manifest import ModelSpec, TrainingPolicy
 from guildhall.accounting.records import compute_sha256, decode_record
+from guildhall.cluster.inventory import Inventory
+from guildhall.cluster.spec import CooperativeSpec
 from guildhall.config import (
     AgentConfig,
     ApiConfig,
@@ -41,7 +43,7 @@ from guildhall.ledger.store.step_store import StepStore
 from guildhall.member.profile_file import read_draft
 from guildhall.models.prediction import Predictor
 from guildhall.testing.memory_store import MemoryStore
-from tests.support.released import EXPECTED, assert_released_values, extract_files
+from tests.support.released import EXPECTED, FIXTURE_DIRECTORY, assert_released_values, extract_files
 
 MODEL_VERSION = EXPECTED["model"]["version"]
 
@@ -157,6 +159,11 @@ def test_profile_file_has_the_same_rules(directory):
 )
 def test_configuration_loads(directory, name, config_type):
     assert load_config(directory / f"cluster/config/{name}.toml", config_type).name == name
+
+
+def test_example_cooperative_file_and_inventory_load():
+    assert load_config(FIXTURE_DIRECTORY / "cooperative.toml", CooperativeSpec).members
+    assert load_config(FIXTURE_DIRECTORY / "inventory.toml", Inventory).hosts
 
 
 def test_dataset_has_the_released_samples_with_its_old_index_and_with_a_new_one(directory, tmp_path):
