@@ -106,18 +106,19 @@ def select_atoms(atoms: Tensor, mixtures: Tensor, max_count: int) -> set[int]:
     """
     atoms = atoms.to(torch.float32, copy=True)
     residual = mixtures.float()
-    row_count, dimension = residual.shape
     selected: list[int] = []
     criteria = [0.0]
     for count in range(max_count):
-        # What remains is rounding error.
-        if residual.norm() < 1e-2 * mixtures.norm():
+        # An orthonormal basis weights rare and frequent tokens equally. Smaller values are rounding errors.
+        _, values, directions = torch.linalg.svd(residual, full_matrices=False)
+        basis = directions[values > 1e-3 * mixtures.norm()]
+        rank, dimension = basis.shape
+        if rank == 0:
             break
-        reductions = (atoms @ residual.T).square().sum(1) / atoms.norm(dim=1).square().clamp(min=1e-8)
+        reductions = (atoms @ basis.T).square().sum(1) / atoms.norm(dim=1).square().clamp(min=1e-8)
         selected.append(int(reductions.argmax()))
-        remaining_fraction = max(1 - float(reductions.max() / residual.square().sum()), 1e-12)
-        gain = -row_count * (dimension - count) * math.log(remaining_fraction)
-        criteria.append(criteria[-1] - gain + 2 * row_count + 2 * math.log(len(atoms)))
+        gain = -rank * (dimension - count) * math.log(max(1 - float(reductions.max()) / rank, 1e-12))
+        criteria.append(criteria[-1] - gain + 2 * rank + 2 * math.log(len(atoms)))
         direction = functional.normalize(atoms[selected[-1]], dim=0)
         residual = residual - (residual @ direction).outer(direction)
         atoms.addr_(atoms @ direction, direction, alpha=-1)

@@ -7,6 +7,11 @@ worker receives; [the figures](../docs/privacy.md#what-the-operator-can-read) ar
 needs consent in its own configuration. Without it the agent opens no session, because `Hello` already carries the dataset's
 size and digest. It keeps running instead of exiting, so that its certificate is renewed and a supervisor does not loop.
 
+The first MiniLM decoder had precision 0.23, 0.53 and 0.69 at 2, 10 and 32 samples. The guess that it was fitting rounding errors
+was wrong: a threshold on the residual changed nothing. Orthonormalizing the residual at each selection gave the published
+precision at about the same recall, on the same visits. An earlier prototype reached recall 0.78 at 10 samples on other text, so
+a better decoder reads more.
+
 ## Renewal
 
 A session outlived its certificate (46 updates were applied afterward), and the next handshake failed with "closed by the
