@@ -14,7 +14,7 @@ def create_control(probe_sample_count):
 
 @pytest.mark.parametrize(
     ("rule_count", "probe_sample_count", "expected_period"),
-    [(0, 4096, 1), (3, 256, 1), (12, 64, 1), (4, 256, 2), (32, 1, 8), (1, 4096, 32), (32, 256, 128)],
+    [(0, 4096, 1), (2, 256, 1), (8, 64, 1), (9, 64, 2), (32, 1, 16), (1, 4096, 64), (32, 256, 256)],
 )
 def test_period_grows_with_the_probe_samples_of_all_rules(rule_count, probe_sample_count, expected_period):
     rules = [MaxUpdateNorm(1.0), *[MaxSkillGain("skill")] * rule_count]
@@ -27,7 +27,7 @@ def test_operator_can_raise_the_budget():
 
 
 def test_members_with_equal_periods_contribute_in_different_steps():
-    control = create_control(2048)
+    control = create_control(1400)
     edits = [
         ProfileEdited(member_id, member.profile.version + 1, (MaxSkillGain("skill"),))
         for member_id, member in control.members.items()

@@ -3,7 +3,7 @@ import stat
 
 import pytest
 
-from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxSkillLoss, MaxUpdateNorm
+from guildhall.accounting.profiles import VETO_REASONS, DenyAll, MaxSkillGain
 from guildhall.errors import ConflictError, InvalidInputError
 from guildhall.member.profile_file import ProfileDraft, read_draft, update_base_version, write_draft
 
@@ -39,8 +39,8 @@ def test_template_requires_a_choice_and_its_examples_are_valid(path):
         read_draft(path)
     path.write_text(template.replace("# rules = []", "rules = []"))
     assert read_draft(path).rules == ()
-    path.write_text(re.sub(r"(?m)^# (\[\[|type =|skill =|limit =)", r"\1", template))
-    assert list(map(type, read_draft(path).rules)) == [MaxSkillGain, MaxSkillLoss, MaxUpdateNorm, DenyAll]
+    path.write_text(re.sub(r"(?m)^# (\[\[|type =|skill =|task =|limit =)", r"\1", template))
+    assert set(map(type, read_draft(path).rules)) == set(VETO_REASONS)
 
 
 @pytest.mark.parametrize(

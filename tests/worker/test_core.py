@@ -287,7 +287,7 @@ def test_node_with_changed_data_is_reported_and_not_visited(worker):
 
 
 def test_expensive_profile_is_visited_and_evaluated_only_once_per_period(worker):
-    worker.append_change(events.SkillRegistered("large", "1" * 64, 1536, "clinic"))
+    worker.append_change(events.SkillRegistered("large", "1" * 64, 1024, "clinic"))
     worker.append_change(events.ProfileEdited("clinic", 1, (MaxSkillGain("large"),)))
     for step in range(1, 9):
         worker.start_step(step)

@@ -88,7 +88,7 @@ class TrainingPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     # Each step draws this many samples from the validation pool.
     validation_draw_size: Annotated[int, Meta(ge=2, le=65536)] = 1024
     # A member whose rules have more probe samples in total contributes less often; see profile_cost.py.
-    probe_sample_budget: Annotated[int, Meta(ge=64, le=1 << 17)] = 768
+    probe_sample_budget: Annotated[int, Meta(ge=64, le=1 << 17)] = 512
 
     def __post_init__(self) -> None:
         if self.min_quota > self.max_quota:

@@ -30,7 +30,7 @@ TimeoutOption = Annotated[float, typer.Option(min=0, help="How long to wait for 
 def initialize_file(client: Client, file: FileArgument, member_id: MemberOption = None) -> None:
     """Write the current profile to a new file, with an example of each rule type."""
     draft = profile_edits.create_draft(client, resolve_member_id(client, member_id))
-    write_draft(file, draft)
+    write_draft(file, draft, [task.name for task in client.get_cooperative().manifest.model.tasks])
     print(f"Wrote profile version {draft.base_version} of {draft.member_id} to {file}.")
 
 
@@ -161,6 +161,8 @@ def _print_cost(preview: "Preview", draft: ProfileDraft) -> None:
     print(f"Veto rate: {preview.veto_rate:.0%} ({preview.vetoed_count} of {preview.evaluated_count})")
     for rule, count in zip(draft.rules, preview.vetoed_counts_by_rule, strict=True):
         print(f"  {count} by {describe_rule(rule)}")
+    if preview.excluded_sample_count:
+        print(f"Samples omitted by exclude_task: {preview.excluded_sample_count} of {preview.sample_count}")
     share = f" ({preview.forgone_credit / preview.earned_credit:.0%})" if preview.earned_credit > 0 else ""
     print(f"Forgone credit: {preview.forgone_credit:,} of {preview.earned_credit:,} net score units{share}")
     if preview.unscored_count:

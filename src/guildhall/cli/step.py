@@ -84,4 +84,5 @@ def _describe_result(entry: Entry) -> str:
 
 def _describe_visit(visit: Visit) -> str:
     last_sample = visit.sample_start + visit.sample_count - 1
-    return f"{visit.node_id}, samples {visit.sample_start}-{last_sample}, {visit.worker}"
+    exclusion = f" ({visit.excluded_count} excluded)" if visit.excluded_count else ""
+    return f"{visit.node_id}, samples {visit.sample_start}-{last_sample}{exclusion}, {visit.worker}"

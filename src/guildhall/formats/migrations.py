@@ -24,7 +24,7 @@ class Migration:
 POLICY_MIGRATION = Migration(
     added={
         # Release 0.1.0 had no budget, which let one profile stall every member.
-        "probe_sample_budget": 768,
+        "probe_sample_budget": 512,
         # Has no effect until the cooperative adopts the pay rules of version 2.
         "validation_draw_size": 1024,
     },

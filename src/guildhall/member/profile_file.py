@@ -2,6 +2,7 @@
 
 import re
 import stat
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated
 
@@ -28,24 +29,44 @@ base_version = {base_version}
 # For a profile without rules, delete every [[rules]] table and uncomment the next line.
 # rules = []
 {rules}
-# To add a rule, copy an example without the leading "# ". `guildhall skill list` shows the skills.
+# Find the sentence that you mean, and remove the leading "# " from its [[rules]] line and the lines below.
+# Tasks: {task_names}
+# A skill is a set of examples, its probe. See `guildhall skill list` and `guildhall skill register`.
 
+# "Do not train on our examples of this task." Most members mean this.
+# Your nodes omit them, and your other examples earn as before. Those may still help the task indirectly.
 # [[rules]]
-# type = "max_skill_gain"  # Rejects an update that lowers the loss on the skill's probe by more than limit.
+# type = "exclude_task"
+# task = "task-name"
+
+# "Taken together, our updates must not make the model better at this."
+# Also covers indirect help, as far as the probe measures it. It can cost more than half of your pay.
+# [[rules]]
+# type = "max_total_skill_gain"
 # skill = "skill-name"
 # limit = 0.0
 
+# "Not one of our updates may make the model better at this."
+# Most useful updates help every skill a little, so limit 0 can cost nearly all of your pay.
 # [[rules]]
-# type = "max_skill_loss"  # Rejects an update that raises that loss by more than limit. Own skills only.
+# type = "max_skill_gain"
 # skill = "skill-name"
 # limit = 0.0
 
+# "Not one of our updates may make the model worse at this." Only for a skill that you registered.
 # [[rules]]
-# type = "max_update_norm"  # Rejects an update whose L2 norm exceeds limit.
+# type = "max_skill_loss"
+# skill = "skill-name"
+# limit = 0.0
+
+# "Not one of our updates may change the model by more than this." limit is an L2 norm.
+# [[rules]]
+# type = "max_update_norm"
 # limit = 0.05
 
+# "Stop using our data." Your nodes are not visited, and you earn nothing.
 # [[rules]]
-# type = "deny_all"  # Rejects every update. The member's nodes are not visited.
+# type = "deny_all"
 """
 
 
@@ -72,10 +93,12 @@ def read_draft(path: Path) -> ProfileDraft:
         ) from error
 
 
-def write_draft(path: Path, draft: ProfileDraft) -> None:
-    """Create path. Raises ConflictError instead of replacing a file."""
+def write_draft(path: Path, draft: ProfileDraft, task_names: Sequence[str] = ()) -> None:
+    """Create path, which lists task_names. Raises ConflictError instead of replacing a file."""
     rules = "".join(f"\n[[rules]]\n{msgspec.toml.encode(rule).decode()}" for rule in draft.rules)
-    text = _TEMPLATE.format(member_id=draft.member_id, base_version=draft.base_version, rules=rules)
+    text = _TEMPLATE.format(
+        member_id=draft.member_id, base_version=draft.base_version, rules=rules, task_names=list(task_names)
+    )
     try:
         with path.open("x", encoding="utf-8") as file:
             file.write(text)
