@@ -7,13 +7,14 @@ from msgspec import structs
 
 from experiments.agents import Agent
 from guildhall.accounting.control import ControlState, apply_events
+from guildhall.accounting.events import SkillRegistered
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.accounting.profiles import MaxSkillGain, MaxSkillLoss, Profile, Rules
 from guildhall.accounting.records import compute_sha256, decode_record
 from guildhall.cluster.genesis import create_genesis
 from guildhall.cluster.spec import CooperativeSpec
 from guildhall.config import SyntheticSource
-from guildhall.data.batch import Batch, count_labels, decode_batch
+from guildhall.data.batch import Batch, count_labels, decode_batch, encode_batch
 from guildhall.data.synthetic import SyntheticDataset
 from guildhall.formats.weights import Checkpoint, decode_checkpoint
 from guildhall.learning.evaluation import LossEvaluator
@@ -68,7 +69,7 @@ def create_cooperative(spec: CooperativeSpec) -> Cooperative:
 
 
 def create_workload_cooperative(workload: Workload) -> Cooperative:
-    """Return the cooperative of workload, with the rules of PROFILES, whose probes are not registered."""
+    """Return the cooperative of workload, with the rules of PROFILES."""
     cooperative = create_cooperative(create_cluster_spec(workload))
     members = cooperative.control.members
     for member_id, cohort in workload.get_member_cohorts().items():
@@ -76,6 +77,9 @@ def create_workload_cooperative(workload: Workload) -> Cooperative:
             profile = Profile(1, PROFILES[profile_name])
             members[member_id] = structs.replace(members[member_id], profile=profile)
     for name, probe in create_member_probes(cooperative.model.spec, workload.seed).items():
+        cooperative.control.skills[name] = SkillRegistered(
+            name, compute_sha256(encode_batch(probe)), len(probe)
+        )
         cooperative.skills[name] = LossEvaluator(cooperative.model, probe)
     return cooperative
 

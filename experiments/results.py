@@ -20,7 +20,7 @@ class Window:
     validation_losses: Floats
     # Shape [step_count, member_count].
     is_applied: NDArray[np.bool_]
-    # Shape [step_count, member_count, len(subset_sizes)].
+    # Shape [step_count, member_count, score_count]: one score per subset size, then one per further pool.
     scores: NDArray[np.int64]
     subset_sizes: Indexes
     cohort_names: NDArray[np.str_]

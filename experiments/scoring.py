@@ -1,72 +1,91 @@
-"""The trainer's scoring, which evaluates each update on several subsets of the validation set."""
+"""The trainer's scoring: the product's, repeated for several subset sizes and validation pools."""
 
-from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-import numpy as np
-
-from guildhall.accounting.records import ScoringSubset
+from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.validation_draw import ValidationDraw
+from guildhall.data.batch import Batch
+from guildhall.data.hashing import derive_seed
 from guildhall.formats.weights import Vector
 from guildhall.learning.evaluation import LossEvaluator
-from guildhall.learning.sampling import Floats, choose_subset, compute_correction_weights, estimate_loss
-from guildhall.learning.scoring import compute_score
+from guildhall.learning.sampling import Floats, choose_subset, list_strata
+from guildhall.learning.step_scoring import (
+    ScoringBaseline,
+    UpdateScorer,
+    create_scoring_baseline,
+    evaluate_part,
+)
+from guildhall.learning.validation_pool import combine_parts, select_samples, split_draw
 
-# A cluster draws a subset from the losses of an earlier model: at 10 steps/s, about this many steps earlier.
-SUBSET_AGE_STEPS = 20
+DEFAULT_DRAW_SIZE = TrainingPolicy().validation_draw_size
 
 
 @dataclass(frozen=True)
 class ScoringInputs:
-    """The losses and gradients are those of the parent model."""
+    """sample_losses are those of the parent model on the first pool's draw."""
 
     sample_losses: Floats
-    subsets: list[ScoringSubset]
-    correction_gradients: list[Vector]
+    # For each score of an update: the drawn samples and their baseline.
+    columns: list[tuple[Batch, ScoringBaseline]]
 
 
 class Scorer:
-    """Scores an update once for each of subset_sizes. The whole set gives the direct score."""
+    """Scores an update once for each of subset_sizes, of which draw_size gives the direct score.
 
-    def __init__(self, validation: LossEvaluator, seed: int, subset_sizes: Sequence[int]) -> None:
-        self.subset_sizes = subset_sizes
-        self._validation = validation
+    One score for each of other_pools follows, with the first subset size. To save time, the further subset
+    sizes score only members whose index is a multiple of member_stride, and give the others 0.
+    """
+
+    def __init__(
+        self,
+        validation: LossEvaluator,
+        seed: int,
+        subset_sizes: Sequence[int],
+        draw_size: int = DEFAULT_DRAW_SIZE,
+        other_pools: Sequence[Batch] = (),
+        member_stride: int = 1,
+    ) -> None:
+        self._model = validation.model
         self._seed = seed
-        self._loss_history: deque[Floats] = deque(maxlen=SUBSET_AGE_STEPS + 1)
+        self._draw_size = draw_size
+        self._member_stride = member_stride
+        self._strided_columns = range(1, len(subset_sizes))
+        self._pools = [(validation.batch, subset_sizes), *((pool, subset_sizes[:1]) for pool in other_pools)]
+        self.subset_sizes = [size for _, sizes in self._pools for size in sizes]
 
     def prepare_step(self, step: int, weights: Vector) -> ScoringInputs:
         """Call once per step, in the trainer's own process."""
-        validation = self._validation
-        self._loss_history.append(validation.compute_sample_losses(weights))
-        subsets = [
-            choose_subset(self._seed + index, step, self._loss_history[0], validation.batch.tasks, size)
-            for index, size in enumerate(self.subset_sizes)
+        inputs = [self._prepare_pool(index, step, weights) for index in range(len(self._pools))]
+        return ScoringInputs(inputs[0].sample_losses, [column for each in inputs for column in each.columns])
+
+    def bind_step(self, inputs: ScoringInputs, weights: Vector) -> Callable[[Vector, int], list[int]]:
+        """Return the function that scores an update, given the index of its member."""
+        scorers = [
+            UpdateScorer(self._model, samples, weights, baseline) for samples, baseline in inputs.columns
         ]
-        gradients = [self._compute_correction(subset, weights) for subset in subsets]
-        return ScoringInputs(self._loss_history[-1], subsets, gradients)
 
-    def bind_step(self, inputs: ScoringInputs, weights: Vector) -> Callable[[Vector], list[int]]:
-        """Return the function that scores an update. All subsets share one forward pass over their union."""
-        validation = self._validation
-        sample_weights = np.zeros((len(inputs.subsets), len(validation.batch)))
-        for row, subset in zip(sample_weights, inputs.subsets, strict=True):
-            row[list(subset.indexes)] = subset.sample_weights
-        indexes = np.flatnonzero(sample_weights.any(axis=0))
-        evaluator = LossEvaluator(validation.model, validation.batch[indexes])
-        baseline_losses = sample_weights @ inputs.sample_losses
-        union_weights = sample_weights[:, indexes]
-
-        def score_update(update: Vector) -> list[int]:
-            losses = union_weights @ evaluator.compute_sample_losses(weights + update)
+        def score_update(update: Vector, member_index: int) -> list[int]:
+            omitted_columns = self._strided_columns if member_index % self._member_stride else ()
             return [
-                compute_score(baseline_losses[index], estimate_loss(losses[index], gradient, update))
-                for index, gradient in enumerate(inputs.correction_gradients)
+                0 if column in omitted_columns else scorer.score_update(update).score
+                for column, scorer in enumerate(scorers)
             ]
 
         return score_update
 
-    def _compute_correction(self, subset: ScoringSubset, weights: Vector) -> Vector:
-        validation = self._validation
-        sample_weights = compute_correction_weights(subset, len(validation.batch))
-        evaluator = LossEvaluator(validation.model, validation.batch, sample_weights)
-        return evaluator.compute_gradient(weights)[1]
+    def _prepare_pool(self, pool_index: int, step: int, weights: Vector) -> ScoringInputs:
+        pool, subset_sizes = self._pools[pool_index]
+        draw = ValidationDraw(derive_seed("draw", self._seed, pool_index, step), self._draw_size)
+        samples = select_samples(pool, draw)
+        parts = [evaluate_part(self._model, samples[part], weights) for part in split_draw(len(samples))]
+        evaluation = combine_parts(parts)
+        columns = []
+        for index, size in enumerate(subset_sizes):
+            subset = None
+            if size < len(samples):
+                subset = choose_subset(draw.seed + index, step, evaluation.losses, list_strata(samples), size)
+            columns.append(
+                (samples, create_scoring_baseline(self._model, samples, weights, evaluation, subset))
+            )
+        return ScoringInputs(evaluation.losses, columns)

@@ -15,6 +15,8 @@ from experiments.trainer import Trainer
 from guildhall.accounting.entries import Status
 from guildhall.accounting.quotas import allocate_batch
 from guildhall.config import load_config
+from guildhall.data.hashing import derive_seed
+from guildhall.data.synthetic import create_validation_set
 from guildhall.formats.weights import decode_checkpoint, encode_checkpoint
 from guildhall.runtime import configure_allocator
 from guildhall.testing.workload.spec import Workload
@@ -29,6 +31,8 @@ def run_training(
     end_step: int = 2000,
     state_file: Annotated[Path | None, typer.Option(help="Start from another run's state-*.npz.")] = None,
     process_count: int = 8,
+    pool_count: Annotated[int, typer.Option(help="Further pools use the first subset size.")] = 1,
+    member_stride: Annotated[int, typer.Option(help="Further subset sizes score every Nth member.")] = 1,
 ) -> None:
     """Write a run into output_directory, which must not exist."""
     # A process that forks after using PyTorch's thread pool can deadlock.
@@ -44,7 +48,18 @@ def run_training(
         quotas=list(allocate_batch(cooperative.control).quotas.values()),
         rule_counts=[len(member.profile.rules) for member in cooperative.control.members.values()],
     )
-    scorer = Scorer(cooperative.validation, workload.seed, subset_sizes)
+    other_pools = [
+        create_validation_set(
+            cooperative.model.spec,
+            derive_seed("pool", workload.seed, index),
+            workload.validation_sample_count,
+        )
+        for index in range(1, pool_count)
+    ]
+    draw_size = workload.policy.validation_draw_size
+    scorer = Scorer(
+        cooperative.validation, workload.seed, subset_sizes, draw_size, other_pools, member_stride
+    )
     with closing(Trainer(cooperative, scorer, process_count)) as trainer:
         start_step = _load_state(trainer, state_file) if state_file else 0
         for step in range(start_step, end_step, SAVE_INTERVAL):

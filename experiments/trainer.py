@@ -187,7 +187,7 @@ class ShardRunner:
             result = self._visit_member(member, entry, plan, baselines)
             record_filter_result(entry, result)
             if result.update is not None:
-                member_scores[:] = score_update(result.update)
+                member_scores[:] = score_update(result.update, member.index)
                 update_sum += result.update
                 sketches.append(result.sketches)
         entries["score"] = scores[:, 0]

@@ -15,7 +15,7 @@ from guildhall.data.tokenizer import load_tokenizer
 from guildhall.errors import InvalidInputError
 
 # The most examples that read_examples holds in memory. Training data has no limit.
-MAX_EXAMPLE_COUNT = 100_000
+MAX_EXAMPLE_COUNT = 1 << 20
 MAX_NAMES_IN_MESSAGE = 20
 
 

@@ -79,12 +79,16 @@ class LossEvaluator:
 
     def compute_gradient(self, weights: Vector) -> tuple[float, Vector]:
         """Return the loss and its gradient."""
+        sample_losses, gradient = self.compute_sample_losses_and_gradient(weights)
+        return float(self._sample_weights @ sample_losses), gradient
+
+    def compute_sample_losses_and_gradient(self, weights: Vector) -> tuple[Float64Array, Vector]:
         check = _get_check(self.model, "gradient", len(self.batch).bit_length())
         is_smooth = get_smoothness(self.model) == Smoothness.SMOOTH
         is_accurate = is_smooth and check.approve_run(lambda: self._is_float32_gradient_accurate(weights))
         dtype = np.float32 if is_accurate else np.float64
-        loss, gradient = self._compute_gradient(self.passes, np.asarray(weights, dtype))
-        return loss, np.asarray(gradient, np.float32)
+        logits, gradient = self.passes.compute_gradient(np.asarray(weights, dtype))
+        return self.compute_cross_entropies(logits), np.asarray(gradient, np.float32)
 
     def compute_gradient_eagerly(self, weights: Vector) -> tuple[float, Vector]:
         """Compute in float32, for a caller that would not recover the time of a compilation."""

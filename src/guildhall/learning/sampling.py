@@ -1,6 +1,6 @@
 """Sampled scoring: an unbiased estimate of an update's loss reduction from a few validation samples.
 
-The first-order term comes from the gradient of the whole validation set. Only the remainder is estimated,
+The first-order term comes from the gradient of the step's whole draw. Only the remainder is estimated,
 on one weighted subset per step. See journal/sampled-scoring.md.
 """
 
@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.accounting.records import ScoringSubset
-from guildhall.data.batch import IntArray
+from guildhall.data.batch import Batch, IntArray
 from guildhall.data.hashing import derive_seed
 from guildhall.formats.weights import Vector
 from guildhall.learning.vectors import compute_dot_product
@@ -19,21 +19,26 @@ Floats = NDArray[np.float64]
 # p * (1 - p), and the curvature of the logits with 1 - p. This is the relative weight of the second term.
 LOGIT_CURVATURE_WEIGHT = 0.25
 # Added to every importance, relative to their mean. It bounds the weight of a confidently predicted sample.
-IMPORTANCE_OFFSET = 0.02
+IMPORTANCE_OFFSET = 0.1
 # Keeps importances positive when every loss rounds to 0.
 MIN_ERROR_PROBABILITY = 1e-12
 
 
-def choose_subset(seed: int, step: int, losses: Floats, tasks: IntArray, subset_size: int) -> ScoringSubset:
+def list_strata(samples: Batch) -> IntArray:
+    """Number the pairs of task and label, so that the labels of one task are adjacent."""
+    return np.asarray(samples.tasks * (samples.labels.max() + 1) + samples.labels, np.int32)
+
+
+def choose_subset(seed: int, step: int, losses: Floats, strata: IntArray, subset_size: int) -> ScoringSubset:
     """Return the subset on which all updates of step are scored.
 
-    losses and tasks describe each validation sample at the step's parent model. Other losses, non-finite
+    losses and strata describe each drawn sample at the step's parent model. Other losses, non-finite
     ones included, increase the variance of the estimate but do not bias it.
     """
     error_probabilities = np.nan_to_num(-np.expm1(-losses), nan=1.0).clip(MIN_ERROR_PROBABILITY)
     importances = error_probabilities * (1 - error_probabilities + LOGIT_CURVATURE_WEIGHT)
     generator = np.random.default_rng(derive_seed("scoring", seed, step))
-    return draw_subset(importances + IMPORTANCE_OFFSET * importances.mean(), tasks, subset_size, generator)
+    return draw_subset(importances + IMPORTANCE_OFFSET * importances.mean(), strata, subset_size, generator)
 
 
 def draw_subset(
@@ -41,10 +46,10 @@ def draw_subset(
 ) -> ScoringSubset:
     """Sample systematically, without replacement and in proportion to importances, which must be positive.
 
-    Each stratum receives its expected number of samples, rounded up or down.
+    Each stratum receives its expected number of samples, rounded up or down, spread over its importances.
     """
     probabilities = _compute_inclusion_probabilities(importances, subset_size)
-    order = np.lexsort((generator.random(len(strata)), strata))
+    order = np.lexsort((generator.random(len(strata)), importances, strata))
     selected_counts = np.floor(np.cumsum(probabilities[order]) + generator.random())
     indexes = np.sort(order[np.diff(selected_counts, prepend=0) > 0])
     sample_weights = 1 / (len(probabilities) * probabilities[indexes])

@@ -21,7 +21,7 @@ from guildhall.data.batch import Batch
 from guildhall.data.held_out import MAX_HELD_OUT_SAMPLES
 from guildhall.formats.weights import Vector
 from guildhall.learning.evaluation import LossEvaluator
-from guildhall.learning.sampling import Floats, choose_subset, estimate_loss
+from guildhall.learning.sampling import Floats, choose_subset, estimate_loss, list_strata
 from guildhall.learning.scoring import compute_score
 from guildhall.learning.validation_pool import DrawEvaluation, PartEvaluation, compute_half_difference
 from guildhall.models.flat import FlatModel
@@ -51,8 +51,7 @@ class UpdateScore(NamedTuple):
 
 
 def evaluate_part(model: FlatModel, part_samples: Batch, weights: Vector) -> PartEvaluation:
-    evaluator = LossEvaluator(model, part_samples)
-    return PartEvaluation(evaluator.compute_sample_losses(weights), evaluator.compute_gradient(weights)[1])
+    return PartEvaluation(*LossEvaluator(model, part_samples).compute_sample_losses_and_gradient(weights))
 
 
 def choose_scoring_subset(
@@ -62,7 +61,9 @@ def choose_scoring_subset(
     policy = control.policy
     if policy.scoring == "direct" or policy.scoring_subset_size >= len(samples):
         return None
-    return choose_subset(control.manifest.seed, step, losses, samples.tasks, policy.scoring_subset_size)
+    return choose_subset(
+        control.manifest.seed, step, losses, list_strata(samples), policy.scoring_subset_size
+    )
 
 
 def create_scoring_baseline(
