@@ -33,7 +33,23 @@ def test_visit_with_padding_equals_centralized_backpropagation(spec):
     model, batch = build_model(spec), create_padded_batch(spec, 1, 9)
     weights = model.initial_weights * np.float32(1.1)
     expected = CentralizedModel(model).sum_gradients(weights, batch, dropout_seed=7)
-    assert compute_relative_error(run_visit(model, weights, batch, 7), expected) < 1e-5
+    local_gradient, split_gradient = np.full((2, len(weights)), np.nan, np.float32)
+    run_visit(model, weights, batch, 7, out=local_gradient)
+    encoder_pass = EncoderPass(model, weights[: model.encoder_parameter_count], batch, 7)
+    cut_gradient, _ = run_trunk(
+        model, weights, encoder_pass.activations, batch.tasks, batch.labels, 7, out=split_gradient
+    )
+    split_gradient[: model.encoder_parameter_count] += encoder_pass.run_backward(cut_gradient)
+    assert compute_relative_error(local_gradient, expected) < 1e-5
+    assert compute_relative_error(split_gradient, expected) < 1e-5
+
+
+@pytest.mark.parametrize("change_buffer", [np.float16, lambda x: x[1:], lambda x: x[::-1]])
+def test_output_buffer_with_another_layout_is_refused(change_buffer):
+    model = build_model(create_variant_spec("dropout"))
+    out = change_buffer(np.zeros_like(model.initial_weights))
+    with pytest.raises(InvalidInputError, match="expected"):
+        run_visit(model, model.initial_weights, create_padded_batch(model.spec, 1, 2), out=out)
 
 
 def test_dropout_depends_only_on_the_seed_also_across_threads():

@@ -15,12 +15,13 @@ from guildhall.backends.compilation.gradients import (
     get_encoder_programs,
     get_gradient_program,
     get_trunk_program,
+    get_visit_program,
 )
 from guildhall.backends.compilation.ir import UnsupportedModelError
 from guildhall.backends.compilation.native import Target
 from guildhall.backends.compilation.program import BoundProgram
 from guildhall.backends.compilation.verification import CHECK_SAMPLE_COUNT, check_result, ignores_full_mask
-from guildhall.backends.eager import EagerBackend, EagerBatch
+from guildhall.backends.eager import EagerBackend, EagerBatch, run_split_visit
 from guildhall.backends.interface import BackwardPass, BoundBatch, CutTensor, FloatArray
 from guildhall.backends.periodic_check import PeriodicCheck
 from guildhall.data.batch import Batch, IntArray
@@ -52,6 +53,11 @@ class CompiledBackend:
     def prepare_trunk(self) -> None:
         get_trunk_program(self._model)
 
+    def prepare_visit(self) -> None:
+        if get_visit_program(self._model) is None:
+            self.prepare_encoder()
+            self.prepare_trunk()
+
     def prepare_evaluation(self) -> None:
         self._eager.prepare_evaluation()
         if not self._compiles_evaluation():
@@ -68,22 +74,35 @@ class CompiledBackend:
         if programs is None:
             return self._eager.run_encoder(weights, batch, dropout_seed)
         forward, backward = programs
-        inputs = batch.tokens, batch.create_mask()
+        inputs = batch.tokens.astype(np.float32), batch.create_mask().astype(np.float32)
 
         def run_backward(cut_gradient: CutTensor) -> Vector:
-            return backward.bind(*inputs, cut_gradient, dropout_seed=dropout_seed).run(weights)[0]
+            return backward.run_once(weights, (*inputs, cut_gradient), dropout_seed)[0]
 
-        return forward.bind(*inputs, dropout_seed=dropout_seed).run(weights)[0], run_backward
+        return forward.run_once(weights, inputs, dropout_seed)[0], run_backward
 
     def run_trunk(
-        self, weights: Vector, activations: CutTensor, tasks: IntArray, labels: IntArray, dropout_seed: int
+        self,
+        weights: Vector,
+        activations: CutTensor,
+        tasks: IntArray,
+        labels: IntArray,
+        dropout_seed: int,
+        out: Vector | None,
     ) -> tuple[CutTensor, Vector]:
         program = get_trunk_program(self._model)
         if program is None:
-            return self._eager.run_trunk(weights, activations, tasks, labels, dropout_seed)
+            return self._eager.run_trunk(weights, activations, tasks, labels, dropout_seed, out)
         samples = activations, *self._model.mask_labels(tasks, labels)
-        cut_gradient, gradient = program.bind(*samples, dropout_seed=dropout_seed).run(weights)
+        cut_gradient, gradient = program.run_once(weights, samples, dropout_seed, out)
         return cut_gradient, gradient
+
+    def run_visit(self, weights: Vector, batch: Batch, dropout_seed: int, out: Vector | None) -> Vector:
+        program = get_visit_program(self._model)
+        if program is None:
+            return run_split_visit(self, self._model, weights, batch, dropout_seed, out)
+        samples = batch.tokens, batch.create_mask(), *self._model.mask_labels(batch.tasks, batch.labels)
+        return program.run_once(weights, samples, dropout_seed, out)[0]
 
     def bind_batch(self, batch: Batch, sample_weights: FloatArray) -> BoundBatch:
         if self._compiles_evaluation():

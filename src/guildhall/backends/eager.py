@@ -8,7 +8,7 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from guildhall.backends.interface import BackwardPass, BoundBatch, CutTensor, FloatArray
+from guildhall.backends.interface import Backend, BackwardPass, BoundBatch, CutTensor, FloatArray
 from guildhall.backends.passes import (
     backpropagate_gradient,
     compute_logits,
@@ -40,6 +40,9 @@ class EagerBackend:
     def prepare_trunk(self) -> None:
         pass
 
+    def prepare_visit(self) -> None:
+        pass
+
     def prepare_evaluation(self) -> None:
         get_smoothness(self._model)
         # The first float64 pass converts the frozen weights.
@@ -56,15 +59,40 @@ class EagerBackend:
         return activations.detach().numpy().copy(), run_backward
 
     def run_trunk(
-        self, weights: Vector, activations: CutTensor, tasks: IntArray, labels: IntArray, dropout_seed: int
+        self,
+        weights: Vector,
+        activations: CutTensor,
+        tasks: IntArray,
+        labels: IntArray,
+        dropout_seed: int,
+        out: Vector | None,
     ) -> tuple[CutTensor, Vector]:
         function = functools.partial(differentiate_trunk, self._model, dropout_seed)
         samples = activations, *self._model.mask_labels(tasks, labels)
         cut_gradient, gradient = run_eagerly(function, weights, samples)
-        return cut_gradient, gradient
+        if out is None:
+            return cut_gradient, gradient
+        out[:] = gradient
+        return cut_gradient, out
+
+    def run_visit(self, weights: Vector, batch: Batch, dropout_seed: int, out: Vector | None) -> Vector:
+        return run_split_visit(self, self._model, weights, batch, dropout_seed, out)
 
     def bind_batch(self, batch: Batch, sample_weights: FloatArray) -> BoundBatch:
         return EagerBatch(self._model, batch, sample_weights)
+
+
+def run_split_visit(
+    backend: Backend, model: FlatModel, weights: Vector, batch: Batch, dropout_seed: int, out: Vector | None
+) -> Vector:
+    """Implement backend.run_visit with its separate passes."""
+    encoder_size = model.encoder_parameter_count
+    activations, run_backward = backend.run_encoder(weights[:encoder_size], batch, dropout_seed)
+    cut_gradient, gradient = backend.run_trunk(
+        weights, activations, batch.tasks, batch.labels, dropout_seed, out
+    )
+    gradient[:encoder_size] += run_backward(cut_gradient)
+    return gradient
 
 
 class EagerBatch:

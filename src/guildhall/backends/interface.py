@@ -44,14 +44,25 @@ class Backend(Protocol):
 
     def prepare_trunk(self) -> None: ...
 
+    def prepare_visit(self) -> None: ...
+
     def prepare_evaluation(self) -> None: ...
 
     def run_encoder(self, weights: Vector, batch: Batch, dropout_seed: int) -> tuple[CutTensor, BackwardPass]:
         """weights is the encoder prefix, and must not change until the backward pass has run."""
 
     def run_trunk(
-        self, weights: Vector, activations: CutTensor, tasks: IntArray, labels: IntArray, dropout_seed: int
+        self,
+        weights: Vector,
+        activations: CutTensor,
+        tasks: IntArray,
+        labels: IntArray,
+        dropout_seed: int,
+        out: Vector | None,
     ) -> tuple[CutTensor, Vector]:
-        """Return the gradients of the summed loss with respect to activations and to weights."""
+        """Return the summed loss's gradients at activations and at weights. out receives the second."""
+
+    def run_visit(self, weights: Vector, batch: Batch, dropout_seed: int, out: Vector | None) -> Vector:
+        """Return the gradient of a whole visit. out receives it."""
 
     def bind_batch(self, batch: Batch, sample_weights: FloatArray) -> BoundBatch: ...

@@ -12,6 +12,8 @@ from guildhall.models.flat import FlatModel
 # A tensor has one row per sample. A sequence of tensors is flattened, concatenated and summed over samples.
 Outputs = Sequence[Tensor | Sequence[Tensor]]
 TensorFunction = Callable[..., Outputs]
+# Makes the trunk's dropout masks independent of the encoder's.
+TRUNK_SEED_OFFSET = 1
 
 
 @torch.no_grad()
@@ -40,10 +42,20 @@ def differentiate_trunk(
 ) -> Outputs:
     parameters, cut = model.split_weights(weights.requires_grad_()), activations.requires_grad_()
     # Autograd forbids in-place operations on a leaf tensor, and a trunk may start with one.
-    logits = model.trunk.run_forward(parameters, (cut.clone(),), dropout_seed)
+    logits = model.trunk.run_forward(parameters, (cut.clone(),), dropout_seed + TRUNK_SEED_OFFSET)
     logit_gradient = _differentiate_loss(logits, *label_masks)
     cut_gradient, *gradients = backpropagate_gradient(logits, logit_gradient, [cut, *parameters])
     return [cut_gradient, gradients]
+
+
+def differentiate_visit(
+    model: FlatModel, dropout_seed: int, weights: Tensor, tokens: Tensor, mask: Tensor, *label_masks: Tensor
+) -> Outputs:
+    """Return the gradient of the summed loss, in training mode."""
+    parameters = model.split_weights(weights.requires_grad_())
+    activations = model.encoder.run_forward(parameters, (tokens, mask), dropout_seed)
+    logits = model.trunk.run_forward(parameters, (activations.clone(),), dropout_seed + TRUNK_SEED_OFFSET)
+    return [backpropagate_gradient(logits, _differentiate_loss(logits, *label_masks), parameters)]
 
 
 def backpropagate_gradient(output: Tensor, gradient: Tensor, inputs: Sequence[Tensor]) -> Sequence[Tensor]:

@@ -14,13 +14,17 @@ from guildhall.models.flat import FlatModel
 
 
 class EncoderPass:
-    """A forward pass that awaits its cut gradient. It copies encoder_weights, so passes may interleave."""
+    """A forward pass that awaits its cut gradient. Passes may interleave.
 
-    def __init__(self, model: FlatModel, encoder_weights: Vector, batch: Batch, seed: int) -> None:
+    With copy_weights=False, encoder_weights must not change until run_backward has returned.
+    """
+
+    def __init__(
+        self, model: FlatModel, encoder_weights: Vector, batch: Batch, seed: int, copy_weights: bool = True
+    ) -> None:
         _check_shape("encoder_weights", encoder_weights.shape, (model.encoder_parameter_count,))
-        self.activations, self._run_backward = get_backend(model).run_encoder(
-            encoder_weights.copy(), batch, seed
-        )
+        weights = encoder_weights.copy() if copy_weights else encoder_weights
+        self.activations, self._run_backward = get_backend(model).run_encoder(weights, batch, seed)
 
     def run_backward(self, cut_gradient: CutTensor) -> Vector:
         """Return the encoder gradient, summed over samples. Call this at most once."""
@@ -29,32 +33,35 @@ class EncoderPass:
 
 
 def run_trunk(
-    model: FlatModel, weights: Vector, activations: CutTensor, tasks: IntArray, labels: IntArray, seed: int
+    model: FlatModel,
+    weights: Vector,
+    activations: CutTensor,
+    tasks: IntArray,
+    labels: IntArray,
+    seed: int,
+    out: Vector | None = None,
 ) -> tuple[CutTensor, Vector]:
     """Return the gradients of the summed loss with respect to activations and to weights.
 
     The encoder prefix of the second is zero except at parameters tied across the cut; the caller adds the
-    encoder gradient to it. Dropout uses seed + 1, so that its masks are independent of the encoder's.
+    encoder gradient to it. It is written to out if that is given, fastest if aligned to 64 bytes.
     Raises InvalidInputError for a wrong shape, task or label, and for values that are not finite.
     """
     _check_shape("activations", activations.shape, (len(tasks), *model.cut_shape))
     _check_shape("labels", labels.shape, tasks.shape)
     validate_targets(model.spec, tasks, labels)
-    cut_gradient, gradient = get_backend(model).run_trunk(weights, activations, tasks, labels, seed + 1)
+    cut_gradient, gradient = get_backend(model).run_trunk(weights, activations, tasks, labels, seed, out)
     if not (np.isfinite(activations).all() and np.isfinite(cut_gradient).all()):
         raise InvalidInputError("activations are not finite, or overflow in the trunk")
     return np.ascontiguousarray(cut_gradient), gradient
 
 
-def run_visit(model: FlatModel, weights: Vector, batch: Batch, seed: int = 0) -> Vector:
-    """Run both sides of a visit in this process, and return the member's gradient."""
-    encoder_size = model.encoder_parameter_count
-    encoder_pass = EncoderPass(model, weights[:encoder_size], batch, seed)
-    cut_gradient, gradient = run_trunk(
-        model, weights, encoder_pass.activations, batch.tasks, batch.labels, seed
-    )
-    gradient[:encoder_size] += encoder_pass.run_backward(cut_gradient)
-    return gradient
+def run_visit(
+    model: FlatModel, weights: Vector, batch: Batch, seed: int = 0, out: Vector | None = None
+) -> Vector:
+    """Run both sides of a visit in this process, and return the member's gradient, in out if given."""
+    validate_targets(model.spec, batch.tasks, batch.labels)
+    return get_backend(model).run_visit(weights, batch, seed, out)
 
 
 def sketch_validation_samples(model: FlatModel, weights: Vector, pool: Batch, step: int) -> bytes:

@@ -9,8 +9,11 @@ from guildhall.backends.compilation.gradients import (
     get_encoder_programs,
     get_gradient_program,
     get_trunk_program,
+    get_visit_program,
 )
 from guildhall.backends.compilation.verification import perturb_weights
+from guildhall.backends.eager import run_split_visit
+from guildhall.backends.selection import get_backend
 from guildhall.data.batch import Batch
 from guildhall.data.synthetic import create_validation_set
 from guildhall.learning.evaluation import LossEvaluator
@@ -31,13 +34,13 @@ class MaskPresenceEncoder(PoolingEncoder):
 
 
 def compute_gradient_errors(model, weights, batch):
-    """Return the relative errors of a visit in training mode, and of the loss gradient."""
+    """Return the relative errors of a local and a split visit in training mode, and of the loss gradient."""
     reference = CentralizedModel(model)
     loss_gradient = LossEvaluator(model, batch).passes.compute_gradient(weights)[1] * len(batch)
+    expected = reference.sum_gradients(weights, batch, 7)
     return [
-        compute_relative_error(
-            run_visit(model, weights, batch, 7), reference.sum_gradients(weights, batch, 7)
-        ),
+        compute_relative_error(run_visit(model, weights, batch, 7), expected),
+        compute_relative_error(run_split_visit(get_backend(model), model, weights, batch, 7, None), expected),
         compute_relative_error(loss_gradient, reference.sum_gradients(weights, batch, None)),
     ]
 
@@ -47,6 +50,7 @@ def test_gradients_are_compiled_and_match_centralized_backpropagation(name):
     model = MODELS[name]()
     assert get_trunk_program(model) is not None
     assert (get_encoder_programs(model) is None) == (name in EAGER_ENCODERS)
+    assert (get_visit_program(model) is None) == (name in EAGER_ENCODERS)
     assert (get_gradient_program(model, np.float32) is None) == (name in EAGER_GRADIENTS)
     for batch in create_validation_set(model.spec, 0, 1), create_padded_batch(model.spec, 0, 19):
         assert max(compute_gradient_errors(model, perturb_weights(model), batch)) < 1e-5

@@ -22,6 +22,7 @@ from guildhall.backends.passes import (
     backpropagate_gradient,
     differentiate_model,
     differentiate_trunk,
+    differentiate_visit,
 )
 from guildhall.models.flat import FlatModel
 from guildhall.models.tensors import count_dense_parameters
@@ -47,8 +48,7 @@ def get_encoder_programs(model: FlatModel) -> tuple[Program, Program] | None:
         activations = model.encoder.run_forward(parameters, (tokens, mask), _DROPOUT_SEED)
         return [backpropagate_gradient(activations, cut_gradient, parameters)]
 
-    is_large = count_dense_parameters(model.module.encoder) > MAX_ENCODER_PARAMETERS
-    if is_large or not model.encoder_parameter_count or not ignores_full_mask(model):
+    if not _compiles_encoder(model):
         return None
     weights, inputs = perturb_weights(model)[: model.encoder_parameter_count], _create_check_inputs(model)
     backward = compile_verified_program(
@@ -68,6 +68,16 @@ def get_trunk_program(model: FlatModel) -> Program | None:
     return compile_verified_program("trunk gradient", function, perturb_weights(model), samples, lane_count=1)
 
 
+@functools.lru_cache(maxsize=4)
+def get_visit_program(model: FlatModel) -> Program | None:
+    """Return (tokens, mask, *model.mask_labels(...)) -> gradient of the summed loss."""
+    if not _compiles_encoder(model):
+        return None
+    samples = [*_create_check_inputs(model), *_create_check_labels(model)]
+    function = functools.partial(differentiate_visit, model, _DROPOUT_SEED)
+    return compile_verified_program("local visit", function, perturb_weights(model), samples, lane_count=1)
+
+
 @functools.lru_cache(maxsize=8)
 def get_gradient_program(model: FlatModel, dtype: type[np.floating]) -> Program | None:
     """Return (tokens, mask, *model.mask_labels(...), sample_weights) -> (logits, gradient of the loss)."""
@@ -80,6 +90,11 @@ def get_gradient_program(model: FlatModel, dtype: type[np.floating]) -> Program 
         perturb_weights(model).astype(dtype),
         [*_create_check_inputs(model), *_create_check_labels(model), sample_weights],
     )
+
+
+def _compiles_encoder(model: FlatModel) -> bool:
+    is_small = count_dense_parameters(model.module.encoder) <= MAX_ENCODER_PARAMETERS
+    return is_small and model.encoder_parameter_count > 0 and ignores_full_mask(model)
 
 
 def _create_check_inputs(model: FlatModel) -> list[Tensor]:

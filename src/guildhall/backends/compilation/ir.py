@@ -43,7 +43,7 @@ class Buffer:
     sources: Source
     constant: NDArray[np.floating] | None = None
 
-    @property
+    @cached_property
     def is_per_sample(self) -> bool:
         return Source.SAMPLES in self.sources
 

@@ -32,6 +32,8 @@ class DropoutMask(NamedTuple):
     keep_probability: float
     # PyTorch draws a mask in memory order. This is the size of the dimensions outside that of the samples.
     outer_size: int
+    # The seed of the global generator during the capture.
+    seed_offset: int
 
 
 class KernelRecorder:
@@ -75,7 +77,7 @@ class KernelRecorder:
         mask = torch.ones_like(target)
         outer_size = mask.numel() // mask.stride(mask.shape.index(1)) if 1 in mask.shape[:2] else 1
         self.dropout_masks[self.create_buffer(mask, Source.SAMPLES)] = DropoutMask(
-            keep_probability, max(outer_size, 1)
+            keep_probability, max(outer_size, 1), torch.initial_seed()
         )
         self.record_mutation(target, mask)
         return target.copy_(mask)

@@ -50,6 +50,7 @@ class NativeFunction:
             struct.pack("P", _get_address(x)) for x in self._constants.values()
         )
         self._parameters = parameters
+        self._address_table = struct.Struct(f"{len(parameters)}P")
         self._dtype = target.dtype
         assembly, self._workspace_size = _generate_module(kernels, [*parameters, *self._constants], target)
         if (byte_count := target.dtype.itemsize * self._workspace_size) > MAX_WORKSPACE_BYTES:
@@ -67,9 +68,13 @@ class NativeFunction:
 
     def run(self, arrays: Mapping[Buffer, FloatArray], sample_count: int) -> None:
         """The array of a per-sample buffer has the shape [block_count, buffer.size, lane_count]."""
-        workspace = allocate_aligned(self._workspace_size, self._dtype)
-        addresses = [_get_address(arrays[buffer]) for buffer in self._parameters]
-        table = struct.pack(f"{len(addresses)}P", *addresses) + self._constant_addresses
+        self.run_in_order([arrays[buffer] for buffer in self._parameters], sample_count)
+
+    def run_in_order(self, arrays: Sequence[FloatArray], sample_count: int) -> None:
+        """arrays are contiguous, and in the order of parameters."""
+        # The generated code aligns the workspace.
+        workspace = np.empty(self._workspace_size + _CACHE_LINE_FLOATS, self._dtype)
+        table = self._address_table.pack(*map(_get_address, arrays)) + self._constant_addresses
         self._entry_point(table, _get_address(workspace), sample_count)
 
 
@@ -116,7 +121,9 @@ def _generate_module(kernels: Sequence[Kernel], external: list[Buffer], target: 
             lines.append(f"call void {name}(<{width} x i1> {mask}{arguments})")
     lines = [
         *(f"define internal void {name}{code}" for code, name in functions.items()),
-        "define void @run(ptr %table, ptr %workspace, i32 %sample_count) nounwind {\nentry:",
+        "define void @run(ptr %table, ptr %memory, i32 %sample_count) nounwind {\nentry:",
+        "%unaligned = getelementptr i8, ptr %memory, i64 63",
+        "%workspace = call ptr @llvm.ptrmask(ptr %unaligned, i64 -64)",
         *setup,
         "br label %block\nblock:\n%start = phi i32 [0, %entry], [%next, %block]",
         f"%is_sample = call <{lane_count} x i1> @llvm.get.active.lane.mask(i32 %start, i32 %sample_count)",

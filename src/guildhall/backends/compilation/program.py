@@ -61,7 +61,8 @@ class Program:
         self._tail_parameters = stages.tail.parameters if stages.tail else {}
         # The buffers that each run allocates.
         self.results = [x for x in graph.output_shapes | self._tail_parameters if x not in inputs]
-        self._main = NativeFunction(stages.main, [graph.weights, *inputs, *self.results], target)
+        self._main_buffers = [graph.weights, *inputs, *self.results]
+        self._main = NativeFunction(stages.main, self._main_buffers, target)
         if stages.tail:
             parameters = [graph.weights, *tables.blocks, *self._tail_parameters.values()]
             self._tail = NativeFunction(stages.tail.kernels, parameters, target)
@@ -70,6 +71,31 @@ class Program:
         """Compute what depends only on samples, whose first dimension is the sample count."""
         return BoundProgram(self, [*samples, *self._draw_dropout_masks(len(samples[0]), dropout_seed)])
 
+    def run_once(
+        self,
+        weights: FloatArray,
+        samples: Sequence[NDArray[Any]],
+        dropout_seed: int,
+        total: FloatArray | None = None,
+    ) -> list[FloatArray]:
+        """Like bind(*samples).run(weights), with less overhead. Requires lane_count=1, which has one stage.
+
+        If total is given, it receives the output that is summed over samples.
+        """
+        sample_count = len(samples[0])
+        inputs = weights, *samples, *self._draw_dropout_masks(sample_count, dropout_seed)
+        arrays = [np.ascontiguousarray(values, self.dtype) for values in inputs]
+        for buffer, shape in self.output_shapes.items():
+            if buffer.is_per_sample:
+                arrays.append(np.empty((sample_count, *shape[1:]), self.dtype))
+            else:
+                arrays.append(self._clear_total(buffer, total))
+        for buffer, array in zip(self._main_buffers, arrays, strict=True):
+            if array.size != (size := buffer.size * sample_count if buffer.is_per_sample else buffer.size):
+                raise InvalidInputError(f"an array has shape={array.shape}; expected {size=}")
+        self._main.run_in_order(arrays, sample_count)
+        return arrays[len(inputs) :]
+
     def run_stages(self, arrays: dict[Buffer, FloatArray], sample_count: int) -> None:
         """Compute results from the other buffers in arrays."""
         arrays = arrays | self._compute_tables(arrays)
@@ -77,6 +103,16 @@ class Program:
         if self._tail_parameters:
             groups = {group: arrays[buffer] for buffer, group in self._tail_parameters.items()}
             self._tail.run(arrays | groups, -(-sample_count // BLOCKS_PER_GROUP))
+
+    def _clear_total(self, buffer: Buffer, total: FloatArray | None) -> FloatArray:
+        if total is None:
+            total = allocate_aligned(buffer.size, self.dtype)
+        elif total.dtype != self.dtype or not total.flags.c_contiguous:
+            raise InvalidInputError(
+                f"total has dtype={total.dtype}; expected a contiguous {self.dtype} array"
+            )
+        total.fill(0)
+        return total
 
     def _compute_tables(self, arrays: dict[Buffer, FloatArray]) -> dict[Buffer, FloatArray]:
         """Return the tables for the weights and the distinct tokens in arrays."""
@@ -91,12 +127,14 @@ class Program:
         return {table: outputs[block] for table, block in self.tables.blocks.items()}
 
     def _draw_dropout_masks(self, sample_count: int, seed: int) -> list[FloatArray]:
-        """Return the masks that eager execution draws after torch.manual_seed(seed)."""
+        """Return the masks that eager execution draws if seed is added to each seed of the capture."""
         if not self.dropout_masks:
             return []
-        generator = torch.Generator().manual_seed(seed)
+        offsets = {mask.seed_offset for mask in self.dropout_masks.values()}
+        generators = {offset: torch.Generator().manual_seed(seed + offset) for offset in offsets}
         masks = []
-        for buffer, (keep_probability, outer_size) in self.dropout_masks.items():
+        for buffer, (keep_probability, outer_size, seed_offset) in self.dropout_masks.items():
+            generator = generators[seed_offset]
             mask = torch.empty(outer_size, sample_count, buffer.size // outer_size)
             masks.append(mask.bernoulli_(keep_probability, generator=generator).numpy().swapaxes(0, 1))
         return masks
@@ -112,7 +150,8 @@ class BoundProgram:
             self._inputs[buffer] = self._interleave_samples(buffer, values)
         if (tables := program.tables).blocks:
             tokens, row_indexes = np.unique(samples[0].astype(program.dtype), return_inverse=True)
-            self._inputs[tables.distinct_tokens] = np.pad(tokens, (0, -len(tokens) % ROWS_PER_BLOCK))
+            padding = np.zeros(-len(tokens) % ROWS_PER_BLOCK, program.dtype)
+            self._inputs[tables.distinct_tokens] = np.concatenate([tokens, padding])
             self._inputs[tables.row_indexes] = self._interleave_samples(tables.row_indexes, row_indexes)
         if program.cached_buffers:
             program.prefix.run(self._inputs, self._sample_count)
