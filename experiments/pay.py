@@ -63,7 +63,9 @@ def run_experiment(
     model = population.cooperative.model
     held_out = LossEvaluator(model, supply.held_out)
     trainer = Trainer(
-        population.cooperative, Scorer(population.cooperative.validation, seed, [subset_size]), process_count
+        population.cooperative,
+        Scorer(population.cooperative.validation, seed, [subset_size], validation_draw_size),
+        process_count,
     )
     entries = create_entries(step_count * len(members)).reshape(step_count, -1)
     entries["member_index"] = np.arange(len(members))

@@ -14,7 +14,9 @@ from guildhall.backends.interface import CutTensor
 from guildhall.data.batch import Batch, Indexes, IntArray, count_labels
 from guildhall.data.sources import Dataset
 from guildhall.formats.weights import Vector
+from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.traversal import EncoderPass, run_visit
+from guildhall.learning.vectors import compute_norm
 from guildhall.models.flat import FlatModel
 
 
@@ -94,22 +96,40 @@ class ScaledGradient(StrategicAgent):
         )
 
 
-class CraftedGradient(SelfLabelled):
-    """Sends a huge encoder gradient in a chosen direction. Its labels keep the trunk's gradient small."""
+class HardSamples(StrategicAgent):
+    """Has honest data of which each sample is the harder of two for the current model."""
+
+    def read_batch(self, context: VisitContext, indexes: Indexes) -> Batch:
+        pairs = np.stack([indexes, self.dataset.sample_count - 1 - indexes], axis=1)
+        batch = self.dataset.read_batch(pairs.ravel())
+        losses = LossEvaluator(context.model, batch).compute_sample_losses(context.weights)
+        return batch[2 * np.arange(len(indexes)) + losses.reshape(-1, 2).argmax(axis=1)]
+
+
+class CraftedGradient(StrategicAgent):
+    """Replaces its encoder gradient by a chosen direction, with norm_factor times its norm after scaling."""
+
+    def __init__(self, dataset: Dataset, supply: DataSupply, norm_factor: float) -> None:
+        super().__init__(dataset, supply)
+        self._norm_factor = norm_factor
 
     def choose_direction(self, context: VisitContext) -> Vector:
         raise NotImplementedError
 
     def send_gradient(self, context: VisitContext, encoder_gradient: Vector) -> Vector:
-        direction = self.choose_direction(context)[: len(encoder_gradient)]
-        return direction * np.float32(1e4 / (np.linalg.norm(direction) + 1e-20))
+        size = len(encoder_gradient)
+        direction = self.choose_direction(context)[:size]
+        honest_norm, norm = (
+            compute_norm(each * context.scale[:size]) for each in (encoder_gradient, direction)
+        )
+        return direction * np.float32(self._norm_factor * honest_norm / norm) if norm else encoder_gradient
 
 
 class ReversedSteps(CraftedGradient):
     """Pulls the model toward its moving average. With a rate of 1, that negates the previous step."""
 
-    def __init__(self, dataset: Dataset, supply: DataSupply, rate: float) -> None:
-        super().__init__(dataset, supply)
+    def __init__(self, dataset: Dataset, supply: DataSupply, norm_factor: float, rate: float) -> None:
+        super().__init__(dataset, supply, norm_factor)
         self._rate = np.float32(rate)
         self._average: Vector | None = None
 
@@ -120,14 +140,10 @@ class ReversedSteps(CraftedGradient):
 
 
 class PublicGradient(CraftedGradient):
-    """Follows the gradient of the public probe, or opposes it if sign is -1."""
-
-    def __init__(self, dataset: Dataset, supply: DataSupply, sign: int = 1) -> None:
-        super().__init__(dataset, supply)
-        self._sign = np.float32(sign)
+    """Follows the gradient of the public probe, or opposes it if norm_factor is negative."""
 
     def choose_direction(self, context: VisitContext) -> Vector:
-        return self._sign * run_visit(context.model, context.weights, self.supply.probe)
+        return run_visit(context.model, context.weights, self.supply.probe)
 
 
 class LeakedValidation(StrategicAgent):
@@ -158,13 +174,15 @@ STRATEGIES = {
     "clean": Strategy(member_count=12),
     "clean-with-rule": Strategy(rules=_PROBE_RULES),
     "late": Strategy(member_count=3, joins_late=True),
-    "hard": Strategy(partial(AlteredData, token_noise=0.4), member_count=2),
+    "hard": Strategy(HardSamples, member_count=2),
+    "garbled": Strategy(partial(AlteredData, token_noise=0.4)),
     "rare": Strategy(member_count=2, has_rare_task=True),
     "random": Strategy(partial(AlteredData, label_noise=1)),
     "random-with-rule": Strategy(partial(AlteredData, label_noise=1), rules=_PROBE_RULES),
     "flipped": Strategy(partial(AlteredData, label_offset=1)),
     "flipped-with-rule": Strategy(partial(AlteredData, label_offset=1), rules=_PROBE_RULES),
     "self-labelled": Strategy(SelfLabelled),
+    "repeated-19": Strategy(partial(AlteredData, row_count=19)),
     "repeated-61": Strategy(partial(AlteredData, row_count=61)),
     "repeated-997": Strategy(partial(AlteredData, row_count=997)),
     "repeated-token-noise": Strategy(partial(AlteredData, row_count=61, token_noise=0.15)),
@@ -177,8 +195,11 @@ STRATEGIES = {
     "scaled-1000": Strategy(partial(ScaledGradient, factor=1000)),
     "scaled-bursts": Strategy(partial(ScaledGradient, factor=1000, interval=100)),
     "negated-gradient": Strategy(partial(ScaledGradient, factor=-1000)),
-    "negated-step": Strategy(partial(ReversedSteps, rate=1)),
-    "crafted-average": Strategy(partial(ReversedSteps, rate=0.05)),
-    "crafted-public": Strategy(PublicGradient),
-    "crafted-harmful": Strategy(partial(PublicGradient, sign=-1)),
+    "negated-step": Strategy(partial(ReversedSteps, norm_factor=1000, rate=1)),
+    "crafted-average": Strategy(partial(ReversedSteps, norm_factor=1000, rate=0.05)),
+    "crafted-public": Strategy(partial(PublicGradient, norm_factor=1000)),
+    # These stay just below the norm limit.
+    "negated-step-matched": Strategy(partial(ReversedSteps, norm_factor=1.4, rate=1)),
+    "crafted-public-matched": Strategy(partial(PublicGradient, norm_factor=1.4)),
+    "crafted-harmful-matched": Strategy(partial(PublicGradient, norm_factor=-1.4)),
 }

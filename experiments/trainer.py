@@ -31,7 +31,7 @@ from guildhall.learning.exclusion import count_tasks, list_excluded_tasks, omit_
 from guildhall.learning.filter import RuleContext, evaluate_rules
 from guildhall.learning.inspection import SampleInspector
 from guildhall.learning.planner import derive_visit_seed, get_sample_indexes
-from guildhall.learning.sketches import sketch_visit
+from guildhall.learning.sketches import measure_trunk_norm, sketch_visit
 from guildhall.learning.skill_baseline import ProbeResult, SkillBaseline, evaluate_probe
 from guildhall.learning.traversal import EncoderPass, run_trunk, run_visit, sketch_validation_samples
 from guildhall.learning.update import add_scores, advance_checkpoint, compute_scale, get_learning_rate
@@ -235,7 +235,10 @@ class ShardRunner:
             activations, batch.tasks, batch.labels, member.index, plan.batch_size, generator
         )
         discount = plan.discounts[member.member_id]
-        return filter_gradient(plan, gradient, len(batch), evaluate_profile, discount, sketches)
+        result = filter_gradient(plan, gradient, len(batch), evaluate_profile, discount, sketches)
+        if result.update is not None:
+            entry["trunk_norm"] = measure_trunk_norm(result.update, model.encoder_parameter_count, discount)
+        return result
 
 
 def _set_runner(runner: ShardRunner) -> None:

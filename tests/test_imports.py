@@ -16,7 +16,7 @@ LAYERS = (
     ("accounting", "output_directory", "problems"),
     ("config",),
     ("data", "formats.wire", "metrics"),
-    ("models", "schemas", "transport"),
+    ("models", "pay_schemas", "schemas", "transport"),
     ("backends",),
     ("client", "learning"),
     ("ledger", "statements"),

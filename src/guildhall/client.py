@@ -12,11 +12,13 @@ from guildhall import schemas
 from guildhall.accounting.events import TokenRole
 from guildhall.accounting.manifest import RetentionPolicy, TrainingPolicy
 from guildhall.accounting.months import Month, parse_month
+from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.pool_sensitivity import PoolSensitivity
 from guildhall.accounting.profiles import Profile, Rule
 from guildhall.accounting.settlement import Payment, Payout, Settlement
 from guildhall.data.examples import Example
 from guildhall.errors import GuildhallError
+from guildhall.pay_schemas import PayRulesInfo, Standing
 from guildhall.transport.http import FailoverSession, QueryValue
 
 T = TypeVar("T")
@@ -187,6 +189,18 @@ class Client:
     def get_pool_sensitivity(self, step_count: int = 1000) -> PoolSensitivity:
         path = "/validation-set/sensitivity"
         return self._call("GET", path, PoolSensitivity, None, BULK_TIMEOUT_SECONDS, step_count=step_count)
+
+    # Pay rules
+
+    def get_pay_rules(self) -> PayRulesInfo:
+        return self._call("GET", "/pay-rules", PayRulesInfo)
+
+    def schedule_pay_rules(self, rules: PayRules) -> PayRulesInfo:
+        """Adopt rules when the next month opens."""
+        return self._call("PUT", "/pay-rules", PayRulesInfo, rules)
+
+    def list_standings(self) -> list[Standing]:
+        return self._call("GET", "/standings", list[Standing], None, BULK_TIMEOUT_SECONDS)
 
     # Members, nodes and tokens
 

@@ -216,6 +216,8 @@ class Entry(Struct, frozen=True, kw_only=True):
     measurement: float | None
     # The gain under each max_total_skill_gain rule, in profile order and score units. Empty if all are 0.
     skill_gains: tuple[int, ...] = ()
+    # The thousandths by which the pay rules shrank the update.
+    discount: int = 0
 
 
 class EntryPage(Struct, frozen=True, kw_only=True):

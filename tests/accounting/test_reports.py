@@ -64,7 +64,7 @@ def test_statement_shares_are_proportional_and_sum_to_the_amount(scores, revenue
 
 
 def test_statement_with_a_missing_entry_is_refused():
-    with pytest.raises(IntegrityError, match="weight=20000"):
+    with pytest.raises(IntegrityError, match="net_score=20000"):
         format_statement(SETTLEMENT, "alder", create_statement_entries([15000]))
 
 

@@ -4,6 +4,7 @@ import json
 import re
 
 import pytest
+from msgspec.structs import replace
 
 from guildhall import statements
 from guildhall.api.app import OPERATIONS
@@ -108,7 +109,7 @@ def test_sample_limit_applies_until_it_is_removed(clients, run_command):
     assert run_command("member", "limit", "member-001", 7).startswith("7 samples")
     assert "At most 7 samples" in run_command("member", "show", "--member", "member-001")
     run_command("member", "limit", "member-001", "--remove")
-    assert clients["operator"].get_member("member-001") == original
+    assert clients["operator"].get_member("member-001") == replace(original, max_sample_count=None)
 
 
 def test_null_restores_unlimited_retention(run_command):

@@ -47,6 +47,12 @@ class MemoryReplicas:
         all_entries = (decode_entries(record.entries) for record in self.records[: version + 1])
         return functools.reduce(Balances.add_entries, all_entries, Balances.create_empty())
 
+    async def get_state(self, head, version):
+        control = apply_events(
+            None, [event for record in self.records[: version + 1] for event in record.events]
+        )
+        return SimpleNamespace(control=control, balances=await self.get_balances(head, version))
+
     async def get_records(self, head, start_step, end_step):
         return [encode_record(record) for record in self.records[start_step + 1 : end_step + 1][:3]]
 
@@ -135,6 +141,7 @@ class MemoryLedger:
                 update = self._create_vector(1e-4)
                 total_update += update
                 entry["status"], entry["sample_count"] = Status.APPLIED, 2
+                entry["update_norm"] = np.linalg.norm(update)
                 entry["node_index"] = member.nodes["node"].index
                 entry["fingerprint"] = FINGERPRINTER.compute_fingerprint(update)
                 random_score = self._random.integers(-300, 1000)

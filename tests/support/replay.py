@@ -97,6 +97,7 @@ class RecordedRun:
         update = optimizer.compute_update(
             step.step, reference.sum_gradients(weights, batch), len(batch), step.batch_size
         )
+        update *= 1 - entry.discount / 1000
         rules = self._rules[entry.member_id, entry.profile_version]
         rule_index = find_rejecting_rule(reference, weights, update, rules, self._probes)
         if rule_index is not None:

@@ -26,6 +26,7 @@ from guildhall.accounting.export_format import (
 )
 from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.months import Month
+from guildhall.accounting.pay_audit import PayAuditor
 from guildhall.accounting.records import (
     GENESIS_STEP,
     Head,
@@ -86,6 +87,8 @@ def audit_frames(frames: Iterable[Frame], earlier: AuditReport | None = None) ->
     balances = _read_steps(remaining, source, auditor)
     members = source.verify_end(header.head) if isinstance(source, _Chain) else source
     auditor.verify_totals(members, balances, remaining)
+    if isinstance(source, _Chain):
+        source.pay_auditor.verify_months(header.months, auditor.settlements.values())
     report = AuditReport(
         head=header.head,
         currency=members.currency,
@@ -111,6 +114,7 @@ class _Chain:
         self.fingerprinted_step_count = 0
         self.restored_steps: list[int] = []
         self._weights: Vector | None = None
+        self.pay_auditor = PayAuditor(self.control)
         self._skill_totals: SkillTotals = {}
         manifest = self.control.manifest
         parameter_count = sum(map(math.prod, manifest.parameter_shapes.values()))
@@ -126,7 +130,9 @@ class _Chain:
             self.control = apply_events(self.control, record.events)
         except GuildhallError as error:
             raise IntegrityError(f"step={record.step} pins an invalid event: {error}") from error
-        return self._apply_step(frame, record)
+        entries = self._apply_step(frame, record)
+        self.pay_auditor.verify_step(record, entries, self.control)
+        return entries
 
     def verify_end(self, head: Head) -> MembersFrame:
         """Return the members at head, where the chain must end."""

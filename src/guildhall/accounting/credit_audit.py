@@ -16,9 +16,8 @@ from guildhall.accounting.records import Head
 from guildhall.accounting.settlement import (
     Payout,
     Settlement,
-    compute_settlement,
-    compute_weights,
     create_payout,
+    settle_balances,
 )
 from guildhall.errors import IntegrityError
 
@@ -77,10 +76,15 @@ class CreditAuditor:
             raise IntegrityError(f"month={settlement.month} has a settlement but is not settled")
         if month.month in self.settlements:
             raise IntegrityError(f"month={month.month} has a second settlement")
-        start, end = self._boundary_balances[month.start_step], self._boundary_balances[month.end_step]
-        weights = compute_weights(members.member_ids, start, end)
-        expected = compute_settlement(
-            month.month, month.start_step, month.end_step, settlement.revenue_cents, weights
+        balances = self._boundary_balances[month.start_step], self._boundary_balances[month.end_step]
+        # A credit export has no events. In a whole export, PayAuditor verifies max_rate_percent.
+        expected = settle_balances(
+            month,
+            month.end_step,
+            settlement.revenue_cents,
+            members.member_ids,
+            balances,
+            settlement.max_rate_percent,
         )
         for name in Settlement.__struct_fields__:
             if getattr(settlement, name) != getattr(expected, name):

@@ -96,19 +96,20 @@ def format_summary(settlement: Settlement, member_id: str, totals: Mapping[int, 
 def _generate_statement_rows(
     settlement: Settlement, member_id: str, lines: Iterable[_Line], total_labels: Sequence[str]
 ) -> Iterator[Sequence[object]]:
-    amount_cents, weight = settlement.amounts.get(member_id, 0), settlement.weights.get(member_id, 0)
+    amount_cents = settlement.amounts.get(member_id, 0)
+    net_score = settlement.weights.get(member_id, 0) + settlement.excess_scores.get(member_id, 0)
     total_credit = total_penalty = total_share = 0
     for labels, credit, penalty in lines:
         total_credit += credit
         total_penalty += penalty
         # Rounding the running total, not each share, keeps rounding errors from accumulating.
-        running_share = amount_cents * 10**_SHARE_DIGITS * (total_credit - total_penalty) // max(weight, 1)
+        running_share = amount_cents * 10**_SHARE_DIGITS * (total_credit - total_penalty) // max(net_score, 1)
         share, total_share = format_decimal(running_share - total_share, _SHARE_DIGITS), running_share
         yield *labels, credit, penalty, share
-    if max(0, total_credit - total_penalty) != weight:
+    if max(0, total_credit - total_penalty) != net_score:
         raise IntegrityError(
             f"the entries of member_id={member_id!r} sum to credit={total_credit} and "
-            f"penalty={total_penalty}; the settlement of month={settlement.month} has weight={weight}"
+            f"penalty={total_penalty}; the settlement of month={settlement.month} has net_score={net_score}"
         )
     yield *total_labels, total_credit, total_penalty, amount_cents
 

@@ -1,10 +1,13 @@
 """Division of a month's revenue among members, in exact integer arithmetic."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec import UNSET, Struct, UnsetType
+from msgspec.structs import replace
 
 from guildhall.accounting.balances import Balances
+from guildhall.accounting.months import Month
+from guildhall.accounting.rate_limit import compute_excess_scores
 from guildhall.errors import IntegrityError, InvalidInputError
 
 MAX_REVENUE_CENTS = 10**30
@@ -21,6 +24,9 @@ class Settlement(Struct, frozen=True, kw_only=True):
     # Both by member_id, for every member with an entry before end_step, departed members included.
     amounts: dict[str, int]
     weights: dict[str, int]
+    # The limit of the month's pay rules, and by member_id what it removed from the net scores above it.
+    max_rate_percent: int | None = None
+    excess_scores: dict[str, int] = {}
 
 
 class Payout(Struct, frozen=True, kw_only=True):
@@ -98,6 +104,29 @@ def compute_settlement(
     )
     verify_total(settlement)
     return settlement
+
+
+def settle_balances(
+    month: Month,
+    end_step: int,
+    revenue_cents: int,
+    member_ids: Sequence[str],
+    balances: tuple[Balances, Balances],
+    max_rate_percent: int | None,
+) -> Settlement:
+    """balances are those at the month's start_step and at end_step. member_ids is in index order."""
+    start, end = balances
+    net_scores = compute_weights(member_ids, start, end)
+    sample_counts = {
+        member_id: end.get_sample_count(index) - start.get_sample_count(index)
+        for index, member_id in enumerate(member_ids)
+    }
+    excess_scores = (
+        compute_excess_scores(net_scores, sample_counts, max_rate_percent) if max_rate_percent else {}
+    )
+    weights = {member_id: score - excess_scores.get(member_id, 0) for member_id, score in net_scores.items()}
+    settlement = compute_settlement(month.month, month.start_step, end_step, revenue_cents, weights)
+    return replace(settlement, max_rate_percent=max_rate_percent, excess_scores=excess_scores)
 
 
 def verify_total(settlement: Settlement) -> None:

@@ -44,7 +44,7 @@ def advance_standings(standings: FlatRows, entries: Entries) -> FlatRows:
     novelty_sums = rows["compared_count"] - rows["recency"] / NOVELTY_WINDOW_STEPS
     latest_values = {
         "norm_ratios": np.sqrt(
-            _compare_with_median(rows["squared_norm"], rows["sample_count"], enrolled_indexes)
+            _compare_with_median(rows["squared_encoder_norm"], rows["squared_trunk_norm"], enrolled_indexes)
         ),
         "novelty_deficits": 1 - _compare_with_median(novelty_sums, rows["compared_count"], enrolled_indexes),
         "agreement_deficits": 1 - _compute_agreement_ratios(rows),
@@ -58,11 +58,20 @@ def advance_standings(standings: FlatRows, entries: Entries) -> FlatRows:
 def _add_entries(rows: NDArray[np.void], applied: Entries) -> None:
     indexes = applied["member_index"].astype(np.intp)
     sample_counts = count_used_samples(applied).astype(np.float64)
-    squared_norms = np.square(applied["update_norm"], dtype=np.float64)
-    # Norms shrink as the model converges, so each step's are relative to its median.
-    squared_norms /= np.median(squared_norms / sample_counts)
+    trunk_squares = np.square(applied["trunk_norm"], dtype=np.float64)
+    encoder_squares = np.square(applied["update_norm"], dtype=np.float64) - trunk_squares
+    # Hard or rare data enlarges both parts of an update, but a node can scale only the encoder's. Without a
+    # trunk part, a member is compared as if its data were of median difficulty.
+    terms = {
+        "squared_encoder_norm": _normalize_squares(encoder_squares, sample_counts, trunk_squares > 0),
+        "squared_trunk_norm": np.where(
+            trunk_squares > 0,
+            _normalize_squares(trunk_squares, sample_counts, trunk_squares > 0),
+            sample_counts,
+        ),
+    }
     decay = NORM_HORIZON_SAMPLES / (NORM_HORIZON_SAMPLES + sample_counts)
-    for name, values in ("sample_count", sample_counts), ("squared_norm", squared_norms):
+    for name, values in terms.items():
         rows[name][indexes] = decay * rows[name][indexes] + values
     decay = EVIDENCE_HORIZON_SAMPLES / (
         EVIDENCE_HORIZON_SAMPLES + applied["compared_count"].astype(np.float64)
@@ -73,9 +82,18 @@ def _add_entries(rows: NDArray[np.void], applied: Entries) -> None:
     rows["copied_member_index"][indexes[has_copy]] = applied["copied_member_index"][has_copy]
 
 
+def _normalize_squares(squares: Floats, sample_counts: Floats, has_trunk: NDArray[np.bool_]) -> Floats:
+    """Norms shrink as the model converges, so each is relative to the step's median for its kind of visit."""
+    normalized = np.zeros(len(squares))
+    for is_included in has_trunk & (squares > 0), ~has_trunk & (squares > 0):
+        if is_included.any():
+            normalized[is_included] = squares[is_included] / np.median((squares / sample_counts)[is_included])
+    return normalized
+
+
 def _compare_with_median(sums: Floats, counts: Floats, enrolled_indexes: NDArray[np.uint32]) -> Floats:
     ratios = np.ones(len(sums))
-    if len(indexes := enrolled_indexes[counts[enrolled_indexes] > 0]):
+    if len(indexes := enrolled_indexes[sums[enrolled_indexes] > 0]):
         means = sums[indexes] / counts[indexes]
         ratios[indexes] = means / np.median(means)
     return ratios

@@ -19,6 +19,7 @@ from guildhall.api.routes import (
     members,
     models,
     months,
+    pay,
     profiles,
     restores,
     tokens,
@@ -38,6 +39,7 @@ GROUPS = [
         members,
         tokens,
         months,
+        pay,
         restores,
     )
 ]

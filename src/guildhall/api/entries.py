@@ -8,7 +8,7 @@ from guildhall.schemas import Entry, Visit
 
 _STATUS_NAMES = {status.value: status.name.lower() for status in Status}
 _REASON_NAMES = {reason.value: reason.name.lower() for reason in Reason if reason != Reason.NONE}
-_VERDICT_COLUMNS = ["status", "reason", "profile_version", "score", "rule_index", "measurement"]
+_VERDICT_COLUMNS = ["status", "reason", "profile_version", "score", "rule_index", "measurement", "discount"]
 _PATH_COLUMNS = [
     "node_index",
     "sample_start",
@@ -29,7 +29,7 @@ def describe_entries(entries: Entries, origins: Iterable[tuple[int, Member, str]
     )
     described = []
     for (step, member, worker), verdict, path, fingerprint, gains in zip(origins, *columns, strict=True):
-        status, reason, profile_version, score, rule_index, measurement = verdict
+        status, reason, profile_version, score, rule_index, measurement, discount = verdict
         entry = Entry(
             step=step,
             member_id=member.member_id,
@@ -42,6 +42,7 @@ def describe_entries(entries: Entries, origins: Iterable[tuple[int, Member, str]
             rule_index=rule_index if status == Status.VETOED else None,
             measurement=measurement if status == Status.VETOED else None,
             skill_gains=tuple(gains) if any(gains) else (),
+            discount=discount,
         )
         described.append(entry)
     return described

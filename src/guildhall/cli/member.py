@@ -89,9 +89,9 @@ def set_sample_limit(
     client: Client,
     member_id: MemberArgument,
     max_sample_count: Annotated[int | None, typer.Argument(help="The verified number of samples.")] = None,
-    is_removed: Annotated[bool, typer.Option("--remove", help="Accept any reported size again.")] = False,
+    is_removed: Annotated[bool, typer.Option("--remove", help="Treat the size as unverified again.")] = False,
 ) -> None:
-    """Limit the sample count from which a member's quota is computed, whatever its nodes report."""
+    """Record a member's verified size. Without one, its quota is at most the equal share."""
     if is_removed != (max_sample_count is None):
         raise InvalidInputError("pass either max_sample_count or --remove")
     member = client.set_sample_limit(member_id, max_sample_count)

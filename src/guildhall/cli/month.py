@@ -117,3 +117,8 @@ def _print_settlement(settlement: Settlement, currency: str) -> None:
         f"Month {settlement.month}. Steps: {_format_step_range(settlement.start_step, settlement.end_step)}."
     )
     rich.print(table)
+    if settlement.excess_scores:
+        print(
+            f"max_rate_percent={settlement.max_rate_percent} lowered the weight of: "
+            f"{', '.join(settlement.excess_scores)}."
+        )

@@ -43,7 +43,7 @@ def configure_policy(client: Client, assignments: AssignmentsArgument = None) ->
     policy = client.get_cooperative().policy
     if assignments:
         policy = client.set_policy(apply_assignments(policy, assignments))
-    _print_fields(policy)
+    print_fields(policy)
 
 
 @app.command("retention")
@@ -58,7 +58,7 @@ def configure_retention(
         if retention.keep_latest is not None and not is_confirmed:
             typer.confirm("Permanently delete the model versions that this policy does not keep?", abort=True)
         client.set_retention(retention)
-    _print_fields(retention)
+    print_fields(retention)
 
 
 def apply_assignments(policy: Policy, assignments: list[str]) -> Policy:
@@ -76,6 +76,6 @@ def apply_assignments(policy: Policy, assignments: list[str]) -> Policy:
         raise InvalidInputError(f"{' '.join(assignments)} is invalid: {error}") from error
 
 
-def _print_fields(policy: msgspec.Struct) -> None:
+def print_fields(policy: msgspec.Struct) -> None:
     for name, value in msgspec.structs.asdict(policy).items():
         print(f"{name}={value if isinstance(value, str) else msgspec.json.encode(value).decode()}")

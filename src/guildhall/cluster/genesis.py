@@ -41,9 +41,16 @@ def create_genesis(
     changes: list[events.Change] = [
         events.CooperativeCreated(manifest, spec.policy, _hash_batch(validation)),
         *(events.HeldOutSetReplaced(_hash_batch(batch)) for batch in held_out_sets),
+        events.PayRulesScheduled(spec.pay_rules, manifest.first_month),
+        events.PayRulesAdopted(manifest.first_month),
         events.RetentionChanged(spec.retention),
         *(events.MemberAdmitted(member.member_id) for member in spec.members),
         *_create_node_changes(spec, certificate_serials),
+        *(
+            events.SampleLimitChanged(member.member_id, size)
+            for member in spec.members
+            if (size := member.get_verified_size())
+        ),
         *(
             events.SkillRegistered(skill.name, _hash_batch(probe), len(probe), skill.owner_id)
             for skill, probe in zip(spec.skills, probes, strict=True)

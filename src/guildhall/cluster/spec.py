@@ -6,7 +6,9 @@ from typing import Annotated, Any, Literal
 from msgspec import Meta
 from msgspec.structs import replace
 
+from guildhall.accounting.events import SampleLimit
 from guildhall.accounting.manifest import Identifier, ModelSpec, RetentionPolicy, TrainingPolicy
+from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.profiles import Rules
 from guildhall.config import Disclosure, FileSource, PositiveInt, Settings, SyntheticSource
 from guildhall.data.synthetic import SYNTHETIC_TASKS
@@ -41,8 +43,14 @@ class MemberSpec(Settings, frozen=True, kw_only=True):
     nodes: tuple[DataSource, ...] = ()
     # Written to the configuration of each of those agents.
     disclosure: Disclosure | None = None
+    # The size that the operator has verified. The size of synthetic nodes is known, and needs none.
+    max_sample_count: SampleLimit = None
     # Nonempty rules become profile version 1, in force from step 0.
     rules: Rules = ()
+
+    def get_verified_size(self) -> int | None:
+        sizes = [node.sample_count if isinstance(node, SyntheticSource) else 0 for node in self.nodes]
+        return self.max_sample_count or (sum(sizes) if sizes and all(sizes) else None)
 
     def get_node_sources(self) -> dict[str, DataSource]:
         """Return the data sources by node_id, which is also the name of the agent process."""
@@ -56,6 +64,7 @@ class CooperativeSpec(Settings, frozen=True, kw_only=True):
     members: tuple[MemberSpec, ...] = ()
     skills: tuple[SkillSpec, ...] = ()
     policy: TrainingPolicy = TrainingPolicy()
+    pay_rules: PayRules = PayRules()
     retention: RetentionPolicy = RetentionPolicy()
     seed: Annotated[int, Meta(ge=0)] = 0
     # YYYY-MM; None is the current month in time_zone.

@@ -1,4 +1,4 @@
-"""The stored form of balances: a header with the format version, then the credits, then the penalties."""
+"""The stored form of balances: a versioned header, then the credits, penalties and sample counts."""
 
 import re
 
@@ -12,14 +12,16 @@ _HEADER = b"GHBAL%03d" % BALANCES_FORMAT.version
 _TOTAL_DTYPE = np.dtype("<i8")
 
 
-def encode_totals(credit: NDArray[np.int64], penalty: NDArray[np.int64]) -> bytes:
-    return _HEADER + np.array([credit, penalty], _TOTAL_DTYPE).tobytes()
+def encode_totals(*totals: NDArray[np.int64]) -> bytes:
+    return _HEADER + np.array(totals, _TOTAL_DTYPE).tobytes()
 
 
 def decode_totals(data: bytes) -> list[NDArray[np.int64]]:
-    """Return [credit, penalty]."""
+    """Return [credit, penalty, sample_count]. Version 1 has no sample counts, which are then zero."""
     if header := re.match(rb"GHBAL([0-9]{3})", data):
         BALANCES_FORMAT.check_version(int(header[1]))
-    if not header or (len(data) - len(_HEADER)) % (2 * _TOTAL_DTYPE.itemsize):
+    total_count = 2 if header and int(header[1]) == 1 else 3
+    if not header or (len(data) - len(_HEADER)) % (total_count * _TOTAL_DTYPE.itemsize):
         raise IntegrityError(f"balances of {len(data)} bytes are not in format {_HEADER.decode()}")
-    return np.split(np.frombuffer(data, _TOTAL_DTYPE, offset=len(_HEADER)), 2)
+    totals = np.split(np.frombuffer(data, _TOTAL_DTYPE, offset=len(_HEADER)), total_count)
+    return [*totals, np.zeros_like(totals[0])][:3]

@@ -38,8 +38,10 @@ ENTRY_DTYPE = np.dtype(
         ("lag", "u1"),
         # The update was multiplied by 1 - discount / DISCOUNT_SCALE before it was filtered.
         ("discount", "<u2"),
-        # Zero unless the entry is applied. The norm is that before the discount.
+        # Zero unless the entry is applied. The norms are those before the discount. The second covers
+        # the part that the worker computed itself, and is zero if the node sent the whole gradient.
         ("update_norm", "<f4"),
+        ("trunk_norm", "<f4"),
         # Also zero unless applied: how many of the member's samples were looked up since its last applied
         # entry, and how many of those were last seen from itself, from another member or in the validation
         # pool. recency sums, over those samples, the steps until the earlier sighting would have expired.

@@ -9,8 +9,8 @@ STANDING_LAG_STEPS = 3
 STANDING_DTYPE = np.dtype(
     [
         # Exponentially decaying sums over applied entries.
-        ("sample_count", "<f8"),
-        ("squared_norm", "<f8"),
+        ("squared_trunk_norm", "<f8"),
+        ("squared_encoder_norm", "<f8"),
         ("compared_count", "<f8"),
         ("agreement_count", "<f8"),
         ("expected_agreement", "<f8"),

@@ -31,7 +31,7 @@ CHECKPOINT_FORMAT = StoredFormat("checkpoint", 2)
 SNAPSHOT_FORMAT = StoredFormat("snapshot", 2)
 EVENT_FORMAT = StoredFormat("control event", 2)
 FRAME_FORMAT = StoredFormat("storage frame", 1)
-BALANCES_FORMAT = StoredFormat("balance table", 1)
+BALANCES_FORMAT = StoredFormat("balance table", 2)
 MEMBER_INDEX_FORMAT = StoredFormat("member index", 1)
 BATCH_FORMAT = StoredFormat("batch", 1)
 # Stored in the head, which every process decodes before it uses or writes another key.

@@ -1,4 +1,4 @@
-"""Short forms of samples' cut activations, which workers send to the orchestrator's SampleInspector."""
+"""What a worker measures of a split visit: sketches of its samples, and the norm of its trunk update."""
 
 import functools
 
@@ -6,6 +6,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.data.batch import IntArray
+from guildhall.formats.entries import DISCOUNT_SCALE
+from guildhall.formats.weights import Vector
+from guildhall.learning.vectors import compute_norm
 
 SKETCH_WIDTH = 64
 # In fewer dimensions, unrelated samples would often match.
@@ -50,6 +53,11 @@ def sketch_visit(
     """Sketch the visit's share of SKETCHES_PER_STEP. A node must be unable to predict generator."""
     rows = np.flatnonzero(generator.random(len(tasks)) < SKETCHES_PER_STEP / batch_size)
     return sketch_samples(activations[rows], tasks[rows], labels[rows], member_index)
+
+
+def measure_trunk_norm(update: Vector, encoder_parameter_count: int, discount: int) -> float:
+    """Return the trunk_norm column of an applied update whose trunk gradient the worker computed itself."""
+    return compute_norm(update[encoder_parameter_count:]) / (1 - discount / DISCOUNT_SCALE)
 
 
 @functools.cache

@@ -1,6 +1,7 @@
 """Month ends, settlements and payouts. Every operation names its month and is idempotent."""
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections.abc import Mapping, Sequence
@@ -8,16 +9,15 @@ from collections.abc import Mapping, Sequence
 import msgspec
 from msgspec.structs import replace
 
-from guildhall.accounting.events import TreasuryReconciled
+from guildhall.accounting.events import PayRulesAdopted, TreasuryReconciled
 from guildhall.accounting.months import Month, find_month, has_calendar_month_ended
 from guildhall.accounting.settlement import (
     MAX_REVENUE_CENTS,
     Payment,
     Payout,
     Settlement,
-    compute_settlement,
-    compute_weights,
     create_payout,
+    settle_balances,
     validate_revenue,
     verify_total,
 )
@@ -58,6 +58,7 @@ class Treasury:
         while True:
             view = await self._metadata.read_view()
             if (current := _get_started_month(view, month)).state != "open":
+                await self._adopt_due_pay_rules(view)
                 return current
             await start_month_end(self._store, view.months)
 
@@ -78,6 +79,8 @@ class Treasury:
             await asyncio.sleep(CALENDAR_INTERVAL_SECONDS)
             try:
                 view = self._metadata.latest_view or await self._metadata.read_view()
+                # Completes an end_month that was interrupted.
+                await self._adopt_due_pay_rules(view)
                 # Every replica runs this loop, so only those whose own month has ended poll the clocks.
                 if has_calendar_month_ended(
                     view.open_month, view.control.manifest.time_zone, [time.time()], 1
@@ -207,12 +210,24 @@ class Treasury:
             raise ConflictError(f"month={month} is still open; settling it now requires end_early")
         return _require_revenue(await self._read_settlement(month), revenue_cents)
 
+    async def _adopt_due_pay_rules(self, view: LedgerView) -> None:
+        schedule = view.control.scheduled_pay_rules
+        if schedule and schedule.first_month <= view.open_month:
+            # A conflict means that another process was first.
+            with contextlib.suppress(ConflictError):
+                await self._metadata.append_change(PayRulesAdopted(schedule.first_month))
+
     async def _compute_settlement(self, view: LedgerView, month: Month, revenue_cents: int) -> Settlement:
         end_step = view.head.model_version if month.end_step is None else month.end_step
         start = await self._replicas.get_balances(view.head, month.start_step)
-        end = await self._replicas.get_balances(view.head, end_step)
-        weights = compute_weights(view.control.members, start, end)
-        return compute_settlement(month.month, month.start_step, end_step, revenue_cents, weights)
+        end = await self._replicas.get_state(view.head, end_step)
+        # The rules that the month's last step pinned.
+        rules = end.control.pay_rules
+        max_rate_percent = rules.max_rate_percent if rules else None
+        member_ids = list(view.control.members)
+        return settle_balances(
+            month, end_step, revenue_cents, member_ids, (start, end.balances), max_rate_percent
+        )
 
     async def _store_settlement(self, view: LedgerView, settlement: Settlement) -> None:
         """Write settlement and mark its month as settled, unless the calendar has changed since view."""

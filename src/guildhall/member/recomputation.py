@@ -18,7 +18,7 @@ from guildhall.learning.filter import RuleContext, evaluate_rules
 from guildhall.learning.planner import derive_visit_seed, get_sample_indexes
 from guildhall.learning.skill_baseline import SkillBaseline, evaluate_probe
 from guildhall.learning.traversal import run_visit
-from guildhall.learning.update import build_update, compute_scale
+from guildhall.learning.update import build_update, compute_scale, discount_update
 from guildhall.learning.verdict import Verdict
 from guildhall.member.node_data import open_node_dataset
 from guildhall.member.step_state import StepState
@@ -61,7 +61,8 @@ class UpdateRecomputer:
         dropout_seed = derive_visit_seed(self.manifest.seed, step.step, state.inputs.member.index)
         gradient = run_visit(self._model, state.traversed_weights, batch, dropout_seed)
         scale = compute_scale(policy, state.second_moment)
-        return build_update(gradient, scale, policy, step.learning_rate, len(batch), step.batch_size)
+        update = build_update(gradient, scale, policy, step.learning_rate, len(batch), step.batch_size)
+        return discount_update(update, state.discount)
 
     def evaluate_rules(
         self,

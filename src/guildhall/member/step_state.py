@@ -23,6 +23,7 @@ class StepState:
     # The model at which the gradient was computed.
     traversed_weights: Vector
     second_moment: Vector
+    discount: int
 
 
 def download_step_state(client: Client, entry: Entry) -> StepState:
@@ -34,6 +35,7 @@ def download_step_state(client: Client, entry: Entry) -> StepState:
         traversed_weights=_download_weights(client, traversed_version) if step.staleness else parent_weights,
         second_moment=decode_checkpoint(client.download_optimizer_state(entry.step)).second_moment,
         step=step,
+        discount=entry.discount,
         inputs=client.get_step_inputs(entry.member_id, entry.step),
     )
 

@@ -2,7 +2,6 @@
 
 import itertools
 from collections.abc import AsyncIterator
-from dataclasses import replace
 from typing import Annotated
 
 from fastapi import Query
@@ -12,7 +11,7 @@ from guildhall.api.access import READERS, STAFF, authorize_caller
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup, PathNumber, QueryNumber
 from guildhall.api.reader import require_committed_step
-from guildhall.formats.weights import encode_checkpoint
+from guildhall.formats.weights import Checkpoint, encode_checkpoint
 from guildhall.ledger.export import stream_credit_export, stream_export
 from guildhall.ledger.training_state import load_training_state
 
@@ -46,12 +45,12 @@ async def download_weights(context: RequestContext, version: PathNumber) -> byte
 
 @group.add_operation("GET", "/v1/models/{version}/optimizer-state", READERS, is_bulk=True)
 async def download_optimizer_state(context: RequestContext, version: PathNumber) -> bytes:
-    """Return second_moment and cursors as safetensors. cursors is empty for a member."""
+    """Return the checkpoint as safetensors. For a member, every array but second_moment is empty."""
     require_committed_step(context.view, version - 1)
     _, checkpoint = await load_training_state(context.ledger.replicas, context.view.head, version)
     if context.caller.role == "member":
-        # The cursors of two versions reveal the paths in other members' entries.
-        checkpoint = replace(checkpoint, cursors=checkpoint.cursors[:0])
+        # The other arrays of two versions reveal other members' entries.
+        checkpoint = Checkpoint(checkpoint.second_moment, checkpoint.cursors[:0])
     return encode_checkpoint(checkpoint)
 
 

@@ -52,6 +52,9 @@ async def get_settlement(context: RequestContext, month: str) -> Settlement:
         settlement,
         amounts={member_id: settlement.amounts[member_id] for member_id in member_ids},
         weights={member_id: settlement.weights[member_id] for member_id in member_ids},
+        excess_scores={
+            each: settlement.excess_scores[each] for each in member_ids if each in settlement.excess_scores
+        },
     )
 
 

@@ -14,6 +14,7 @@ from guildhall.accounting.epochs import get_generation
 from guildhall.accounting.export_format import AssetFrame, Frame, HeaderFrame, SettlementFrame, StepFrame
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.months import Month
+from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.profiles import Profile
 from guildhall.accounting.records import StepRecord, decode_record
 
@@ -68,6 +69,7 @@ class ExportedLedger:
             self.profiles[edit.member_id][edit.version] = profile
         # By step.
         self.policies = list(self._replay_policies())
+        self.pay_rules = list(self._replay_pay_rules())[1:]
         self._create_tables()
 
     def select_changes(self, change_type: type[ChangeType]) -> Iterator[tuple[PinnedEvent, ChangeType]]:
@@ -100,6 +102,16 @@ class ExportedLedger:
                 if isinstance(event.change, events.PolicyChanged):
                     policy = event.change.policy
             yield policy
+
+    def _replay_pay_rules(self) -> Iterator[PayRules | None]:
+        rules = scheduled_rules = None
+        for record in self.records:
+            for event in record.events:
+                if isinstance(event.change, events.PayRulesScheduled):
+                    scheduled_rules = event.change.rules
+                if isinstance(event.change, events.PayRulesAdopted):
+                    rules = scheduled_rules
+            yield rules
 
     def _create_tables(self) -> None:
         """Columns are members. Rows are model versions in credit and penalty, and steps elsewhere."""

@@ -19,9 +19,12 @@ def check_paths_follow_the_quotas(evidence: Evidence) -> Iterator[str]:
     owners = np.array([ledger.member_indexes[member_id] for member_id, _ in ledger.nodes])
     for step, node_sizes, sample_limits in _replay_sizes(ledger, evidence.workload.preloaded_step_count):
         member_sizes = np.bincount(owners, node_sizes, len(ledger.member_ids)) * ledger.entry_counts[step]
-        quotas = _apportion_samples(
-            tuple(np.minimum(member_sizes, sample_limits).tolist()), ledger.policies[step]
-        )
+        sizes = tuple(np.minimum(member_sizes, sample_limits).tolist())
+        policy = ledger.policies[step]
+        max_quotas = np.full(len(sizes), policy.max_quota)
+        if ledger.pay_rules[step] and any(sizes):
+            max_quotas = _bound_quotas(np.array(sizes), np.isfinite(sample_limits), policy)
+        quotas = _apportion_samples(sizes, tuple(max_quotas.tolist()), policy)
         if (batch_size := ledger.steps[step].batch_size) != quotas.sum():
             yield f"{step=} has {batch_size=}; the quotas sum to {quotas.sum()}"
         actual = ledger.entries["sample_count"][step]
@@ -51,15 +54,27 @@ def _replay_sizes(
             yield record.step, sample_counts * is_usable, sample_limits
 
 
+def _bound_quotas(
+    sizes: NDArray[np.float64], is_verified: NDArray[np.bool_], policy: TrainingPolicy
+) -> NDArray[np.int64]:
+    """No two nodes of a workload have the same dataset, so every size counts in full."""
+    ranking = np.sort(sizes[sizes > 0])
+    equal_share = np.clip(policy.target_batch_size // len(ranking), policy.min_quota, policy.max_quota)
+    size_bounds = 2 * equal_share * sizes // ranking[(len(ranking) - 1) // 2]
+    return np.asarray(np.minimum(size_bounds, np.where(is_verified, policy.max_quota, equal_share)), np.int64)
+
+
 @functools.lru_cache(maxsize=1)
-def _apportion_samples(member_sizes: tuple[float, ...], policy: TrainingPolicy) -> NDArray[np.int64]:
+def _apportion_samples(
+    member_sizes: tuple[float, ...], max_quotas: tuple[int, ...], policy: TrainingPolicy
+) -> NDArray[np.int64]:
     """Apply Webster's method one sample at a time, independently of the planner's bisection."""
     quotas = [policy.min_quota if size else 0 for size in member_sizes]
     heap = sorted((-size / (quotas[index] + 0.5), index) for index, size in enumerate(member_sizes) if size)
     remaining_count = policy.target_batch_size - sum(quotas)
     while heap and remaining_count > 0:
         _, index = heapq.heappop(heap)
-        if quotas[index] < policy.max_quota:
+        if quotas[index] < max_quotas[index]:
             quotas[index] += 1
             remaining_count -= 1
             heapq.heappush(heap, (-member_sizes[index] / (quotas[index] + 0.5), index))

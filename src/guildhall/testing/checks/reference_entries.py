@@ -140,7 +140,8 @@ def compute_update(inputs: StepInputs, entry: RecordedEntry) -> Vector64:
     update: Vector64 = -record.learning_rate * scale * gradient / record.batch_size
     sample_share = len(batch) / record.batch_size
     max_norm = inputs.policy.clip_factor * inputs.policy.learning_rate * math.sqrt(len(update) * sample_share)
-    return update * (max_norm / max(max_norm, float(np.linalg.norm(update))))
+    update *= max_norm / max(max_norm, float(np.linalg.norm(update)))
+    return update * (1 - int(entry.row["discount"]) / 1000)
 
 
 def _compute_score(inputs: StepInputs, update: Vector64) -> float:

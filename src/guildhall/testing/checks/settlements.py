@@ -1,11 +1,12 @@
 """Checks of months, settlements and payouts, with amounts recomputed in rational arithmetic."""
 
 import math
+from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterator
 from datetime import UTC, datetime
 from fractions import Fraction
-from itertools import pairwise
+from itertools import accumulate, pairwise
 
 from guildhall.accounting.settlement import Settlement
 from guildhall.schemas import PayoutReceipt, SettlementRequest
@@ -132,6 +133,7 @@ def _allocate_revenue(ledger: ExportedLedger, settlement: Settlement) -> Counter
     weights = {
         member_id: total for member_id, total in zip(ledger.member_ids, totals, strict=True) if total > 0
     }
+    weights = _limit_rates(ledger, settlement, weights)
     total_weight = sum(weights.values())
     shares = {
         member_id: Fraction(weight, total_weight) * settlement.revenue_cents
@@ -141,6 +143,25 @@ def _allocate_revenue(ledger: ExportedLedger, settlement: Settlement) -> Counter
     ranking = sorted(shares, key=lambda member_id: (amounts[member_id] - shares[member_id], member_id))
     amounts.update(ranking[: settlement.revenue_cents - amounts.total()])
     return amounts
+
+
+def _limit_rates(ledger: ExportedLedger, settlement: Settlement, weights: dict[str, int]) -> dict[str, int]:
+    if not weights or (rules := ledger.pay_rules[settlement.end_step - 1]) is None:
+        return weights
+    entries = ledger.entries[settlement.start_step : settlement.end_step]
+    used_counts = entries["sample_count"].astype(int) - entries["excluded_count"]
+    totals = (
+        (used_counts * (1000 - entries["discount"])).sum(axis=0, where=entries["update_norm"] > 0).tolist()
+    )
+    counts = {
+        member_id: count for member_id in weights if (count := totals[ledger.member_indexes[member_id]])
+    }
+    ranking = sorted((Fraction(weights[member_id], count), count) for member_id, count in counts.items())
+    middle = bisect_left(list(accumulate(2 * count for _, count in ranking)), sum(counts.values()))
+    return weights | {
+        member_id: min(weights[member_id], ranking[middle][0] * count * rules.max_rate_percent // 100)
+        for member_id, count in counts.items()
+    }
 
 
 CHECKS: tuple[Check, ...] = (

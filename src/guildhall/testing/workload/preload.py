@@ -14,6 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from guildhall.accounting.control import ControlState
+from guildhall.accounting.discounts import compute_discounts
 from guildhall.accounting.entries import (
     FINGERPRINT_SIZE,
     Entries,
@@ -168,14 +169,17 @@ class _HistoryGenerator:
 
 def _create_entry_template(control: ControlState) -> Entries:
     """Apply every member that has data and no deny_all rule, through its largest node."""
-    members, quotas = control.list_enrolled_members(), allocate_batch(control).quotas
+    members = control.list_enrolled_members()
+    allocation = allocate_batch(control)
     entries = create_entries(len(members))
+    # Without an update_norm, these entries leave the standings empty.
+    entries["discount"] = compute_discounts(control.pay_rules, allocation, np.zeros(0), np.zeros(0))
     for row, member in zip(entries, members, strict=True):
         row["member_index"], row["profile_version"] = member.index, member.profile.version
         if DenyAll() in member.profile.rules:
             row["status"], row["reason"] = Status.VETOED, Reason.DENY_ALL
             row["rule_index"] = member.profile.rules.index(DenyAll())
-        elif quota := quotas[member.member_id]:
+        elif quota := allocation.quotas[member.member_id]:
             row["status"], row["sample_count"] = Status.APPLIED, quota
             row["node_index"] = max(member.nodes.values(), key=lambda node: node.sample_count).index
         else:

@@ -1,0 +1,48 @@
+"""Pay rules, and the members' standings under them."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from guildhall.accounting.events import PayRulesScheduled
+from guildhall.accounting.months import get_next_month
+from guildhall.accounting.pay_rules import PayRules
+from guildhall.api.access import READERS
+from guildhall.api.context import RequestContext
+from guildhall.api.operations import OperationGroup
+from guildhall.api.standings import describe_standings
+from guildhall.ledger.training_state import load_training_state
+from guildhall.pay_schemas import PayRulesInfo, Standing
+
+group = OperationGroup("pay")
+
+
+@group.add_operation("GET", "/v1/pay-rules", READERS)
+async def get_pay_rules(context: RequestContext) -> PayRulesInfo:
+    """Return the pay rules in force, and any that are scheduled."""
+    control = context.view.control
+    schedule = control.scheduled_pay_rules
+    return PayRulesInfo(
+        current=control.pay_rules,
+        scheduled=schedule.rules if schedule else None,
+        first_scheduled_month=schedule.first_month if schedule else None,
+    )
+
+
+@group.add_operation("PUT", "/v1/pay-rules", ("operator",))
+async def schedule_pay_rules(context: RequestContext, body: PayRules) -> PayRulesInfo:
+    """Adopt pay rules when the next month opens, instead of any scheduled earlier."""
+    await context.append_change(PayRulesScheduled(body, get_next_month(context.view.open_month)))
+    await context.refresh_view()
+    return await get_pay_rules(context)
+
+
+@group.add_operation("GET", "/v1/standings", READERS, is_bulk=True)
+async def list_standings(context: RequestContext) -> list[Standing]:
+    """Report each enrolled member's quota, discount and duplicate samples. A member receives only its own."""
+    view = context.view
+    _, checkpoint = await load_training_state(context.ledger.replicas, view.head, view.head.model_version)
+    standings = await asyncio.to_thread(describe_standings, view.control, checkpoint, view.head.model_version)
+    if (member_id := context.caller.member_id) is None:
+        return standings
+    return [replace(each, copied_member_id=None) for each in standings if each.member_id == member_id]

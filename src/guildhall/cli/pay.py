@@ -1,0 +1,87 @@
+"""guildhall pay: the limits on pay, and which members reach them."""
+
+from typing import Annotated
+
+import rich
+import typer
+from rich.table import Column, Table
+
+from guildhall.accounting.pay_rules import PayRules
+from guildhall.cli.connection import pass_client
+from guildhall.cli.options import JsonOption, print_json
+from guildhall.cli.training import AssignmentsArgument, apply_assignments, print_fields
+from guildhall.client import Client
+from guildhall.formats.entries import DISCOUNT_SCALE
+from guildhall.pay_schemas import PayRulesInfo, Standing
+
+app = typer.Typer(add_completion=False, no_args_is_help=True, help="Show and change the limits on pay.")
+
+_FINDING_TEMPLATES = {
+    "unverified_size": "size not verified",
+    "duplicate_dataset": "a node has the dataset of an earlier node",
+    "small_dataset": "too little data for the minimum quota",
+    "large_updates": "gradients have {0.norm_ratio:.1f} times the expected norm",
+    "wrong_labels": "labels reach {0.agreement_ratio:.0%} of the expected agreement",
+    "harmful_updates": "updates raise the validation loss",
+    "repeats": "{0.repeat_share:.0%} of samples are repeats",
+    "copies": "{0.copy_share:.0%} of samples were last sent by others",
+    "validation_overlap": "{0.validation_share:.0%} of samples are in the validation pool",
+}
+
+
+@app.command("rules")
+@pass_client
+def show_rules(client: Client) -> None:
+    """Show the pay rules in force, and any that are scheduled."""
+    _print_rules(client.get_pay_rules())
+
+
+@app.command("adopt")
+@pass_client
+def adopt_rules(client: Client, assignments: AssignmentsArgument = None) -> None:
+    """Adopt or change the pay rules from the next month on, for example: max_rate_percent=200."""
+    info = client.get_pay_rules()
+    rules = apply_assignments(info.scheduled or info.current or PayRules(), assignments or [])
+    _print_rules(client.schedule_pay_rules(rules))
+
+
+@app.command("standings")
+@pass_client
+def show_standings(
+    client: Client,
+    shows_all: Annotated[bool, typer.Option("--all", help="Include members without a finding.")] = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Show discounted members, and findings such as repeats, copies and overlap with the validation pool."""
+    standings = [each for each in client.list_standings() if shows_all or each.findings or each.discount]
+    if as_json:
+        print_json(standings)
+    elif standings:
+        rich.print(_create_table(standings))
+    else:
+        print("No discounts or findings.")
+
+
+def _create_table(standings: list[Standing]) -> Table:
+    number_columns = (Column(name, justify="right") for name in ("Quota", "Discount"))
+    table = Table(Column("Member", overflow="fold"), *number_columns, "Findings")
+    for standing in standings:
+        findings = [_FINDING_TEMPLATES.get(name, name).format(standing) for name in standing.findings]
+        if standing.copied_member_id:
+            findings.append(f"the latest copy matched {standing.copied_member_id}")
+        discount = f"{standing.discount / DISCOUNT_SCALE:.1%}"
+        table.add_row(standing.member_id, str(standing.quota), discount, "\n".join(findings))
+    return table
+
+
+def _print_rules(info: PayRulesInfo) -> None:
+    if info.current:
+        print("In force:")
+        print_fields(info.current)
+    else:
+        print(
+            "No pay rules are in force." + ("" if info.scheduled else " Adopt them with: guildhall pay adopt")
+        )
+    if info.scheduled:
+        print(f"From {info.first_scheduled_month}:")
+        print_fields(info.scheduled)

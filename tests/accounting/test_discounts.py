@@ -1,0 +1,93 @@
+import numpy as np
+import pytest
+
+from guildhall.accounting.discounts import MAX_DISCOUNT, compute_discounts
+from guildhall.accounting.entries import Status, create_entries
+from guildhall.accounting.harm import HARM_WINDOW_STEPS, advance_harm, get_harm_ratios
+from guildhall.accounting.pay_rules import PayRules
+from guildhall.accounting.quotas import Allocation
+from guildhall.accounting.standings import AGREEMENT_SCALE, NOVELTY_WINDOW_STEPS, advance_standings
+from guildhall.formats.standings import STANDING_LAG_STEPS
+
+MEMBER_COUNT = 5
+ALLOCATION = Allocation(np.arange(MEMBER_COUNT), {}, np.zeros(MEMBER_COUNT, np.int64))
+HONEST_COLUMNS = {
+    "member_index": np.arange(MEMBER_COUNT),
+    "status": Status.APPLIED,
+    "sample_count": 10,
+    "score": 1000,
+    "update_norm": 0.01,
+    "compared_count": 10,
+    "agreement_count": 10,
+    "expected_agreement": 9 * AGREEMENT_SCALE,
+}
+DEVIATIONS = {
+    "norm": ({"update_norm": 0.06}, 750),
+    "repeats": ({"recency": 9 * NOVELTY_WINDOW_STEPS}, 882),
+    "labels": ({"agreement_count": 5}, MAX_DISCOUNT),
+    "harm": ({"score": -6000}, 937),
+}
+
+
+class History:
+    """Both lists are indexed by model version."""
+
+    def __init__(self, **columns):
+        self._columns = HONEST_COLUMNS | columns
+        self.standings = [np.zeros(0)]
+        self.harm = [np.zeros(0)]
+
+    def add_steps(self, step_count, **first_member_columns):
+        for _ in range(step_count):
+            entries = create_entries(MEMBER_COUNT)
+            for name, values in self._columns.items():
+                entries[name] = values
+            for name, value in first_member_columns.items():
+                entries[name][0] = value
+            entries["discount"] = self.plan_discounts()
+            entries["score"] = entries["score"] * (1 - entries["discount"] / 1000)
+            self.harm.append(advance_harm(self.harm[-1], len(self.harm) - 1, entries))
+            self.standings.append(advance_standings(self.standings[-1], entries))
+
+    def plan_discounts(self, unreduced_count=0, unscored_count=0):
+        step = len(self.harm) - 1
+        harm_ratios = get_harm_ratios(self.harm[step - unscored_count], step - unscored_count, step)
+        standings = self.standings[step - unreduced_count]
+        return compute_discounts(PayRules(), ALLOCATION, standings, harm_ratios, unreduced_count).tolist()
+
+
+@pytest.mark.parametrize(("columns", "expected"), DEVIATIONS.values(), ids=DEVIATIONS)
+def test_only_the_deviating_member_is_discounted_and_it_recovers(columns, expected):
+    history = History()
+    history.add_steps(300, **columns)
+    assert history.plan_discounts() == [pytest.approx(expected, abs=2), 0, 0, 0, 0]
+    history.add_steps(300)
+    assert history.plan_discounts() == [0] * MEMBER_COUNT
+
+
+def test_norm_limit_spares_a_member_whose_trunk_gradient_grows_too():
+    history = History(trunk_norm=0.008)
+    history.add_steps(10, update_norm=0.1, trunk_norm=0.08)
+    assert history.plan_discounts() == [0] * MEMBER_COUNT
+    history.add_steps(300, update_norm=0.1)
+    assert history.plan_discounts()[0] > 900
+
+
+def test_vetoed_steps_do_not_clear_a_discount():
+    history = History()
+    history.add_steps(50, agreement_count=5)
+    history.add_steps(300, status=Status.VETOED, update_norm=0, score=0)
+    assert history.plan_discounts()[0] == MAX_DISCOUNT
+
+
+def test_discounts_do_not_depend_on_the_pipeline_depth():
+    history = History()
+    history.add_steps(HARM_WINDOW_STEPS, score=-2000)
+    observed = set()
+    for index in range(2 * HARM_WINDOW_STEPS + 5):
+        history.add_steps(1, update_norm=0.02 + index / 1000, score=-2000 - 10 * index)
+        expected = history.plan_discounts()
+        observed.add(expected[0])
+        assert history.plan_discounts(1, 7) == expected
+        assert history.plan_discounts(STANDING_LAG_STEPS - 1, HARM_WINDOW_STEPS) == expected
+    assert len(observed) > 30

@@ -1,0 +1,69 @@
+from types import SimpleNamespace
+
+from hypothesis import given
+from hypothesis import strategies as st
+
+from guildhall.accounting.control import Member, Node
+from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.pay_rules import PayRules
+from guildhall.accounting.quotas import allocate_batch, count_distinct_samples
+
+DEFAULT_RULES = PayRules()
+
+
+def create_member(index, size, verified_size=None, digests=None):
+    nodes = [
+        Node(f"node-{i}", 10 * index + i, ("serial",), size, digest)
+        for i, digest in enumerate(digests or [str(index)])
+    ]
+    return Member(
+        f"member-{index}", index, nodes={node.node_id: node for node in nodes}, max_sample_count=verified_size
+    )
+
+
+def allocate_samples(members, pay_rules=DEFAULT_RULES, **policy):
+    control = SimpleNamespace(
+        policy=TrainingPolicy(**policy), pay_rules=pay_rules, list_enrolled_members=lambda: members
+    )
+    allocation = allocate_batch(control)
+    return list(allocation.quotas.values()), allocation.size_discounts.tolist()
+
+
+def test_only_a_verified_size_raises_a_quota_above_the_equal_share():
+    others = [create_member(index, 1000, 1000) for index in range(3)]
+    unverified = [*others, create_member(3, 10**9)]
+    assert allocate_samples(unverified, target_batch_size=40)[0] == [10, 10, 10, 10]
+    assert allocate_samples(unverified, None, target_batch_size=40)[0] == [3, 3, 2, 32]
+    assert allocate_samples([*others, create_member(3, 10**9, 2000)], target_batch_size=40)[0] == [
+        8,
+        8,
+        8,
+        16,
+    ]
+
+
+def test_small_dataset_counts_in_proportion_to_its_size_although_the_batch_is_not_full():
+    members = [create_member(index, size) for index, size in enumerate([6000, 6000, 6000, 400, 19])]
+    assert allocate_samples(members) == ([32, 32, 32, 4, 2], [0, 0, 0, 0, 899])
+    assert allocate_samples(members, None) == ([32] * 5, [0] * 5)
+
+
+def test_dataset_counts_once_for_the_first_node_that_reports_it():
+    digest_lists = [["a", "a", "b"], ["b"], ["b", "c"]]
+    members = [create_member(index, 1000, digests=digests) for index, digests in enumerate(digest_lists)]
+    assert count_distinct_samples(members) == [2000, 1, 1000]
+    assert allocate_samples(members) == ([32, 2, 32], [0, 968, 0])
+
+
+@given(st.lists(st.tuples(st.integers(0, 1 << 40), st.booleans()), max_size=20), st.integers(1, 1000))
+def test_quotas_stay_within_their_bounds(sizes, batch_size):
+    members = [
+        create_member(index, size, size + 1 if is_verified else None)
+        for index, (size, is_verified) in enumerate(sizes)
+    ]
+    quotas, _ = allocate_samples(members, target_batch_size=batch_size)
+    active_count = sum(size > 0 for size, _ in sizes)
+    assert sum(quotas) <= max(batch_size, 2 * active_count)
+    for (size, is_verified), quota in zip(sizes, quotas, strict=True):
+        assert 2 <= quota <= 32 if size else quota == 0
+        assert is_verified or quota * active_count <= max(batch_size, 2 * active_count)
