@@ -33,16 +33,16 @@ def test_payout_distance_is_the_share_of_revenue_that_moves(first, second, expec
     assert compute_payout_distance(np.array(first), np.array(second)) == pytest.approx(expected)
 
 
-def test_persistent_distance_leaves_out_the_noise_of_single_draws():
-    pool_effects = np.tile([100.0, -100.0], (50, 500))
+def test_noise_distance_is_the_distance_without_an_effect_of_the_pool():
+    pool_effects = np.tile([100.0, -100.0], (64, 500))
     noise = np.random.default_rng(0).normal(0, 1000, pool_effects.shape)
     exact, noisy = (measure_distances(1000, values) for values in (pool_effects, pool_effects + noise))
-    assert (exact.payout_distance, exact.persistent_distance) == pytest.approx((0.05, 0.05))
-    assert noisy.payout_distance > 0.065
-    assert noisy.persistent_distance == pytest.approx(0.05, rel=0.25)
+    assert (exact.payout_distance, exact.noise_distance) == pytest.approx((0.05, 0))
+    assert noisy.payout_distance > 0.06
+    assert noisy.noise_distance == pytest.approx(measure_distances(1000, noise).payout_distance, rel=0.1)
 
 
 @pytest.mark.filterwarnings("error")
 def test_distances_are_zero_when_nobody_is_paid():
     distances = measure_distances(-1000, np.ones((4, 3)))
-    assert (distances.payout_distance, distances.persistent_distance) == (0, 0)
+    assert (distances.payout_distance, distances.noise_distance) == (0, 0)

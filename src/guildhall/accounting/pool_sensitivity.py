@@ -10,13 +10,16 @@ from guildhall.accounting.validation_draw import HALF_DIFFERENCE_DTYPE
 
 Floats = NDArray[np.float64]
 
+# Interleaved groups of steps share the pool and differ in their draws.
+STEP_GROUP_COUNT = 32
+
 
 class PoolSensitivity(Struct, frozen=True):
     step_count: int
     # The share of revenue that the two halves of the pool would allocate differently.
     payout_distance: float
-    # The estimated part of it that more steps would not average out, and only a larger pool reduces.
-    persistent_distance: float
+    # Its expected value for an unlimited pool, which is due to the steps' draws and averages out.
+    noise_distance: float
 
 
 class HalfTotals:
@@ -25,8 +28,7 @@ class HalfTotals:
     def __init__(self, member_count: int) -> None:
         self.step_count = 0
         self._scores = np.zeros(member_count)
-        # Even and odd steps have independent draws, so their covariance is due to the pool's halves.
-        self._differences = np.zeros((2, member_count))
+        self._differences = np.zeros((STEP_GROUP_COUNT, member_count))
 
     def add_record(self, record: StepRecord) -> None:
         if not record.half_differences:
@@ -36,21 +38,24 @@ class HalfTotals:
         member_indexes = entries["member_index"][is_applied]
         self._scores[member_indexes] += entries["score"][is_applied]
         differences = np.frombuffer(record.half_differences, HALF_DIFFERENCE_DTYPE)
-        self._differences[self.step_count % 2, member_indexes] += differences
+        self._differences[self.step_count % STEP_GROUP_COUNT, member_indexes] += differences
         self.step_count += 1
 
     def compute_sensitivity(self) -> PoolSensitivity:
+        """Requires a step_count of at least 2."""
         difference = self._differences.sum(axis=0)
         distance = compute_payout_distance(self._scores + difference / 2, self._scores - difference / 2)
-        return PoolSensitivity(self.step_count, distance, distance * self._estimate_persistent_fraction())
+        return PoolSensitivity(self.step_count, distance, distance * self._estimate_noise_ratio())
 
-    def _estimate_persistent_fraction(self) -> float:
+    def _estimate_noise_ratio(self) -> float:
+        """Return the standard error of the total difference, relative to its norm."""
         is_paid = self._scores > 0
-        differences = self._differences[:, is_paid]
+        differences = self._differences[: self.step_count, is_paid]
         # A difference that is proportional to the scores changes no share.
-        even, odd = differences - np.outer(differences.sum(axis=1), _compute_shares(self._scores[is_paid]))
-        covariance = even @ odd
-        return float(2 * np.sqrt(covariance) / np.linalg.norm(even + odd)) if covariance > 0 else 0.0
+        differences -= np.outer(differences.sum(axis=1), _compute_shares(self._scores[is_paid]))
+        variance = len(differences) * differences.var(axis=0, ddof=1).sum()
+        norm = np.linalg.norm(differences.sum(axis=0))
+        return float(np.sqrt(variance) / norm) if norm else 0.0
 
 
 def compute_payout_distance(first_totals: Floats, second_totals: Floats) -> float:

@@ -69,6 +69,6 @@ def print_pool_sensitivity(
         f"{result.payout_distance:.1%} of the revenue differently."
     )
     print(
-        f"About {result.persistent_distance:.1%} would remain over any number of steps. "
-        "A pool with four times as many distinct samples would halve that."
+        f"Random draws alone would cause about {result.noise_distance:.1%}, which falls with more steps. "
+        "A lasting excess over that is due to the pool, and four times as many distinct samples halve it."
     )
