@@ -6,7 +6,7 @@ from guildhall.accounting.entries import Status, create_entries
 from guildhall.accounting.harm import HARM_WINDOW_STEPS, advance_harm, get_harm_ratios
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.quotas import Allocation
-from guildhall.accounting.standings import AGREEMENT_SCALE, NOVELTY_WINDOW_STEPS, advance_standings
+from guildhall.accounting.standings import AGREEMENT_SCALE, RECENCY_SCALE, advance_standings
 from guildhall.formats.standings import STANDING_LAG_STEPS
 
 MEMBER_COUNT = 5
@@ -23,7 +23,7 @@ HONEST_COLUMNS = {
 }
 DEVIATIONS = {
     "norm": ({"update_norm": 0.06}, 750),
-    "repeats": ({"recency": 9 * NOVELTY_WINDOW_STEPS}, 882),
+    "repeats": ({"recency": 9 * RECENCY_SCALE}, 882),
     "labels": ({"agreement_count": 5}, MAX_DISCOUNT),
     "harm": ({"score": -6000}, 937),
 }

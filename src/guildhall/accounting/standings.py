@@ -22,8 +22,8 @@ EVIDENCE_COLUMNS = (
     "copy_count",
     "validation_count",
 )
-# A sample's novelty is the time since it was last seen, as a fraction of this, up to 1.
-NOVELTY_WINDOW_STEPS = 1024
+# A sample's novelty is 1 - recency / RECENCY_SCALE.
+RECENCY_SCALE = 256
 # The expected_agreement of a sample whose task's validation samples always agree.
 AGREEMENT_SCALE = 16
 # The agreement of a member counts as this many standard deviations higher than measured.
@@ -41,7 +41,7 @@ def advance_standings(standings: FlatRows, entries: Entries) -> FlatRows:
     if len(applied):
         _add_entries(rows, applied)
     enrolled_indexes = entries["member_index"][entries["member_index"] < len(rows)]
-    novelty_sums = rows["compared_count"] - rows["recency"] / NOVELTY_WINDOW_STEPS
+    novelty_sums = rows["compared_count"] - rows["recency"] / RECENCY_SCALE
     latest_values = {
         "norm_ratios": np.sqrt(
             _compare_with_median(rows["squared_encoder_norm"], rows["squared_trunk_norm"], enrolled_indexes)

@@ -44,7 +44,7 @@ ENTRY_DTYPE = np.dtype(
         ("trunk_norm", "<f4"),
         # Also zero unless applied: how many of the member's samples were looked up since its last applied
         # entry, and how many of those were last seen from itself, from another member or in the validation
-        # pool. recency sums, over those samples, the steps until the earlier sighting would have expired.
+        # pool. recency is the novelty that those samples lack; see accounting.standings.
         ("compared_count", "<u2"),
         ("repeat_count", "<u2"),
         ("copy_count", "<u2"),

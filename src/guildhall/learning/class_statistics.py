@@ -12,7 +12,7 @@ CLASS_COUNT = 4093
 # Each statistic covers about this many of the latest sketches.
 MEAN_HORIZON = 64
 COVARIANCE_HORIZON = 2048
-WHITENING_INTERVAL_STEPS = 4
+WHITENING_INTERVAL_STEPS = 8
 # Added to each variance, relative to their mean, so that whitening does not amplify rounding errors.
 VARIANCE_OFFSET = 1e-3
 
@@ -69,7 +69,7 @@ class ClassStatistics:
     def _add_residuals(self, residuals: Matrix) -> None:
         self._covariance *= COVARIANCE_HORIZON / (COVARIANCE_HORIZON + len(residuals))
         self._covariance += residuals.T @ residuals
-        if self._step_count % WHITENING_INTERVAL_STEPS == 0:
+        if self._step_count < WHITENING_INTERVAL_STEPS or self._step_count % WHITENING_INTERVAL_STEPS == 0:
             # The symmetric inverse square root changes continuously, so old signatures stay comparable.
             variances, axes = np.linalg.eigh(self._covariance)
             self.whitening[:] = axes / np.sqrt(variances + VARIANCE_OFFSET * variances.mean() + 1) @ axes.T

@@ -6,7 +6,6 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from guildhall.accounting.standings import NOVELTY_WINDOW_STEPS
 from guildhall.data.batch import Indexes, IntArray
 from guildhall.learning.class_statistics import Matrix
 from guildhall.learning.sketches import (
@@ -16,6 +15,7 @@ from guildhall.learning.sketches import (
     VALIDATION_SKETCHES_PER_STEP,
 )
 
+NOVELTY_WINDOW_STEPS = 2048
 # A signature is the signs of this many random projections. Those of unrelated samples differ in about half.
 SIGNATURE_BITS = 256
 # Corresponds to a cosine of 0.88.
@@ -35,15 +35,15 @@ _SIGHTING_DTYPE = np.dtype(
 class Matches:
     """The latest earlier sighting of each sample."""
 
-    # The steps until the sighting leaves the novelty window; 0 without a sighting.
-    recencies: IntArray
+    # In steps; NOVELTY_WINDOW_STEPS without a sighting.
+    ages: IntArray
     member_indexes: IntArray
     # Whether any sighting in the window came from the validation pool.
     is_validation: NDArray[np.bool_]
 
 
 class DuplicateIndex:
-    """Holds up to 115 MB."""
+    """Holds up to 120 MB."""
 
     def __init__(self) -> None:
         # A ring buffer. Row 0 is unused, so that 0 marks an empty slot of the tables.
@@ -84,7 +84,9 @@ class DuplicateIndex:
             sightings["validation_expiry_step"], inherited_steps
         )
         return Matches(
-            np.maximum(latest["expiry_step"] - step, 0), latest["member_index"], inherited_steps > step
+            NOVELTY_WINDOW_STEPS - np.maximum(latest["expiry_step"] - step, 0),
+            latest["member_index"],
+            inherited_steps > step,
         )
 
     def _replace_candidates(

@@ -4,16 +4,19 @@ import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.accounting.entries import Entries, Status, create_entries
-from guildhall.accounting.standings import AGREEMENT_SCALE, EVIDENCE_COLUMNS, NOVELTY_WINDOW_STEPS
+from guildhall.accounting.standings import AGREEMENT_SCALE, EVIDENCE_COLUMNS, RECENCY_SCALE
 from guildhall.data.batch import IntArray
 from guildhall.learning.class_statistics import TASK_COUNT, ClassStatistics, get_class_indexes
-from guildhall.learning.duplicates import DuplicateIndex
+from guildhall.learning.duplicates import NOVELTY_WINDOW_STEPS, DuplicateIndex, Matches
 from guildhall.learning.sketches import SKETCH_DTYPE, VALIDATION_INDEX
 
 # A task's expected agreement covers about this many of its latest validation sketches.
 AGREEMENT_HORIZON = 128
 # This many sketches without agreement are added to them, so that a few cannot raise the expectation.
 AGREEMENT_PRIOR_COUNT = 8
+# A sample is fully novel at this multiple of the median age. Where all members repeat their rows, a longer
+# window would let the few missed matches outweigh all others.
+FULL_NOVELTY_AGE_RATIO = 4
 
 
 class SampleInspector:
@@ -59,17 +62,13 @@ class SampleInspector:
         matches = self._index.match_samples(
             residuals, self._statistics.whitening, class_indexes, member_indexes, self._step_count
         )
-        is_seen = (matches.recencies > 0) & ~matches.is_validation
+        is_seen = (matches.ages < NOVELTY_WINDOW_STEPS) & ~matches.is_validation
         is_copy = is_seen & (matches.member_indexes != member_indexes) & is_member
-        # The bound keeps the median novelty positive.
-        max_recency = NOVELTY_WINDOW_STEPS - 1
         columns = {
             "compared_count": is_member,
             "agreement_count": agrees,
             "expected_agreement": self._estimate_agreement(sketches["task"] % TASK_COUNT, agrees, ~is_member),
-            "recency": np.where(
-                matches.is_validation, max_recency, np.minimum(matches.recencies, max_recency)
-            ),
+            "recency": _compute_recencies(matches),
             "repeat_count": is_seen & ~is_copy,
             "copy_count": is_copy,
             "validation_count": matches.is_validation,
@@ -102,3 +101,11 @@ class SampleInspector:
         self._validation_counts = decay * self._validation_counts + counts
         means = self._agreement_sums.clip(0) / (self._validation_counts + AGREEMENT_PRIOR_COUNT)
         return np.asarray(AGREEMENT_SCALE * means[tasks])
+
+
+def _compute_recencies(matches: Matches) -> NDArray[np.float64]:
+    """Novelty is proportional to the age, so a row's novelties have the same sum however often it is sent."""
+    full_age = min(FULL_NOVELTY_AGE_RATIO * max(1.0, float(np.median(matches.ages))), NOVELTY_WINDOW_STEPS)
+    novelties = RECENCY_SCALE * matches.ages / full_age * ~matches.is_validation
+    # The lower bound keeps the median novelty positive.
+    return np.asarray(RECENCY_SCALE - novelties.clip(1, RECENCY_SCALE))

@@ -13,7 +13,7 @@ from guildhall.learning.vectors import compute_norm
 SKETCH_WIDTH = 64
 # In fewer dimensions, unrelated samples would often match.
 MIN_CUT_WIDTH = 32
-SKETCHES_PER_STEP = 1024
+SKETCHES_PER_STEP = 512
 VALIDATION_SKETCHES_PER_STEP = 64
 # The member_index of a sketch from the validation pool.
 VALIDATION_INDEX = -1
