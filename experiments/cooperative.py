@@ -1,6 +1,6 @@
 """The model, members and probes of a workload, without a cluster."""
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
 from msgspec import structs
@@ -9,12 +9,12 @@ from experiments.agents import Agent
 from guildhall.accounting.control import ControlState, apply_events
 from guildhall.accounting.events import SkillRegistered
 from guildhall.accounting.manifest import ModelSpec
-from guildhall.accounting.profiles import MaxSkillGain, MaxSkillLoss, Profile, Rules
+from guildhall.accounting.profiles import MaxSkillLoss, Profile, Rules
 from guildhall.accounting.records import compute_sha256, decode_record
 from guildhall.cluster.genesis import create_genesis
 from guildhall.cluster.spec import CooperativeSpec
 from guildhall.config import SyntheticSource
-from guildhall.data.batch import Batch, count_labels, decode_batch, encode_batch
+from guildhall.data.batch import Batch, decode_batch, encode_batch
 from guildhall.data.synthetic import SyntheticDataset
 from guildhall.formats.weights import Checkpoint, decode_checkpoint
 from guildhall.learning.evaluation import LossEvaluator
@@ -28,9 +28,6 @@ PROFILES: dict[str, Rules] = {
     "no-rules": (),
     "loss-correct-256": (MaxSkillLoss("correct-256"),),
     "loss-correct-64": (MaxSkillLoss("correct-64"),),
-    "loss-random-64": (MaxSkillLoss("random-64"),),
-    "gain-random-64": (MaxSkillGain("random-64"),),
-    "gain-wrong-64": (MaxSkillGain("wrong-64"),),
 }
 
 
@@ -85,17 +82,8 @@ def create_workload_cooperative(workload: Workload) -> Cooperative:
 
 
 def create_member_probes(spec: ModelSpec, seed: int) -> dict[str, Batch]:
-    """Return the probes of PROFILES. Those with 64 samples differ only in their labels."""
-    correct, random = (
-        SyntheticDataset(
-            SyntheticSource(seed=seed, sample_count=256, label_noise=label_noise), spec, "own-probe"
-        ).read_batch(np.arange(256))
-        for label_noise in (0.0, 1.0)
+    """Return the probes of PROFILES."""
+    probe = SyntheticDataset(SyntheticSource(seed=seed, sample_count=256), spec, "own-probe").read_batch(
+        np.arange(256)
     )
-    wrong_labels = (correct.labels + 1) % count_labels(spec)[correct.tasks]
-    return {
-        "correct-256": correct,
-        "correct-64": correct[:64],
-        "random-64": random[:64],
-        "wrong-64": replace(correct, labels=wrong_labels.astype(np.int32))[:64],
-    }
+    return {"correct-256": probe, "correct-64": probe[:64]}

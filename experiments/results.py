@@ -23,9 +23,6 @@ class Window:
     # Shape [step_count, member_count, score_count]: one score per subset size, then one per further pool.
     scores: NDArray[np.int64]
     subset_sizes: Indexes
-    cohort_names: NDArray[np.str_]
-    quotas: Indexes
-    rule_counts: Indexes
 
 
 def read_window(directory: Path, step_range: str) -> Window:

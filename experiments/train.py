@@ -13,7 +13,6 @@ from experiments.cooperative import create_workload_cooperative
 from experiments.scoring import Scorer
 from experiments.trainer import Trainer
 from guildhall.accounting.entries import Status
-from guildhall.accounting.quotas import allocate_batch
 from guildhall.config import load_config
 from guildhall.data.hashing import derive_seed
 from guildhall.data.synthetic import create_validation_set
@@ -41,13 +40,7 @@ def run_training(
     workload = load_config(workload_file, Workload)
     cooperative = create_workload_cooperative(workload)
     output_directory.mkdir(parents=True)
-    np.savez(
-        output_directory / "run.npz",
-        subset_sizes=subset_sizes,
-        cohort_names=[cohort.name for cohort in workload.get_member_cohorts().values()],
-        quotas=list(allocate_batch(cooperative.control).quotas.values()),
-        rule_counts=[len(member.profile.rules) for member in cooperative.control.members.values()],
-    )
+    np.savez(output_directory / "run.npz", subset_sizes=subset_sizes)
     other_pools = [
         create_validation_set(
             cooperative.model.spec,

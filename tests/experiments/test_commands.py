@@ -5,7 +5,8 @@ import sys
 
 import pytest
 
-from experiments import incentives, sampled_scoring
+from experiments import pay_report, sampled_scoring
+from experiments.strategies import STRATEGIES
 from tests.support.docs import REPOSITORY_DIRECTORY
 
 
@@ -13,7 +14,7 @@ from tests.support.docs import REPOSITORY_DIRECTORY
 def run_directory(tmp_path_factory):
     directory = tmp_path_factory.mktemp("experiments") / "run"
     arguments = [
-        "experiments/workloads/strategies.toml",
+        "experiments/workloads/little-noise.toml",
         directory,
         "16",
         "16",
@@ -30,11 +31,16 @@ def run_directory(tmp_path_factory):
     return directory
 
 
-def test_incentives_report_is_relative_to_clean_members_without_rules(run_directory, capsys):
-    incentives.print_report(run_directory, ["0:2"])
-    report = capsys.readouterr().out
-    assert "| clean, rule_count=0 | 100%" in report
-    assert "| random.loss-correct-256, rule_count=1 |" in report
+def test_pay_report_covers_every_strategy_relative_to_clean_members(tmp_path, capsys):
+    options = ["--reduced-model", "--step-count=3", "--join-step=2", "--member-count=50"]
+    command = [sys.executable, "-m", "experiments.pay", tmp_path / "run.npz", *STRATEGIES, *options]
+    subprocess.run(command, cwd=REPOSITORY_DIRECTORY, check=True)
+    pay_report.print_report("0:2", [tmp_path / "run.npz"])
+    percentages = dict(
+        re.findall(r"^\| ([\w-]+)(?:, together)? \| (\d+)", capsys.readouterr().out, re.MULTILINE)
+    )
+    assert percentages.keys() > STRATEGIES.keys()
+    assert (percentages["clean"], percentages["late"]) == ("100", "0")
 
 
 def test_sampling_report_shows_less_error_for_larger_subsets(run_directory, capsys):
