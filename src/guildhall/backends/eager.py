@@ -1,7 +1,6 @@
 """The backend that runs a model in eager PyTorch."""
 
 import functools
-from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
@@ -10,6 +9,7 @@ from numpy.typing import NDArray
 
 from guildhall.backends.interface import Backend, BackwardPass, BoundBatch, CutTensor, FloatArray
 from guildhall.backends.passes import (
+    TensorFunction,
     backpropagate_gradient,
     compute_logits,
     differentiate_model,
@@ -21,9 +21,14 @@ from guildhall.data.synthetic import create_validation_set
 from guildhall.formats.weights import Vector
 from guildhall.models.flat import FlatModel
 from guildhall.models.smoothness import get_smoothness
+from guildhall.models.split import EncoderCache
 
 # Bounds memory, and keeps a small model's intermediate tensors in the CPU cache.
 TOKENS_PER_CHUNK = 4096
+# The same for a CachingEncoder, which is wider. Both include padding.
+CACHED_TOKENS_PER_CHUNK = 1024
+# At most 1.5 MiB each, with a width of 384 in float32.
+MAX_CACHED_CHUNKS = 96
 
 
 class EagerBackend:
@@ -35,23 +40,22 @@ class EagerBackend:
         return f"eager torch-{torch.__version__}"
 
     def prepare_encoder(self) -> None:
-        pass
+        _warm_up_model(self._model, np.float32)
 
     def prepare_trunk(self) -> None:
         pass
 
     def prepare_visit(self) -> None:
-        pass
+        self.prepare_encoder()
 
     def prepare_evaluation(self) -> None:
         get_smoothness(self._model)
-        # The first float64 pass converts the frozen weights.
-        batch = self.bind_batch(create_validation_set(self._model.spec, 0, 1), np.ones(1))
-        batch.compute_logits(self._model.initial_weights.astype(np.float64))
+        for dtype in np.float32, np.float64:
+            _warm_up_model(self._model, dtype)
 
     def run_encoder(self, weights: Vector, batch: Batch, dropout_seed: int) -> tuple[CutTensor, BackwardPass]:
         parameters = torch.tensor(weights, requires_grad=True)
-        activations = self._model.run_encoder(parameters, batch, dropout_seed)
+        activations = self._model.run_encoder(parameters, batch, dropout_seed, cache={})
 
         def run_backward(cut_gradient: CutTensor) -> Vector:
             return backpropagate_gradient(activations, torch.tensor(cut_gradient), [parameters])[0].numpy()
@@ -82,6 +86,13 @@ class EagerBackend:
         return EagerBatch(self._model, batch, sample_weights)
 
 
+@functools.lru_cache(maxsize=8)
+def _warm_up_model(model: FlatModel, dtype: type) -> None:
+    """The first pass in each precision converts or reorders the frozen weights."""
+    batch = EagerBatch(model, create_validation_set(model.spec, 0, 1), np.ones(1))
+    batch.compute_gradient(model.initial_weights.astype(dtype))
+
+
 def run_split_visit(
     backend: Backend, model: FlatModel, weights: Vector, batch: Batch, dropout_seed: int, out: Vector | None
 ) -> Vector:
@@ -102,25 +113,36 @@ class EagerBatch:
         self._sample_weights = sample_weights
 
     def compute_logits(self, weights: FloatArray) -> FloatArray:
-        function = functools.partial(compute_logits, self._model)
-        return np.concatenate([run_eagerly(function, weights, x)[0] for _, x in self._iterate_chunks()])
+        return np.concatenate([self._run_chunk(compute_logits, weights, rows)[0] for rows in self._chunks])
 
     def compute_gradient(self, weights: FloatArray) -> tuple[FloatArray, FloatArray]:
-        function = functools.partial(differentiate_model, self._model)
         logits = []
         gradient = np.zeros_like(weights)
-        for rows, inputs in self._iterate_chunks():
+        for rows in self._chunks:
             label_masks = self._model.mask_labels(self._batch.tasks[rows], self._batch.labels[rows])
-            samples = [*inputs, *label_masks, self._sample_weights[rows].astype(weights.dtype)]
-            chunk_logits, chunk_gradient = run_eagerly(function, weights, samples)
+            targets = *label_masks, self._sample_weights[rows].astype(weights.dtype)
+            chunk_logits, chunk_gradient = self._run_chunk(differentiate_model, weights, rows, *targets)
             logits.append(chunk_logits)
             gradient += chunk_gradient
         return np.concatenate(logits), gradient
 
-    def _iterate_chunks(self) -> Iterator[tuple[slice, list[NDArray[Any] | None]]]:
-        """Yield the rows of each chunk, and its tokens and mask."""
-        chunk_size = max(1, TOKENS_PER_CHUNK // self._model.spec.sequence_length)
-        for start in range(0, len(self._batch), chunk_size):
-            rows = slice(start, start + chunk_size)
-            mask = self._batch[rows].create_mask()
-            yield rows, [self._batch.tokens[rows].astype(np.int64), None if mask.all() else mask]
+    @functools.cached_property
+    def _chunks(self) -> list[slice]:
+        max_token_count = CACHED_TOKENS_PER_CHUNK if self._model.has_caching_encoder else TOKENS_PER_CHUNK
+        chunk_size = max(1, max_token_count // self._model.spec.sequence_length)
+        return [slice(start, start + chunk_size) for start in range(0, len(self._batch), chunk_size)]
+
+    def _run_chunk(
+        self, function: TensorFunction, weights: FloatArray, rows: slice, *targets: NDArray[Any]
+    ) -> list[FloatArray]:
+        samples = self._batch[rows]
+        mask = samples.create_mask()
+        cache = _get_cache(self._model, weights.dtype, samples.tokens.tobytes(), mask.tobytes())
+        inputs = samples.tokens.astype(np.int64), None if mask.all() else mask, *targets
+        return run_eagerly(functools.partial(function, self._model, cache=cache), weights, inputs)
+
+
+@functools.lru_cache(maxsize=MAX_CACHED_CHUNKS)
+def _get_cache(model: FlatModel, dtype: np.dtype[Any], tokens: bytes, mask: bytes) -> EncoderCache:
+    """The key is the chunk's content, so that one bound covers all batches of the process."""
+    return {}

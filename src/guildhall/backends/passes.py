@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from guildhall.models.flat import FlatModel
+from guildhall.models.split import EncoderCache
 
 # A tensor has one row per sample. A sequence of tensors is flattened, concatenated and summed over samples.
 Outputs = Sequence[Tensor | Sequence[Tensor]]
@@ -17,8 +18,14 @@ TRUNK_SEED_OFFSET = 1
 
 
 @torch.no_grad()
-def compute_logits(model: FlatModel, weights: Tensor, tokens: Tensor, mask: Tensor | None = None) -> Outputs:
-    return [model.compute_logits(model.split_weights(weights), tokens, mask)]
+def compute_logits(
+    model: FlatModel,
+    weights: Tensor,
+    tokens: Tensor,
+    mask: Tensor | None = None,
+    cache: EncoderCache | None = None,
+) -> Outputs:
+    return [model.compute_logits(model.split_weights(weights), tokens, mask, cache)]
 
 
 def differentiate_model(
@@ -29,10 +36,11 @@ def differentiate_model(
     is_label: Tensor,
     is_other_task: Tensor,
     sample_weights: Tensor,
+    cache: EncoderCache | None = None,
 ) -> Outputs:
     """Return the logits and the gradient of the weighted loss, in evaluation mode."""
     parameters = model.split_weights(weights.requires_grad_())
-    logits = model.compute_logits(parameters, tokens, mask)
+    logits = model.compute_logits(parameters, tokens, mask, cache)
     logit_gradient = _differentiate_loss(logits, is_label, is_other_task) * sample_weights[:, None]
     return [logits, backpropagate_gradient(logits, logit_gradient, parameters)]
 
