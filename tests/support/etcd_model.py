@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from guildhall.ledger.etcd.generations import LogPosition, get_first_term, split_cluster_id
+from guildhall.ledger.etcd.generations import LogPosition, derive_member_id, get_first_term, split_cluster_id
 from guildhall.ledger.etcd.membership import AddMember, ClaimRemoval, Membership, RemoveMember
 
 LEDGER_ID = 7
@@ -32,13 +32,14 @@ class ModelCluster:
 
     def propose_entry(self, leader, connected_nodes, generator):
         """Replicate one entry to a random subset. Return that subset if it is a quorum."""
-        members = [node for node in connected_nodes if self._is_member(node)]
+        members = [node for node in connected_nodes if self.is_member(node)]
         quorum_size = len(self.member_ids) // 2 + 1
         vote_count = sum(node.member_log[-1:] <= leader.member_log[-1:] for node in members)
         if leader not in members or not leader.member_log or vote_count < quorum_size:
             return []
         self.election_count += 1
         log = (*leader.member_log, get_first_term(split_cluster_id(self.cluster_id)[1]) + self.election_count)
+        leader.simulation.member_ids_by_term[log[-1]] = frozenset(self.member_ids.values())
         receivers = [node for node in members if node is leader or _is_delivered(node, generator)]
         for node in receivers:
             node.store_log(log)
@@ -54,11 +55,11 @@ class ModelCluster:
                     name: other for name, other in self.member_ids.items() if other != member_id
                 }
             case AddMember(name) if name not in self.member_ids:
-                self.member_ids[name] = self.election_count
-                return self.election_count
+                self.member_ids[name] = derive_member_id(self.cluster_id, str(self.election_count))
+                return self.member_ids[name]
         return None
 
-    def _is_member(self, node):
+    def is_member(self, node):
         member = node.member
         return (
             member and member.cluster_id == self.cluster_id and member.member_id in self.member_ids.values()

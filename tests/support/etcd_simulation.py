@@ -8,10 +8,15 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, replace
 
 from guildhall.config import ReplicaEndpoint, Topology
-from guildhall.ledger.etcd.generations import derive_member_id, get_first_term, split_cluster_id
+from guildhall.ledger.etcd.generations import (
+    create_first_members,
+    derive_member_id,
+    get_first_term,
+    split_cluster_id,
+)
 from guildhall.ledger.etcd.guard import Guard, Inspect, Register, RunMember
 from guildhall.ledger.etcd.membership import MAX_STEP_COUNT, AddMember, plan_replacement_step
-from guildhall.ledger.etcd.messages import Phase, Report
+from guildhall.ledger.etcd.messages import GetStatus, Phase, Report
 from tests.support.etcd_model import BOOTSTRAP_LOG, ModelCluster, get_position
 
 TICK_SECONDS = 0.1
@@ -56,6 +61,7 @@ class Node:
         incarnation = f"{self.name}{self.simulation.tick}"
         self.guard = Guard(self.simulation.topology, self.name, incarnation, self.disk.promised_generation)
         self.pollers = [self._poll_peer(peer) for peer in self.simulation.nodes.values()]
+        self.pollers.append(self._evict_absent_replicas())
 
     def kill_process(self):
         self.guard = self.member = None
@@ -102,7 +108,9 @@ class Node:
         yield from range(self.simulation.generator.randrange(3))
         if isinstance(task, Inspect):
             error = None if self._promise_generation(task.round_id.generation) else "disk full"
-            self.guard.handle_report(Report(get_position(self.disk.log), error))
+            position = get_position(self.disk.log)
+            member_ids = self.simulation.member_ids_by_term.get(position and position.term, frozenset())
+            self.guard.handle_report(Report(position, error, member_ids=member_ids))
         elif isinstance(task, Register | RunMember):
             if self._promise_generation(split_cluster_id(task.cluster_id)[1]):
                 yield from (
@@ -118,16 +126,30 @@ class Node:
 
     def _register_member(self, task):
         peer = self.simulation.nodes[task.peer.name]
+        if member_id := (yield from self._replace_member(self.name, peer, task.cluster_id)):
+            self.simulation.event_counts["registration"] += 1
+            self.guard.handle_registration(task.cluster_id, member_id)
+
+    def _evict_absent_replicas(self):
+        while True:
+            yield
+            task = self.guard.task
+            if replica := self.guard.find_evictable_replica():
+                member_id = yield from self._replace_member(replica.name, self, task.cluster_id)
+                if member_id and self.guard.task is task:
+                    self.simulation.event_counts["eviction"] += 1
+                    self.guard.handle_eviction(replica.name, member_id)
+
+    def _replace_member(self, name, peer, cluster_id):
         for _ in range(MAX_STEP_COUNT):
             membership = yield from self._call_peer(peer, Node._read_membership)
             if membership is None:
-                return
-            step = plan_replacement_step(self.name, self.simulation.nodes, membership)
+                break
+            step = plan_replacement_step(name, self.simulation.nodes, membership)
             result = yield from self._call_peer(peer, Node._commit_step, step)
-            if step == AddMember(self.name) and result and result[0] == task.cluster_id and result[1]:
-                self.simulation.event_counts["registration"] += 1
-                self.guard.handle_registration(*result)
-                return
+            if step == AddMember(name) and result and result[0] == cluster_id and result[1]:
+                return result[1]
+        return None
 
     def _read_membership(self):
         cluster = self.simulation.commit_entry(self)
@@ -135,7 +157,11 @@ class Node:
 
     def _commit_step(self, step):
         cluster = self.simulation.commit_entry(self)
-        return cluster and (cluster.cluster_id, cluster.apply_step(step))
+        if cluster is None:
+            return None
+        member_id = cluster.apply_step(step)
+        self.simulation.member_ids_by_term[self.member_log[-1]] = frozenset(cluster.member_ids.values())
+        return cluster.cluster_id, member_id
 
     def _run_member(self, task):
         started_member_ids = self.simulation.get_cluster(task.cluster_id).started_member_ids
@@ -144,9 +170,13 @@ class Node:
         self.member, self.member_log = task, ()
         if task.seeded_replicas:
             self.simulation.event_counts["generation"] += 1
-            self.store_log((*self.disk.log, get_first_term(split_cluster_id(task.cluster_id)[1])))
+            self.simulation.event_counts["reduced_generation"] += bool(self._answer_poll(GetStatus()).vacancy)
+            term = get_first_term(split_cluster_id(task.cluster_id)[1])
+            member_ids = create_first_members(task.cluster_id, task.seeded_replicas)
+            self.simulation.member_ids_by_term[term] = frozenset(member_ids)
+            self.store_log((*self.disk.log, term))
         ticks_since_commit = REQUEST_TIMEOUT_TICKS
-        while self.member:
+        while self.member and not self.simulation.is_removal_reported(self):
             ticks_since_commit = 0 if self.simulation.commit_entry(self) else ticks_since_commit + 1
             self.guard.handle_probe(ticks_since_commit < REQUEST_TIMEOUT_TICKS)
             yield
@@ -161,6 +191,8 @@ class GuardSimulation:
         self.nodes = {replica.name: Node(self, replica.name) for replica in self.topology.replicas}
         self.tick = 0
         self.event_counts = Counter()
+        # The members at the end of a log, by the term of its last entry.
+        self.member_ids_by_term = {}
         self._clusters = {}
         self._committed_log = BOOTSTRAP_LOG
         self._scheduled_actions = defaultdict(list)
@@ -205,6 +237,13 @@ class GuardSimulation:
         if leader is self._damaged_node:
             self._damaged_node = None
         return cluster
+
+    def is_removal_reported(self, node):
+        """etcd exits when a peer answers that its member was removed."""
+        cluster = self.get_cluster(node.member.cluster_id)
+        return not cluster.is_member(node) and any(
+            cluster.is_member(peer) and self._is_connected(node, peer) for peer in self.nodes.values()
+        )
 
     def send_message(self, sender, recipient, handle_message):
         def deliver_message():
@@ -276,3 +315,22 @@ class GuardSimulation:
             self._damaged_node, node.disk = node, disk
             node.kill_process()
             self._inject_fault(self.generator.choice(("kill", "power_loss", "partition")), node)
+
+
+class IsolatingSimulation(GuardSimulation):
+    """Isolates one replica after another for up to 40 s, and restarts single replicas meanwhile."""
+
+    def _inject_fault(self, fault, node):
+        if fault == "kill":
+            node.kill_process()
+        else:
+            # These two faults would rarely leave two replicas that commit.
+            super()._inject_fault(
+                {"power_loss": "partition", "full_disk": "old_disk"}.get(fault, fault), node
+            )
+
+    def _partition_network(self):
+        isolated_name, *other_names = self.generator.sample([*self.nodes], self.generator.choice((2, 3, 3)))
+        links = {link for name in other_names for link in ((isolated_name, name), (name, isolated_name))}
+        self._blocked_links = links
+        self._schedule_action(400, links.clear)

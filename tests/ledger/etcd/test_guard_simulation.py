@@ -2,19 +2,19 @@ from collections import Counter
 
 import pytest
 
-from guildhall.ledger.etcd import guard, recovery
+from guildhall.ledger.etcd import eviction, guard, recovery
 from guildhall.ledger.etcd.membership import AddMember, RemoveMember
 from tests.support import etcd_simulation
-from tests.support.etcd_simulation import FAULTS, GuardSimulation
+from tests.support.etcd_simulation import FAULTS, GuardSimulation, IsolatingSimulation
 
 FAULT_TICK_COUNT = 1500
 
 
-def run_seeds(seeds, replica_count):
+def run_seeds(seeds, replica_count, simulation_type=GuardSimulation):
     event_counts = Counter()
     for seed in seeds:
         print(f"seed={seed}")
-        simulation = GuardSimulation(seed, replica_count)
+        simulation = simulation_type(seed, replica_count)
         simulation.run_faults(FAULT_TICK_COUNT)
         assert simulation.run_until_recovered(), "the cluster did not recover"
         event_counts += simulation.event_counts
@@ -41,3 +41,23 @@ def test_simulation_detects_concurrent_removals(monkeypatch):
     monkeypatch.setattr(etcd_simulation, "plan_replacement_step", plan_without_claim)
     with pytest.raises(AssertionError, match="a minority of the replicas committed"):
         run_seeds(range(500), replica_count=5)
+
+
+def test_recoveries_without_an_evicted_replica_lose_no_entry(monkeypatch):
+    monkeypatch.setattr(eviction, "EVICTION_DELAY", 0)
+    event_counts = run_seeds(range(50), 3, IsolatingSimulation)
+    assert event_counts["eviction"] > event_counts["reduced_generation"] > 5, event_counts
+
+
+def test_simulation_detects_an_eviction_that_leaves_the_member_running(monkeypatch):
+    replace_member = etcd_simulation.Node._replace_member
+
+    def keep_evicted_member(node, name, peer, cluster_id):
+        if name != node.name:
+            return node.simulation.get_cluster(cluster_id).member_ids.get(name)
+        return (yield from replace_member(node, name, peer, cluster_id))
+
+    monkeypatch.setattr(eviction, "EVICTION_DELAY", 0)
+    monkeypatch.setattr(etcd_simulation.Node, "_replace_member", keep_evicted_member)
+    with pytest.raises(AssertionError, match="an entry was lost"):
+        run_seeds(range(500), 3, IsolatingSimulation)

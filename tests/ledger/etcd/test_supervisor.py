@@ -80,9 +80,11 @@ async def test_data_of_another_ledger_is_refused_and_kept(cluster):
     cluster.kill_replicas(0)
     cluster.erase_disk(0)
     write_bootstrap(cluster.get_data_directory(0), {"other": b"ledger"})
+    directory = cluster.get_data_directory(0) / "etcd"
+    expected_files = {path: path.read_bytes() for path in directory.iterdir()}
     cluster.start_replicas(0)
     await cluster.wait_for_output(0, "belongs to another ledger")
-    assert [path.name for path in cluster.get_data_directory(0).glob("etcd/*")] == ["bootstrap"]
+    assert {path: path.read_bytes() for path in directory.iterdir()} == expected_files
 
 
 @with_etcd_cluster()
@@ -305,3 +307,19 @@ async def test_replacement_at_a_new_address_is_not_evicted_by_the_old_machine(cl
     await cluster.wait_for_output(2, "stop this process if it was replaced")
     peer_urls = [member["peerURLs"][0] for member in await list_members(cluster, 0)]
     assert any(url.endswith(f":{new_replica.etcd_peer_port}") for url in peer_urls)
+
+
+@with_etcd_cluster()
+async def test_two_replicas_restart_in_turn_with_damaged_disks_after_evicting_the_third(cluster):
+    with cluster.pause_replicas(1):
+        cluster.save_disk(1)
+    with cluster.pause_replicas(2):
+        for index, damage_disk in [(1, cluster.restore_disk), (0, cluster.erase_disk)]:
+            await cluster.wait_for_output(1 - index, "ledger-2 is evicted")
+            await cluster.increment_counter()
+            cluster.kill_replicas(index)
+            damage_disk(index)
+            await cluster.start_and_wait(index)
+    await cluster.wait_until_serving(2)
+    cluster.kill_replicas(0)
+    assert await cluster.read_counter() == 2

@@ -63,7 +63,7 @@ class EtcdClient:
         self._recent_latency_seconds = 0.0
         self._stall_start_time: float | None = None
         self._next_probe_time = time.monotonic()
-        self._failover: asyncio.Task[None] | None = None
+        self._failover: LeaderFailover | None = None
         # The futures of the running transactions. Each is resolved when a failover has found a new leader.
         self._leader_waiters: set[asyncio.Future[None]] = set()
 
@@ -137,8 +137,8 @@ class EtcdClient:
     def _start_failover(self) -> None:
         """At most one runs per stall, so clients cannot keep interrupting an election on slow disks."""
         if self._failover is None and self._session:
-            failover = LeaderFailover(self._session, self._topology, self._recent_latency_seconds)
-            self._failover = self._start_task(self._run_failover(failover))
+            self._failover = LeaderFailover(self._session, self._topology, self._recent_latency_seconds)
+            self._start_task(self._run_failover(self._failover))
 
     async def _run_failover(self, failover: LeaderFailover) -> None:
         replica = await failover.replace_leader()
@@ -200,6 +200,6 @@ class EtcdClient:
         self._recent_latency_seconds = member.latency_seconds
         self._stall_start_time = None
         if self._failover:
-            self._failover.cancel()
+            self._failover.is_obsolete = True
             self._failover = None
         return result

@@ -33,6 +33,9 @@ class LeaderFailover:
     """One attempt, for one stall. latency_seconds is the usual duration of a transaction."""
 
     def __init__(self, session: aiohttp.ClientSession, topology: Topology, latency_seconds: float) -> None:
+        # The caller sets this when a transaction succeeds, which proves that a leader works. Cancellation
+        # would instead close the connections of the running requests.
+        self.is_obsolete = False
         self._session = session
         self._topology = topology
         self._timeout_seconds = MIN_ANSWER_TIMEOUT_SECONDS + max(
@@ -43,16 +46,16 @@ class LeaderFailover:
         """Return the replica that leads the reachable majority, after an election if none did.
 
         Returns None if all members or no majority are reachable, or if every candidate loses; etcd's own
-        timeout then applies. Cancel the call when a transaction succeeds, which proves a working leader.
+        timeout then applies.
         """
         replicas = await self._list_reachable_replicas()
-        if not self._topology.quorum_size <= len(replicas) < len(self._topology.replicas):
+        if self.is_obsolete or not self._topology.quorum_size <= len(replicas) < len(self._topology.replicas):
             return None
         with contextlib.suppress(GuildhallError, aiohttp.ClientError, OSError):
             statuses = await self._read_statuses(replicas)
             # All clients try the same order. A candidate loses if its log is shorter than a voter's.
             for candidate in sorted(replicas, key=lambda replica: -statuses[replica].commit_index):
-                if not _find_leader(statuses):
+                if not (self.is_obsolete or _find_leader(statuses)):
                     await self._start_campaign(candidate, statuses[candidate])
                     statuses = await self._wait_for_leader(replicas)
             return _find_leader(statuses)
