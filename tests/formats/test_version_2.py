@@ -24,6 +24,7 @@ def test_entry_columns_are_unchanged():
         ("lag", "|u1"),
         ("discount", "<u2"),
         ("update_norm", "<f4"),
+        ("trunk_norm", "<f4"),
         ("compared_count", "<u2"),
         ("repeat_count", "<u2"),
         ("copy_count", "<u2"),
@@ -54,6 +55,8 @@ def test_added_events_keep_their_tags():
     tags = {change.__struct_config__.tag for change in get_args(Change)}
     assert tags >= {
         "HeldOutSetReplaced",
+        "PayRulesScheduled",
+        "PayRulesAdopted",
         "LedgerRestored",
         "TokenReinstated",
         "MemberReinstated",
