@@ -1,6 +1,7 @@
 """A ledger without processes: the production metadata code over a FaultyStore, with random updates."""
 
 import functools
+import random
 from types import SimpleNamespace
 
 import numpy as np
@@ -13,6 +14,7 @@ from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.manifest import Manifest, ModelSpec, Task, TrainingPolicy
 from guildhall.accounting.profiles import DenyAll
 from guildhall.accounting.records import Head, StepRecord, compute_sha256, create_head, encode_record
+from guildhall.accounting.validation_draw import create_draw
 from guildhall.errors import ExpiredError, FencedError
 from guildhall.formats.weights import decode_weights, encode_weights
 from guildhall.ledger import keys
@@ -162,6 +164,7 @@ class MemoryLedger:
             learning_rate=0.003,
             scoring=self.control.policy.scoring,
             validation_set=self.control.validation_set,
+            validation_draw=create_draw(self.control, random.Random(begin_revision)),
             validation_loss=1.0,
             weights_sha256=compute_sha256(encoded_weights),
             checkpoint_sha256=None,

@@ -10,6 +10,7 @@ from guildhall.accounting.fingerprints import Fingerprinter, compute_tolerance
 from guildhall.accounting.profile_cost import is_throttled
 from guildhall.accounting.profiles import VETO_REASONS, DenyAll, ExcludeTask
 from guildhall.accounting.records import GENESIS_STEP, StepRecord
+from guildhall.accounting.validation_draw import HALF_DIFFERENCE_DTYPE, get_draw_size, is_held_out_loss_due
 from guildhall.errors import IntegrityError
 from guildhall.formats.weights import Vector
 
@@ -36,6 +37,7 @@ def verify_entries(record: StepRecord, entries: Entries, control: ControlState) 
     _verify_field(record, "control_sequence", control.sequence)
     _verify_field(record, "validation_set", control.validation_set)
     _verify_field(record, "scoring", control.policy.scoring)
+    _verify_validation_fields(record, entries, control)
     members = [] if record.step == GENESIS_STEP else control.list_enrolled_members()
     if entries["member_index"].tolist() != [member.index for member in members]:
         raise IntegrityError(
@@ -102,6 +104,21 @@ def _verify_exclusions(step: int, entries: Entries, members: list[Member]) -> No
 def _verify_field(record: StepRecord, name: str, expected: object) -> None:
     if (actual := getattr(record, name)) != expected:
         raise IntegrityError(f"step={record.step} has {name}={actual!r}; expected {expected!r}")
+
+
+def _verify_validation_fields(record: StepRecord, entries: Entries, control: ControlState) -> None:
+    draw_size = record.validation_draw.sample_count if record.validation_draw else None
+    expected_size = None if record.step == GENESIS_STEP else get_draw_size(control)
+    if draw_size != expected_size:
+        raise IntegrityError(f"step={record.step} has {draw_size=}; expected {expected_size}")
+    if record.validation_loss is None and is_held_out_loss_due(control, record.step):
+        raise IntegrityError(f"step={record.step} has no validation_loss, which is due at this step")
+    byte_count = len(record.half_differences)
+    expected_count = np.count_nonzero(entries["status"] == _APPLIED) * HALF_DIFFERENCE_DTYPE.itemsize
+    if byte_count not in (0, expected_count):
+        raise IntegrityError(
+            f"step={record.step} has half_differences of {byte_count=}; expected {expected_count}"
+        )
 
 
 def _verify_pin(parent_record: StepRecord, record: StepRecord) -> None:

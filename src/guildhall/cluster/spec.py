@@ -10,7 +10,7 @@ from guildhall.accounting.events import SampleLimit
 from guildhall.accounting.manifest import Identifier, ModelSpec, RetentionPolicy, TrainingPolicy
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.profiles import Rules
-from guildhall.config import Disclosure, FileSource, PositiveInt, Settings, SyntheticSource
+from guildhall.config import Disclosure, FileSource, PositiveInt, Region, Settings, SyntheticSource
 from guildhall.data.synthetic import SYNTHETIC_TASKS
 
 DataSource = SyntheticSource | FileSource
@@ -21,7 +21,8 @@ MIN_SYNTHETIC_SAMPLE_COUNT = 20_000_000
 
 class SyntheticValidation(Settings, frozen=True, kw_only=True, tag="synthetic"):
     seed: int = 0
-    sample_count: PositiveInt = 1024
+    # The size of the pool. The held-out set consists of further samples.
+    sample_count: PositiveInt = 65536
 
 
 class SyntheticProbe(Settings, frozen=True, kw_only=True, tag="synthetic"):
@@ -47,6 +48,8 @@ class MemberSpec(Settings, frozen=True, kw_only=True):
     max_sample_count: SampleLimit = None
     # Nonempty rules become profile version 1, in force from step 0.
     rules: Rules = ()
+    # The region of the hosts that run its agents. Members without one are spread over all regions.
+    region: Region = ""
 
     def get_verified_size(self) -> int | None:
         sizes = [node.sample_count if isinstance(node, SyntheticSource) else 0 for node in self.nodes]

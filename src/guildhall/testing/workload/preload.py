@@ -4,6 +4,7 @@ The steps have realistic entries but leave the model unchanged: the fingerprints
 pairs. Only the weights that recovery needs are stored; the history's own retention policy explains the rest.
 """
 
+import random
 import shutil
 import time
 from collections.abc import Iterator, Sequence
@@ -37,6 +38,7 @@ from guildhall.accounting.manifest import RetentionPolicy
 from guildhall.accounting.profiles import DenyAll
 from guildhall.accounting.quotas import allocate_batch
 from guildhall.accounting.records import CHECKPOINT_INTERVAL, Head, compute_sha256, encode_record
+from guildhall.accounting.validation_draw import create_draw
 from guildhall.errors import ConflictError, InvalidInputError
 from guildhall.formats.weights import Checkpoint, decode_checkpoint, encode_checkpoint
 from guildhall.learning.planner import advance_cursors
@@ -92,6 +94,7 @@ class _HistoryGenerator:
         self._store = store
         self._step_count = step_count
         self._seed = seed
+        self._draw_generator = random.Random(seed)
         self._genesis = genesis
         self._weights = weights
         self._checkpoint = decode_checkpoint(checkpoint)
@@ -146,6 +149,7 @@ class _HistoryGenerator:
             batch_size=self._batch_size,
             learning_rate=get_learning_rate(parent.control.policy, step),
             checkpoint_sha256=self._genesis.record.checkpoint_sha256 if has_checkpoint else None,
+            validation_draw=create_draw(parent.control, self._draw_generator),
             workers=("preload",),
             entries=encoded_entries,
         )
