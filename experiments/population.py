@@ -72,6 +72,11 @@ def create_population(
     changes: list[events.Change] = [events.CooperativeCreated(manifest, policy, "pool")]
     if pay_rules:
         changes += events.PayRulesScheduled(pay_rules, FIRST_MONTH), events.PayRulesAdopted(FIRST_MONTH)
+    probes = {"probe": supply.probe} | {
+        task.name: supply.held_out[np.flatnonzero(supply.held_out.tasks == index)[:SKILL_SAMPLE_COUNT]]
+        for index, task in enumerate(model.spec.tasks)
+    }
+    changes += (events.SkillRegistered(name, name, len(probe)) for name, probe in probes.items())
     late_changes: list[events.Change] = []
     agents: dict[str, Agent] = {}
     for (name, strategy), dataset in zip(members, _draw_datasets(members, supply), strict=True):
@@ -79,13 +84,9 @@ def create_population(
         agents[member_id] = strategy.create_agent(dataset, supply)
         (late_changes if strategy.joins_late else changes).extend(_admit_member(member_id, strategy, dataset))
     control = apply_events(None, (events.Event(*each) for each in enumerate(changes, 1)))
-    # An event would be refused, because the members share one unregistered probe.
+    # An event would be refused, because max_skill_loss needs a probe that the member owns.
     for member, (_, strategy) in zip(list(control.members.values()), members, strict=False):
         control.members[member.member_id] = replace(member, profile=Profile(1, strategy.rules))
-    probes = {"probe": supply.probe} | {
-        task.name: supply.held_out[np.flatnonzero(supply.held_out.tasks == index)[:SKILL_SAMPLE_COUNT]]
-        for index, task in enumerate(model.spec.tasks)
-    }
     initial_samples = supply.pool[supply.generator.permutation(len(supply.pool))[:1024]]
     _, gradient = LossEvaluator(model, initial_samples).compute_gradient(model.initial_weights)
     cooperative = Cooperative(
