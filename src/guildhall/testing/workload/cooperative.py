@@ -55,6 +55,7 @@ def create_members(workload: Workload) -> tuple[MemberSpec, ...]:
     return tuple(
         MemberSpec(
             member_id=member_id,
+            region=cohort.region,
             nodes=_draw_nodes(cohort, workload.bytes_per_sample, generator),
             rules=create_own_rules(workload, member_id, cohort)
             or draw_rules(workload.rules, rule_counts.get(member_id, 0), generator),

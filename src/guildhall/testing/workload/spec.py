@@ -7,7 +7,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, field
 
 from guildhall.accounting.manifest import Identifier, TrainingPolicy
-from guildhall.config import PositiveInt, Seconds, Settings
+from guildhall.config import PositiveInt, Region, Seconds, Settings
 from guildhall.data.synthetic import SYNTHETIC_TASKS
 from guildhall.formats.entries import MAX_TOTAL_RULE_COUNT
 
@@ -72,6 +72,8 @@ class Cohort(Settings, frozen=True, kw_only=True):
     # For each node. None is unlimited.
     download_megabits_per_second: PositiveFloat | None = None
     upload_megabits_per_second: PositiveFloat | None = None
+    # Selects the hosts of an inventory that run the agents.
+    region: Region = ""
     # Offsets from the start of the timed interval.
     join_seconds: Seconds | None = None
     leave_seconds: Seconds | None = None
@@ -189,7 +191,8 @@ class Workload(Settings, frozen=True, kw_only=True):
     max_loss_at_step_120: PositiveFloat = 0.3
     requires_learning: bool = True
     bytes_per_sample: PositiveInt = 1000
-    validation_sample_count: PositiveInt = 1024
+    # The size of the pool, from which each step draws policy.validation_draw_size samples.
+    validation_sample_count: PositiveInt = 65536
     model_factory: str = "standin"
     model_options: dict[str, bool | int | float | str] = {}
     policy: TrainingPolicy = TrainingPolicy()
