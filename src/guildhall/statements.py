@@ -29,17 +29,18 @@ class _BufferedEntry(msgspec.Struct, frozen=True, array_like=True):
 
 def create_statements(client: Client, settlement: Settlement, member_ids: Sequence[str]) -> Iterator[bytes]:
     """Yield the CSV statement of each of member_ids."""
+    time_zone = client.get_cooperative().manifest.time_zone
     if settlement.end_step - settlement.start_step <= MAX_ITEMIZED_STEPS:
         entries = _read_entries(client, range(settlement.start_step, settlement.end_step), member_ids)
         for member_id in member_ids:
-            yield format_statement(settlement, member_id, entries[member_id])
+            yield format_statement(settlement, member_id, entries[member_id], time_zone)
         return
     tables = {
         version: _read_totals(client, version, member_ids) for version in list_range_boundaries(settlement)
     }
     for member_id in member_ids:
         yield format_summary(
-            settlement, member_id, {version: tables[version][member_id] for version in tables}
+            settlement, member_id, {version: tables[version][member_id] for version in tables}, time_zone
         )
 
 

@@ -56,7 +56,7 @@ def test_statement_shares_are_proportional_and_sum_to_the_amount(scores, revenue
     weight = max(0, sum(scores))
     settlement = compute_settlement("2027-01", 0, len(scores), revenue_cents, {"alder": weight, "birch": 77})
     amount_cents = settlement.amounts["alder"]
-    *rows, total = read_rows(format_statement(settlement, "alder", create_statement_entries(scores)))
+    *rows, total = read_rows(format_statement(settlement, "alder", create_statement_entries(scores), "UTC"))
     shares = [Fraction(row["share_cents"]) for row in rows]
     assert sum(shares) == int(total["share_cents"]) == amount_cents
     for share, score in zip(shares, scores, strict=True):
@@ -65,13 +65,14 @@ def test_statement_shares_are_proportional_and_sum_to_the_amount(scores, revenue
 
 def test_statement_with_a_missing_entry_is_refused():
     with pytest.raises(IntegrityError, match="net_score=20000"):
-        format_statement(SETTLEMENT, "alder", create_statement_entries([15000]))
+        format_statement(SETTLEMENT, "alder", create_statement_entries([15000]), "UTC")
 
 
 def test_summary_of_millions_of_steps_covers_the_month_and_sums_to_the_amount():
     settlement = compute_settlement("2027-02", 7, 6_000_010, 100001, {"alder": 2 * 6_000_003, "birch": 5})
     totals = {version: (3 * version, version) for version in list_range_boundaries(settlement)}
-    *rows, total = read_rows(format_summary(settlement, "alder", totals))
+    *rows, total = read_rows(format_summary(settlement, "alder", totals, "Europe/Oslo"))
+    assert {(row["month"], row["time_zone"]) for row in (*rows, total)} == {("2027-02", "Europe/Oslo")}
     assert (len(rows), rows[0]["start_step"], rows[-1]["end_step"]) == (100, "7", "6000010")
     share_total = sum(Fraction(row["share_cents"]) for row in rows)
     assert share_total == int(total["share_cents"]) == settlement.amounts["alder"]

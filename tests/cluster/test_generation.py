@@ -63,7 +63,7 @@ def test_process_override_takes_precedence_over_role_override(tmp_path):
     configs = [
         load_config(path, OrchestratorConfig) for path in sorted(tmp_path.rglob("orchestrator-*.toml"))
     ]
-    assert [config.max_steps_in_flight for config in configs] == [9, 3]
+    assert [config.max_steps_in_flight for config in configs] == [9, 3, 9]
     assert (
         load_config(Host(directories["compute-a"]).get_config_path("worker-0"), WorkerConfig).scorer_count
         == 8
@@ -101,7 +101,7 @@ def test_nonempty_output_directory_is_left_unchanged(tmp_path):
 @pytest.mark.parametrize(
     ("original", "replacement", "expected_message"),
     [
-        ('["ledger", "api"]', '["api"]', "2 ledger roles"),
+        ('["ledger", "orchestrator", "api"]', '["api"]', "4 ledger roles"),
         ('"worker", "worker"', '"api"', "no host has role='worker'"),
         ('name = "core-b"', 'name = "core-a"', "2 hosts have name='core-a'"),
         ("core-b.example.org", "core-a.example.org", "both use port=7400"),

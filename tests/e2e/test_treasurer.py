@@ -64,6 +64,7 @@ def verify_statements(directory, settlement, member_ids):
     for member_id in member_ids:
         *rows, total = read_rows(directory / f"{settlement.month}-{member_id}.csv")
         assert [int(row["step"]) for row in rows] == list(range(len(rows)))
+        assert {row["time_zone"] for row in (*rows, total)} == {"UTC"}
         share_total = sum(Fraction(row["share_cents"]) for row in rows)
         assert share_total == int(total["share_cents"]) == settlement.amounts[member_id]
 

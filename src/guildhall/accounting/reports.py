@@ -13,6 +13,8 @@ from guildhall.errors import IntegrityError
 PAYMENT_COLUMNS = ("payout_id", "member_id", "currency", "amount", "amount_cents", "payment_reference")
 STATEMENT_COLUMNS = ("step", "status", "reason", "profile_version", "credit", "penalty", "share_cents")
 SUMMARY_COLUMNS = ("start_step", "end_step", "credit", "penalty", "share_cents")
+# Both kinds of statement end with these columns. The time zone is the one in which the month ends.
+PERIOD_COLUMNS = ("month", "time_zone")
 SUMMARY_ROW_COUNT = 100
 _SHARE_DIGITS = 6
 
@@ -59,7 +61,9 @@ def format_payments(payments: Iterable[Payout], currency: str) -> bytes:
     return _format_csv(PAYMENT_COLUMNS, rows)
 
 
-def format_statement(settlement: Settlement, member_id: str, entries: Iterable[StatementEntry]) -> bytes:
+def format_statement(
+    settlement: Settlement, member_id: str, entries: Iterable[StatementEntry], time_zone: str
+) -> bytes:
     """Return one row for each of the member's entries in the month, then a row of totals.
 
     The shares sum exactly to the member's amount. Raises IntegrityError unless entries give its weight.
@@ -73,7 +77,7 @@ def format_statement(settlement: Settlement, member_id: str, entries: Iterable[S
         for entry in entries
     )
     rows = _generate_statement_rows(settlement, member_id, lines, ("total", "", "", ""))
-    return _format_csv(STATEMENT_COLUMNS, rows)
+    return _format_period_csv(STATEMENT_COLUMNS, rows, settlement.month, time_zone)
 
 
 def list_range_boundaries(settlement: Settlement) -> list[int]:
@@ -84,13 +88,16 @@ def list_range_boundaries(settlement: Settlement) -> list[int]:
     )
 
 
-def format_summary(settlement: Settlement, member_id: str, totals: Mapping[int, tuple[int, int]]) -> bytes:
+def format_summary(
+    settlement: Settlement, member_id: str, totals: Mapping[int, tuple[int, int]], time_zone: str
+) -> bytes:
     """Like format_statement, with one row per step range. totals has (credit, penalty) at each boundary."""
     lines = (
         ((start, end), totals[end][0] - totals[start][0], totals[end][1] - totals[start][1])
         for start, end in pairwise(totals)
     )
-    return _format_csv(SUMMARY_COLUMNS, _generate_statement_rows(settlement, member_id, lines, ("total", "")))
+    rows = _generate_statement_rows(settlement, member_id, lines, ("total", ""))
+    return _format_period_csv(SUMMARY_COLUMNS, rows, settlement.month, time_zone)
 
 
 def _generate_statement_rows(
@@ -117,6 +124,12 @@ def _generate_statement_rows(
 def _escape_formula(text: str) -> str:
     """Keep a spreadsheet from evaluating text. Identifiers cannot start with any of these characters."""
     return f"'{text}" if text.lstrip().startswith(("=", "+", "-", "@")) else text
+
+
+def _format_period_csv(
+    columns: Sequence[str], rows: Iterable[Sequence[object]], month: str, time_zone: str
+) -> bytes:
+    return _format_csv((*columns, *PERIOD_COLUMNS), ((*row, month, time_zone) for row in rows))
 
 
 def _format_csv(columns: Sequence[str], rows: Iterable[Sequence[object]]) -> bytes:

@@ -1,5 +1,6 @@
 """guildhall host"""
 
+import asyncio
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated
@@ -7,8 +8,11 @@ from typing import Annotated
 import typer
 
 from guildhall.cli.options import JsonOption, print_json
+from guildhall.cluster.admin import ADMIN_DIRECTORY
 from guildhall.cluster.host import Host, ProcessStatus
 from guildhall.cluster.seeding import seed_replicas
+from guildhall.cluster.stop_check import check_replicas_may_stop
+from guildhall.config import LedgerConfig, load_config
 
 app = typer.Typer(help="Run one host's part of a deployment.", add_completion=False, no_args_is_help=True)
 DirectoryArgument = Annotated[Path, typer.Argument(help="The generated directory.")]
@@ -29,9 +33,21 @@ def start_processes(directory: DirectoryArgument, names: NamesOption = None) -> 
 
 
 @app.command("down")
-def stop_processes(directory: DirectoryArgument, names: NamesOption = None) -> None:
+def stop_processes(
+    directory: DirectoryArgument,
+    names: NamesOption = None,
+    is_forced: Annotated[bool, typer.Option("--force", help="Stop even if the ledger then pauses.")] = False,
+) -> None:
     """Stop the directory's processes and their children, paused ones included. Data is kept."""
-    Host(directory).stop(names)
+    host = Host(directory)
+    replica_names = [name for name in host.list_names("ledger") if names is None or name in names]
+    running_names = list(filter(host.get_pid, replica_names))
+    # Only a local cluster contains the operator's directory.
+    is_whole_cluster = names is None and (directory / ADMIN_DIRECTORY).exists()
+    if running_names and not is_forced and not is_whole_cluster:
+        config = load_config(host.get_config_path(running_names[0]), LedgerConfig)
+        asyncio.run(check_replicas_may_stop(config, running_names))
+    host.stop(names)
     typer.echo("Stopped.")
 
 

@@ -14,6 +14,7 @@ from rich.table import Table
 from guildhall.accounting.records import Head
 from guildhall.cli.options import JsonOption, print_json
 from guildhall.cli.roles import create_role_app
+from guildhall.cluster.stop_check import check_replicas_may_stop
 from guildhall.config import LedgerConfig, TlsConfig, Topology, load_config
 from guildhall.ledger.client import LedgerClient
 from guildhall.ledger.data_directory import archive_ledger_data
@@ -49,6 +50,14 @@ def show_status(config_file: AccessConfigOption, as_json: JsonOption = False) ->
     ready_count = sum(status is not None and not status.pause_reason for status in statuses.values())
     if ready_count < config.topology.quorum_size:
         raise typer.Exit(1)
+
+
+@app.command("check-stop")
+def check_stop(config_file: ReplicaConfigOption) -> None:
+    """Exit with 1 if stopping this replica would pause the ledger. Run it before a supervisor stops one."""
+    config = load_config(config_file, LedgerConfig)
+    asyncio.run(check_replicas_may_stop(config, [config.name]))
+    typer.echo(f"{config.name} may stop.")
 
 
 @app.command("replace")

@@ -1,5 +1,6 @@
 """Generates a deployment: one directory per host and the operator's directory."""
 
+import asyncio
 import json
 import shutil
 from collections.abc import Mapping
@@ -17,8 +18,9 @@ from guildhall.cluster.placement import Placement, place_processes
 from guildhall.cluster.seeding import Genesis
 from guildhall.cluster.spec import CooperativeSpec
 from guildhall.config import ServiceConfig, TlsConfig, WorkerConfig, load_config, write_config
-from guildhall.errors import InvalidInputError
+from guildhall.errors import InvalidInputError, UnavailableError
 from guildhall.formats.versions import ADMIN_DIRECTORY_FORMAT
+from guildhall.ledger.client import LedgerClient
 from guildhall.output_directory import create_output_directory
 from guildhall.transport.certificates import Authority, write_secret
 
@@ -82,7 +84,8 @@ def write_directories(
 
 def _check_same_model(previous_directory: Path, output_directory: Path) -> None:
     """Compare the written configurations, because overrides can change the model too."""
-    previous = _load_worker_models(previous_directory)[0]
+    previous_models = _load_worker_models(previous_directory)
+    previous = previous_models[0] if previous_models else asyncio.run(_fetch_model(previous_directory))
     for model in _load_worker_models(output_directory):
         for name in ModelSpec.__struct_fields__:
             if getattr(model, name) != getattr(previous, name):
@@ -92,13 +95,22 @@ def _check_same_model(previous_directory: Path, output_directory: Path) -> None:
                 )
 
 
+async def _fetch_model(directory: Path) -> ModelSpec:
+    """Read the model from the ledger, for a directory whose worker hosts were moved to their machines."""
+    config = admin.AdminDirectory(directory / admin.ADMIN_DIRECTORY).load_operator_config()
+    try:
+        async with LedgerClient(config.topology, config.tls) as ledger:
+            return (await ledger.metadata.read_view()).control.manifest.model
+    except UnavailableError as error:
+        raise UnavailableError(
+            f"checking the model needs the ledger, or a worker host's directory in {directory / 'hosts'}: "
+            f"{error}"
+        ) from error
+
+
 def _load_worker_models(directory: Path) -> list[ModelSpec]:
     hosts = [HostLayout(path.parent) for path in sorted(directory.glob(f"hosts/*/{HOST_FILE}"))]
     paths = [host.get_config_path(name) for host in hosts for name in host.list_names("worker")]
-    if not paths:
-        raise InvalidInputError(
-            f"{directory / 'hosts'} has no worker; copy one worker host's directory there"
-        )
     return [load_config(path, WorkerConfig).model for path in paths]
 
 
