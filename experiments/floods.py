@@ -23,6 +23,9 @@ from guildhall.testing.recording.session import ROUTES
 from guildhall.testing.workload.spec import DEFAULT_READ_WEIGHTS
 from guildhall.transport.certificates import create_key_and_request
 
+# The servers do not limit TLS handshakes; see docs/api.md.
+CONNECT_INTERVAL_SECONDS = 0.01
+
 
 class FloodName(enum.StrEnum):
     STATUS = enum.auto()
@@ -71,21 +74,23 @@ def run_flood(flood: Flood) -> Counter[int]:
     async def send_requests() -> Counter[int]:
         connector = aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=flood.admin.ca_file), limit=0)
         async with aiohttp.ClientSession(connector=connector) as http:
-            client = _FloodClient(flood, http)
+            clients = [_FloodClient(flood, http, api_url) for api_url in flood.admin.api_urls]
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(flood.duration_seconds), asyncio.TaskGroup() as tasks:
-                    for _ in range(flood.connection_count):
-                        tasks.create_task(client.repeat_requests())
-        return client.status_counts
+                    for index in range(flood.connection_count):
+                        tasks.create_task(clients[index % len(clients)].repeat_requests())
+                        await asyncio.sleep(CONNECT_INTERVAL_SECONDS)
+        return sum((client.status_counts for client in clients), Counter[int]())
 
     return uvloop.run(send_requests())
 
 
 class _FloodClient:
-    def __init__(self, flood: Flood, http: aiohttp.ClientSession) -> None:
+    def __init__(self, flood: Flood, http: aiohttp.ClientSession, api_url: str) -> None:
         self.status_counts: Counter[int] = Counter()
         self._flood = flood
         self._http = http
+        self._api_url = api_url
         self._tokens = {name: flood.admin.read_token(name) for name in flood.admin.token_files}
         with flood.admin.create_client("auditor") as client:
             self._status = client.get_status()
@@ -157,7 +162,7 @@ class _FloodClient:
         self, method: str, path: str, body: msgspec.Struct | None = None, token: str | None = None
     ) -> bytes | None:
         """Return the body of a successful response."""
-        url = f"{random.choice(self._flood.admin.api_urls)}/v1{path}"
+        url = f"{self._api_url}/v1{path}"
         headers = {"Authorization": f"Bearer {token or self._tokens[self._flood.member_id]}"}
         content = msgspec.json.encode(body) if body else None
         try:

@@ -7,10 +7,11 @@ from fastapi import FastAPI, Response
 from guildhall.api.anonymous import AnonymousRequestLimit
 from guildhall.api.context import Services
 from guildhall.api.dashboard import add_dashboard
-from guildhall.api.dispatch import OtherRequestLimit, create_endpoint, encode_unavailability, start_deadline
+from guildhall.api.dispatch import encode_unavailability, start_deadline
 from guildhall.api.node_renewal import add_renewal_route
 from guildhall.api.openapi import HEALTH_PATH, create_openapi_document
 from guildhall.api.responses import add_error_handlers, encode_result
+from guildhall.api.router import OperationRouter
 from guildhall.api.routes import (
     certificates,
     cluster,
@@ -54,14 +55,14 @@ def create_app(services: Services) -> FastAPI:
     # Without openapi_url FastAPI serves no documentation pages, which would load scripts from other hosts.
     app = FastAPI(title="Guildhall", version="1", description=DESCRIPTION, openapi_url=None)
     add_error_handlers(app)
-    app.add_middleware(OtherRequestLimit, services.queues)
+    app.add_middleware(OperationRouter, services, OPERATIONS)
     # Added last, so that it runs first.
     app.add_middleware(AnonymousRequestLimit, lambda: services.ledger.metadata.latest_view)
     for group in GROUPS:
         for operation in group.operations:
             app.add_api_route(
                 operation.path,
-                create_endpoint(services, operation),
+                operation.create_declaration(),
                 methods=[operation.method],
                 name=operation.handler.__name__,
                 operation_id=operation.handler.__name__,

@@ -1,5 +1,6 @@
 """What a request handler works with."""
 
+import asyncio
 from dataclasses import dataclass
 
 from guildhall.accounting.events import Change, Event, TokenIssued
@@ -26,6 +27,7 @@ class Services:
         self.views = ViewThrottle(ledger.metadata.read_view)
         self.reader = LedgerReader(ledger.replicas)
         self.monitor = ClusterMonitor(ledger, topology)
+        self.long_task_lock = asyncio.Lock()
         self.queues = RequestQueues()
         self.reads = ReadAdmission(self.views.read_view)
 

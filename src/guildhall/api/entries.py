@@ -1,10 +1,15 @@
 """The JSON form of ledger entries."""
 
-from collections.abc import Iterable
+import asyncio
+import itertools
+from collections.abc import Iterable, Iterator
 
 from guildhall.accounting.control import Member
 from guildhall.accounting.entries import Entries, Reason, Status
 from guildhall.schemas import Entry, Visit
+
+# A chunk takes about 0.2 ms.
+ENTRIES_PER_CHUNK = 50
 
 _STATUS_NAMES = {status.value: status.name.lower() for status in Status}
 _REASON_NAMES = {reason.value: reason.name.lower() for reason in Reason if reason != Reason.NONE}
@@ -19,8 +24,25 @@ _PATH_COLUMNS = [
 ]
 
 
-def describe_entries(entries: Entries, origins: Iterable[tuple[int, Member, str]]) -> list[Entry]:
-    """origins has the step, the member and the worker name of each row of entries."""
+async def describe_entries(
+    entries: Entries, origins: Iterator[tuple[int, Member, str]], long_task_lock: asyncio.Lock
+) -> list[Entry]:
+    """origins has the step, the member and the worker name of each row of entries.
+
+    With long_task_lock, all long listings together get one chunk per iteration of the event loop.
+    """
+    if len(entries) <= ENTRIES_PER_CHUNK:
+        return _describe_chunk(entries, origins)
+    described = []
+    async with long_task_lock:
+        for start in range(0, len(entries), ENTRIES_PER_CHUNK):
+            chunk = entries[start : start + ENTRIES_PER_CHUNK]
+            described += _describe_chunk(chunk, itertools.islice(origins, len(chunk)))
+            await asyncio.sleep(0)
+    return described
+
+
+def _describe_chunk(entries: Entries, origins: Iterable[tuple[int, Member, str]]) -> list[Entry]:
     columns = (
         entries[_VERDICT_COLUMNS].tolist(),
         entries[_PATH_COLUMNS].tolist(),

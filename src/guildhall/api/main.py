@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import sys
 
 from guildhall.api.app import create_app
 from guildhall.api.context import Services
@@ -14,11 +15,18 @@ from guildhall.metrics import start_metrics_server
 from guildhall.runtime import configure_process, run_until_signal, unmap_freed_buffers
 from guildhall.transport.certificates import Authority
 
+# While a thread tokenizes or replays steps, the event loop waits this long after each system call.
+SWITCH_INTERVAL_SECONDS = 0.0002
+# Exceeds the objects of a response, so that they do not reach the old generation and start full collections.
+GC_THRESHOLD = 20_000
+
 
 def run_api(config: ApiConfig) -> None:
     """Serve the API until SIGTERM or SIGINT."""
     configure_process(config.name)
     unmap_freed_buffers()
+    sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
+    gc.set_threshold(GC_THRESHOLD)
     start_metrics_server(config)
     run_until_signal(run_with_certificate_reports(config, serve_api(config)))
 

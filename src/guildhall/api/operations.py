@@ -1,14 +1,17 @@
-"""The declaration of endpoints. FastAPI parses path and query parameters; bodies are msgspec types."""
+"""The declaration of endpoints. Pydantic parses path and query parameters; bodies are msgspec types."""
 
+import functools
 import inspect
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Annotated, Any, TypeVar
 
-from fastapi import Path, Query
+import pydantic
+from fastapi import Path, Query, Request
 
 from guildhall.api.access import Roles
 from guildhall.api.rate_limits import RequestKind
+from guildhall.errors import InvalidInputError
 
 Handler = TypeVar("Handler", bound=Callable[..., Awaitable[Any]])
 
@@ -51,6 +54,38 @@ class Operation:
     def list_url_parameters(self) -> list[inspect.Parameter]:
         parameters = inspect.signature(self.handler).parameters
         return [parameter for name, parameter in parameters.items() if name not in ("context", "body")]
+
+    def parse_url_parameters(self, request: Request) -> dict[str, Any]:
+        """Return the handler's path and query arguments. Raises InvalidInputError."""
+        values = request.path_params
+        if request.scope["query_string"]:
+            values = {**request.query_params, **values}
+        try:
+            return vars(self._parameter_model.model_validate(values))
+        except pydantic.ValidationError as error:
+            reasons = {str(item["loc"][0]): item["msg"] for item in error.errors()}
+            details = (f"{name}={values.get(name)!r}: {reason}" for name, reason in reasons.items())
+            raise InvalidInputError("; ".join(details)) from error
+
+    def create_declaration(self) -> Callable[..., None]:
+        """Return an endpoint from which FastAPI derives the OpenAPI parameters and the allowed methods."""
+
+        def declare_parameters(**_: Any) -> None:
+            raise RuntimeError(f"OperationRouter did not match path={self.path}")
+
+        declare_parameters.__signature__ = inspect.Signature(self.list_url_parameters())  # type: ignore[attr-defined]
+        return declare_parameters
+
+    @functools.cached_property
+    def _parameter_model(self) -> type[pydantic.BaseModel]:
+        fields: dict[str, Any] = {
+            parameter.name: (
+                parameter.annotation,
+                ... if parameter.default is parameter.empty else parameter.default,
+            )
+            for parameter in self.list_url_parameters()
+        }
+        return pydantic.create_model(self.handler.__name__, __config__={"protected_namespaces": ()}, **fields)
 
 
 class OperationGroup:

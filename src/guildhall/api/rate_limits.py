@@ -30,8 +30,8 @@ class CostLimit(NamedTuple):
 
 
 MEMBER_LIMITS: dict[RequestKind, CostLimit] = {
-    "read": CostLimit(0.15, 1.0, max_running_count=4, max_pending_count=64),
-    "edit": CostLimit(0.1, 1.0, max_running_count=4, max_pending_count=64),
+    "read": CostLimit(0.15, 0.3, max_running_count=4, max_pending_count=64),
+    "edit": CostLimit(0.1, 0.5, max_running_count=4, max_pending_count=64),
     "write": CostLimit(0.03, 1.0, max_running_count=4, max_pending_count=64),
     "bulk": CostLimit(0.1, 1.0, max_running_count=1, max_pending_count=16),
 }
@@ -72,6 +72,8 @@ class RequestQueue:
         self._limit = limit
         self._bucket = TokenBucket(limit.cpu_seconds_per_second, limit.burst_cpu_seconds)
         self._running_slots = asyncio.Semaphore(limit.max_running_count)
+        # Without it, all running slots would start together each time the debt is repaid.
+        self._debt_lock = asyncio.Lock()
         self.pending_count = 0
 
     @property
@@ -98,7 +100,7 @@ class RequestQueue:
         Raises RateLimitError if a debt remains after max_wait_seconds.
         """
         deadline = time.monotonic() + max_wait_seconds
-        async with self._running_slots:
+        async with self._running_slots, self._debt_lock if self.is_in_debt else contextlib.nullcontext():
             await self._wait_for_balance(deadline)
             with measure_cost() as cost:
                 try:

@@ -6,7 +6,6 @@ from http import HTTPStatus
 
 import msgspec
 from fastapi import FastAPI, Request, Response
-from fastapi.exceptions import RequestValidationError
 from fastapi.responses import StreamingResponse
 from starlette.exceptions import HTTPException
 
@@ -44,9 +43,6 @@ def encode_result(result: object) -> Response:
 def encode_error(error: Exception) -> Response:
     if isinstance(error, HTTPException):
         return encode_problem(error.status_code, error.detail, error.headers)
-    if isinstance(error, RequestValidationError):
-        details = (f"{item['loc'][-1]}={item['input']!r}: {item['msg']}" for item in error.errors())
-        return encode_problem(422, "; ".join(details))
     if not isinstance(error, GuildhallError):
         return encode_problem(500, "unexpected error; the server's log has the traceback")
     status = get_http_status(error)
@@ -67,7 +63,7 @@ def add_error_handlers(app: FastAPI) -> None:
     async def handle_error(_: Request, error: Exception) -> Response:
         return encode_error(error)
 
-    for error_type in (HTTPException, RequestValidationError, Exception):
+    for error_type in (HTTPException, Exception):
         app.add_exception_handler(error_type, handle_error)
 
 

@@ -14,6 +14,7 @@ from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
 from guildhall.api.anonymous import KNOWN_TOKEN_KEY
 from guildhall.api.dispatch import DISCONNECTED_KEY
+from guildhall.api.rate_limits import TokenBucket
 from guildhall.api.responses import encode_problem
 from guildhall.config import TlsConfig
 
@@ -24,6 +25,8 @@ SHUTDOWN_TIMEOUT_SECONDS = 1
 MAX_HEADER_BYTES = 64 << 10
 # Connections that have not presented a known token. Beyond this the oldest is closed, so new clients connect.
 MAX_ANONYMOUS_CONNECTIONS = 1024
+# For all refused uploads together. A client reads the refusal only after it has sent the whole body.
+DISCARDED_BYTES_PER_SECOND = 16 << 20
 
 
 class _BoundedHttpProtocol(HttpToolsProtocol):
@@ -38,6 +41,7 @@ class _BoundedHttpProtocol(HttpToolsProtocol):
     _header_timer: asyncio.TimerHandle
     # In order of connection.
     _anonymous_connections: ClassVar[OrderedDict["_BoundedHttpProtocol", None]] = OrderedDict()
+    _discard_bucket = TokenBucket(DISCARDED_BYTES_PER_SECOND, capacity=DISCARDED_BYTES_PER_SECOND)
 
     def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
         super().connection_made(transport)
@@ -81,6 +85,8 @@ class _BoundedHttpProtocol(HttpToolsProtocol):
     def on_body(self, body: bytes) -> None:
         self._header_byte_count = 0
         super().on_body(body)
+        if self.cycle.response_complete:
+            self._throttle_discarded_body(len(body))
 
     def on_message_complete(self) -> None:
         self._header_byte_count = 0
@@ -93,6 +99,16 @@ class _BoundedHttpProtocol(HttpToolsProtocol):
         if self._has_known_token():
             self._anonymous_connections.pop(self, None)
         super().on_response_complete()
+
+    def _throttle_discarded_body(self, byte_count: int) -> None:
+        self._discard_bucket.withdraw_amount(byte_count)
+        if (balance := self._discard_bucket.get_balance()) < 0:
+            self.flow.pause_reading()
+            self.loop.call_later(-balance / DISCARDED_BYTES_PER_SECOND, self._resume_reading)
+
+    def _resume_reading(self) -> None:
+        if not self.transport.is_closing():
+            self.flow.resume_reading()
 
     def _has_known_token(self) -> bool:
         return bool(self.cycle and self.cycle.scope.get(KNOWN_TOKEN_KEY))

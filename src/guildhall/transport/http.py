@@ -13,6 +13,7 @@ import msgspec
 from guildhall.errors import GuildhallError, InvalidInputError, RateLimitError, UnavailableError
 from guildhall.problems import ERROR_TYPES_BY_STATUS, Problem
 from guildhall.transport.proxy import INVALID_PROXY_MESSAGE, find_proxy_url
+from guildhall.transport.retry_budget import RetryBudget
 
 T = TypeVar("T")
 QueryValue = str | int | None
@@ -43,6 +44,7 @@ class FailoverSession:
         self._api_urls = [_normalize_url(url) for url in api_urls]
         self._retry_seconds = retry_seconds
         self._server_index = 0
+        self._retry_budget = RetryBudget()
         context = _create_context(ca_file)
         authorization = {"Authorization": f"Bearer {token}"} if token else {}
         self._http = httpx.Client(
@@ -74,6 +76,7 @@ class FailoverSession:
         first_index, server_count = self._server_index, len(self._api_urls)
         parameters = {name: value for name, value in query.items() if value is not None}
         timeout = httpx.Timeout(timeout_seconds, connect=CONNECT_TIMEOUT_SECONDS)
+        self._retry_budget.record_request()
         attempt_count = 0
         reported_error: GuildhallError | None = None
         while True:
@@ -94,7 +97,8 @@ class FailoverSession:
                     continue
                 if time.monotonic() >= deadline:
                     raise reported_error from None
-                time.sleep(min(0.05 * attempt_count, MAX_BACKOFF_SECONDS))
+                backoff_seconds = min(0.05 * attempt_count, MAX_BACKOFF_SECONDS)
+                time.sleep(max(backoff_seconds, self._retry_budget.reserve_retry()))
 
     def _send_once(self, request: httpx.Request, read_response: Callable[[httpx.Response], T]) -> T:
         try:

@@ -60,7 +60,7 @@ async def get_entries(
     has_next_page = len(steps) == limit and steps[-1] + 1 < head.model_version
     return schemas.EntryPage(
         model_version=head.model_version,
-        entries=describe_entries(entries, origins),
+        entries=await describe_entries(entries, origins, context.services.long_task_lock),
         next_step=steps[-1] + 1 if has_next_page else None,
     )
 
@@ -84,11 +84,11 @@ async def get_step(context: RequestContext, step: PathNumber) -> schemas.Step:
         validation_set=record.validation_set,
         validation_loss=await context.services.reader.get_validation_loss(context.view, step + 1),
         weights_sha256=record.weights_sha256,
-        entries=_list_visible_entries(context, committed),
+        entries=await _list_visible_entries(context, committed),
     )
 
 
-def _list_visible_entries(context: RequestContext, committed: CommittedStep) -> list[schemas.Entry]:
+async def _list_visible_entries(context: RequestContext, committed: CommittedStep) -> list[schemas.Entry]:
     control, entries = context.view.control, committed.entries
     if context.caller.member_id is not None:
         entries = entries[entries["member_index"] == control.get_member(context.caller.member_id).index]
@@ -98,4 +98,4 @@ def _list_visible_entries(context: RequestContext, committed: CommittedStep) -> 
         (committed.record.step, members[member_index], workers.get(worker_index, ""))
         for member_index, worker_index in entries[["member_index", "worker_index"]].tolist()
     )
-    return describe_entries(entries, origins)
+    return await describe_entries(entries, origins, context.services.long_task_lock)

@@ -77,8 +77,11 @@ class RecordingSession:
             cookie_jar=aiohttp.DummyCookieJar(),
             timeout=aiohttp.ClientTimeout(ATTEMPT_TIMEOUT_SECONDS),
         )
+        # By server and method, so that reads cannot occupy the connections of edits.
         self._connection_limits = {
-            url: asyncio.Semaphore(MAX_CONNECTIONS_PER_SERVER) for url in admin.api_urls
+            (url, method): asyncio.Semaphore(MAX_CONNECTIONS_PER_SERVER)
+            for url in admin.api_urls
+            for method, _ in ROUTES.values()
         }
         self._attempts: set[asyncio.Task[Operation]] = set()
         self._active_request_ids: set[int] = set()
@@ -171,7 +174,8 @@ class RecordingSession:
 
     async def _run_attempt(self, operation: Operation) -> Operation:
         """Send and record operation, unless its request ends while it waits for a connection."""
-        async with self._connection_limits[operation.server]:
+        method, _ = ROUTES[operation.request.kind]
+        async with self._connection_limits[operation.server, method]:
             if operation.request_id not in self._active_request_ids:
                 return operation
             operation = replace(operation, invocation_time=read_clock())
