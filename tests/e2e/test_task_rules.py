@@ -23,16 +23,14 @@ def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("task-rules")
     spec = create_training_spec(3, orchestrator={"min_step_interval_seconds": 0.15})
     members = (
-        replace(
-            spec.members[0], rules=(ExcludeTask(TASK), ExcludeTask("sentiment"), MaxTotalSkillGain(TASK))
-        ),
+        replace(spec.members[0], rules=(ExcludeTask("sentiment"), MaxTotalSkillGain(TASK))),
         spec.members[1],
         replace(spec.members[2], rules=(MaxSkillGain(TASK, 1e6),) * 16),
         MemberSpec(
             member_id="insurer",
             nodes=(write_risk_examples(directory / "records.csv", 200),),
             disclosure="operator",
-            rules=(ExcludeTask(TASK),),
+            rules=(MaxTotalSkillGain(TASK),),
         ),
     )
     with run_cluster(directory / "cluster", replace(spec, members=members)) as cluster:
@@ -76,7 +74,7 @@ def test_preview_of_the_whole_history_reproduces_the_vetoes_and_exclusions(clust
         preview = preview_draft(
             client, create_draft(client, MEMBER_ID), load_configs(cluster, MEMBER_ID), 10_000
         )
-    assert preview.vetoed_counts_by_rule == [0, 0, sum(entry.status == "vetoed" for entry in entries)]
+    assert preview.vetoed_counts_by_rule == [0, sum(entry.status == "vetoed" for entry in entries)]
     assert preview.excluded_sample_count == sum(entry.path[0].excluded_count for entry in entries)
     assert (preview.forgone_credit, preview.unscored_count) == (0, 0)
 

@@ -68,3 +68,17 @@ def get_skill_names(rules: Iterable[Rule]) -> set[str]:
 def list_total_rules(rules: Iterable[Rule]) -> list[MaxTotalSkillGain]:
     """Element i of an entry's skill_gains belongs to element i of the result."""
     return [rule for rule in rules if isinstance(rule, MaxTotalSkillGain)]
+
+
+def get_omitted_task_names(rules: Iterable[Rule]) -> set[str]:
+    """Return the names of the tasks whose samples a node omits. A name that no task has omits nothing.
+
+    A skill with the name of a task stands for that whole task. Under a total limit of 0, the task's samples
+    would only get the rest of each update vetoed; see journal/task-rules.md.
+    """
+    names = set()
+    for rule in rules:
+        match rule:
+            case ExcludeTask(task=name) | MaxTotalSkillGain(skill=name, limit=0):
+                names.add(name)
+    return names

@@ -8,7 +8,7 @@ from guildhall.accounting.epochs import get_generation
 from guildhall.accounting.events import LedgerRestored
 from guildhall.accounting.fingerprints import Fingerprinter, compute_tolerance
 from guildhall.accounting.profile_cost import is_throttled
-from guildhall.accounting.profiles import VETO_REASONS, DenyAll, ExcludeTask
+from guildhall.accounting.profiles import VETO_REASONS, DenyAll, get_omitted_task_names
 from guildhall.accounting.records import GENESIS_STEP, StepRecord
 from guildhall.accounting.validation_draw import HALF_DIFFERENCE_DTYPE, get_draw_size, is_held_out_loss_due
 from guildhall.errors import IntegrityError
@@ -88,8 +88,7 @@ def _verify_exclusions(step: int, entries: Entries, members: list[Member]) -> No
     for row, (sample_count, excluded_count, exclusion_version) in zip(rows.tolist(), paths, strict=True):
         profile = members[row].profile
         # The control state has only the pinned version's rules. The member verifies an earlier version's.
-        has_rule = any(isinstance(rule, ExcludeTask) for rule in profile.rules)
-        max_version = profile.version if has_rule else profile.version - 1
+        max_version = profile.version if get_omitted_task_names(profile.rules) else profile.version - 1
         if not (
             0 < exclusion_version <= max_version
             and 0 < excluded_count <= sample_count

@@ -162,7 +162,7 @@ def _print_cost(preview: "Preview", draft: ProfileDraft) -> None:
     for rule, count in zip(draft.rules, preview.vetoed_counts_by_rule, strict=True):
         print(f"  {count} by {describe_rule(rule)}")
     if preview.excluded_sample_count:
-        print(f"Samples omitted by exclude_task: {preview.excluded_sample_count} of {preview.sample_count}")
+        print(f"Samples omitted: {preview.excluded_sample_count} of {preview.sample_count}")
     share = f" ({preview.forgone_credit / preview.earned_credit:.0%})" if preview.earned_credit > 0 else ""
     print(f"Forgone credit: {preview.forgone_credit:,} of {preview.earned_credit:,} net score units{share}")
     if preview.unscored_count:

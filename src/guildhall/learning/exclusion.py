@@ -1,4 +1,4 @@
-"""The samples of a visit under exclude_task rules.
+"""The samples of a visit under rules that exclude a task.
 
 A request fixes the visit's range, and the node omits the rows of the excluded tasks. The entry records
 excluded_count and, unless that is 0, the profile version of the request as exclusion_version. The filter does
@@ -11,13 +11,13 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 
 from guildhall.accounting.manifest import ModelSpec
-from guildhall.accounting.profiles import ExcludeTask, Rule
+from guildhall.accounting.profiles import Rule, get_omitted_task_names
 from guildhall.data.batch import Batch, IntArray
 
 
 def list_excluded_tasks(spec: ModelSpec, rules: Iterable[Rule]) -> tuple[int, ...]:
     """Return the indexes of the tasks that rules exclude."""
-    names = {rule.task for rule in rules if isinstance(rule, ExcludeTask)}
+    names = get_omitted_task_names(rules)
     return tuple(index for index, task in enumerate(spec.tasks) if task.name in names)
 
 

@@ -24,7 +24,7 @@ class Preview:
 
     start_step: int
     end_step: int
-    # The samples of the paths that could be read, and those among them that the draft's exclude_task omits.
+    # The samples of the paths that could be read, and those among them that the draft omits.
     sample_count: int = 0
     excluded_sample_count: int = 0
     evaluated_count: int = 0
