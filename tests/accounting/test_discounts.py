@@ -23,9 +23,9 @@ HONEST_COLUMNS = {
 }
 DEVIATIONS = {
     "norm": ({"update_norm": 0.06}, 750),
-    "repeats": ({"recency": 9 * RECENCY_SCALE}, 882),
+    "repeats": ({"recency": 9 * RECENCY_SCALE}, 894),
     "labels": ({"agreement_count": 5}, MAX_DISCOUNT),
-    "harm": ({"score": -6000}, 937),
+    "harm": ({"score": -12000}, 937),
 }
 
 
@@ -82,10 +82,10 @@ def test_vetoed_steps_do_not_clear_a_discount():
 
 def test_discounts_do_not_depend_on_the_pipeline_depth():
     history = History()
-    history.add_steps(HARM_WINDOW_STEPS, score=-2000)
+    history.add_steps(HARM_WINDOW_STEPS, score=-4000)
     observed = set()
     for index in range(2 * HARM_WINDOW_STEPS + 5):
-        history.add_steps(1, update_norm=0.02 + index / 1000, score=-2000 - 10 * index)
+        history.add_steps(1, update_norm=0.02 + index / 1000, score=-4000 - 10 * index)
         expected = history.plan_discounts()
         observed.add(expected[0])
         assert history.plan_discounts(1, 7) == expected

@@ -11,11 +11,11 @@ class PayRules(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # A member whose recent encoder updates have a larger norm, relative to their trunk part, is discounted.
     max_norm_percent: Annotated[int, Meta(ge=100, le=10**9)] = 150
     # A member whose recent samples have less novelty is discounted.
-    min_novelty_percent: Annotated[int, Meta(ge=0, le=100)] = 85
+    min_novelty_percent: Annotated[int, Meta(ge=0, le=100)] = 95
     # A member whose labels agree with the model less often, beyond chance, is discounted. This limit is
     # relative to the validation samples of the same tasks.
-    min_agreement_percent: Annotated[int, Meta(ge=0, le=100)] = 70
+    min_agreement_percent: Annotated[int, Meta(ge=0, le=100)] = 60
     # A member whose mean score is further below zero, relative to the magnitude of a score, is discounted.
-    max_harm_percent: Annotated[int, Meta(ge=1, le=10**9)] = 150
+    max_harm_percent: Annotated[int, Meta(ge=1, le=10**9)] = 300
     # A month's settlement pays at most this net score per applied sample. A discounted sample counts less.
     max_rate_percent: Annotated[int, Meta(ge=100, le=10**9)] = 120
