@@ -29,9 +29,6 @@ class MemoryDataset:
         """Indexes wrap around, so a node may report more samples than it has."""
         return self._batch[indexes % self.sample_count]
 
-    def check_unchanged(self, indexes: Indexes) -> None:
-        """The samples never change."""
-
 
 class DataSupply(Protocol):
     spec: ModelSpec

@@ -1,31 +1,19 @@
-# Random access to members' files
+# A node's index
 
 ## Problem
 
-A visit reads a few dozen samples at random indexes from up to 200 GB, within a deadline of about a second. The
-files are JSON Lines, CSV with multi-line fields, or Parquet.
+Version 1 stored one tokenized record per row and was valid for exactly one content of a file. It indexed 19 MB/s on one
+core while the node earned nothing, took 53% of a file of short rows, and started again after each appended row.
+It also cut texts at `sequence_length`; storing all tokens instead would take 35 to 40% of any text.
 
-## Options
+## Decisions
 
-| Option | Result |
-| --- | --- |
-| Byte offsets into the data file | Not built. It takes only 8 bytes per sample, but Parquet rows have no offsets, and each format would need a second parser for single rows. |
-| Read Parquet row groups on demand | PyArrow's defaults wrote 500,000 rows (477 MB) as one group, and reading it took 2.7 s of CPU time. A visit may touch one group per sample. |
-| Tokenize once into fixed-size records | Chosen. One streaming parser per format, and one `pread` per sample. Every row is validated before training. |
-
-On an overloaded 32-core AMD EPYC, one run each:
-
-| File | Indexing | Peak resident memory |
+| Question | Chosen | Rejected, without being built |
 | --- | --- | --- |
-| 20 GB of JSON Lines (1,000 distinct lines, repeated) | 1,054 s elapsed | 40 MiB |
-| That Parquet file | 20 s of CPU time | 102 MiB |
-
-## Costs
-
-We guessed 16 microseconds per sample and measured 41 to 53, so 200 GB would take about three hours to open for the
-first time. Indexing uses one core; files are independent and could be indexed in parallel. The index was 8% of
-the data at 32 tokens, and would be as large as the data at 512. It also reveals the text.
-
-Changes are detected from file metadata, because hashing the content at each start would read the whole dataset.
-The change time is included, since a copy can preserve size and modification time. At first `chmod` therefore
-caused hours of indexing. Now a metadata change causes the file to be hashed, and the index is named by that hash.
+| What the index holds | 12 bytes per block of 2 KB, and a compressed sample count per passage. A visit parses the block and tokenizes one passage. | An offset per row: another 4 to 8 bytes per row, on top of the hash. |
+| Duplicates | 64-bit hashes in sorted files that merge geometrically | A set in memory: 200 GB of short rows have over 10^9 hashes. 48 bits would lose 4 distinct rows per million at that size. |
+| gzip, zstd, Parquet | A copy in blocks of 16 KB. This misses the 15% target. | One zstd frame or Parquet row group must be decoded from its start for each sample. A sample order that follows the file would give batches of one label from a sorted export. |
+| Identity of a state | A sum of position-dependent hashes, so each state is a prefix, and equal rows give equal digests in any format | A chain over segments depends on when appends happened. |
+| An edited or removed file | A new generation of the whole index | Removing one file's hashes needs an owner per hash, and must restore its duplicates in other files. |
+| Append or edit | Compare the first and last segment; every read compares its block's checksum | Hashing the old part reads 200 GB for one appended row. |
+| Ledger events | One per fourfold growth while indexing, then an interval that doubles up to an hour | One per append is 17,280 events a day for a file that grows every 5 s. |

@@ -3,10 +3,10 @@ from unittest.mock import Mock
 import pytest
 
 from guildhall.agent.samples import SampleReader
-from guildhall.config import SyntheticSource
-from guildhall.data import file_dataset
+from guildhall.config import FileSource, SyntheticSource
 from guildhall.data.batch import encode_batch
-from guildhall.data.file_dataset import DatasetChangedError, FileDataset
+from guildhall.data.file_dataset import DatasetChangedError
+from guildhall.data.sources import open_dataset
 from guildhall.data.synthetic import SyntheticDataset
 from guildhall.learning.planner import get_sample_indexes
 from tests.support.models import TEXT_SPEC
@@ -34,23 +34,11 @@ def test_adjacent_visits_share_one_read():
 
 
 @pytest.mark.parametrize("change_file", [lambda path: path.unlink(), lambda path: path.write_text("")])
-def test_buffered_samples_are_not_used_after_their_file_changes(change_file, tmp_path):
+def test_samples_are_not_used_after_their_file_changes(change_file, tmp_path):
     path = tmp_path / "data.jsonl"
     path.write_text(EXAMPLE_LINE)
-    reader = SampleReader(FileDataset([path], TEXT_SPEC, tmp_path / "cache"))
+    reader = SampleReader(open_dataset(FileSource(paths=(path,)), TEXT_SPEC, tmp_path / "cache"))
     reader.read_samples(1, 1, 0, 1)
     change_file(path)
     with pytest.raises(DatasetChangedError):
         reader.read_samples(1, 1, 1, 1)
-
-
-def test_buffered_visit_checks_only_the_files_of_its_samples(tmp_path, monkeypatch):
-    paths = [tmp_path / f"{index}.jsonl" for index in range(8)]
-    for path in paths:
-        path.write_text(EXAMPLE_LINE)
-    reader = SampleReader(FileDataset(paths, TEXT_SPEC, tmp_path / "cache"))
-    reader.read_samples(1, 1, 0, 2)
-    read_signature = Mock(wraps=file_dataset._read_signature)
-    monkeypatch.setattr(file_dataset, "_read_signature", read_signature)
-    reader.read_samples(1, 1, 2, 2)
-    assert read_signature.call_count == 2

@@ -2,10 +2,13 @@ import json
 
 import pyarrow.parquet
 import pytest
+from hypothesis import given, strategies
 from msgspec.structs import asdict, replace
 
 from guildhall.accounting.manifest import Task
+from guildhall.data import formats
 from guildhall.data.examples import Example, encode_examples, read_examples
+from guildhall.data.tokenizer import HashingTokenizer
 from guildhall.errors import InvalidInputError
 from tests.support.models import TEXT_SPEC
 
@@ -18,7 +21,17 @@ VALID_FILES = {
     "windows.JSONL": "\ufeff" + JSON_LINES.replace("\n", "\r\n \r\n"),
     "numeric_label.ndjson": JSON_LINES.replace('"2"', '2.0, "id": [1]').rstrip(),
     "letter_case.jsonl": JSON_LINES.replace("label", " Label").replace("positive", "POSITIVE "),
+    "unused_columns.jsonl": JSON_LINES.replace(
+        "{", '{"a": NaN, "a": "\\ud83d\udce9", "b": ' + "9" * 5000 + ", "
+    ),
+    "concatenated.jsonl": JSON_LINES.replace("{", "\ufeff{"),
     "plain.csv": CSV,
+    "classic_mac.csv": CSV.replace("\n", "\r"),
+    "spark.csv": CSV.replace('""', '\\"'),
+    "quoted_header.csv": '\ufeff"text","task","label"' + CSV.removeprefix("text,task,label"),
+    "unused_columns.csv": CSV.replace("label\n", "label,a,a\n").replace(
+        "2\n", f"2,\0\udce9,{'x' * 2_000_000}\n"
+    ),
     "windows.csv": "\ufeff" + CSV.replace("\n", "\r\n"),
     "semicolons.csv": "sep=;\n" + CSV_TEMPLATE.format(";"),
     "tabs.tsv": CSV_TEMPLATE.format("\t"),
@@ -31,14 +44,22 @@ INVALID_FILES = {
     "truncated.jsonl": (JSON_LINES + '{"text": "secret', "line 3: expected one JSON object per line"),
     "array.json": ('[{"text": "secret"}]', "line 1: expected one JSON object per line"),
     "nested.jsonl": ('{"secret": ' + "[" * 100_000, "line 1: expected one JSON object per line"),
-    "long_line.jsonl": ("secret" * 200_000, "line 1: exceeds 1048576 characters"),
-    "no_label.jsonl": ('{"text": "secret"}', "line 1: has no 'label' column"),
+    "long_line.jsonl": ("secret" * 400_000, "the line at byte offset 0 exceeds 2097152 bytes"),
+    "no_label.jsonl": (
+        '{"text": "secret"}',
+        "line 1: has no label, and the model has no task for unlabelled",
+    ),
+    "unlabelled.txt": ("\nsecret\n", "line 2: has no label"),
+    "repeated_key.jsonl": ('{"text": "secret", "label": 1, "label": 2}', "line 1: has more than one 'label'"),
+    "joined_objects.jsonl": (JSON_LINES.replace("}\n", "}"), "line 1: expected one JSON object per line"),
+    "columns.json": ('{"text": {"0": "secret"}, "label": {"0": 1}}', "line 1: text has type object"),
+    "uncompressed.csv.gz": ("secret" * 5, "cannot be read"),
     "no_task.jsonl": ('{"text": "secret", "label": 1}', "line 1: task is missing; expected one of 'sent"),
     "list_text.jsonl": ('{"text": ["secret"], "label": 1}', "line 1: text has type list"),
     "empty.jsonl": ("\n", "has no examples"),
     "shifted.csv": (CSV + "1,stars,secret\n", "line 5: label of task='stars' is unknown"),
     "empty_text.csv": (CSV + " ,stars,1\n", "line 5: text is empty"),
-    "short_row.csv": (CSV + "secret,stars\n", "line 5: label of task='stars' is missing"),
+    "short_row.csv": (CSV + "secret,stars\n", "line 5: has 2 fields, but the header has 3"),
     "unquoted.csv": ("label,task,text,\n1,stars,secret, secret\n", "line 2: has 4 fields"),
     "unbalanced.csv": (CSV + '"secret,stars,1\nsecret,stars,1\n', "line 5: has unbalanced double quotes"),
     "no_header.csv": ("secret,stars,1\n", "none of the first 20 lines is a header"),
@@ -50,12 +71,13 @@ INVALID_FILES = {
 
 @pytest.mark.parametrize("name", VALID_FILES)
 def test_ordinary_variant_gives_the_clean_examples(tmp_path, name):
-    (tmp_path / name).write_bytes(VALID_FILES[name].encode())
+    (tmp_path / name).write_bytes(VALID_FILES[name].encode(errors="surrogateescape"))
     assert read_examples(tmp_path / name, TEXT_SPEC) == EXAMPLES
 
 
 @pytest.mark.parametrize("name", INVALID_FILES)
-def test_error_names_the_file_and_line_but_not_the_text(tmp_path, name):
+def test_error_names_the_file_and_line_but_not_the_text(tmp_path, monkeypatch, name):
+    monkeypatch.setattr(formats, "MAX_ROW_BYTES", 2 << 20)
     content, message = INVALID_FILES[name]
     (tmp_path / name).write_bytes(content.encode())
     with pytest.raises(InvalidInputError) as error:
@@ -64,10 +86,18 @@ def test_error_names_the_file_and_line_but_not_the_text(tmp_path, name):
     assert "secret" not in str(error.value)
 
 
-@pytest.mark.parametrize(("encoding", "line_number"), [("cp1252", 2), ("utf-16", 1)])
-def test_other_encoding_is_refused(tmp_path, encoding, line_number):
+@pytest.mark.parametrize(
+    ("encoding", "message"),
+    [
+        ("cp1252", "line 2: is not valid UTF-8.*Windows-1252"),
+        ("utf-16", "has the UTF-16 encoding"),
+        ("utf-16-be", "UTF-16"),
+        ("utf-32", "has the UTF-32 encoding"),
+    ],
+)
+def test_other_encoding_is_named(tmp_path, encoding, message):
     (tmp_path / "data.csv").write_text(CSV, encoding)
-    with pytest.raises(InvalidInputError, match=f"line {line_number}: is not valid UTF-8"):
+    with pytest.raises(InvalidInputError, match=message):
         read_examples(tmp_path / "data.csv", TEXT_SPEC)
 
 
@@ -88,23 +118,58 @@ def test_labels_that_differ_only_in_case_require_the_exact_spelling():
         encode_examples(spec, [Example("a", "unit", "mw")])
 
 
-def test_text_is_normalized_padded_and_truncated():
+def test_text_is_normalized_padded_and_split():
     texts = ["Café's open", "CAFE\u0301\u2019s\u00a0open\n", "word " * 20, "很好吃"]
     batch = encode_examples(TEXT_SPEC, [Example(text, "stars", "3") for text in texts])
-    assert batch.lengths.tolist() == (batch.tokens > 0).sum(1).tolist() == [4, 4, 8, 3]
+    assert batch.lengths.tolist() == (batch.tokens > 0).sum(1).tolist() == [4, 4, 6, 7, 7, 3]
     assert batch.tokens[0].tolist() == batch.tokens[1].tolist()
-    assert (batch.tasks.tolist(), batch.labels.tolist()) == ([1] * 4, [2] * 4)
+    assert (batch.tasks.tolist(), batch.labels.tolist()) == ([1] * 6, [2] * 6)
 
 
-@pytest.mark.parametrize("delimiter", "\t,")
-@pytest.mark.parametrize("template", ["{text}|{task}|{label}", "{task}|{label}|{text}"])
-def test_literal_quotes_that_join_rows_are_refused(tmp_path, template, delimiter):
-    rows = [("text", "task", "label"), ('"Big', "stars", "1"), ("ok", "stars", "2"), ('27"', "stars", "2")]
-    lines = [template.format(text=text, task=task, label=label) for text, task, label in rows]
-    (tmp_path / "rows.tsv").write_text("\n".join(lines).replace("|", delimiter))
+def test_samples_of_a_long_document_have_all_of_its_tokens():
+    text = " ".join(f"word{index}," for index in range(2000))
+    batch = encode_examples(TEXT_SPEC, [Example(text, "stars", "3")])
+    expected = HashingTokenizer(TEXT_SPEC.vocabulary_size, 4000).encode_text(text)
+    assert batch.tokens[batch.create_mask()].tolist() == expected
+    with pytest.raises(InvalidInputError, match="exceed max_sample_count=100"):
+        encode_examples(TEXT_SPEC, [Example(text, "stars", "3")], max_sample_count=100)
 
+
+@given(strategies.text(strategies.characters(max_codepoint=127)) | strategies.text())
+def test_sample_count_equals_the_number_of_samples(text):
+    tokenizer = HashingTokenizer(100, 1)
+    assert tokenizer.count_samples(text) == len(tokenizer.split_text(text))
+
+
+@pytest.mark.parametrize("template", ["{},stars,1", "stars,1,{}"])
+def test_literal_quotes_are_kept_in_tsv_and_refused_where_they_join_csv_rows(tmp_path, template):
+    texts = ['"Big', "ok", '27"', '"Fine" she said', '"']
+    header = template.format("text").replace("stars,1", "task,label")
+    content = "\n".join([header, *map(template.format, texts)])
+    (tmp_path / "rows.csv").write_text(content)
+    (tmp_path / "rows.tsv").write_text(content.replace(",", "\t"))
+
+    assert read_examples(tmp_path / "rows.tsv", TEXT_SPEC) == [Example(text, "stars", "1") for text in texts]
     with pytest.raises(InvalidInputError, match="line 2: a double quote joins 3 lines"):
-        read_examples(tmp_path / "rows.tsv", TEXT_SPEC)
+        read_examples(tmp_path / "rows.csv", TEXT_SPEC)
+
+
+def test_partitioned_parquet_takes_columns_from_directory_names(tmp_path):
+    table = pyarrow.Table.from_pylist([asdict(example) for example in EXAMPLES])
+    pyarrow.parquet.write_to_dataset(table, tmp_path, partition_cols=["task", "label"])
+    (tmp_path / "_SUCCESS").touch()
+    assert read_examples(tmp_path, TEXT_SPEC) == EXAMPLES
+
+
+@pytest.mark.parametrize(("suffix", "codec"), formats.CODECS.items())
+def test_truncated_compressed_file_is_refused(tmp_path, suffix, codec):
+    path = tmp_path / f"rows.jsonl{suffix}"
+    data = pyarrow.compress(JSON_LINES.encode(), codec, asbytes=True)
+    path.write_bytes(data * 2)
+    assert read_examples(path, TEXT_SPEC) == EXAMPLES * 2
+    path.write_bytes(data + data[:-2])
+    with pytest.raises(InvalidInputError, match="cannot be read"):
+        read_examples(path, TEXT_SPEC)
 
 
 def test_parquet_page_with_a_wrong_checksum_is_refused(tmp_path):

@@ -1,39 +1,84 @@
+import csv
+import gzip
+import io
 import os
-import tracemalloc
+import random
+import shutil
 
 import msgspec
 import numpy as np
+import pyarrow.parquet
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import asdict, astuple, replace
 
 from guildhall.config import FileSource
+from guildhall.data import formats
 from guildhall.data.batch import encode_batch
-from guildhall.data.examples import Example, encode_examples
+from guildhall.data.examples import Document, Example, encode_examples, stream_documents
+from guildhall.data.file_dataset import FileDataset
+from guildhall.data.index import blocks, file_scan, hash_set, indexer
+from guildhall.data.index.catalog import Catalog
+from guildhall.data.index.report import describe_usage, list_problems
 from guildhall.data.sources import DatasetChangedError, open_dataset
 from guildhall.errors import InvalidInputError
 from tests.support.models import TEXT_SPEC
 from tests.support.waiting import wait_until
 
 EXAMPLES = [Example(f"review {index}", "stars", str(index % 3 + 1)) for index in range(400)]
+LONG_EXAMPLES = [
+    Example(f'"{index}",\nsays é ' + " ".join(f"w{index}x{word}" for word in range(index * 9)), "stars", "1")
+    for index in range(1, 40)
+]
 FIRST_INDEX = np.array([0])
 
 
+@pytest.fixture(autouse=True)
+def use_small_chunks(monkeypatch):
+    monkeypatch.setattr(formats, "CHUNK_BYTES", 5000)
+    monkeypatch.setattr(file_scan, "NEW_FILE_IDLE_SECONDS", 0)
+
+
+@pytest.fixture
+def path(tmp_path):
+    return write_examples(tmp_path / "first.jsonl", EXAMPLES[:300])
+
+
+def encode_lines(examples):
+    return msgspec.json.Encoder().encode_lines(examples)
+
+
 def write_examples(path, examples):
-    path.write_bytes(msgspec.json.Encoder().encode_lines(examples))
+    path.parent.mkdir(parents=True, exist_ok=True)
+    data = encode_lines(examples)
+    if ".csv" in path.suffixes:
+        text = io.StringIO()
+        csv.writer(text).writerows([Example.__struct_fields__, *map(astuple, examples)])
+        data = text.getvalue().encode()
+    if path.suffix == ".parquet":
+        pyarrow.parquet.write_table(pyarrow.Table.from_pylist(list(map(asdict, examples))), path)
+    elif codec := formats.CODECS.get(path.suffix):
+        path.write_bytes(pyarrow.compress(data, codec))
+    else:
+        path.write_bytes(data)
     return path
+
+
+def append_bytes(path, data):
+    with path.open("ab") as stream:
+        stream.write(data)
 
 
 def open_files(*paths, spec=TEXT_SPEC):
     return open_dataset(FileSource(paths=paths), spec, paths[0].parent / "cache")
 
 
-def list_index_files(path):
-    return list(path.parent.glob("cache/*/*.*"))
+def open_catalog(*paths):
+    return Catalog(paths, TEXT_SPEC, paths[0].parent / "cache")
 
 
-@pytest.fixture
-def path(tmp_path):
-    return write_examples(tmp_path / "first.jsonl", EXAMPLES[:300])
+def assert_samples(dataset, examples):
+    batch = dataset.read_batch(np.arange(dataset.sample_count))
+    assert encode_batch(batch) == encode_batch(encode_examples(TEXT_SPEC, examples))
 
 
 def test_random_access_spans_files(path):
@@ -46,81 +91,249 @@ def test_random_access_spans_files(path):
         dataset.read_batch(np.array([400]))
 
 
-def test_index_is_private_and_reused_until_the_tokenization_changes(path):
+@pytest.mark.parametrize("name", ["a.jsonl", "a.csv", "a.csv.gz", "a.jsonl.zst", "a.parquet"])
+def test_each_format_gives_the_same_samples_and_digest(tmp_path, name):
+    examples = LONG_EXAMPLES + EXAMPLES
+    dataset = open_files(write_examples(tmp_path / name, examples))
+    assert_samples(dataset, examples)
+    assert dataset.digest == open_files(write_examples(tmp_path / "reference.jsonl", examples)).digest
+
+
+def test_passages_of_a_very_long_row_are_read_from_a_copy(tmp_path, monkeypatch):
+    monkeypatch.setattr(blocks, "MAX_REFERENCED_CHUNK_BYTES", 10_000)
+    examples = [Example(" ".join(map(str, range(8000))), "stars", "2"), *EXAMPLES]
+    path = write_examples(tmp_path / "book.jsonl", examples)
+    assert_samples(open_files(path), examples)
+    assert {segment.is_copied for segment in open_catalog(path).segments} == {True, False}
+    assert "rows split at sequence_length=8: 1" in describe_usage(open_catalog(path))
+
+
+@pytest.mark.parametrize("delimiter", ",\t")
+@pytest.mark.parametrize("seed", range(3))
+def test_blocks_of_malformed_csv_are_read_like_the_whole_file(tmp_path, monkeypatch, delimiter, seed):
+    generator = random.Random(seed)
+    pieces = ['"', '""', "\n", "\r\n", "\r", ",", '\\"', *["word "] * 12]
+    texts = ["".join(generator.choices(pieces, k=2)) for _ in range(2000)]
+    rows = [f"{texts.pop()}{index}{texts.pop()},stars,1\n{index},stars,2\n" for index in range(1000)]
+    path = tmp_path / "rows.csv"
+    path.write_bytes("".join(["text,task,label\n", *rows]).replace(",", delimiter).encode())
+    monkeypatch.setattr(formats, "CHUNK_BYTES", 1 << 20)
+    documents = [each for each in stream_documents(path, TEXT_SPEC) if isinstance(each, Document)]
+    monkeypatch.setattr(formats, "CHUNK_BYTES", 200)
+    monkeypatch.setattr(blocks, "BLOCK_BYTES", 1)
+    _, first_indexes = np.unique(blocks.hash_passages(documents), return_index=True)
+    distinct = [documents[index] for index in sorted(first_indexes)]
+
+    assert_samples(
+        open_files(path), [Example(each.text, "stars", str(each.label_index + 1)) for each in distinct]
+    )
+
+
+def test_duplicates_count_once_within_and_across_files(path, monkeypatch):
+    monkeypatch.setattr(indexer, "COMMIT_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr(hash_set, "MERGE_HASH_COUNT", 50)
+    respelled = [replace(example, text=example.text.upper().replace(" ", "  ")) for example in EXAMPLES]
+    second = write_examples(path.with_name("second.csv.gz"), respelled * 2)
+    assert_samples(open_files(path, second, path), EXAMPLES)
+    assert describe_usage(open_catalog(path)) == (
+        "400 samples from 1,100 rows in 2 files; duplicate samples left out: 700"
+    )
+
+
+def test_invalid_rows_and_files_are_left_out_and_reported(path):
+    write_examples(path, [*EXAMPLES, Example("secret", "stars", "4"), Example("", "stars", "1")])
+    wrong = write_examples(
+        path.with_stem("wrong"), [LONG_EXAMPLES[0], *[Example("secret", "stars", "0")] * 2]
+    )
+    notes = path.with_name("notes.txt")
+    notes.write_text("secret\n\nsecret\n")
+    assert_samples(open_files(path, wrong, notes, path.with_stem("absent")), EXAMPLES)
+    unknown_label = "label of task='stars' is unknown; expected one of '1', '2', '3'"
+    assert list_problems(open_catalog(path)) == [
+        f"{path.with_stem('absent')}: does not exist and matches no file",
+        f"{wrong}: refused: 2 of 3 rows are invalid, such as line 2: {unknown_label}",
+        f"{notes}: 2 rows have no label, and the model has no task for unlabelled text",
+        f"{path}: line 401: {unknown_label}",
+        f"{path}: line 402: text is empty",
+    ]
+    write_examples(wrong, LONG_EXAMPLES[:1])
+    assert_samples(open_files(path, wrong, notes), EXAMPLES + LONG_EXAMPLES[:1])
+
+
+def test_file_that_only_begins_with_invalid_rows_is_used(path):
+    write_examples(path, [Example("review", "stars", "0")] * 300 + EXAMPLES)
+    assert_samples(open_files(path), EXAMPLES)
+
+
+def test_directories_and_patterns_omit_hidden_and_other_files(tmp_path):
+    directory = tmp_path / "export"
+    write_examples(directory / "a" / "part.jsonl", EXAMPLES[:1])
+    write_examples(directory / "b.csv", EXAMPLES[1:2])
+    for name in "a/.part.jsonl", "_temporary/part.jsonl", "_SUCCESS", "notes.pdf":
+        write_examples(directory / name, EXAMPLES[2:])
+    (directory / "empty.csv").touch()
+    assert_samples(open_files(tmp_path / "absent", directory / "**" / "*.jsonl"), EXAMPLES[:1])
+    (directory / "cycle").symlink_to(directory)
+    assert_samples(open_files(directory), EXAMPLES[:2])
+    assert describe_usage(open_catalog(directory)).endswith("2 files; files of other types ignored: 1")
+
+
+@pytest.mark.parametrize(("name", "compress"), [("a.jsonl", bytes), ("a.jsonl.gz", gzip.compress)])
+def test_append_indexes_only_new_rows_and_keeps_the_earlier_dataset(tmp_path, monkeypatch, name, compress):
+    path = write_examples(tmp_path / name, EXAMPLES[:200])
+    second = write_examples(tmp_path / "b.csv", EXAMPLES[200:390])
+    earlier = open_files(path, second)
+    append_bytes(path, compress(encode_lines(EXAMPLES[390:])))
+    assert_samples(earlier, EXAMPLES[:390])
+    contents = []
+
+    def record_chunk(spec, layout, chunk):
+        contents.append(chunk.content)
+        return blocks.index_chunk(spec, layout, chunk)
+
+    monkeypatch.setattr(file_scan, "index_chunk", record_chunk)
+    assert_samples(open_files(path, second), EXAMPLES)
+    assert contents == [encode_lines(EXAMPLES[390:])]
+    assert FileDataset(open_catalog(path), 390).digest == earlier.digest
+
+
+def test_earlier_dataset_is_found_in_an_index_that_was_rebuilt_after_an_append(path):
+    earlier = open_files(path)
+    append_bytes(path, encode_lines(EXAMPLES[300:]))
+    shutil.rmtree(path.parent / "cache")
+    assert open_files(path).digest != earlier.digest
+    assert FileDataset(open_catalog(path), 300).digest == earlier.digest
+
+
+@pytest.mark.parametrize(("start", "end"), [(b"stars,2,rev", b"iew 1\n"), (b'stars,2,"review\n', b'1"\n')])
+def test_row_that_is_being_appended_is_used_only_when_complete(tmp_path, start, end):
+    path = tmp_path / "log.csv"
+    path.write_bytes(b"task,label,text\nstars,1,review 0\n")
+    open_files(path)
+    append_bytes(path, start)
+    assert_samples(open_files(path), EXAMPLES[:1])
+    generation = open_catalog(path).generation
+    append_bytes(path, end)
+    assert_samples(open_files(path), EXAMPLES[:2])
+    assert open_catalog(path).generation == generation
+
+
+def test_continuation_of_an_indexed_last_line_replaces_its_row(tmp_path):
+    path = tmp_path / "log.csv"
+    path.write_bytes(b"task,label,text\nstars,1,rev")
+    assert open_files(path).sample_count == 1
+    append_bytes(path, b"iew 0\n")
+    assert_samples(open_files(path), EXAMPLES[:1])
+
+
+def test_interrupted_indexing_is_usable_and_resumes(path, monkeypatch):
+    monkeypatch.setattr(indexer, "COMMIT_INTERVAL_SECONDS", 0)
+
+    def interrupt_indexing(catalog):
+        raise KeyboardInterrupt
+
+    catalog = open_catalog(path)
+    with pytest.raises(KeyboardInterrupt):
+        indexer.Indexer(catalog, report_progress=interrupt_indexing).update_index()
+    assert 0 < catalog.progress.indexed_bytes < catalog.progress.total_bytes
+    assert_samples(FileDataset(catalog, catalog.sample_count), EXAMPLES[: catalog.sample_count])
+    append_bytes(catalog.directory / "catalog", b"torn commit")
+    append_bytes(catalog.directory / "blocks", b"torn table")
+    assert_samples(open_files(path), EXAMPLES[:300])
+    assert open_catalog(path).generation == catalog.generation
+
+
+def test_several_processes_give_the_same_samples(path, monkeypatch):
+    monkeypatch.setattr(indexer, "MIN_PARALLEL_BYTES", 0)
+    catalog = open_catalog(path)
+    indexer.Indexer(catalog, process_count=2).update_index()
+    assert_samples(FileDataset(catalog, catalog.sample_count), EXAMPLES[:300])
+
+
+@pytest.mark.parametrize("file_count", [1, 400])
+def test_index_of_short_rows_takes_at_most_15_percent(tmp_path, monkeypatch, file_count):
+    monkeypatch.setattr(formats, "CHUNK_BYTES", 1 << 20)
+    examples = [Example(f"what is the balance of account {index}", "stars", "1") for index in range(20_000)]
+    for index in range(file_count):
+        write_examples(tmp_path / "data" / f"{index}.jsonl", examples[index::file_count])
+    assert open_files(tmp_path / "data").sample_count == 20_000
+    index_bytes, data_bytes = (
+        sum(path.stat().st_size for path in tmp_path.glob(pattern)) for pattern in ("cache/*/*", "data/*")
+    )
+    assert index_bytes <= 0.15 * data_bytes
+
+
+def test_index_is_private_and_specific_to_the_tokenization(path):
     digest = open_files(path).digest
-    [index_path] = list_index_files(path)
-    os.utime(index_path, ns=(1, 1))
-    assert index_path.parent.stat().st_mode & 0o077 == 0
-    assert open_files(path).digest == digest
-    assert index_path.stat().st_mtime_ns == 1
+    assert open_catalog(path).directory.stat().st_mode & 0o077 == 0
     dataset = open_files(path, spec=replace(TEXT_SPEC, vocabulary_size=1 << 30))
+    assert dataset.digest != digest
     assert dataset.read_batch(FIRST_INDEX).tokens.max() > 1 << 16
 
 
-def test_edit_that_preserves_size_and_modification_time_is_detected(path):
-    dataset, status = open_files(path), path.stat()
+@pytest.mark.parametrize("name", ["a.jsonl", "a.parquet"])
+def test_edit_that_preserves_the_modification_time_is_detected(tmp_path, name):
+    path = write_examples(tmp_path / name, EXAMPLES)
+    dataset = open_files(path)
+    status = path.stat()
 
     def edit_file():
-        write_examples(path, EXAMPLES[299::-1])
+        write_examples(path, EXAMPLES[::-1])
         os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
         return path.stat().st_ctime_ns != status.st_ctime_ns
 
     wait_until(edit_file, timeout_seconds=10)
-    with pytest.raises(DatasetChangedError, match=r"first\.jsonl: the file changed"):
+    with pytest.raises(DatasetChangedError, match=f"{name}: the file changed"):
         dataset.read_batch(FIRST_INDEX)
-    assert open_files(path).digest != dataset.digest
-    assert len(list_index_files(path)) == 1
+    assert_samples(open_files(path), EXAMPLES[::-1])
 
 
-def test_index_is_reused_when_only_metadata_changes(path):
+def test_edit_that_an_append_conceals_is_detected_when_it_is_read(path):
     open_files(path)
-    [index_path] = list_index_files(path)
-    os.utime(index_path, ns=(1, 1))
+    examples = [*EXAMPLES[:150], replace(EXAMPLES[150], label="3"), *EXAMPLES[151:]]
+    dataset = open_files(write_examples(path, examples))
+    with pytest.raises(DatasetChangedError):
+        dataset.read_batch(np.array([150]))
+    assert_samples(open_files(path), examples)
+
+
+@pytest.mark.parametrize("name", ["a.jsonl", "a.parquet"])
+def test_index_is_reused_when_only_metadata_changes(tmp_path, name):
+    path = write_examples(tmp_path / name, EXAMPLES)
+    open_files(path)
+    catalog = open_catalog(path)
+    generation = catalog.generation
     os.utime(path, ns=(1, 1))
-    path.chmod(0o400)
-    assert open_files(path).sample_count == 300
-    assert index_path.stat().st_mtime_ns == 1
+    indexer.Indexer(catalog).update_index(include_growth=False)
+    assert_samples(FileDataset(catalog, catalog.sample_count), EXAMPLES)
+    assert catalog.generation == generation
 
 
-def test_deleted_file_is_detected(path):
+def test_index_survives_the_temporary_absence_of_all_files(path):
     dataset = open_files(path)
-    path.unlink()
+    generation = open_catalog(path).generation
+    moved_path = path.rename(path.with_stem("moved"))
     with pytest.raises(DatasetChangedError, match=r"first\.jsonl: No such file"):
         dataset.read_batch(FIRST_INDEX)
-    with pytest.raises(InvalidInputError, match=r"first\.jsonl: No such file"):
+    with pytest.raises(InvalidInputError, match=r"first\.jsonl: does not exist"):
         open_files(path)
+    moved_path.rename(path)
+    assert (open_files(path).digest, open_catalog(path).generation) == (dataset.digest, generation)
 
 
-def test_corrupt_or_truncated_index_is_rebuilt(path):
+def test_removing_a_file_restores_its_duplicates_in_other_files(path):
+    second = write_examples(path.with_stem("second"), EXAMPLES[200:])
+    open_files(path, second)
+    path.unlink()
+    assert_samples(open_files(path, second), EXAMPLES[200:])
+
+
+@pytest.mark.parametrize("pattern", ["catalog", "hashes-*", "blocks"])
+def test_truncated_index_is_rebuilt(path, pattern):
     dataset = open_files(path)
-    [index_path] = list_index_files(path)
-    index = index_path.read_bytes()
-    index_path.write_bytes(b"\xff\xff" + index[2:])
-    with pytest.raises(DatasetChangedError, match="index was corrupt"):
-        dataset.read_batch(FIRST_INDEX)
-    for length in 0, len(index) // 2:
-        assert (open_files(path).digest, index_path.read_bytes()) == (dataset.digest, index)
-        index_path.write_bytes(index[:length])
-    assert open_files(path).sample_count == 300
-
-
-def test_invalid_file_leaves_no_index(path):
-    write_examples(path, [*EXAMPLES, Example("review", "stars", "4")])
-    with pytest.raises(InvalidInputError, match="line 401"):
-        open_files(path)
-    assert list_index_files(path) == []
-
-
-def test_repeated_path_is_refused(path):
-    with pytest.raises(InvalidInputError, match="distinct files"):
-        open_files(path, path)
-
-
-def test_indexing_memory_does_not_grow_with_the_file(path):
-    write_examples(path, EXAMPLES * 50)
-    tracemalloc.start()
-    sample_count = open_files(path).sample_count
-    _, peak_bytes = tracemalloc.get_traced_memory()
-    tracemalloc.stop()
-    assert sample_count == 20_000
-    assert peak_bytes < path.stat().st_size / 2
+    [index_path] = open_catalog(path).directory.glob(pattern)
+    os.truncate(index_path, index_path.stat().st_size // 2)
+    if pattern == "blocks":
+        with pytest.raises(DatasetChangedError):
+            dataset.read_batch(np.array([299]))
+    assert_samples(open_files(path, write_examples(path.with_stem("second"), EXAMPLES)), EXAMPLES)

@@ -167,11 +167,11 @@ def test_preflight_with_another_model_fails_and_preserves_the_index(cluster, tmp
         disclosure="operator",
     )
     assert get_failures(run_preflight(config)) == {}
-    (index_file,) = tmp_path.glob("*/*.index")
+    (index_file,) = tmp_path.glob("*/catalog")
 
     failures = get_failures(run_preflight(replace(config, model=replace(config.model, sequence_length=9))))
     assert "model_digest" in failures["worker-0"]
-    assert list(tmp_path.glob("*/*.index")) == [index_file]
+    assert list(tmp_path.glob("*/catalog")) == [index_file]
     assert "rejected" not in cluster.get_log_path(RUNNING_NODE).read_text()
 
 

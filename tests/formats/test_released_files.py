@@ -40,6 +40,7 @@ from guildhall.ledger.metadata import MetadataStore
 from guildhall.ledger.store.layout import get_segment_index
 from guildhall.ledger.store.state import advance_state
 from guildhall.ledger.store.step_store import StepStore
+from guildhall.member.node_data import find_recorded_dataset
 from guildhall.member.profile_file import read_draft
 from guildhall.models.prediction import Predictor
 from guildhall.testing.memory_store import MemoryStore
@@ -166,17 +167,38 @@ def test_example_cooperative_file_and_inventory_load():
     assert load_config(FIXTURE_DIRECTORY / "inventory.toml", Inventory).hosts
 
 
-def test_dataset_has_the_released_samples_with_its_old_index_and_with_a_new_one(directory, tmp_path):
+@pytest.fixture
+def node_config(tmp_path):
+    """The configuration of a node whose data_directory has a version-1 index."""
+    directory = tmp_path / "released"
+    directory.mkdir()
+    extract_files(directory)
     source = FileSource(paths=(directory / "open.jsonl",))
-    model = load_config(directory / "cluster/config/open-node-0.toml", AgentConfig).model
     [index_directory] = filter(os.path.isdir, (directory / "index").iterdir())
     index_directory.rename(directory / "index" / compute_sha256(bytes(source.paths[0])))
+    config = load_config(directory / "cluster/config/open-node-0.toml", AgentConfig)
+    return msgspec.structs.replace(config, data=source, data_directory=directory / "index")
 
-    old = open_dataset(source, model, directory / "index")
-    new = open_dataset(source, model, tmp_path)
 
-    assert old.digest == new.digest == EXPECTED["members"][0]["nodes"]["open-node-0"]["dataset_digest"]
+def test_released_dataset_is_found_after_an_append_with_and_without_its_index(node_config, tmp_path):
+    node = EXPECTED["members"][0]["nodes"]["open-node-0"]
+    with node_config.data.paths[0].open("a") as file:
+        file.write('{"text": "appended", "task": "sentiment", "label": "positive"}\n')
+
+    old, new = (
+        find_recorded_dataset(config, node["sample_count"], node["dataset_digest"])
+        for config in (node_config, msgspec.structs.replace(node_config, data_directory=tmp_path / "new"))
+    )
+
     assert encode_batch(old.read_batch(np.arange(100))) == encode_batch(new.read_batch(np.arange(100)))
+
+
+def test_training_does_not_read_a_version_1_index(node_config):
+    [index_path] = node_config.data_directory.glob("*/*.index")
+    # Like an index of a file whose rows a quote joined: too few records, each with a valid checksum.
+    index_path.write_bytes(index_path.read_bytes()[2 * node_config.model.sequence_length + 16 :])
+
+    assert open_dataset(node_config.data, node_config.model, node_config.data_directory).sample_count == 100
 
 
 @pytest.mark.parametrize(("arguments", "expected"), EXPECTED["permutations"])

@@ -1,10 +1,12 @@
 import os
 from datetime import timedelta
 
+import pytest
 from msgspec.structs import replace
 
-from guildhall.config import SyntheticSource
+from guildhall.errors import PermissionDeniedError
 from guildhall.member.enrollment import renew_node
+from guildhall.member.node_data import open_catalog
 from guildhall.member.preflight import run_preflight
 from guildhall.transport import certificates
 from tests.support.members import get_failures
@@ -15,12 +17,20 @@ def test_one_run_reports_every_problem_without_sample_text(config):
     config.tls.key_file.chmod(0o644)
     with config.data.paths[0].open("a") as file:
         file.write("confidential,insurance-risk,confidential\n")
-    failures = get_failures(run_preflight(replace(config, model=create_small_spec(cut="token"))))
+    checks = list(run_preflight(replace(config, model=create_small_spec(cut="token"))))
+    failures = get_failures(checks)
     assert "mode=0644" in failures["certificate"]
     assert "allow_token_activations" in failures["disclosure"]
     assert "cannot connect to worker-0" in failures["worker-0"]
-    assert "data.csv: line 12" in failures["data"]
-    assert "confidential" not in str(failures)
+    assert checks[-1].status == "warning"
+    assert "10 samples from 10 rows in 1 file; invalid rows left out: 1" in checks[-1].detail
+    assert "data.csv: line 12" in checks[-1].detail
+    assert "confidential" not in str(checks)
+
+
+def test_node_without_a_usable_row_fails(config):
+    config.data.paths[0].write_text("text,label\n", "utf-16")
+    assert "data.csv: refused: has the UTF-16 encoding" in get_failures(run_preflight(config))["data"]
 
 
 def test_allowed_disclosure_is_stated(config):
@@ -43,5 +53,5 @@ def test_certificate_near_its_expiry_fails(client, config, monkeypatch):
 
 def test_another_user_does_not_write_the_index(config, monkeypatch):
     monkeypatch.setattr(os, "geteuid", lambda: os.getuid() + 1)
-    config = replace(config, data=SyntheticSource(seed=0, sample_count=5))
-    assert "run this command as that user" in get_failures(run_preflight(config))["data"]
+    with pytest.raises(PermissionDeniedError, match="run this command as that user"):
+        open_catalog(config)

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from guildhall.backends.compilation.verification import perturb_weights
 from guildhall.data.examples import Example, encode_examples
+from guildhall.data.tokenizer import load_tokenizer
 from guildhall.errors import InvalidInputError
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.traversal import run_visit
@@ -45,7 +46,10 @@ def test_only_adapters_are_trainable_in_the_encoder(model):
 
 def test_visit_with_dropout_and_padding_equals_centralized_backpropagation(model):
     batch = encode_examples(SPEC, EXAMPLES)
-    assert batch.lengths.tolist() == [4, 12, 6]
+    assert batch.lengths.tolist() == [4, 10, 10, 6]
+    # Each part of the long text has [CLS] and [SEP].
+    assert batch.tokens[1:3, [0, 9]].tolist() == [[101, 102]] * 2
+    assert [load_tokenizer(SPEC).count_samples(example.text) for example in EXAMPLES] == [1, 2, 1]
     # One factor of each adapter starts at zero, which would make the gradient of the other zero.
     weights = model.initial_weights + np.random.default_rng(0).random(model.parameter_count, np.float32) / 100
     reference = CentralizedModel(model)

@@ -1,6 +1,7 @@
 """Reads a node's sample sequence ahead of its visits."""
 
 from guildhall.data.batch import Batch
+from guildhall.data.file_dataset import FileDataset
 from guildhall.data.sources import Dataset
 from guildhall.learning.planner import get_sample_indexes
 
@@ -19,14 +20,16 @@ class SampleReader:
 
     def read_samples(self, seed: int, node_index: int, start: int, count: int) -> Batch:
         """Return the samples that get_sample_indexes selects. Raises DatasetChangedError."""
+        size = self._dataset.sample_count
+        if isinstance(self._dataset, FileDataset):
+            # A buffer would keep using rows that the member has since edited or deleted.
+            return self._dataset.read_batch(get_sample_indexes(seed, node_index, size, start, count))
         is_buffered = start in self._positions and start + count - 1 in self._positions
         if not is_buffered or self._sequence != (seed, node_index):
             read_count = max(count, READ_AHEAD_SAMPLE_COUNT // count * count)
-            self._indexes = get_sample_indexes(
-                seed, node_index, self._dataset.sample_count, start, read_count
-            )
-            self._samples = self._dataset.read_batch(self._indexes)
-            self._sequence, self._positions = (seed, node_index), range(start, start + read_count)
+            indexes = get_sample_indexes(seed, node_index, size, start, read_count)
+            self._samples = self._dataset.read_batch(indexes)
+            self._sequence = (seed, node_index)
+            self._positions = range(start, start + read_count)
         offset = start - self._positions.start
-        self._dataset.check_unchanged(self._indexes[offset : offset + count])
         return self._samples[offset : offset + count]

@@ -13,7 +13,7 @@ AgentConfigFiles = Annotated[
     list[Path], typer.Option("--config", help="An agent configuration. Repeat the option for each node.")
 ]
 
-_STATUS_COLORS = {"ok": "green", "failed": "red", "skipped": "yellow"}
+_STATUS_COLORS = {"ok": "green", "warning": "yellow", "failed": "red", "skipped": "yellow"}
 
 
 def report_checks(checks: Iterable[Check], as_json: bool) -> None:

@@ -13,6 +13,7 @@ from guildhall.cli.options import JsonOption, YesOption, print_json
 from guildhall.cli.token import create_token_file
 from guildhall.client import Client
 from guildhall.errors import InvalidInputError
+from guildhall.schemas import NodeInfo
 from guildhall.transport.certificates import get_serial_expiry
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, help="Admit, remove and inspect members.")
@@ -49,8 +50,14 @@ def show_member(client: Client, member_id: MemberOption = None, as_json: JsonOpt
         print(f"At most {member.max_sample_count:,} samples count toward its quota.")
     table = Table(Column("Node", overflow="fold"), "Certificate", Column("Samples", justify="right"))
     for node in member.nodes.values():
-        table.add_row(node.node_id, _describe_certificate(node.certificate_serials), f"{node.sample_count:,}")
+        table.add_row(node.node_id, _describe_certificate(node.certificate_serials), _describe_samples(node))
     rich.print(table)
+
+
+def _describe_samples(node: NodeInfo) -> str:
+    if node.sample_count:
+        return f"{node.sample_count:,}"
+    return "no usable data" if node.dataset_digest else "not reported"
 
 
 def _describe_certificate(serials: tuple[str, ...]) -> str:

@@ -27,7 +27,7 @@ def enroll_node(
     client: Client,
     node_id: Annotated[str, typer.Argument(help="A name that is unique among the member's nodes.")],
     output_directory: Annotated[Path, typer.Argument(help="An absent or empty directory.")],
-    data_files: Annotated[list[Path], typer.Argument(help="JSON Lines, CSV or Parquet files.")],
+    data_files: Annotated[list[Path], typer.Argument(help="Data files, directories, or quoted patterns.")],
     data_directory: Annotated[
         Path | None,
         typer.Option(help="Where the agent indexes the files.", show_default="in OUTPUT_DIRECTORY"),
@@ -72,6 +72,31 @@ def check_node(config_file: ConfigOption, as_json: JsonOption = False) -> None:
     from guildhall.member.preflight import run_preflight
 
     report_checks(run_preflight(config), as_json)
+
+
+@app.command("data")
+def show_data(
+    config_file: ConfigOption,
+    list_left_out: Annotated[
+        bool, typer.Option("--left-out", help="Read all files, and list each invalid or unlabelled row.")
+    ] = False,
+) -> None:
+    """Show how far a node's files are indexed, and how they are used. Needs no connection."""
+    config = load_config(config_file, AgentConfig)
+    from guildhall.data.index import report
+    from guildhall.member.node_data import open_catalog, stream_left_out_rows
+
+    if list_left_out:
+        for line in stream_left_out_rows(config):
+            print(line)
+        return
+    catalog = open_catalog(config)
+    print(
+        report.describe_progress(catalog),
+        report.describe_usage(catalog),
+        *report.list_problems(catalog),
+        sep="\n",
+    )
 
 
 @app.command("renew")

@@ -9,7 +9,7 @@ from guildhall.cli.connection import pass_client
 from guildhall.cli.options import YesOption
 from guildhall.client import Client
 from guildhall.data.batch import decode_batch
-from guildhall.data.examples import read_examples
+from guildhall.data.examples import encode_examples, read_examples
 from guildhall.durable_files import PRIVATE_FILE_MODE, write_file_atomically
 
 app = typer.Typer(
@@ -40,8 +40,8 @@ def replace_validation_set(
     result = client.replace_held_out_set(examples) if is_held_out else client.replace_validation_set(examples)
     set_name = "held-out" if is_held_out else "validation"
     print(f"The {set_name} set has {result.sample_count:,} samples and SHA-256 {result.sha256}.")
-    if omitted_count := len(examples) - result.sample_count:
-        print(f"{omitted_count:,} examples were left out, because they are in the held-out set.")
+    if omitted_count := len(encode_examples(model, examples)) - result.sample_count:
+        print(f"{omitted_count:,} samples were left out, because they are in the held-out set.")
 
 
 @app.command("download")

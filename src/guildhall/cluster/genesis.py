@@ -17,7 +17,7 @@ from guildhall.cluster.seeding import Genesis
 from guildhall.cluster.spec import CooperativeSpec, SyntheticProbe
 from guildhall.config import FileSource, SyntheticSource
 from guildhall.data.batch import Batch, count_shared_samples, encode_batch
-from guildhall.data.examples import encode_examples, read_examples
+from guildhall.data.examples import Example, encode_documents, encode_examples, read_examples
 from guildhall.data.held_out import MAX_HELD_OUT_SAMPLES, split_held_out_set
 from guildhall.data.sources import open_dataset
 from guildhall.data.synthetic import create_probe, create_validation_set
@@ -104,7 +104,7 @@ def _load_validation_samples(spec: CooperativeSpec) -> tuple[Batch, Batch | None
     """Return the pool and the held-out set."""
     source = spec.validation
     if isinstance(source, FileSource):
-        return split_held_out_set(_load_samples(spec.model, source))
+        return split_held_out_set(*encode_documents(spec.model, _read_source(spec.model, source)))
     held_out_count = min(source.sample_count, MAX_HELD_OUT_SAMPLES)
     samples = create_validation_set(spec.model, source.seed, held_out_count + source.sample_count)
     return samples[held_out_count:], samples[:held_out_count]
@@ -125,10 +125,13 @@ def _load_samples(model: ModelSpec, source: SyntheticProbe | FileSource) -> Batc
         case SyntheticProbe():
             return create_probe(model, source.seed, source.task_index, source.sample_count)
         case FileSource():
-            examples = [example for path in source.paths for example in read_examples(path, model)]
-            if not examples:
-                raise InvalidInputError(f"paths={[str(path) for path in source.paths]} contain no examples")
-            return encode_examples(model, examples)
+            return encode_examples(model, _read_source(model, source))
+
+
+def _read_source(model: ModelSpec, source: FileSource) -> list[Example]:
+    if not source.paths:
+        raise InvalidInputError("paths=[] contain no examples")
+    return [example for path in source.paths for example in read_examples(path, model)]
 
 
 def _hash_batch(batch: Batch) -> str:

@@ -1,6 +1,7 @@
-"""Labelled text: the one path from a data file, validation file or probe to tokens and label indexes."""
+"""The one path from a data file, validation file or probe to tokens and label indexes."""
 
 import itertools
+import math
 import unicodedata
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -9,20 +10,38 @@ import msgspec
 import numpy as np
 
 from guildhall.accounting.manifest import ModelSpec
-from guildhall.data.batch import Batch
-from guildhall.data.formats import read_rows
+from guildhall.data.batch import Batch, Indexes
+from guildhall.data.formats import parse_rows, read_chunks, read_layout
+from guildhall.data.paths import require_data_files
+from guildhall.data.rows import Values
 from guildhall.data.tokenizer import load_tokenizer
 from guildhall.errors import InvalidInputError
+from guildhall.formats.indexes import FileLayout
 
 # The most examples that read_examples holds in memory. Training data has no limit.
 MAX_EXAMPLE_COUNT = 1 << 20
 MAX_NAMES_IN_MESSAGE = 20
+# These determine the samples of a long text, so a change needs a new version of the index format.
+PASSAGE_CHARACTERS_PER_TOKEN = 32
+MIN_PASSAGE_LIMIT = 1024
+
+# Tokens, a task index and a label index.
+Sample = tuple[list[int], int, int]
 
 
 class Example(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     text: str
     task: str
+    # Empty for unlabelled text.
     label: str
+
+
+class Document(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A valid example, or one passage of it. Copied blocks of an index store these fields."""
+
+    text: str
+    task_index: int
+    label_index: int
 
 
 class NameIndex:
@@ -50,55 +69,149 @@ class NameIndex:
         raise InvalidInputError(f"{self._description} is {problem}; expected one of {names}{ellipsis}")
 
 
-class _ExampleValidator:
+class UnlabelledExampleError(InvalidInputError):
+    """The example is well-formed but has no label, and the model has no task for unlabelled text."""
+
+
+class ExampleParser:
     def __init__(self, spec: ModelSpec) -> None:
         self._tasks = NameIndex("task", [task.name for task in spec.tasks])
         self._labels = [NameIndex(f"label of task={task.name!r}", task.labels) for task in spec.tasks]
 
-    def find_target(self, example: Example) -> tuple[int, int]:
-        """Return the task index and label index of a valid example."""
-        if not example.text.strip():
+    def parse_chunk(
+        self, content: bytes | list[Values], layout: FileLayout
+    ) -> Iterator[tuple[int, int, Document | InvalidInputError]]:
+        """Yield the end offset and the line index of each Row, with its document or its error."""
+
+        def parse_values(values: Values | str) -> Document | InvalidInputError:
+            if isinstance(values, str):
+                return InvalidInputError(values)
+            try:
+                return self.resolve_example(_create_example({**layout.partition_values, **values}))
+            except InvalidInputError as error:
+                return error
+
+        def is_example(values: Values) -> bool:
+            return isinstance(parse_values(values), Document)
+
+        for end, line_index, values in parse_rows(content, layout, is_example):
+            yield end, line_index, parse_values(values)
+
+    def resolve_example(self, example: Example) -> Document:
+        """Raises InvalidInputError."""
+        text = example.text.strip()
+        if not text:
             raise InvalidInputError("text is empty")
+        if not example.label.strip():
+            return self._resolve_unlabelled_text(text)
         task_index = self._tasks.find_index(example.task)
-        return task_index, self._labels[task_index].find_index(example.label)
+        return Document(text, task_index, self._labels[task_index].find_index(example.label))
+
+    def _resolve_unlabelled_text(self, text: str) -> Document:
+        """Every line of a .txt file and every row without a label arrives here."""
+        raise UnlabelledExampleError("has no label, and the model has no task for unlabelled text")
 
 
-def encode_examples(spec: ModelSpec, examples: Sequence[Example]) -> Batch:
-    """Tokenize examples. Raises InvalidInputError with the index of the first invalid one."""
-    tokenizer, validator = load_tokenizer(spec), _ExampleValidator(spec)
-    tokens = np.zeros((len(examples), spec.sequence_length), np.int32)
-    lengths, tasks, labels = np.zeros((3, len(examples)), np.int32)
+def split_passages(text: str, sequence_length: int) -> list[str]:
+    """Divide text at spaces into passages of similar length, which are tokenized independently.
+
+    Reading one sample of a long document then costs the tokenization of one passage.
+    """
+    max_length = max(MIN_PASSAGE_LIMIT, PASSAGE_CHARACTERS_PER_TOKEN * sequence_length)
+    passages = []
+    start = 0
+    while (remaining_length := len(text) - start) > max_length:
+        length = remaining_length // math.ceil(remaining_length / max_length)
+        space_index = text.rfind(" ", start + length // 2, start + length)
+        end = space_index if space_index > 0 else start + length
+        if passage := text[start:end].strip():
+            passages.append(passage)
+        start = end
+    return [*passages, text[start:].lstrip()]
+
+
+def encode_examples(
+    spec: ModelSpec, examples: Sequence[Example], max_sample_count: float = math.inf
+) -> Batch:
+    """Return the samples of encode_documents."""
+    return encode_documents(spec, examples, max_sample_count)[0]
+
+
+def encode_documents(
+    spec: ModelSpec, examples: Sequence[Example], max_sample_count: float = math.inf
+) -> tuple[Batch, Indexes]:
+    """Return the samples of examples, several for a long text, and the index of each sample's example.
+
+    Raises InvalidInputError with the index of the first invalid example.
+    """
+    tokenizer = load_tokenizer(spec)
+    parser = ExampleParser(spec)
+    samples: list[Sample] = []
+    example_indexes: list[int] = []
     for index, example in enumerate(examples):
         try:
-            tasks[index], labels[index] = validator.find_target(example)
+            document = parser.resolve_example(example)
         except InvalidInputError as error:
             raise InvalidInputError(f"examples[{index}]: {error}") from None
-        row = tokenizer.encode_text(example.text)
+        for passage in split_passages(document.text, spec.sequence_length):
+            for tokens in tokenizer.split_text(passage):
+                samples.append((tokens, document.task_index, document.label_index))
+                example_indexes.append(index)
+            if len(samples) > max_sample_count:
+                raise InvalidInputError(
+                    f"examples[:{index + 1}] exceed {max_sample_count=}, because each text is split into "
+                    f"samples of at most sequence_length={spec.sequence_length} tokens"
+                )
+    return create_batch(spec, samples), np.array(example_indexes, np.int64)
+
+
+def create_batch(spec: ModelSpec, samples: Sequence[Sample]) -> Batch:
+    tokens = np.zeros((len(samples), spec.sequence_length), np.int32)
+    lengths, tasks, labels = np.zeros((3, len(samples)), np.int32)
+    for index, (row, task_index, label_index) in enumerate(samples):
+        tokens[index, : len(row)] = row
         # A tokenizer may discard every character; one padding token keeps pooling defined.
-        tokens[index, : len(row)], lengths[index] = row, max(1, len(row))
+        lengths[index] = max(1, len(row))
+        tasks[index] = task_index
+        labels[index] = label_index
     return Batch(tokens, lengths, tasks, labels)
 
 
-def stream_examples(path: Path, spec: ModelSpec) -> Iterator[Example]:
-    """Yield the examples of a file, with tasks and labels spelled as in spec.
-
-    Raises InvalidInputError that names the file and line, also if the file has no example.
-    """
-    validator, example_count = _ExampleValidator(spec), 0
-
-    def is_example(values: dict[str, object]) -> bool:
-        try:
-            _parse_row(spec, validator, "", values)
-        except InvalidInputError:
-            return False
-        return True
-
+def stream_documents(path: Path, spec: ModelSpec) -> Iterator[Document | InvalidInputError]:
+    """Yield each row's document, or an error that names the file and line. An error of the file is last."""
+    parser = ExampleParser(spec)
     try:
-        for location, values in read_rows(path, is_example):
-            yield _parse_row(spec, validator, location, values)
-            example_count += 1
+        layout = read_layout(path)
+        line_count = layout.header_line_count
+        for chunk in read_chunks(path, layout, layout.start):
+            for _, line_index, result in parser.parse_chunk(chunk.content, layout):
+                if isinstance(result, Document):
+                    yield result
+                else:
+                    location = describe_location(layout, line_count + line_index + 1)
+                    yield InvalidInputError(f"{path}: {location}: {result}")
+            line_count += chunk.count_lines()
     except InvalidInputError as error:
-        raise InvalidInputError(f"{path}: {error}") from None
+        yield InvalidInputError(f"{path}: {error}")
+
+
+def describe_location(layout: FileLayout | None, line_number: int) -> str:
+    return f"{'row' if layout and layout.format == 'parquet' else 'line'} {line_number}"
+
+
+def stream_examples(path: Path, spec: ModelSpec) -> Iterator[Example]:
+    """Yield the examples of a file, directory or pattern, with tasks and labels spelled as in spec.
+
+    Raises InvalidInputError at the first invalid row, or if there is no example.
+    """
+    example_count = 0
+    for file in require_data_files([path]):
+        for document in stream_documents(file, spec):
+            if not isinstance(document, Document):
+                raise document
+            task = spec.tasks[document.task_index]
+            yield Example(document.text, task.name, task.labels[document.label_index])
+            example_count += 1
     if not example_count:
         raise InvalidInputError(f"{path}: has no examples")
 
@@ -111,27 +224,29 @@ def read_examples(path: Path, spec: ModelSpec) -> list[Example]:
     return examples
 
 
-def _parse_row(
-    spec: ModelSpec, validator: _ExampleValidator, location: str, values: dict[str, object]
-) -> Example:
+def _create_example(values: Values) -> Example:
+    return Example(_get_string(values, "text"), _get_string(values, "task"), _get_string(values, "label"))
+
+
+def _get_string(values: Values, column_name: str) -> str:
+    value = values.get(column_name)
     try:
-        example = Example(*(_convert_value(name, values.get(name)) for name in Example.__struct_fields__))
-        task_index, label_index = validator.find_target(example)
-    except InvalidInputError as error:
-        raise InvalidInputError(f"{location}: {error}") from None
-    task = spec.tasks[task_index]
-    return Example(example.text.strip(), task.name, task.labels[label_index])
-
-
-def _convert_value(column_name: str, value: object) -> str:
-    if isinstance(value, str | int):
-        return str(value)
-    if isinstance(value, float):
-        # Data frames turn an integer column that has missing values into floats.
-        return str(value).removesuffix(".0")
+        if isinstance(value, str):
+            return value if value.isascii() else value.encode().decode()
+        if isinstance(value, bytes):
+            return value.decode()
+    except UnicodeError:
+        raise InvalidInputError(
+            f"is not valid UTF-8 in its {column_name}; "
+            "if the file has another encoding, such as Windows-1252, save it as UTF-8"
+        ) from None
+    if isinstance(value, int | float):
+        # Data frames turn an integer column that has missing values into floats, and those values into NaN.
+        return "" if math.isnan(value) else str(value).removesuffix(".0")
     if value is None:
         return ""
-    raise InvalidInputError(f"{column_name} has type {type(value).__name__}; expected a string")
+    type_name = "object" if isinstance(value, tuple) else type(value).__name__
+    raise InvalidInputError(f"{column_name} has type {type_name}; expected a string, and one example per row")
 
 
 def _normalize_name(name: str) -> str:

@@ -1,157 +1,197 @@
-"""Streaming readers of JSON Lines, CSV and Parquet files. No error message quotes a file's content."""
+"""Divides a data file into chunks of whole rows, and parses a chunk independently of the others.
 
-import csv
-import functools
-import itertools
-from collections.abc import Callable, Iterator
+Functions raise InvalidInputError for a problem of the whole file; the caller adds the path.
+"""
+
+import codecs
+import contextlib
+import json
+import urllib.parse
+from collections.abc import Iterator
 from pathlib import Path
+from typing import BinaryIO, NamedTuple
 
-import msgspec
+from msgspec.structs import replace
 
+from guildhall.data.delimited import DelimitedParser, find_header, find_last_record_end
+from guildhall.data.rows import (
+    Row,
+    RowPredicate,
+    Values,
+    count_line_breaks,
+    decode_line,
+    find_columns,
+    normalize_column_name,
+)
 from guildhall.errors import InvalidInputError
+from guildhall.formats.indexes import FileFormat, FileLayout
 
-COLUMN_NAMES = ("text", "task", "label")
-MAX_LINE_CHARACTERS = 1 << 20
-# Titles and notes may precede a CSV header.
-MAX_HEADER_LINE_NUMBER = 20
-CSV_DELIMITERS = ",;\t|"
-PARQUET_BATCH_ROW_COUNT = 256
+CHUNK_BYTES = 1 << 20
+MAX_ROW_BYTES = 64 << 20
+FORMATS: dict[str, FileFormat] = {
+    ".jsonl": "json",
+    ".ndjson": "json",
+    ".json": "json",
+    ".csv": "delimited",
+    ".tsv": "delimited",
+    ".txt": "text",
+    ".parquet": "parquet",
+}
+CODECS = {".gz": "gzip", ".zst": "zstd"}
 
-# A location such as "line 7", and the values of those COLUMN_NAMES that are present.
-Row = tuple[str, dict[str, object]]
-# Returns whether the values of a row are a valid example.
-RowPredicate = Callable[[dict[str, object]], bool]
+# UTF-32 is first, because its little-endian mark begins with that of UTF-16.
+_BYTE_ORDER_MARKS = {
+    "UTF-32": (codecs.BOM_UTF32_LE, codecs.BOM_UTF32_BE),
+    "UTF-16": (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE),
+}
+_MAX_HEADER_BYTES = 1 << 20
+_NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
+# Pairs preserve duplicate keys. Unlike msgspec, this decoder accepts NaN, which Python's encoder writes.
+_JSON_DECODER = json.JSONDecoder(object_pairs_hook=tuple, parse_int=str, strict=False)
 
 
-def read_rows(path: Path, is_example: RowPredicate) -> Iterator[Row]:
-    """Yield the nonempty rows of path, in the format that its extension names.
+class Chunk(NamedTuple):
+    # An offset in the decompressed file, or for Parquet a row index. The next chunk's is len(content) higher.
+    start: int
+    content: bytes | list[Values]
+    # False for the end of a file that lacks a line break or a closing quote, which a writer may yet add.
+    is_terminated: bool = True
 
-    Raises InvalidInputError with the location; the caller adds the path.
-    """
-    readers: dict[str, Callable[[Path], Iterator[Row]]] = {
-        **dict.fromkeys((".jsonl", ".ndjson", ".json"), _read_json_lines),
-        **dict.fromkeys((".csv", ".tsv"), functools.partial(_read_csv, is_example=is_example)),
-        ".parquet": _read_parquet,
-    }
-    read_format = readers.get(path.suffix.lower())
-    if read_format is None:
-        raise InvalidInputError(f"expected a file whose extension is one of {', '.join(readers)}")
+    def count_lines(self) -> int:
+        return count_line_breaks(self.content) if isinstance(self.content, bytes) else len(self.content)
+
+
+def find_format(path: Path) -> FileFormat | None:
+    if path.suffix.lower() not in CODECS:
+        return FORMATS.get(path.suffix.lower())
+    file_format = FORMATS.get(Path(path.stem).suffix.lower())
+    return None if file_format == "parquet" else file_format
+
+
+def read_layout(path: Path) -> FileLayout:
+    file_format = find_format(path)
+    if file_format is None:
+        raise InvalidInputError(
+            f"expected a file whose extension is one of {', '.join(FORMATS)}; "
+            f"{' or '.join(CODECS)} may follow that of a text file"
+        )
+    layout = FileLayout(file_format, CODECS.get(path.suffix.lower()), _parse_partition_values(path))
+    if file_format == "parquet":
+        return layout
+    with _convert_os_errors(), _open_stream(path, layout) as stream:
+        data = stream.read(_MAX_HEADER_BYTES)
+    _require_utf8(data)
+    if file_format != "delimited":
+        return layout
+    if not data.strip():
+        # Spark writes an empty partition without a header.
+        return replace(layout, format="text")
+    start, delimiter, header = find_header(data, "\t,;|" if ".tsv" in path.name.lower() else ",;\t|")
+    line_count = count_line_breaks(data[:start])
+    return replace(layout, delimiter=delimiter, header=header, start=start, header_line_count=line_count)
+
+
+def read_chunks(path: Path, layout: FileLayout, start: int) -> Iterator[Chunk]:
+    """Yield the file from start on, which is layout.start or the end of an earlier chunk."""
+    with _convert_os_errors():
+        if layout.format == "parquet":
+            from guildhall.data.arrow import read_parquet_rows
+
+            for rows in read_parquet_rows(path, start, CHUNK_BYTES):
+                yield Chunk(start, rows)
+                start += len(rows)
+            return
+        with _open_stream(path, layout) as stream:
+            if layout.is_seekable:
+                stream.seek(start)
+            else:
+                for offset in range(0, start, CHUNK_BYTES):
+                    stream.read(min(CHUNK_BYTES, start - offset))
+            yield from _split_stream(stream, layout, start)
+
+
+def parse_rows(content: bytes | list[Values], layout: FileLayout, is_example: RowPredicate) -> Iterator[Row]:
+    """Yield the nonempty rows of a chunk, or of any of its ranges between two end offsets."""
+    if not isinstance(content, bytes):
+        for index, values in enumerate(content):
+            if any(value is not None for value in values.values()):
+                yield index + 1, index, values
+    elif layout.format == "delimited":
+        yield from DelimitedParser(layout.delimiter, layout.header, is_example).parse_rows(content)
+    else:
+        end = 0
+        for index, line in enumerate(content.splitlines(keepends=True)):
+            end += len(line)
+            if text := decode_line(line).strip():
+                yield end, index, _parse_json_line(text) if layout.format == "json" else {"text": text}
+
+
+def _parse_json_line(line: str) -> Values | str:
     try:
-        yield from read_format(path)
+        pairs, end = _JSON_DECODER.raw_decode(line)
+        if not isinstance(pairs, tuple) or end < len(line):
+            return "expected one JSON object per line, not an array or several values"
+        return {name: pairs[index][1] for name, index in find_columns(tuple([key for key, _ in pairs]))}
+    except json.JSONDecodeError as error:
+        return f"expected one JSON object per line: {error.msg} (column {error.colno})"
+    except RecursionError:
+        return "expected one JSON object per line: the nesting is too deep"
+    except InvalidInputError as error:
+        return str(error)
+
+
+def _split_stream(stream: BinaryIO, layout: FileLayout, start: int) -> Iterator[Chunk]:
+    data = b""
+    # The size doubles within a long row, so that the searches take linear time.
+    while addition := stream.read(min(max(CHUNK_BYTES, len(data)), MAX_ROW_BYTES - len(data))):
+        data += addition
+        # A carriage return at the very end may be the first half of a line break.
+        end = line_end = (data.rfind(b"\n") + 1) or (data.rfind(b"\r", 0, -1) + 1)
+        if layout.format == "delimited":
+            end = find_last_record_end(data[:line_end], layout.delimiter)
+        if not end and len(data) >= MAX_ROW_BYTES:
+            if not line_end:
+                raise InvalidInputError(f"the line at byte offset {start} exceeds {MAX_ROW_BYTES} bytes")
+            # The quote is never closed, so its line is a record by itself.
+            end = len(data.splitlines(keepends=True)[0])
+        if end:
+            yield Chunk(start, data[:end])
+            start += end
+            data = data[end:]
+    if data:
+        yield Chunk(start, data, is_terminated=False)
+
+
+def _open_stream(path: Path, layout: FileLayout) -> contextlib.AbstractContextManager[BinaryIO]:
+    if layout.codec is None:
+        return path.open("rb")
+    from guildhall.data.arrow import open_compressed_file
+
+    return open_compressed_file(path, layout.codec)
+
+
+@contextlib.contextmanager
+def _convert_os_errors() -> Iterator[None]:
+    try:
+        yield
     except OSError as error:
         raise InvalidInputError(f"cannot be read: {error.strerror or error}") from error
 
 
-def _read_json_lines(path: Path) -> Iterator[Row]:
-    decoder = msgspec.json.Decoder(dict[str, object])
-    for line_number, line in enumerate(_read_lines(path), 1):
-        if not line.strip():
-            continue
-        location = f"line {line_number}"
-        try:
-            record = decoder.decode(line)
-        except (msgspec.DecodeError, RecursionError) as error:
-            raise InvalidInputError(f"{location}: expected one JSON object per line: {error}") from None
-        values = list(record.values())
-        yield location, {name: values[index] for name, index in _find_columns(location, tuple(record))}
+def _require_utf8(data: bytes) -> None:
+    advice = "save the file with the UTF-8 encoding"
+    for encoding, marks in _BYTE_ORDER_MARKS.items():
+        if data.startswith(marks):
+            raise InvalidInputError(f"has the {encoding} encoding; {advice}")
+    if b"\0" in data[:4]:
+        raise InvalidInputError(f"is binary, or has the UTF-16 or UTF-32 encoding; {advice}")
 
 
-def _read_csv(path: Path, is_example: RowPredicate) -> Iterator[Row]:
-    csv.field_size_limit(MAX_LINE_CHARACTERS)
-    lines = _read_lines(path)
-    header_line_number, delimiter, header = _find_csv_header(lines)
-    columns = _find_columns(f"line {header_line_number}", tuple(header))
-    column_count = max(index for index, name in enumerate(header) if name.strip()) + 1
-    record_lines: list[str] = []
-
-    def record_line(line: str) -> str:
-        record_lines.append(line)
-        return line
-
-    def is_literal_example(line: str) -> bool:
-        cells = line.split(delimiter)
-        return len(cells) >= column_count and is_example({name: cells[index] for name, index in columns})
-
-    reader = csv.reader(map(record_line, lines), delimiter=delimiter, skipinitialspace=True, strict=True)
-    location = f"line {header_line_number + 1}"
-    try:
-        for cells in reader:
-            if len(record_lines) > 1 and sum(map(is_literal_example, record_lines)) > 1:
-                raise InvalidInputError(
-                    f"{location}: a double quote joins {len(record_lines)} lines that may be separate rows; "
-                    "put double quotes around each text that contains one, and write that one twice"
-                )
-            record_lines.clear()
-            if any(cell.strip() for cell in cells[column_count:]):
-                raise InvalidInputError(
-                    f"{location}: has {len(cells)} fields, but the header has {column_count}; "
-                    f"put double quotes around text that contains {delimiter!r}"
-                )
-            if cells != header and any(cell.strip() for cell in cells):
-                yield location, {name: cells[index] for name, index in columns if index < len(cells)}
-            location = f"line {header_line_number + reader.line_num + 1}"
-    except csv.Error as error:
-        raise InvalidInputError(f"{location}: has unbalanced double quotes: {error}") from None
-
-
-def _find_csv_header(lines: Iterator[str]) -> tuple[int, str, list[str]]:
-    """Consume lines up to the header, and return its line number, delimiter and cells."""
-    for line_number, line in enumerate(itertools.islice(lines, MAX_HEADER_LINE_NUMBER), 1):
-        for delimiter in CSV_DELIMITERS:
-            cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
-            if {"text", "label"} <= set(map(_normalize_column_name, cells)):
-                return line_number, delimiter, cells
-    raise InvalidInputError(
-        f"none of the first {MAX_HEADER_LINE_NUMBER} lines is a header with the columns 'text' and 'label'"
-    )
-
-
-def _read_parquet(path: Path) -> Iterator[Row]:
-    # PyArrow starts threads and uses tens of megabytes, which only agents with Parquet files should pay.
-    import pyarrow.parquet  # type: ignore[import-untyped, unused-ignore]
-
-    try:
-        with path.open("rb") as stream:
-            file = pyarrow.parquet.ParquetFile(
-                stream, buffer_size=1 << 20, pre_buffer=False, page_checksum_verification=True
-            )
-            names = file.schema_arrow.names
-            columns = {name: names[index] for name, index in _find_columns("schema", tuple(names))}
-            batches = file.iter_batches(PARQUET_BATCH_ROW_COUNT, columns=columns.values(), use_threads=False)
-            records = itertools.chain.from_iterable(batch.to_pylist() for batch in batches)
-            for row_number, record in enumerate(records, 1):
-                if any(value is not None for value in record.values()):
-                    yield f"row {row_number}", {name: record[column] for name, column in columns.items()}
-    except (pyarrow.ArrowException, UnicodeDecodeError) as error:
-        raise InvalidInputError(f"is not a valid Parquet file: {error}") from None
-
-
-def _read_lines(path: Path) -> Iterator[str]:
-    with path.open(encoding="utf-8-sig", errors="surrogateescape") as stream:
-        read_line = functools.partial(stream.readline, MAX_LINE_CHARACTERS + 1)
-        for line_number, line in enumerate(iter(read_line, ""), 1):
-            if len(line) > MAX_LINE_CHARACTERS:
-                raise InvalidInputError(f"line {line_number}: exceeds {MAX_LINE_CHARACTERS} characters")
-            try:
-                line.encode()
-            except UnicodeEncodeError:
-                raise InvalidInputError(
-                    f"line {line_number}: is not valid UTF-8; save the file with the UTF-8 encoding"
-                ) from None
-            yield line
-
-
-def _find_columns(location: str, names: tuple[str, ...]) -> list[tuple[str, int]]:
-    """Return each of COLUMN_NAMES that is in names, with its index there."""
-    indexes: dict[str, int] = {}
-    for index, name in enumerate(map(_normalize_column_name, names)):
-        if name in COLUMN_NAMES and indexes.setdefault(name, index) != index:
-            raise InvalidInputError(f"{location}: has more than one {name!r} column")
-    for name in "text", "label":
-        if name not in indexes:
-            raise InvalidInputError(f"{location}: has no {name!r} column")
-    return list(indexes.items())
-
-
-def _normalize_column_name(name: str) -> str:
-    return name.strip().lower()
+def _parse_partition_values(path: Path) -> dict[str, str]:
+    """Return the columns that Spark and pandas move into directory names, such as label=billing."""
+    values = {}
+    for part in path.absolute().parent.parts:
+        key, separator, value = part.partition("=")
+        if separator and (name := normalize_column_name(key)) in ("task", "label"):
+            values[name] = "" if value == _NULL_PARTITION else urllib.parse.unquote(value)
+    return values

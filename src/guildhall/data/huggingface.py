@@ -6,6 +6,7 @@ import huggingface_hub
 import tokenizers
 
 from guildhall.accounting.records import compute_sha256
+from guildhall.data.tokenizer import count_parts, split_tokens
 from guildhall.errors import InvalidInputError
 
 TOKENIZER_FILE_NAME = "tokenizer.json"
@@ -21,15 +22,33 @@ class HuggingFaceTokenizer:
                 f"tokenizer={name!r} has more tokens than vocabulary_size={vocabulary_size}; "
                 f"set vocabulary_size={token_count}"
             )
-        if sequence_length <= self._tokenizer.num_special_tokens_to_add(is_pair=False):
+        self._max_text_length = sequence_length - self._tokenizer.num_special_tokens_to_add(is_pair=False)
+        if self._max_text_length <= 0:
             raise InvalidInputError(
                 f"sequence_length={sequence_length} holds only the special tokens of tokenizer={name!r}"
             )
         self._tokenizer.no_padding()
-        self._tokenizer.enable_truncation(sequence_length)
+        self._tokenizer.no_truncation()
 
     def encode_text(self, text: str) -> list[int]:
-        return list(self._tokenizer.encode(text).ids)
+        prefix, tokens, suffix = self._tokenize_text(text)
+        return prefix + tokens[: self._max_text_length] + suffix
+
+    def split_text(self, text: str) -> list[list[int]]:
+        prefix, tokens, suffix = self._tokenize_text(text)
+        return [prefix + part + suffix for part in split_tokens(tokens, self._max_text_length)]
+
+    def count_samples(self, text: str) -> int:
+        return count_parts(len(self._tokenizer.encode(text, add_special_tokens=False)), self._max_text_length)
+
+    def _tokenize_text(self, text: str) -> tuple[list[int], list[int], list[int]]:
+        """Return the special tokens before the text, the text's own tokens, and the special ones after it."""
+        encoding = self._tokenizer.encode(text)
+        tokens = encoding.ids
+        sequence_ids = encoding.sequence_ids
+        start = sequence_ids.index(0) if 0 in sequence_ids else 0
+        end = start + sequence_ids.count(0)
+        return tokens[:start], tokens[start:end], tokens[end:]
 
 
 def find_local_file(name: str, file_name: str) -> Path | None:

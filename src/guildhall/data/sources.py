@@ -7,6 +7,9 @@ from guildhall.accounting.manifest import ModelSpec
 from guildhall.config import FileSource, SyntheticSource
 from guildhall.data.batch import Batch, Indexes
 from guildhall.data.file_dataset import DatasetChangedError, FileDataset
+from guildhall.data.index.catalog import Catalog
+from guildhall.data.index.indexer import Indexer
+from guildhall.data.index.report import require_samples
 from guildhall.data.synthetic import SyntheticDataset
 
 __all__ = ["Dataset", "DatasetChangedError", "open_dataset"]
@@ -20,12 +23,12 @@ class Dataset(Protocol):
     def read_batch(self, indexes: Indexes) -> Batch:
         """Return the samples at indexes, in that order. Raises DatasetChangedError."""
 
-    def check_unchanged(self, indexes: Indexes) -> None:
-        """Raise DatasetChangedError unless the samples that were read at indexes are still current."""
-
 
 def open_dataset(source: SyntheticSource | FileSource, spec: ModelSpec, cache_directory: Path) -> Dataset:
-    """Open source. A new or changed file is read in full and indexed in cache_directory."""
+    """Open source, after indexing what is new in cache_directory. Raises InvalidInputError if it is empty."""
     if isinstance(source, SyntheticSource):
         return SyntheticDataset(source, spec)
-    return FileDataset(source.paths, spec, cache_directory)
+    catalog = Catalog(source.paths, spec, cache_directory)
+    Indexer(catalog).update_index()
+    require_samples(catalog)
+    return FileDataset(catalog, catalog.sample_count)

@@ -72,9 +72,6 @@ class SyntheticDataset:
             labels=np.where(is_noisy, noisy_label_draw * label_counts, labels).astype(np.int32),
         )
 
-    def check_unchanged(self, indexes: Indexes) -> None:
-        """Synthetic samples never change."""
-
     def _draw_uniform(self, indexes: Indexes, draw_count: int) -> NDArray[np.float64]:
         """Return numbers in [0, 1) with shape [len(indexes), draw_count]."""
         distinct_count = self._source.distinct_sample_count or self.sample_count

@@ -18,6 +18,23 @@ class Tokenizer(Protocol):
     def encode_text(self, text: str) -> list[int]:
         """Return at most sequence_length tokens, and at least one unless text is blank."""
 
+    def split_text(self, text: str) -> list[list[int]]:
+        """Return all tokens of text, in one or more samples of at most sequence_length tokens."""
+
+    def count_samples(self, text: str) -> int:
+        """Return len(split_text(text))."""
+
+
+def count_parts(token_count: int, max_length: int) -> int:
+    return -(-token_count // max_length) or 1
+
+
+def split_tokens(tokens: list[int], max_length: int) -> list[list[int]]:
+    """Return parts of nearly equal length, because a short remainder would say nothing about its label."""
+    part_count = count_parts(len(tokens), max_length)
+    bounds = [len(tokens) * index // part_count for index in range(part_count + 1)]
+    return [tokens[start:end] for start, end in itertools.pairwise(bounds)]
+
 
 class HashingTokenizer:
     """Hashes each case-folded word or punctuation mark into [1, vocabulary_size)."""
@@ -27,18 +44,35 @@ class HashingTokenizer:
     _WORD_PATTERN = re.compile(r"[^\W\u3040-\u30ff\u3400-\u9fff]+|\S")
     # Word processors substitute these for ASCII quotes, and NFKC leaves them unchanged.
     _QUOTES = {"\u2018": "'", "\u2019": "'", "\u201c": '"', "\u201d": '"'}
+    _ASCII_WORD_MASK = re.sub(rb"\W", b" ", re.sub(rb"\w", b"w", bytes(range(256))))
+    _ASCII_WORD_AND_SPACE_BYTES = re.sub(r"[^\w\s]", "", bytes(range(128)).decode()).encode()
 
     def __init__(self, vocabulary_size: int, sequence_length: int) -> None:
         self._vocabulary_size = vocabulary_size
         self._sequence_length = sequence_length
 
     def encode_text(self, text: str) -> list[int]:
-        words = self._WORD_PATTERN.finditer(unicodedata.normalize("NFKC", text).casefold())
+        return self._hash_words(self._find_words(text)[: self._sequence_length])
+
+    def split_text(self, text: str) -> list[list[int]]:
+        return split_tokens(self._hash_words(self._find_words(text)), self._sequence_length)
+
+    def count_samples(self, text: str) -> int:
+        if not text.isascii():
+            return count_parts(len(self._find_words(text)), self._sequence_length)
+        # Indexing spends most of its time here, and this is several times as fast as _WORD_PATTERN.
+        data = b" " + text.encode()
+        word_count = data.translate(self._ASCII_WORD_MASK).count(b" w")
+        punctuation_count = len(data.translate(None, self._ASCII_WORD_AND_SPACE_BYTES))
+        return count_parts(word_count + punctuation_count, self._sequence_length)
+
+    def _find_words(self, text: str) -> list[str]:
+        return self._WORD_PATTERN.findall(unicodedata.normalize("NFKC", text).casefold())
+
+    def _hash_words(self, words: list[str]) -> list[int]:
+        modulus = self._vocabulary_size - 1
         return [
-            1
-            + zlib.crc32(self._QUOTES.get(word[0], word[0]).encode(errors="replace"))
-            % (self._vocabulary_size - 1)
-            for word in itertools.islice(words, self._sequence_length)
+            1 + zlib.crc32(self._QUOTES.get(word, word).encode(errors="replace")) % modulus for word in words
         ]
 
 

@@ -1,11 +1,153 @@
-"""The format version of a data file's index directory. An index of an earlier version is rebuilt."""
+"""The stored form of a node's index. data/index/__init__.py explains the terms.
 
+The file `catalog` is a random generation identifier followed by commits: each a 4-byte length and a
+zlib-compressed MessagePack Commit. `blocks` holds each segment's table, followed by its copied blocks if
+it has any. `hashes-N` is a sorted array of little-endian 64-bit hashes.
+"""
+
+import zlib
+from collections.abc import Iterator
 from pathlib import Path
+from typing import Literal, NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from guildhall.formats.versions import INDEX_FORMAT
 
+CATALOG_FILE = "catalog"
+BLOCKS_FILE = "blocks"
+GENERATION_BYTES = 16
+# Both ends are exclusive and relative to the segment. checksum is the CRC-32 of the block's bytes.
+BLOCK_DTYPE = np.dtype([("byte_end", "<u4"), ("passage_end", "<u4"), ("checksum", "<u4")])
+
 # The version is the rest of an empty file's name. Release 0.1.0 wrote no such file.
 _MARKER_PREFIX = "format-version-"
+_LENGTH_BYTES = 4
+
+FileFormat = Literal["json", "delimited", "text", "parquet"]
+
+
+class FileLayout(msgspec.Struct, frozen=True, array_like=True):
+    """What a parser must know about a file in addition to a chunk."""
+
+    format: FileFormat
+    codec: str | None
+    # The values of columns that the file itself lacks.
+    partition_values: dict[str, str]
+    delimiter: str = ""
+    header: tuple[str, ...] = ()
+    # The bytes and the lines before the first row.
+    start: int = 0
+    header_line_count: int = 0
+
+    @property
+    def is_seekable(self) -> bool:
+        return self.codec is None and self.format != "parquet"
+
+
+class Signature(NamedTuple):
+    """The metadata that changes with a file's content. ctime does so even if mtime is restored."""
+
+    size: int
+    mtime_ns: int
+    ctime_ns: int
+
+
+class RowCounts(msgspec.Struct, frozen=True, array_like=True):
+    valid: int = 0
+    invalid: int = 0
+    unlabelled: int = 0
+    # Valid rows that give more than one sample.
+    split: int = 0
+
+    def __add__(self, other: "RowCounts") -> "RowCounts":
+        return RowCounts(*(getattr(self, name) + getattr(other, name) for name in self.__struct_fields__))
+
+
+class FileState(msgspec.Struct, frozen=True, array_like=True):
+    # Bytes, because a file name need not be valid UTF-8.
+    path: bytes
+    signature: Signature
+    layout: FileLayout | None = None
+    # Chunk.start of the first chunk that is not indexed, and the lines before it. 0 without a segment.
+    end: int = 0
+    line_count: int = 0
+    # Whether reading it again under this signature would add nothing.
+    is_complete: bool = False
+    # The CRC-32 of the first signature.size bytes. Only for a file that is not seekable.
+    checksum: int | None = None
+    row_counts: RowCounts = RowCounts()
+    # The line number and the cause of the first invalid rows.
+    invalid_rows: tuple[tuple[int, str], ...] = ()
+    # Why the file is not used from end on.
+    problem: str = ""
+
+
+class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    file_index: int
+    # The chunk's range in the file, and its CRC-32 if the file is seekable.
+    start: int
+    end: int
+    checksum: int
+    is_copied: bool
+    block_count: int
+    table_offset: int
+    table_bytes: int
+    table_checksum: int
+    duplicate_sample_count: int
+    # Of this segment and all earlier ones.
+    total_sample_count: int
+    total_hash: int
+
+
+class Progress(msgspec.Struct, frozen=True, array_like=True):
+    indexed_bytes: int = 0
+    total_bytes: int = 0
+    is_complete: bool = False
+    ignored_file_count: int = 0
+    # About paths that supply no file.
+    problems: tuple[str, ...] = ()
+    # False while no file exists, as on a volume that is not mounted. The segments are kept but not used.
+    has_files: bool = True
+
+
+class Commit(msgspec.Struct, frozen=True, array_like=True):
+    """Replaces the states of files, by index, and appends segments."""
+
+    files: dict[int, FileState]
+    segments: list[Segment]
+    hash_files: list[str]
+    progress: Progress
+
+
+def encode_commit(commit: Commit) -> bytes:
+    data = zlib.compress(msgspec.msgpack.encode(commit))
+    return len(data).to_bytes(_LENGTH_BYTES, "little") + data
+
+
+def decode_commits(data: bytes) -> Iterator[tuple[Commit, int]]:
+    """Yield each commit with its encoded size, up to the first one that is incomplete or damaged."""
+    offset = 0
+    while offset < len(data):
+        size = _LENGTH_BYTES + int.from_bytes(data[offset : offset + _LENGTH_BYTES], "little")
+        try:
+            content = zlib.decompress(data[offset + _LENGTH_BYTES : offset + size])
+        except zlib.error:
+            return
+        yield msgspec.msgpack.decode(content, type=Commit), size
+        offset += size
+
+
+def encode_table(blocks: NDArray[np.void], sample_counts: NDArray[np.uint32]) -> bytes:
+    """sample_counts has one element per passage, which is 0 for a duplicate."""
+    return blocks.tobytes() + zlib.compress(sample_counts.astype("<u4").tobytes(), level=1)
+
+
+def decode_table(data: bytes, block_count: int) -> tuple[NDArray[np.void], NDArray[np.uint32]]:
+    blocks = np.frombuffer(data, BLOCK_DTYPE, block_count)
+    return blocks, np.frombuffer(zlib.decompress(data[blocks.nbytes :]), "<u4")
 
 
 def mark_index_directory(directory: Path) -> None:

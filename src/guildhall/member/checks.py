@@ -7,7 +7,7 @@ from msgspec import Struct
 
 class Check(Struct, frozen=True):
     name: str
-    status: Literal["ok", "failed", "skipped"]
+    status: Literal["ok", "warning", "failed", "skipped"]
     detail: str
 
 

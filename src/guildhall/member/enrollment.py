@@ -6,6 +6,7 @@ from pathlib import Path
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.client import Client
 from guildhall.config import AgentConfig, Disclosure, FileSource, TlsConfig, load_config, write_config
+from guildhall.data.paths import require_data_files
 from guildhall.durable_files import PRIVATE_FILE_MODE, write_file_atomically
 from guildhall.errors import InvalidInputError, PermissionDeniedError
 from guildhall.output_directory import create_output_directory
@@ -107,8 +108,6 @@ def _require_trusted_factory(spec: ModelSpec, model_factory: str | None) -> None
 
 def _create_source(data_files: Sequence[Path]) -> FileSource:
     if not data_files:
-        raise InvalidInputError("data_files is empty; expected at least one JSON Lines, CSV or Parquet file")
-    for path in data_files:
-        if not path.is_file():
-            raise InvalidInputError(f"data_file={path} does not exist or is not a file")
+        raise InvalidInputError("data_files is empty; expected at least one file, directory or pattern")
+    require_data_files(data_files)
     return FileSource(paths=tuple(path.absolute() for path in data_files))

@@ -3,17 +3,24 @@
 import asyncio
 import contextlib
 import stat
+import tempfile
 from collections.abc import Callable, Iterator
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+from msgspec.structs import replace
 
 from guildhall.config import AgentConfig, Endpoint, FileSource, TlsConfig
 from guildhall.data.consent import NO_CONSENT_REASON, get_disclosure
-from guildhall.data.examples import stream_examples
+from guildhall.data.file_dataset import FileDataset
+from guildhall.data.index.indexer import choose_process_count
+from guildhall.data.index.report import describe_usage, list_problems, require_samples
+from guildhall.data.sources import open_dataset
 from guildhall.data.tokenizer import load_tokenizer
 from guildhall.errors import GuildhallError, InvalidInputError, PermissionDeniedError, UnavailableError
 from guildhall.formats.wire.agent_messages import Hello
 from guildhall.member.checks import Check
-from guildhall.member.node_data import open_node_dataset
+from guildhall.member.node_data import open_catalog, update_catalog
 from guildhall.models.disclosure import check_disclosure
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
@@ -43,14 +50,15 @@ def run_preflight(config: AgentConfig) -> Iterator[Check]:
         worker_checks = asyncio.run(_check_workers(config, model=None))
     yield from worker_checks
     is_model_accepted = any(check.status == "ok" for check in worker_checks)
-    yield _run_check("data", _index_data if is_model_accepted else _validate_data, config)
+    yield _run_check("data", _check_data if is_model_accepted else _check_data_without_index, config)
 
 
-def _run_check(name: str, check: Callable[[AgentConfig], str], config: AgentConfig) -> Check:
+def _run_check(name: str, check: Callable[[AgentConfig], str | Check], config: AgentConfig) -> Check:
     try:
-        return Check(name, "ok", check(config))
+        result = check(config)
     except (GuildhallError, OSError) as error:
         return Check(name, "failed", str(error))
+    return Check(name, "ok", result) if isinstance(result, str) else result
 
 
 def _check_certificate(config: AgentConfig) -> str:
@@ -95,17 +103,23 @@ def _check_disclosure(config: AgentConfig) -> str:
     return "; ".join([summary, *warnings])
 
 
-def _index_data(config: AgentConfig) -> str:
-    dataset = open_node_dataset(config)
-    return f"{dataset.sample_count:,} samples, digest={dataset.digest}"
-
-
-def _validate_data(config: AgentConfig) -> str:
-    """Write no index: under a wrong model it would replace the one that a running agent reads."""
+def _check_data(config: AgentConfig) -> Check:
     if not isinstance(config.data, FileSource):
-        return _index_data(config)
-    sample_count = sum(1 for path in config.data.paths for _ in stream_examples(path, config.model))
-    return f"{sample_count:,} samples; not indexed, because no worker confirmed the model"
+        dataset = open_dataset(config.data, config.model, config.data_directory)
+        return Check("data", "ok", f"{dataset.sample_count:,} samples, digest={dataset.digest}")
+    catalog = open_catalog(config)
+    update_catalog(catalog, choose_process_count())
+    require_samples(catalog)
+    usage = f"{describe_usage(catalog)}; digest={FileDataset(catalog, catalog.sample_count).digest}"
+    problems = list_problems(catalog)
+    return Check("data", "warning" if problems else "ok", "\n".join([usage, *problems]))
+
+
+def _check_data_without_index(config: AgentConfig) -> Check:
+    """Keep no index, which no agent would use if the model is wrong."""
+    with tempfile.TemporaryDirectory() as directory:
+        check = _check_data(replace(config, data_directory=Path(directory)))
+    return replace(check, detail=f"{check.detail}\nnot indexed, because no worker confirmed the model")
 
 
 async def _check_workers(config: AgentConfig, model: FlatModel | None) -> list[Check]:

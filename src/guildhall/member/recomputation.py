@@ -20,7 +20,7 @@ from guildhall.learning.skill_baseline import SkillBaseline, evaluate_probe
 from guildhall.learning.traversal import run_visit
 from guildhall.learning.update import build_update, compute_scale, discount_update
 from guildhall.learning.verdict import Verdict
-from guildhall.member.node_data import open_node_dataset
+from guildhall.member.node_data import find_recorded_dataset
 from guildhall.member.step_state import StepState
 from guildhall.models.factory import build_model
 
@@ -38,7 +38,7 @@ class UpdateRecomputer:
         _validate_configs(configs, client.get_member(member_id), self.manifest.model_digest)
         self._configs = {config.name: config for config in configs}
         self._model = build_model(configs[0].model)
-        # Bounded by the member's node count and by the skills that its rules name.
+        # Bounded by the sizes that the member's nodes reported and by the skills that its rules name.
         self._get_dataset = functools.cache(self._open_dataset)
         self._get_evaluator = functools.cache(self._create_evaluator)
 
@@ -83,20 +83,23 @@ class UpdateRecomputer:
         return evaluate_rules(update, rules, context)
 
     def _read_samples(self, step: int, visit: schemas.Visit, node: schemas.NodeInfo) -> Batch:
-        dataset = self._get_dataset(node.node_id)
-        if dataset.digest != node.dataset_digest:
+        dataset = self._get_dataset(node.node_id, node.sample_count, node.dataset_digest)
+        message = f"the data of node_id={node.node_id!r} differs from what step={step} used"
+        if dataset is None:
             raise DatasetChangedError(
-                f"the data of node_id={node.node_id!r} differs from what step={step} used: it has "
-                f"sample_count={dataset.sample_count} and digest={dataset.digest}; the ledger has "
-                f"sample_count={node.sample_count} and digest={node.dataset_digest}"
+                f"{message}: it does not begin with the recorded sample_count={node.sample_count} samples "
+                f"of digest={node.dataset_digest}"
             )
         indexes = get_sample_indexes(
             self.manifest.seed, node.index, dataset.sample_count, visit.sample_start, visit.sample_count
         )
-        return dataset.read_batch(indexes)
+        try:
+            return dataset.read_batch(indexes)
+        except DatasetChangedError as error:
+            raise DatasetChangedError(f"{message}: {error}") from error
 
-    def _open_dataset(self, node_id: str) -> Dataset:
-        return open_node_dataset(self._configs[node_id])
+    def _open_dataset(self, node_id: str, sample_count: int, digest: str) -> Dataset | None:
+        return find_recorded_dataset(self._configs[node_id], sample_count, digest)
 
     def _create_evaluator(self, skill: str) -> LossEvaluator:
         return LossEvaluator(self._model, decode_batch(self._client.download_probe(skill)))

@@ -45,7 +45,8 @@ class Predictor:
         # The label does not affect the logits.
         batch = encode_examples(model.spec, [Example(text, task.name, task.labels[0])])
         logits = model.run_trunk(self._weights, model.run_encoder(self._weights, batch), batch.tasks)
-        probabilities = model.select_task_logits(logits, task_index)[0].softmax(0)
+        # A long text has several samples.
+        probabilities = model.select_task_logits(logits, task_index).softmax(1).mean(0)
         label = task.labels[int(probabilities.argmax())]
         return Prediction(label, dict(zip(task.labels, probabilities.tolist(), strict=True)))
 

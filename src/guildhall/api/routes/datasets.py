@@ -60,7 +60,7 @@ async def register_skill(context: RequestContext, name: str, body: schemas.Skill
             f"sample_count={len(body.examples)} is below {schemas.RECOMMENDED_PROBE_SAMPLES}, so the probe "
             "may miss updates that raise the skill; add examples, or confirm with allow_small_probe"
         )
-    probe = await _tokenize_examples(context, body.examples)
+    probe = await _tokenize_examples(context, body.examples, schemas.MAX_PROBE_SAMPLES)
     skill = SkillRegistered(name, compute_sha256(encode_batch(probe)), len(probe), context.caller.member_id)
     try:
         await _store_skill(context, skill, probe)
@@ -97,8 +97,8 @@ async def replace_validation_set(
     """
     control = context.view.control
     max_pool_size = MAX_POOL_TOKEN_COUNT // control.manifest.model.sequence_length
-    _require_sample_count(body, max(MAX_EVALUATED_SAMPLES, max_pool_size if get_draw_size(control) else 0))
-    validation_set = await _tokenize_examples(context, body.examples)
+    max_sample_count = max(MAX_EVALUATED_SAMPLES, max_pool_size if get_draw_size(control) else 0)
+    validation_set = await _tokenize_examples(context, body.examples, max_sample_count)
     if control.held_out_set:
         held_out_set = decode_batch(await context.ledger.replicas.get_asset(control.held_out_set))
         validation_set = await asyncio.to_thread(remove_held_out_samples, validation_set, held_out_set)
@@ -150,17 +150,11 @@ async def replace_held_out_set(
     context: RequestContext, body: schemas.ValidationSetRequest
 ) -> schemas.ValidationSet:
     """Replace the held-out set from the next step that begins. It must be disjoint from the pool."""
-    _require_sample_count(body, MAX_EVALUATED_SAMPLES)
-    held_out_set = await _tokenize_examples(context, body.examples)
+    held_out_set = await _tokenize_examples(context, body.examples, MAX_EVALUATED_SAMPLES)
     sha256 = compute_sha256(encode_batch(held_out_set))
     if sha256 != context.view.control.held_out_set:
         await _append_disjoint_samples(context, HeldOutSetReplaced(sha256), held_out_set)
     return schemas.ValidationSet(sha256, len(held_out_set))
-
-
-def _require_sample_count(body: schemas.ValidationSetRequest, max_sample_count: int) -> None:
-    if len(body.examples) > max_sample_count:
-        raise InvalidInputError(f"sample_count={len(body.examples)} exceeds {max_sample_count=}")
 
 
 async def _store_skill(context: RequestContext, skill: SkillRegistered, probe: Batch) -> None:
@@ -212,8 +206,13 @@ def _list_counterparts(control: ControlState, change: SampleChange) -> dict[str,
     return probes | ({control.held_out_set: "the held-out set"} if control.held_out_set else {})
 
 
-async def _tokenize_examples(context: RequestContext, examples: Sequence[Example]) -> Batch:
-    return await asyncio.to_thread(encode_examples, context.view.control.manifest.model, examples)
+async def _tokenize_examples(
+    context: RequestContext, examples: Sequence[Example], max_sample_count: int
+) -> Batch:
+    if len(examples) > max_sample_count:
+        raise InvalidInputError(f"sample_count={len(examples)} exceeds {max_sample_count=}")
+    model = context.view.control.manifest.model
+    return await asyncio.to_thread(encode_examples, model, examples, max_sample_count)
 
 
 async def _require_disjoint(description: str, first: Batch, second: Batch) -> None:

@@ -1,0 +1,74 @@
+"""Chooses which state of a growing index an agent serves. Each change is a permanent ledger event."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable, Coroutine
+
+from guildhall.agent.indexing import supervise_indexer
+from guildhall.config import AgentConfig, FileSource
+from guildhall.data.file_dataset import DatasetChangedError, FileDataset
+from guildhall.data.index.catalog import Catalog
+from guildhall.data.sources import Dataset, open_dataset
+
+CATALOG_POLL_SECONDS = 0.25
+REOPEN_DELAY_SECONDS = 3.0
+# During indexing, a new size is reported when it is this many times the last, or after this long.
+REPORT_GROWTH_FACTOR = 4
+REPORT_INTERVAL_SECONDS = 3600.0
+
+# Serves a dataset until cancelled, or raises DatasetChangedError.
+DatasetServer = Callable[[Dataset], Coroutine[None, None, None]]
+
+logger = logging.getLogger(__name__)
+
+
+async def serve_datasets(config: AgentConfig, serve_dataset: DatasetServer) -> None:
+    """Run serve_dataset with each successive state of the node's data, until cancelled."""
+    if not isinstance(config.data, FileSource):
+        await serve_dataset(open_dataset(config.data, config.model, config.data_directory))
+        return
+    catalog = Catalog(config.data.paths, config.model, config.data_directory)
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(supervise_indexer(config, config.data))
+        while True:
+            try:
+                await _serve_current_state(catalog, serve_dataset)
+            except* DatasetChangedError as errors:
+                error: BaseException = errors
+                while isinstance(error, BaseExceptionGroup):
+                    error = error.exceptions[0]
+                logger.warning("%s", error)
+                await asyncio.sleep(REOPEN_DELAY_SECONDS)
+
+
+def is_report_due(catalog: Catalog, dataset: FileDataset, elapsed_seconds: float) -> bool:
+    """Return whether catalog should replace dataset, which has been served for elapsed_seconds."""
+    if catalog.generation != dataset.generation:
+        return True
+    return catalog.sample_count != dataset.sample_count and (
+        catalog.progress.is_complete
+        or catalog.sample_count >= REPORT_GROWTH_FACTOR * dataset.sample_count
+        or elapsed_seconds >= REPORT_INTERVAL_SECONDS
+    )
+
+
+async def _serve_current_state(catalog: Catalog, serve_dataset: DatasetServer) -> None:
+    # A complete index without samples is served too, so that the ledger shows that the node has no data.
+    await _wait_for_catalog(catalog, lambda: catalog.sample_count > 0 or catalog.progress.is_complete)
+    dataset = FileDataset(catalog, catalog.sample_count)
+    start_time = time.monotonic()
+    async with asyncio.TaskGroup() as tasks:
+        service = tasks.create_task(serve_dataset(dataset))
+        await _wait_for_catalog(
+            catalog, lambda: is_report_due(catalog, dataset, time.monotonic() - start_time)
+        )
+        service.cancel()
+
+
+async def _wait_for_catalog(catalog: Catalog, predicate: Callable[[], bool]) -> None:
+    while True:
+        catalog.read_commits()
+        if predicate():
+            return
+        await asyncio.sleep(CATALOG_POLL_SECONDS)

@@ -1,0 +1,102 @@
+"""The child process that keeps an agent's index up to date. It does not import PyTorch."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import os
+import pickle
+import sys
+import time
+
+from guildhall.config import AgentConfig, FileSource
+from guildhall.data.index.catalog import Catalog
+from guildhall.data.index.indexer import Indexer, choose_process_count
+from guildhall.data.index.report import create_progress_reporter, describe_usage, list_problems
+from guildhall.errors import GuildhallError
+from guildhall.runtime import configure_process, exit_with_parent
+
+POLL_INTERVAL_SECONDS = 2.0
+# With many files the interval grows, so that listing them takes at most this share of a core.
+MAX_POLL_CPU_SHARE = 0.05
+MAX_POLL_INTERVAL_SECONDS = 30.0
+MAX_GROWTH_INTERVAL_SECONDS = 3600.0
+RESTART_DELAY_SECONDS = 10.0
+NICENESS = 5
+
+logger = logging.getLogger("guildhall.agent.indexing")
+
+
+class GrowthSchedule:
+    """Limits how often new rows are indexed, because each new size is a permanent event in the ledger.
+
+    The interval doubles while the data keeps growing. An occasional append is indexed at once.
+    """
+
+    def __init__(self) -> None:
+        self._growth_time = -math.inf
+        self._interval_seconds = POLL_INTERVAL_SECONDS
+
+    def is_due(self, now: float) -> bool:
+        return now - self._growth_time >= self._interval_seconds
+
+    def record_growth(self, now: float) -> None:
+        if now - self._growth_time > 2 * MAX_GROWTH_INTERVAL_SECONDS:
+            self._interval_seconds = POLL_INTERVAL_SECONDS
+        else:
+            self._interval_seconds = min(2 * self._interval_seconds, MAX_GROWTH_INTERVAL_SECONDS)
+        self._growth_time = now
+
+
+async def supervise_indexer(config: AgentConfig, source: FileSource) -> None:
+    """Keep the indexing process running until cancelled. A new one resumes at the last commit."""
+    while True:
+        process = await asyncio.create_subprocess_exec(
+            sys.executable, "-P", "-m", __name__, stdin=asyncio.subprocess.PIPE
+        )
+        try:
+            await process.communicate(pickle.dumps((config, source, os.getpid())))
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                process.kill()
+        logger.error("the indexing process exited with returncode=%s", process.returncode)
+        await asyncio.sleep(RESTART_DELAY_SECONDS)
+
+
+def _run_indexer(config: AgentConfig, source: FileSource, parent_pid: int) -> None:
+    exit_with_parent(parent_pid)
+    configure_process(config.name)
+    os.nice(NICENESS)
+    try:
+        _poll_files(Catalog(source.paths, config.model, config.data_directory))
+    except GuildhallError as error:
+        logger.error("%s", error)
+        sys.exit(1)
+
+
+def _poll_files(catalog: Catalog) -> None:
+    indexer = Indexer(catalog, choose_process_count(), create_progress_reporter(logger.info))
+    schedule = GrowthSchedule()
+    logged_version = None
+    logged_problems: list[str] = []
+    while True:
+        start_cpu_seconds = time.process_time()
+        previous_sample_count = catalog.sample_count
+        indexer.update_index(include_growth=schedule.is_due(time.monotonic()))
+        if catalog.sample_count != previous_sample_count:
+            schedule.record_growth(time.monotonic())
+        if (version := (catalog.generation, catalog.committed_bytes)) != logged_version:
+            logger.log(logging.INFO if catalog.sample_count else logging.ERROR, "%s", describe_usage(catalog))
+            problems = list_problems(catalog)
+            for problem in problems:
+                if problem not in logged_problems:
+                    logger.warning("%s", problem)
+            logged_version = version
+            logged_problems = problems
+        interval_seconds = (time.process_time() - start_cpu_seconds) / MAX_POLL_CPU_SHARE
+        time.sleep(min(max(POLL_INTERVAL_SECONDS, interval_seconds), MAX_POLL_INTERVAL_SECONDS))
+
+
+if __name__ == "__main__":
+    with contextlib.suppress(KeyboardInterrupt):
+        _run_indexer(*pickle.load(sys.stdin.buffer))

@@ -1,0 +1,53 @@
+"""Parquet and compressed files. Import this only when needed: PyArrow uses threads and tens of megabytes."""
+
+import contextlib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, BinaryIO
+
+import pyarrow  # type: ignore[import-untyped, unused-ignore]
+import pyarrow.parquet  # type: ignore[import-untyped, unused-ignore]
+
+from guildhall.data.rows import Values, find_columns
+from guildhall.errors import InvalidInputError
+
+# Small, because the metadata does not tell how long dictionary-encoded texts are.
+BATCH_ROW_COUNT = 256
+
+
+@contextlib.contextmanager
+def open_compressed_file(path: Path, codec: str) -> Iterator[BinaryIO]:
+    """Reads raise OSError if the file is damaged or truncated."""
+    with path.open("rb") as stream, pyarrow.CompressedInputStream(stream, codec) as decompressed_stream:
+        yield decompressed_stream
+
+
+def read_parquet_rows(path: Path, start_row: int, chunk_bytes: int) -> Iterator[list[Values]]:
+    """Yield the rows from start_row on, in lists of about chunk_bytes."""
+    rows: list[Values] = []
+    byte_count = 0
+    try:
+        for batch in _read_batches(path):
+            remainder = batch.slice(min(start_row, len(batch)))
+            start_row = max(0, start_row - len(batch))
+            rows += remainder.to_pylist()
+            byte_count += remainder.nbytes
+            if rows and byte_count >= chunk_bytes:
+                yield rows
+                rows = []
+                byte_count = 0
+    except (pyarrow.ArrowException, UnicodeDecodeError) as error:
+        raise InvalidInputError(f"is not a valid Parquet file: {error}") from None
+    if rows:
+        yield rows
+
+
+def _read_batches(path: Path) -> Iterator[Any]:
+    with path.open("rb") as stream:
+        file = pyarrow.parquet.ParquetFile(
+            stream, buffer_size=1 << 20, pre_buffer=False, page_checksum_verification=True
+        )
+        names = file.schema_arrow.names
+        columns = {name: names[index] for name, index in find_columns(tuple(names))}
+        for batch in file.iter_batches(BATCH_ROW_COUNT, columns=columns.values(), use_threads=False):
+            yield batch.select(list(columns.values())).rename_columns(list(columns))

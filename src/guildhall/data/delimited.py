@@ -1,0 +1,124 @@
+"""CSV and TSV. A regular expression finds the records, so that a malformed one does not affect the next."""
+
+import csv
+import functools
+import re
+import sys
+from collections.abc import Iterator, Sequence
+
+from guildhall.data.rows import Row, RowPredicate, Values, decode_line, find_columns, normalize_column_name
+from guildhall.errors import InvalidInputError
+
+# Titles and notes may precede the header.
+MAX_HEADER_LINE_NUMBER = 20
+_QUOTING_ADVICE = "put double quotes around each text that contains one, and write that one twice"
+
+
+def find_header(data: bytes, delimiters: str) -> tuple[int, str, tuple[str, ...]]:
+    """Return the end offset, delimiter and cells of the header in data, the start of a file."""
+    lines = data.splitlines(keepends=True)[:MAX_HEADER_LINE_NUMBER]
+    for required_names in {"text", "label"}, {"text"}:
+        offset = 0
+        for line_number, line in enumerate(lines, 1):
+            for delimiter in delimiters:
+                record = next(_compile_record_pattern(delimiter).finditer(data, offset))
+                cells = tuple(_split_quoted_cells(decode_line(record[0]), delimiter) or ())
+                if required_names <= set(map(normalize_column_name, cells)):
+                    try:
+                        find_columns(cells)
+                    except InvalidInputError as error:
+                        raise InvalidInputError(f"line {line_number}: {error}") from None
+                    return record.end(), delimiter, cells
+            offset += len(line)
+    raise InvalidInputError(
+        f"none of the first {MAX_HEADER_LINE_NUMBER} lines is a header with the column 'text'"
+    )
+
+
+def find_last_record_end(data: bytes, delimiter: str) -> int:
+    """Return the end of the last record that more data cannot change. data ends with a line break."""
+    if b'"' not in data:
+        return len(data)
+    record = _create_fields_pattern(delimiter, is_quote_open_at_end=True) + rb"[\r\n]"
+    return next(re.finditer(rb"(?:%b)*" % record, data)).end()
+
+
+class DelimitedParser:
+    def __init__(self, delimiter: str, header: tuple[str, ...], is_example: RowPredicate) -> None:
+        self._delimiter = delimiter
+        self._header = list(header)
+        self._is_example = is_example
+        self._columns = find_columns(header)
+        self._column_count = max(index for index, name in enumerate(header) if name.strip()) + 1
+
+    def parse_rows(self, data: bytes) -> Iterator[Row]:
+        line_index = 0
+        for record in _compile_record_pattern(self._delimiter).finditer(data):
+            lines = record[0].splitlines()
+            for index, cells in enumerate(self._split_record(lines), line_index):
+                if isinstance(cells, str):
+                    yield record.end(), index, cells
+                elif cells != self._header and any(map(str.strip, cells)):
+                    yield record.end(), index, self._check_cells(cells) or self._select_values(cells)
+            line_index += len(lines)
+
+    def _split_record(self, lines: list[bytes]) -> Sequence[list[str] | str]:
+        """Return the cells of each row in record, or the reason why each cannot be parsed."""
+        cells = _split_quoted_cells(decode_line(b"\n".join(lines)), self._delimiter)
+        if cells is not None and len(lines) <= 1 and len(cells) >= self._column_count:
+            return [cells]
+        literal_rows = [decode_line(line).split(self._delimiter) for line in lines]
+        complete_rows = [row for row in literal_rows if len(row) >= self._column_count]
+        joins_examples = sum(self._is_example(self._select_values(row)) for row in complete_rows) > 1
+        if self._delimiter == "\t":
+            # Plain TSV has no quoting. Unlike commas, tabs in the right number are not part of a text.
+            is_plain = joins_examples or len(complete_rows) == len(lines)
+            return literal_rows if cells is None or is_plain else [cells]
+        if joins_examples:
+            cause = f"a double quote joins {len(lines)} lines that may be separate rows; {_QUOTING_ADVICE}"
+            return [cause] * len(lines)
+        return [f"has unbalanced double quotes; {_QUOTING_ADVICE}"] if cells is None else [cells]
+
+    def _check_cells(self, cells: list[str]) -> str | None:
+        _, last_used_index = self._columns[-1]
+        if len(cells) <= last_used_index:
+            return f"has {len(cells)} fields, but the header has {self._column_count}"
+        if not any(map(str.strip, cells[self._column_count :])):
+            return None
+        return (
+            f"has {len(cells)} fields, but the header has {self._column_count}; "
+            f"put double quotes around text that contains {self._delimiter!r}"
+        )
+
+    def _select_values(self, cells: list[str]) -> Values:
+        return {name: cells[index] for name, index in self._columns}
+
+
+def _split_quoted_cells(record: str, delimiter: str) -> list[str] | None:
+    csv.field_size_limit(sys.maxsize)
+    # Spark writes \" where RFC 4180 has "".
+    for escape in (None, "\\") if '\\"' in record else (None,):
+        try:
+            return next(
+                csv.reader(
+                    [record], delimiter=delimiter, escapechar=escape, skipinitialspace=True, strict=True
+                )
+            )
+        except csv.Error:
+            continue
+    return None
+
+
+@functools.cache
+def _compile_record_pattern(delimiter: str) -> re.Pattern[bytes]:
+    return re.compile(_create_fields_pattern(delimiter, is_quote_open_at_end=False) + rb"(?:\r\n?|\n|\Z)")
+
+
+def _create_fields_pattern(delimiter: str, is_quote_open_at_end: bool) -> bytes:
+    """A field that is not properly quoted ends at the next delimiter or line break."""
+    separator = re.escape(delimiter)
+    closing_quote = rf'"(?![^{separator}\r\n])' + (r"|\Z" if is_quote_open_at_end else "")
+    # Quotes within the content are doubled, or as in Spark's exports preceded by a backslash.
+    content = r'(?>[^"]*(?:""[^"]*)*)|(?>[^"\\]*(?:\\[\s\S][^"\\]*)*)'
+    field = rf'(?> *"(?:{content})(?:{closing_quote})|[^{separator}\r\n]*)'
+    return f"(?>{field}(?:{separator}{field})*)".encode()

@@ -1,0 +1,124 @@
+"""Decides which of the unread chunks of one file enter the index."""
+
+import functools
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import Executor, Future
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from guildhall.accounting.manifest import ModelSpec
+from guildhall.data.examples import describe_location
+from guildhall.data.formats import Chunk, parse_rows, read_chunks, read_layout
+from guildhall.data.index.blocks import MAX_STORED_INVALID_ROWS, IndexedChunk, index_chunk
+from guildhall.data.index.catalog import read_signature
+from guildhall.data.index.changes import compute_checksum
+from guildhall.data.index.writer import IndexWriter
+from guildhall.errors import InvalidInputError
+from guildhall.formats.indexes import FileLayout, FileState
+
+# An unterminated last row is used once its file has not been modified for this long.
+NEW_FILE_IDLE_SECONDS = 6.0
+GROWING_FILE_IDLE_SECONDS = 3600.0
+# Chunks are withheld while most rows of their file are invalid. After this many, the rest is not read.
+MAX_WITHHELD_CHUNK_COUNT = 256
+
+
+class FileScan:
+    def __init__(self, path: Path, file_index: int, state: FileState, writer: IndexWriter) -> None:
+        """state has the file's current signature."""
+        self._path = path
+        self._file_index = file_index
+        self._writer = writer
+        self._is_new = not state.end
+        self._withheld_chunks: list[IndexedChunk] = []
+        # Without and with the withheld chunks.
+        self._accepted_state = replace(state, is_complete=False, checksum=None, problem="")
+        self._state = self._accepted_state
+        self._is_finished = False
+
+    @property
+    def remaining_bytes(self) -> int:
+        """A file that is not seekable counts in full until it is finished."""
+        state = self._state
+        position = state.end if state.layout and state.layout.is_seekable else 0
+        return 0 if self._is_finished else max(0, state.signature.size - position)
+
+    def submit_chunks(self, spec: ModelSpec, executor: Executor) -> Iterator[Callable[[], None]]:
+        """Yield callbacks that pass results to the writer. Call each once, in order, at any later time."""
+        checksum = None
+        problem = ""
+        is_complete = True
+        try:
+            layout = read_layout(self._path)
+            if not layout.is_seekable:
+                checksum = executor.submit(compute_checksum, self._path, 0, self._state.signature.size)
+            for chunk in read_chunks(self._path, layout, self._state.end or layout.start):
+                if len(self._withheld_chunks) >= MAX_WITHHELD_CHUNK_COUNT:
+                    break
+                if not chunk.is_terminated and not self._wait_for_last_row(layout, chunk):
+                    problem = "the last row is incomplete; it is used once a line break ends it"
+                    is_complete = not layout.is_seekable
+                    break
+                result = executor.submit(index_chunk, spec, layout, chunk)
+                yield functools.partial(self._add_chunk, layout, result)
+        except (InvalidInputError, OSError) as error:
+            problem = str(error)
+            # An error of the operating system may end without a change of the file.
+            is_complete = getattr(error.__cause__ or error, "errno", None) is None
+        yield functools.partial(self._finish_file, checksum, problem, is_complete)
+
+    def _wait_for_last_row(self, layout: FileLayout, chunk: Chunk) -> bool:
+        """Return whether the unterminated chunk is a whole row rather than a write in progress."""
+        if layout.format == "json":
+            return not any(
+                isinstance(values, str) for _, _, values in parse_rows(chunk.content, layout, bool)
+            )
+        signature = self._state.signature
+        idle_seconds = max(0.0, time.time() - signature.mtime_ns / 1e9)
+        if self._is_new:
+            time.sleep(max(0.0, NEW_FILE_IDLE_SECONDS - idle_seconds))
+        elif idle_seconds < GROWING_FILE_IDLE_SECONDS:
+            return False
+        return read_signature(self._path) == signature
+
+    def _add_chunk(self, layout: FileLayout, result: Future[IndexedChunk]) -> None:
+        if len(self._withheld_chunks) >= MAX_WITHHELD_CHUNK_COUNT:
+            return
+        chunk = result.result()
+        state = self._state
+        line_count = state.line_count or layout.header_line_count
+        invalid_rows = tuple((line_count + index + 1, cause) for index, cause in chunk.invalid_rows)
+        counts = state.row_counts + chunk.row_counts
+        self._state = replace(
+            state,
+            layout=layout,
+            end=chunk.end,
+            line_count=line_count + chunk.line_count,
+            row_counts=counts,
+            invalid_rows=(state.invalid_rows + invalid_rows)[:MAX_STORED_INVALID_ROWS],
+        )
+        self._withheld_chunks.append(chunk)
+        if counts.invalid <= counts.valid + counts.unlabelled:
+            self._accepted_state = self._state
+            self._writer.update_file(self._file_index, self._state, self._withheld_chunks)
+            self._withheld_chunks = []
+
+    def _finish_file(self, checksum: Future[int | None] | None, problem: str, is_complete: bool) -> None:
+        if self._withheld_chunks:
+            counts = self._state.row_counts
+            line_number, cause = self._state.invalid_rows[0]
+            problem = (
+                f"{counts.invalid:,} of {counts.invalid + counts.valid + counts.unlabelled:,} rows are "
+                f"invalid, such as {describe_location(self._state.layout, line_number)}: {cause}"
+            )
+            self._withheld_chunks = []
+        state = replace(
+            self._accepted_state,
+            is_complete=is_complete,
+            checksum=checksum.result() if checksum else None,
+            problem=problem,
+        )
+        self._writer.update_file(self._file_index, state, [])
+        self._is_finished = True

@@ -1,0 +1,66 @@
+"""Expands the files, directories and patterns of a data source."""
+
+import glob
+import os
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from guildhall.data.formats import FORMATS, find_format
+from guildhall.errors import InvalidInputError
+
+# Hidden files, Spark's _SUCCESS and _temporary, and the lock files of spreadsheets.
+_IGNORED_PREFIXES = (".", "_", "~$")
+
+
+@dataclass
+class FileListing:
+    files: list[Path] = field(default_factory=list)
+    # Files in a directory, or matches of a pattern, whose extension names no data format.
+    ignored_count: int = 0
+    problems: list[str] = field(default_factory=list)
+
+
+def list_data_files(paths: Sequence[Path]) -> FileListing:
+    """List each file once: in the order of paths, and by name within a directory or pattern."""
+    listing = FileListing()
+    for path in paths:
+        file_count = len(listing.files)
+        if os.path.isfile(path):
+            listing.files.append(path.absolute())
+            continue
+        matches = [str(path)] if os.path.exists(path) else sorted(glob.glob(str(path), recursive=True))
+        for match in map(Path, matches):
+            expanded_names = set(match.parts) - set(path.parts)
+            if not any(name.startswith(_IGNORED_PREFIXES) for name in expanded_names):
+                _add_path(listing, match.absolute(), ancestors=())
+        if len(listing.files) == file_count:
+            cause = f"has no {', '.join(FORMATS)} file" if matches else "does not exist and matches no file"
+            listing.problems.append(f"{path}: {cause}")
+    listing.files = list(dict.fromkeys(listing.files))
+    return listing
+
+
+def require_data_files(paths: Sequence[Path]) -> list[Path]:
+    """Like list_data_files, but raises InvalidInputError unless each of paths supplies a file."""
+    listing = list_data_files(paths)
+    if listing.problems:
+        raise InvalidInputError(listing.problems[0])
+    return listing.files
+
+
+def _add_path(listing: FileListing, path: Path, ancestors: tuple[Path, ...]) -> None:
+    """ancestors holds the resolved directories above path, to end a cycle of symbolic links."""
+    if find_format(path) and os.path.isfile(path):
+        listing.files.append(path)
+    elif not os.path.isdir(path):
+        listing.ignored_count += 1
+    elif (directory := path.resolve()) not in ancestors:
+        try:
+            names = sorted(os.listdir(path))
+        except OSError as error:
+            listing.problems.append(f"{path}: {error.strerror}")
+            return
+        for name in names:
+            if not name.startswith(_IGNORED_PREFIXES):
+                _add_path(listing, path / name, (*ancestors, directory))

@@ -1,0 +1,41 @@
+"""What the readers of all file formats have in common. No error message quotes a file's content."""
+
+import functools
+from collections.abc import Callable
+
+from guildhall.errors import InvalidInputError
+
+COLUMN_NAMES = ("text", "task", "label")
+
+# The values of those COLUMN_NAMES that are present.
+Values = dict[str, object]
+# The end offset of the row's record and the row's line index, both relative to the chunk, and either its
+# values or the reason why it cannot be parsed. Rows with one end offset can only be parsed together.
+Row = tuple[int, int, Values | str]
+# Returns whether the values of a row are a valid example.
+RowPredicate = Callable[[Values], bool]
+
+
+@functools.lru_cache(maxsize=64)
+def find_columns(names: tuple[str, ...]) -> tuple[tuple[str, int], ...]:
+    """Return each of COLUMN_NAMES that is in names, with its index there. Raises InvalidInputError."""
+    indexes: dict[str, int] = {}
+    for index, name in enumerate(map(normalize_column_name, names)):
+        if name in COLUMN_NAMES and indexes.setdefault(name, index) != index:
+            raise InvalidInputError(f"has more than one {name!r} column")
+    if "text" not in indexes:
+        raise InvalidInputError("has no 'text' column")
+    return tuple(indexes.items())
+
+
+def normalize_column_name(name: str) -> str:
+    return name.strip().lower()
+
+
+def decode_line(line: bytes) -> str:
+    """Keep invalid bytes as surrogates, because they matter only in a column that is used."""
+    return line.decode(errors="surrogateescape").removeprefix("\ufeff").rstrip("\r\n")
+
+
+def count_line_breaks(data: bytes) -> int:
+    return data.count(b"\n") + (data.count(b"\r") - data.count(b"\r\n") if b"\r" in data else 0)

@@ -1,0 +1,102 @@
+"""The datasets of release 0.1.0, which only the verification of its entries uses.
+
+That release kept duplicates and cut each text at sequence_length. Its index of a data file holds one
+checksummed record per row, followed by the SHA-256 of those records.
+"""
+
+import hashlib
+import itertools
+import os
+import zlib
+from collections.abc import Sequence
+from pathlib import Path
+
+import numpy as np
+
+from guildhall.accounting.manifest import ModelSpec
+from guildhall.accounting.records import compute_sha256
+from guildhall.data.batch import Batch, Indexes
+from guildhall.data.examples import Document, create_batch, stream_documents
+from guildhall.data.file_dataset import DatasetChangedError
+from guildhall.data.tokenizer import load_tokenizer
+
+_DIGEST_BYTES = 32
+_CHECKSUM_BYTES = 4
+_TRAILER_BYTES = _DIGEST_BYTES + _CHECKSUM_BYTES
+_BATCH_COLUMNS = ("tokens", "lengths", "tasks", "labels")
+
+
+class Version1Dataset:
+    """The indexed files among paths, in order, until they have max_sample_count samples."""
+
+    def __init__(
+        self, paths: Sequence[Path], spec: ModelSpec, directory: Path, max_sample_count: int
+    ) -> None:
+        self._record_dtype = _create_record_dtype(spec)
+        self._files = []
+        self.sample_count = 0
+        digests = b""
+        for path in paths:
+            index_path = next(_get_index_directory(directory, path).glob("*.index"), None)
+            if index_path is None or self.sample_count >= max_sample_count:
+                continue
+            record_count = (index_path.stat().st_size - _TRAILER_BYTES) // self._record_dtype.itemsize
+            if record_count > 0:
+                self._files.append(np.memmap(index_path, self._record_dtype, "r", shape=record_count))
+                self.sample_count += record_count
+                digests += np.memmap(index_path, mode="r")[-_TRAILER_BYTES:-_CHECKSUM_BYTES].tobytes()
+        self.digest = compute_sha256(digests)
+
+    def read_batch(self, indexes: Indexes) -> Batch:
+        records = np.frombuffer(b"".join(map(self._read_record, indexes.tolist())), self._record_dtype)
+        return Batch(**{name: records[name].astype(np.int32) for name in _BATCH_COLUMNS})
+
+    def _read_record(self, index: int) -> bytes:
+        for records in self._files:
+            if index < len(records):
+                break
+            index -= len(records)
+        record: bytes = records[index].tobytes()
+        if record != _append_checksum(record[:-_CHECKSUM_BYTES]):
+            raise DatasetChangedError(f"{records.filename} is corrupt; delete it and repeat the command")
+        return record
+
+
+def write_version_1_indexes(
+    paths: Sequence[Path], spec: ModelSpec, directory: Path, sample_count: int
+) -> None:
+    """Index the first sample_count valid rows of paths, which omits rows appended to the last file."""
+    for path in filter(Path.is_file, paths):
+        index_directory = _get_index_directory(directory, path)
+        index_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        documents = (each for each in stream_documents(path, spec) if isinstance(each, Document))
+        digest = hashlib.sha256()
+        with (index_directory / "rebuilt.index").open("wb") as stream:
+            for document in itertools.islice(documents, sample_count):
+                record = _encode_record(spec, document)
+                digest.update(record)
+                stream.write(record)
+                sample_count -= 1
+            stream.write(_append_checksum(digest.digest()))
+
+
+def _get_index_directory(directory: Path, path: Path) -> Path:
+    return directory / compute_sha256(os.fsencode(path.absolute()))
+
+
+def _encode_record(spec: ModelSpec, document: Document) -> bytes:
+    tokens = load_tokenizer(spec).encode_text(document.text)
+    batch = create_batch(spec, [(tokens, document.task_index, document.label_index)])
+    record = np.zeros(1, _create_record_dtype(spec))
+    for name in _BATCH_COLUMNS:
+        record[name] = getattr(batch, name)
+    return _append_checksum(record.tobytes()[:-_CHECKSUM_BYTES])
+
+
+def _create_record_dtype(spec: ModelSpec) -> np.dtype[np.void]:
+    tokens = "tokens", "<u2" if spec.vocabulary_size <= 1 << 16 else "<u4", (spec.sequence_length,)
+    return np.dtype([tokens, ("lengths", "<u4"), ("tasks", "<u4"), ("labels", "<u4"), ("checksum", "<u4")])
+
+
+def _append_checksum(data: bytes) -> bytes:
+    return data + zlib.crc32(data).to_bytes(_CHECKSUM_BYTES, "little")
