@@ -20,6 +20,8 @@ LAYERS = (
     ("backends",),
     ("client", "learning"),
     ("ledger", "statements"),
+    ("dataplane",),
+    ("scoring",),
     ("agent", "api", "ledger.replica", "member", "orchestrator", "worker"),
     ("ledger.main", "ledger.maintenance"),
     ("cluster",),

@@ -28,16 +28,21 @@ class ComputationRunner:
     async def run_computation(self, kind: Hashable, compute: Callable[[], T]) -> T:
         """Return compute(). Recent computations of the same kind predict its duration; None means long."""
         async with self._lock:
-            is_thread_busy = self._thread_result is not None and not self._thread_result.done()
-            if is_thread_busy or kind is None or self._peak_seconds.get(kind, math.inf) > MAX_INLINE_SECONDS:
-                self._thread_result = result = self._executor.submit(self._measure_computation, kind, compute)
+            if not self.can_run_inline(kind):
+                self._thread_result = result = self._executor.submit(self.run_inline, kind, compute)
                 return await asyncio.wrap_future(result)
             if time.monotonic() - self._yield_time > YIELD_INTERVAL_SECONDS:
                 await asyncio.sleep(0)
                 self._yield_time = time.monotonic()
-            return self._measure_computation(kind, compute)
+            return self.run_inline(kind, compute)
 
-    def _measure_computation(self, kind: Hashable, compute: Callable[[], T]) -> T:
+    def can_run_inline(self, kind: Hashable) -> bool:
+        is_thread_idle = self._thread_result is None or self._thread_result.done()
+        is_short = kind is not None and self._peak_seconds.get(kind, math.inf) <= MAX_INLINE_SECONDS
+        return is_thread_idle and is_short
+
+    def run_inline(self, kind: Hashable, compute: Callable[[], T]) -> T:
+        """Return compute() from the calling thread. An event loop must check can_run_inline first."""
         start_time = time.monotonic()
         result = compute()
         decayed_seconds = PEAK_DECAY * self._peak_seconds.get(kind, 0.0)

@@ -17,10 +17,8 @@ Region = Annotated[str, msgspec.Meta(max_length=63)]
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 PositiveInt = Annotated[int, msgspec.Meta(ge=1)]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=86400)]
-FanOut = Annotated[int, msgspec.Meta(ge=0)]
 # Who may see a node's activations, labels and gradients: nobody, or the operator's service.
 Disclosure = Literal["protected", "operator"]
-DEFAULT_RELAY_FAN_OUT = 3
 
 
 class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -54,8 +52,6 @@ class Topology(Settings, frozen=True, kw_only=True):
     workers: tuple[Endpoint, ...]
     # The longest round trip between two service hosts. All failure detection timeouts derive from it.
     round_trip_seconds: Seconds = 0.0
-    # Children per node of the tree that carries models and sums; 0 connects all workers to the orchestrator.
-    relay_fan_out: FanOut = DEFAULT_RELAY_FAN_OUT
 
     @property
     def quorum_size(self) -> int:

@@ -1,12 +1,12 @@
 import random
 
 import pytest
+from guildhall.orchestrator.subsets import SubsetQueue
 from msgspec.structs import replace
 
 from guildhall.accounting.control import apply_events
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.records import ScoringSubset, decode_record
-from guildhall.orchestrator.subsets import SubsetQueue
 from guildhall.testing.simulator.model import create_genesis
 
 POLICY = TrainingPolicy(scoring="sampled")

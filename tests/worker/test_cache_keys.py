@@ -4,15 +4,15 @@ import asyncio
 from types import SimpleNamespace
 
 import numpy as np
+from guildhall.worker.host_cache import HostCache
+from guildhall.worker.skills import SkillBaselines
+from guildhall.worker.validation import ValidationLosses
 
 from guildhall.accounting.profiles import MaxSkillGain
 from guildhall.data.synthetic import create_validation_set
 from guildhall.formats.wire.step_messages import StepKey
 from guildhall.models.factory import build_model
 from guildhall.worker.actions import LossJob
-from guildhall.worker.host_cache import HostCache
-from guildhall.worker.skills import SkillBaselines
-from guildhall.worker.validation import ValidationLosses
 from tests.support.models import create_small_spec
 
 STEP_KEY = StepKey(1, 0, "weights")

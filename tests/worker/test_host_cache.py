@@ -3,9 +3,9 @@ import fcntl
 
 import numpy as np
 import pytest
+from guildhall.worker.host_cache import HostCache
 
 from guildhall.worker import host_cache
-from guildhall.worker.host_cache import HostCache
 
 
 class CountingLoader:

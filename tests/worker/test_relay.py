@@ -2,15 +2,15 @@ import random
 
 import numpy as np
 import pytest
+from guildhall.orchestrator.broadcast import broadcast_model, build_relay_trees
+from guildhall.transport.relay import CHUNK_SIZE, ChunkedSum, compute_relay_parents
+from guildhall.worker.relay import Relay
 
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.config import Endpoint, Topology
 from guildhall.errors import IntegrityError
 from guildhall.formats.wire.step_messages import MomentTransition, StepKey
 from guildhall.learning.update import advance_second_moment
-from guildhall.orchestrator.broadcast import broadcast_model, build_relay_trees
-from guildhall.transport.relay import CHUNK_SIZE, ChunkedSum, compute_relay_parents
-from guildhall.worker.relay import Relay
 
 SIZE = 2 * CHUNK_SIZE + 7
 WORKERS = tuple(Endpoint(name=f"worker-{index}", host=f"host-{index // 2}", port=1) for index in range(12))

@@ -10,13 +10,13 @@ import numpy as np
 import psutil
 import pytest
 import uvloop
+from guildhall.worker.scorer_pool import ScorerPool, ScorerTask
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.computation_runner import ComputationRunner
 from guildhall.data.synthetic import SYNTHETIC_TASKS, create_validation_set
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.models.factory import build_model
-from guildhall.worker.scorer_pool import ScorerPool, ScorerTask
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL])

@@ -2,14 +2,14 @@ import asyncio
 
 import numpy as np
 import pytest
+from guildhall.worker.host_cache import HostCache
+from guildhall.worker.validation import ValidationLosses
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.accounting.records import ScoringSubset
 from guildhall.data.synthetic import SYNTHETIC_TASKS, create_validation_set
 from guildhall.formats.wire.step_messages import StepKey
 from guildhall.worker.actions import LossJob
-from guildhall.worker.host_cache import HostCache
-from guildhall.worker.validation import ValidationLosses
 
 UPDATE = np.array([1, 2, 4, 8], np.float32)
 

@@ -1,5 +1,6 @@
 """The fixed definition of a cooperative, and the policies that its operator can change."""
 
+import math
 from typing import Annotated, Literal
 
 import numpy as np
@@ -9,7 +10,7 @@ Identifier = Annotated[str, Meta(pattern=r"^[a-z0-9][a-z0-9._-]{0,62}$(?!\n)")]
 Sha256 = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}$", max_length=64)]
 ScoringMethod = Literal["direct", "sampled"]
 
-MAX_STALENESS = 2
+MAX_STALENESS = 8
 
 # Unlike a digest, FlatModel.reference_output differs between CPU types by float32 rounding.
 ReferenceOutput = Annotated[tuple[float, ...], Meta(max_length=256)]
@@ -58,6 +59,10 @@ class Manifest(Struct, frozen=True, kw_only=True):
     # The held-out loss is measured at model versions that are multiples of this. It follows the model's cost.
     held_out_interval: Annotated[int, Meta(ge=1)] = 1
 
+    @property
+    def parameter_count(self) -> int:
+        return sum(map(math.prod, self.parameter_shapes.values()))
+
 
 class TrainingPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Constants of the planner, the update rule and scoring."""
@@ -65,11 +70,11 @@ class TrainingPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     target_batch_size: Annotated[int, Meta(ge=1, le=1 << 24)] = 4096
     min_quota: Annotated[int, Meta(ge=1, le=65535)] = 2
     max_quota: Annotated[int, Meta(ge=1, le=65535)] = 32
-    # 1 or 2 lets a step compute its gradients at a model that many versions before its parent. Traversals
-    # then overlap, which raises the step rate 1.3 to 3 times. It is off because a given loss takes at least
-    # 1.4 times the steps, and 2 can stop learning. Set 1 when visits cross long distances and processors
-    # are idle; see journal/regions-and-staleness.md.
-    max_staleness: Annotated[int, Meta(ge=0, le=MAX_STALENESS)] = 0
+    # A gradient may join a step up to this many versions after the model at which it was computed, and such
+    # gradients may supply this fraction of a step's batch. 0 gives lossless training, in which every step
+    # waits for its slowest member; see journal/late-members.md.
+    max_staleness: Annotated[int, Meta(ge=0, le=MAX_STALENESS)] = 4
+    max_stale_share: Annotated[float, Meta(ge=0, le=1)] = 0.5
     # The optimizer divides by learning_rate and epsilon in float32, so neither may round to zero.
     learning_rate: Annotated[float, Meta(ge=1e-12, le=10)] = 0.003
     # From this step on, the learning rate falls as 1 / step until it is final_learning_rate_ratio times

@@ -1,6 +1,7 @@
 """Step records and the hash chain that links them."""
 
 import hashlib
+from collections.abc import Sequence
 
 import msgspec
 from msgspec import Struct
@@ -42,7 +43,7 @@ class StepRecord(Struct, frozen=True, kw_only=True):
     events: tuple[Event, ...]
     # Unix time on the orchestrator's clock, for display only.
     timestamp: float
-    # Gradients were computed at model version step - staleness. Filters and scores always use version step.
+    # The largest lag of the entries. Filters and scores always use model version step.
     staleness: int = 0
     batch_size: int
     learning_rate: float
@@ -112,6 +113,20 @@ def create_head(record: StepRecord | RecordHeader, encoded_record: bytes) -> Hea
 
 def encode_record(record: StepRecord) -> bytes:
     return msgspec.msgpack.encode(record)
+
+
+def chain_records(
+    records: Sequence[StepRecord], parent_hash: str, checkpoint_digests: Sequence[str | None]
+) -> list[bytes]:
+    """Encode consecutive records, each with its checkpoint digest and the hash of its parent."""
+    encoded_records = []
+    for record, digest in zip(records, checkpoint_digests, strict=True):
+        encoded = encode_record(
+            msgspec.structs.replace(record, parent_hash=parent_hash, checkpoint_sha256=digest)
+        )
+        encoded_records.append(encoded)
+        parent_hash = compute_sha256(encoded)
+    return encoded_records
 
 
 def decode_record(data: bytes) -> StepRecord:

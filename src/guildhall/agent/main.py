@@ -5,8 +5,7 @@ import logging
 
 from guildhall.agent.renewal import run_until_renewal
 from guildhall.agent.service import AgentService, ReplyInterceptor
-from guildhall.agent.visits import VisitRunner
-from guildhall.backends.selection import get_backend
+from guildhall.agent.visits import VisitRunner, prepare_passes
 from guildhall.computation_runner import ComputationRunner
 from guildhall.config import AgentConfig
 from guildhall.data.consent import NO_CONSENT_REASON, get_disclosure
@@ -28,6 +27,7 @@ logger = logging.getLogger(__name__)
 def preload_agent(config: AgentConfig) -> None:
     """Build, compile and run the model, so that agents forked later share that work and memory."""
     model = build_model(config.model)
+    prepare_passes(model)
     encoder_weights = model.initial_weights[: model.encoder_parameter_count]
     forward_pass = EncoderPass(model, encoder_weights, create_validation_set(config.model, 0, 2), seed=0)
     forward_pass.run_backward(forward_pass.activations)
@@ -40,7 +40,7 @@ def run_agent(config: AgentConfig, intercept_reply: ReplyInterceptor | None = No
         return
     model = build_model(config.model)
     check_disclosure(model, config.allow_token_activations, config.allow_embedding_gradients)
-    get_backend(model).prepare_encoder()
+    prepare_passes(model)
     dataset = open_dataset(config.data, config.model, config.data_directory)
     run_until_signal(_serve_agent(config, model, dataset, intercept_reply))
 

@@ -84,5 +84,5 @@ class AgentService:
         except DatasetChangedError:
             raise
         except GuildhallError as error:
-            logger.warning("visit of step=%d failed: %s", request.visit.step_key.step, error)
+            logger.warning("visit of step=%d failed: %s", request.visit.identity.step, error)
             return VisitFailed(request.visit)

@@ -3,6 +3,7 @@
 import numpy as np
 
 from guildhall.agent.samples import SampleReader
+from guildhall.backends.selection import get_backend
 from guildhall.data.sources import Dataset
 from guildhall.errors import NotFoundError
 from guildhall.formats.wire.agent_messages import (
@@ -14,9 +15,23 @@ from guildhall.formats.wire.agent_messages import (
     VisitKey,
 )
 from guildhall.learning.exclusion import omit_tasks
-from guildhall.learning.traversal import EncoderPass
+from guildhall.learning.traversal import EncoderPass, run_trunk
 from guildhall.models.flat import FlatModel
-from guildhall.transport.tensors import decode_tensor
+from guildhall.transport.tensors import decode_tensor, view_tensor
+
+# A larger trunk stays on the workers, because the node would receive all of it in every visit.
+MAX_LOCAL_TRUNK_PARAMETERS = 4_000_000
+
+
+def can_run_trunk(model: FlatModel) -> bool:
+    return model.parameter_count - model.encoder_parameter_count <= MAX_LOCAL_TRUNK_PARAMETERS
+
+
+def prepare_passes(model: FlatModel) -> None:
+    """Compile now, so that no visit has to."""
+    get_backend(model).prepare_encoder()
+    if can_run_trunk(model):
+        get_backend(model).prepare_trunk()
 
 
 class VisitRunner:
@@ -24,7 +39,12 @@ class VisitRunner:
 
     def __init__(self, model: FlatModel, dataset: Dataset, region: str) -> None:
         self.hello = Hello(
-            model.digest, dataset.sample_count, dataset.digest, model.reference_output, region=region
+            model.digest,
+            dataset.sample_count,
+            dataset.digest,
+            model.reference_output,
+            region=region,
+            can_run_trunk=can_run_trunk(model),
         )
         self._model = model
         self._samples = SampleReader(dataset)
@@ -38,7 +58,7 @@ class VisitRunner:
 
     def _run_forward(self, request: ForwardRequest) -> ForwardReply:
         shape = (self._model.encoder_parameter_count,)
-        weights = decode_tensor("encoder_weights", request.encoder_weights, np.float32, shape)
+        weights = view_tensor("encoder_weights", request.encoder_weights, np.float32, shape)
         batch = self._samples.read_samples(
             request.permutation_seed, request.node_index, request.sample_start, request.sample_count
         )
@@ -47,17 +67,32 @@ class VisitRunner:
             empty = memoryview(b"")
             return ForwardReply(request.visit, empty, empty, empty)
         forward_pass = EncoderPass(self._model, weights, batch, request.dropout_seed)
+        samples = forward_pass.activations.data, batch.tasks.data, batch.labels.data
+        if request.trunk_weights is not None:
+            shape = (self._model.parameter_count - len(weights),)
+            weights = np.concatenate(
+                [weights, view_tensor("trunk_weights", request.trunk_weights, np.float32, shape)]
+            )
+            cut_gradient, _ = run_trunk(
+                self._model,
+                weights,
+                forward_pass.activations,
+                batch.tasks,
+                batch.labels,
+                request.dropout_seed,
+            )
+            return ForwardReply(request.visit, *samples, forward_pass.run_backward(cut_gradient).data)
         self._forward_passes = {
             visit: other_pass
             for visit, other_pass in self._forward_passes.items()
-            if visit.step_key.overlaps_step(request.visit.step_key)
+            if visit.identity.overlaps_visit(request.visit.identity)
         } | {request.visit: forward_pass}
-        return ForwardReply(request.visit, forward_pass.activations.data, batch.tasks.data, batch.labels.data)
+        return ForwardReply(request.visit, *samples)
 
     def _run_backward(self, request: BackwardRequest) -> BackwardReply:
         forward_pass = self._forward_passes.pop(request.visit, None)
         if forward_pass is None:
-            raise NotFoundError(f"the forward pass of step={request.visit.step_key.step} was superseded")
+            raise NotFoundError(f"the forward pass of step={request.visit.identity.step} was superseded")
         shape = forward_pass.activations.shape
         cut_gradient = decode_tensor("cut_gradient", request.cut_gradient, np.float32, shape)
         return BackwardReply(request.visit, forward_pass.run_backward(cut_gradient).data)

@@ -8,7 +8,7 @@ from msgspec import Meta
 
 from guildhall.accounting.manifest import Identifier
 from guildhall.cluster.layout import Role
-from guildhall.config import DEFAULT_RELAY_FAN_OUT, FanOut, PositiveInt, Region, Seconds, Settings
+from guildhall.config import PositiveInt, Region, Seconds, Settings
 
 Address = Annotated[str, Meta(pattern=r"^[A-Za-z0-9.-]{1,253}$(?!\n)")]
 BasePort = Annotated[int, Meta(ge=1, le=65000)]
@@ -38,7 +38,6 @@ class Inventory(Settings, frozen=True, kw_only=True):
     # The parent of each process's data directory; None is data/ in the host directory.
     data_directory: Path | None = None
     round_trip_seconds: Seconds = 0.0
-    relay_fan_out: FanOut = DEFAULT_RELAY_FAN_OUT
     # The storage limit of each replica.
     max_storage_bytes: PositiveInt | None = None
 

@@ -71,7 +71,6 @@ def place_processes(
             if service.role == "worker"
         ),
         round_trip_seconds=inventory.round_trip_seconds,
-        relay_fan_out=inventory.relay_fan_out,
     )
     api_urls = tuple(
         f"https://{service.host.address}:{service.ports['port']}"

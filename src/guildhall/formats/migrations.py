@@ -23,6 +23,8 @@ class Migration:
 # Lists every new field of TrainingPolicy, whose own defaults are those of a new cooperative.
 POLICY_MIGRATION = Migration(
     added={
+        # Release 0.1.0 applied max_staleness to whole steps. With its default of 0, this has no effect.
+        "max_stale_share": 0.5,
         # Release 0.1.0 had no budget, which let one profile stall every member.
         "probe_sample_budget": 512,
         # Has no effect until the cooperative adopts the pay rules of version 2.
@@ -33,8 +35,8 @@ POLICY_MIGRATION = Migration(
 # By table name, where "" is the top level. A cooperative file describes a new cooperative, so its policy
 # gets the current defaults.
 CONFIG_MIGRATIONS = {
-    "": Migration(),
-    "topology": Migration(),
+    "": Migration(removed=("relay_fan_out",)),
+    "topology": Migration(removed=("relay_fan_out",)),
     "policy": Migration(removed=POLICY_MIGRATION.removed),
 }
 

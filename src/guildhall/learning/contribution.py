@@ -52,15 +52,27 @@ def filter_gradient(
     discount is the member's in step, even if the visit began earlier. sketches come from sketch_visit.
     Raises InvalidInputError if gradient is not finite.
     """
-    control = step.control
-    update = build_update(
-        gradient, step.scale, control.policy, step.learning_rate, sample_count, step.batch_size
-    )
-    update_norm = compute_norm(update)
-    verdict = evaluate_profile(discount_update(update, discount))
+    update_norm = create_update(step, gradient, sample_count, discount)
+    verdict = evaluate_profile(gradient)
     if verdict.status != Status.APPLIED:
         return FilterResult(verdict)
-    fingerprinter = _get_fingerprinter(control.manifest.seed, update.size)
+    return create_filter_result(step, gradient, update_norm, verdict, sketches)
+
+
+def create_update(step: UpdateParameters, gradient: Vector, sample_count: int, discount: int) -> float:
+    """The part of filter_gradient before the rules. Returns the update's norm before the discount."""
+    policy = step.control.policy
+    update = build_update(gradient, step.scale, policy, step.learning_rate, sample_count, step.batch_size)
+    update_norm = compute_norm(update)
+    discount_update(update, discount)
+    return update_norm
+
+
+def create_filter_result(
+    step: UpdateParameters, update: Vector, update_norm: float, verdict: Verdict, sketches: bytes = b""
+) -> FilterResult:
+    """The part of filter_gradient after the rules, for an update that passed them."""
+    fingerprinter = _get_fingerprinter(step.control.manifest.seed, update.size)
     return FilterResult(verdict, update, fingerprinter.compute_fingerprint(update), update_norm, sketches)
 
 

@@ -12,13 +12,22 @@ from guildhall.accounting.standings import advance_standings
 from guildhall.errors import InvalidInputError
 from guildhall.formats.entries import DISCOUNT_SCALE, count_used_samples
 from guildhall.formats.weights import Checkpoint, Vector
-from guildhall.formats.wire.step_messages import MomentTransition
 from guildhall.learning.planner import advance_cursors
 from guildhall.learning.vectors import compute_norm
 
 # One member's finite gradients can multiply an element in every step. At infinity it would become NaN, which
 # makes every later update of every member invalid.
 MAX_SECOND_MOMENT = np.float32(1e24)
+
+
+@dataclasses.dataclass(frozen=True)
+class MomentTransition:
+    """With the weights before and after a step, this determines the step's change of the second moment."""
+
+    policy: TrainingPolicy
+    learning_rate: float
+    applied_sample_count: int
+    batch_size: int
 
 
 def get_learning_rate(policy: TrainingPolicy, step: int) -> float:
@@ -81,8 +90,16 @@ def advance_checkpoint(
     """Return the checkpoint after the step that turned weights into next_weights. See add_scores."""
     transition = MomentTransition(policy, learning_rate, count_applied_samples(entries), batch_size)
     second_moment = advance_second_moment(checkpoint.second_moment, weights, next_weights, transition)
-    standings = advance_standings(checkpoint.standings, entries)
-    return Checkpoint(second_moment, advance_cursors(checkpoint.cursors, entries), standings, checkpoint.harm)
+    return dataclasses.replace(advance_planner_state(checkpoint, entries), second_moment=second_moment)
+
+
+def advance_planner_state(checkpoint: Checkpoint, entries: Entries) -> Checkpoint:
+    """The part of advance_checkpoint that needs no model. It leaves the second moment unchanged."""
+    return dataclasses.replace(
+        checkpoint,
+        cursors=advance_cursors(checkpoint.cursors, entries),
+        standings=advance_standings(checkpoint.standings, entries),
+    )
 
 
 def add_scores(checkpoint: Checkpoint, scored_parent: Checkpoint, step: int, entries: Entries) -> Checkpoint:

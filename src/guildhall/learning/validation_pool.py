@@ -69,21 +69,38 @@ def split_draw(sample_count: int, parts_per_half: int = 1) -> list[slice]:
     return [slice(start, end) for start, end in itertools.pairwise(sorted(boundaries))]
 
 
+class DrawTotals:
+    """Sums over some parts of a draw. Adding the values of instances with different parts combines them."""
+
+    def __init__(self, sample_count: int, parameter_count: int) -> None:
+        self.values = np.zeros(2 * parameter_count + sample_count, np.float32)
+        self._half_totals = self.values[: 2 * parameter_count].reshape(2, -1)
+        self._losses = self.values[2 * parameter_count :]
+        self._middle = sample_count // 2
+
+    def add_part(self, start: int, part: PartEvaluation) -> None:
+        """start is the position of the part's first sample in the draw."""
+        self._half_totals[int(start >= self._middle)] += len(part.losses) * part.gradient
+        self._losses[start : start + len(part.losses)] = part.losses
+
+    def create_evaluation(self) -> DrawEvaluation:
+        """Call this once all parts are included. A draw of one sample has no halves to compare."""
+        losses = self._losses.astype(np.float64)
+        first_total, second_total = self._half_totals
+        gradient = (first_total + second_total) / len(losses)
+        if self._middle == 0:
+            return DrawEvaluation(losses, gradient, np.zeros_like(gradient))
+        difference = np.subtract(first_total / self._middle, second_total / (len(losses) - self._middle))
+        return DrawEvaluation(losses, gradient, difference)
+
+
 def combine_parts(parts: Sequence[PartEvaluation]) -> DrawEvaluation:
-    """parts must be in the order of split_draw. A draw of one sample has no halves to compare."""
-    losses = np.concatenate([part.losses for part in parts])
-    middle = len(losses) // 2
-    half_totals = np.zeros((2, len(parts[0].gradient)), np.float32)
-    start = 0
-    for part in parts:
-        half_totals[int(start >= middle)] += len(part.losses) * part.gradient
-        start += len(part.losses)
-    first_total, second_total = half_totals
-    gradient = (first_total + second_total) / len(losses)
-    if middle == 0:
-        return DrawEvaluation(losses, gradient, np.zeros_like(gradient))
-    difference = np.subtract(first_total / middle, second_total / (len(losses) - middle))
-    return DrawEvaluation(losses, gradient, difference)
+    """parts must be in the order of split_draw."""
+    starts = [0, *itertools.accumulate(len(part.losses) for part in parts)]
+    totals = DrawTotals(starts.pop(), len(parts[0].gradient))
+    for start, part in zip(starts, parts, strict=True):
+        totals.add_part(start, part)
+    return totals.create_evaluation()
 
 
 def compute_half_difference(half_difference_gradient: Vector, update: Vector) -> float:

@@ -1,12 +1,15 @@
 """Rebuilds the state that training resumes from, using only the ledger."""
 
 import asyncio
+import dataclasses
+
+import numpy as np
 
 from guildhall.accounting.control import apply_events
 from guildhall.accounting.entries import decode_entries
 from guildhall.accounting.records import Head, decode_record
 from guildhall.formats.weights import Checkpoint, Vector, decode_checkpoint, decode_weights
-from guildhall.learning.update import add_scores, advance_checkpoint
+from guildhall.learning.update import add_scores, advance_checkpoint, advance_planner_state
 from guildhall.ledger.replica_client import ReplicaClient
 from guildhall.ledger.store.retention import get_checkpoint_version
 
@@ -46,3 +49,19 @@ async def load_training_state(replicas: ReplicaClient, head: Head, version: int)
         return weights, checkpoint
 
     return await asyncio.to_thread(replay_steps)
+
+
+async def load_planner_state(replicas: ReplicaClient, head: Head) -> Checkpoint:
+    """Like load_training_state at head, without the weights and with an empty second moment."""
+    start_version = get_checkpoint_version(head.model_version)
+    encoded_checkpoint, records = await asyncio.gather(
+        replicas.get_checkpoint(head, start_version),
+        replicas.get_records(head, start_version, head.model_version),
+    )
+    checkpoint = dataclasses.replace(
+        decode_checkpoint(encoded_checkpoint), second_moment=np.zeros(0, np.float32)
+    )
+    for record in map(decode_record, records):
+        entries = decode_entries(record.entries)
+        checkpoint = add_scores(advance_planner_state(checkpoint, entries), checkpoint, record.step, entries)
+    return checkpoint

@@ -2,7 +2,6 @@
 
 from collections import defaultdict
 from collections.abc import Mapping, Sequence, Set
-from dataclasses import dataclass
 from statistics import median
 
 import numpy as np
@@ -14,21 +13,19 @@ from guildhall.transport.routes import Readiness, Route
 
 # Costs are in units of one visit; see journal/member-assignment.md.
 RULE_COST = 0.3
+SHARD_COST = 3.0
 SCORING_COSTS = {"direct": 3.0, "sampled": 0.5}
 # The weight of the latest step in the moving averages.
 SMOOTHING = 0.05
 # A measured speed counts as within this factor of the median, so a slow worker is still measured.
 MAX_SPEED_RATIO = 2.0
 IMPROVEMENT_PASS_COUNT = 3
+# The first step of a new assignment cannot be planned ahead, so the slowest worker must gain this fraction.
+MIN_IMPROVEMENT = 0.08
+# A member that merely takes its turn at early visits lags in fewer consecutive steps.
+MIN_LATE_STEP_COUNT = 4
 
 Shards = dict[str, list[str]]
-
-
-@dataclass
-class _RunningShard:
-    cost: float
-    start_time: float
-    traversal_end_time: float
 
 
 class LoadModel:
@@ -37,40 +34,32 @@ class LoadModel:
     def __init__(self) -> None:
         # By member index.
         self._pass_rates = np.ones(0)
+        self._late_step_counts = np.zeros(0, np.int64)
         self._seconds_per_cost: dict[str, float] = {}
-        self._finish_times: dict[str, float] = {}
-        # The unscored shards by worker name and step.
-        self._running_shards: dict[tuple[str, int], _RunningShard] = {}
 
     def record_entries(self, entries: Entries) -> None:
         """entries must belong to members that an earlier call of estimate_costs covered."""
-        indexes, is_applied = entries["member_index"], entries["status"] == Status.APPLIED
-        self._pass_rates[indexes] += SMOOTHING * (is_applied - self._pass_rates[indexes])
+        indexes = entries["member_index"]
+        self._pass_rates[indexes] += SMOOTHING * (
+            (entries["status"] == Status.APPLIED) - self._pass_rates[indexes]
+        )
+        self._late_step_counts[indexes] = (self._late_step_counts[indexes] + 1) * (entries["lag"] > 0)
 
-    def start_shards(self, step: int, costs: Mapping[str, float], now: float) -> None:
-        self._running_shards |= {(name, step): _RunningShard(cost, now, now) for name, cost in costs.items()}
+    def record_shard(self, name: str, cost: float, cpu_seconds: float) -> None:
+        seconds_per_cost = cpu_seconds / (SHARD_COST + cost)
+        average = self._seconds_per_cost.get(name, seconds_per_cost)
+        self._seconds_per_cost[name] = average + SMOOTHING * (seconds_per_cost - average)
 
-    def discard_shards(self) -> None:
-        self._running_shards.clear()
-
-    def finish_traversal(self, name: str, step: int, now: float) -> None:
-        if shard := self._running_shards.get((name, step)):
-            shard.traversal_end_time = now
-
-    def finish_scoring(self, name: str, step: int, now: float) -> None:
-        """The slower of the two stages limits the step rate. Time spent on earlier shards does not count."""
-        if (shard := self._running_shards.pop((name, step), None)) is None:
-            return
-        scoring_seconds = now - max(shard.traversal_end_time, self._finish_times.get(name, shard.start_time))
-        busy_seconds, cost = max(shard.traversal_end_time - shard.start_time, scoring_seconds), shard.cost
-        self._finish_times[name] = now
-        average = self._seconds_per_cost.get(name, busy_seconds / cost)
-        self._seconds_per_cost[name] = average + SMOOTHING * (busy_seconds / cost - average)
+    def list_late_members(self, control: ControlState) -> set[str]:
+        """Return the members whose visits span steps. Call estimate_costs first."""
+        is_late = (self._late_step_counts >= MIN_LATE_STEP_COUNT).tolist()
+        return {member_id for member_id, member in control.members.items() if is_late[member.index]}
 
     def estimate_costs(self, control: ControlState) -> dict[str, float]:
         """Return the expected cost of visiting, filtering and scoring each member."""
         new_rates = np.ones(max(0, len(control.members) - len(self._pass_rates)))
         self._pass_rates = np.concatenate([self._pass_rates, new_rates])
+        self._late_step_counts = np.pad(self._late_step_counts, (0, len(new_rates)))
         scoring_costs = (SCORING_COSTS[control.policy.scoring] * self._pass_rates).tolist()
         return {
             member_id: 1 + _estimate_rule_cost(control, member) + scoring_costs[member.index]
@@ -118,11 +107,13 @@ def assign_members(
     costs: Mapping[str, float],
     slowdowns: Mapping[str, float],
     previous_shards: Shards,
+    late_member_ids: Set[str] = frozenset(),
 ) -> Shards:
     """Return the nonempty shards in name order, each with its members in the order of candidates.
 
     Coordinate descent on the sum of slowdown * load ** 2, which is least when all workers take equally long.
     It starts from previous_shards, because a member's new worker must discover its slow nodes again.
+    A member in late_member_ids moves only if it must, because a step would wait for its new visits.
     """
     # An unassigned member counts toward each of its candidates in equal parts.
     assigned = dict(candidates)
@@ -132,7 +123,8 @@ def assign_members(
     for member_id, names in assigned.items():
         for name in names:
             loads[name] += costs[member_id] / len(names)
-    for member_id in IMPROVEMENT_PASS_COUNT * sorted(candidates, key=costs.__getitem__, reverse=True):
+    movable_ids = [each for each in candidates if each not in late_member_ids or len(assigned[each]) > 1]
+    for member_id in IMPROVEMENT_PASS_COUNT * sorted(movable_ids, key=costs.__getitem__, reverse=True):
         cost = costs[member_id]
         for name in assigned[member_id]:
             loads[name] -= cost / len(assigned[member_id])
@@ -145,3 +137,26 @@ def assign_members(
     for member_id, (name,) in assigned.items():
         shards.setdefault(name, []).append(member_id)
     return dict(sorted(shards.items()))
+
+
+def is_worth_adopting(
+    shards: Shards,
+    previous_shards: Shards,
+    candidates: Mapping[str, Sequence[str]],
+    costs: Mapping[str, float],
+    slowdowns: Mapping[str, float],
+) -> bool:
+    """Return whether previous_shards contradict candidates, or take clearly longer than shards."""
+    previous_workers = {member_id: name for name, shard in previous_shards.items() for member_id in shard}
+    if previous_workers.keys() != candidates.keys() or any(
+        name not in candidates[member_id] for member_id, name in previous_workers.items()
+    ):
+        return True
+
+    def estimate_duration(assignment: Shards) -> float:
+        loads = (
+            sum(map(costs.__getitem__, shard)) * slowdowns.get(name, 1) for name, shard in assignment.items()
+        )
+        return max(loads, default=0.0)
+
+    return estimate_duration(shards) < (1 - MIN_IMPROVEMENT) * estimate_duration(previous_shards)

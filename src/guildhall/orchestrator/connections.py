@@ -1,6 +1,7 @@
 """Connections to all workers. A standby keeps them too, so that a takeover needs no handshake."""
 
 import asyncio
+import functools
 import logging
 from collections.abc import Iterable
 from typing import Protocol
@@ -10,8 +11,8 @@ import msgspec
 from guildhall.config import Endpoint, OrchestratorConfig
 from guildhall.formats.wire.protocols import ORCHESTRATOR_PROTOCOL
 from guildhall.formats.wire.step_messages import WorkerMessage
-from guildhall.orchestrator.broadcast import Send
 from guildhall.orchestrator.metrics import CONNECTED_WORKERS
+from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.workers import WorkerPool
 from guildhall.transport.connection import (
     Channel,
@@ -80,10 +81,7 @@ class WorkerConnections:
         try:
             if self.listener:
                 self.listener.handle_connect(name)
-            while True:
-                message = await connection.receive_message()
-                if self.listener:
-                    self.listener.handle_message(name, message)
+            await connection.dispatch_messages(functools.partial(self._handle_message, name))
         except ConnectionClosedError as error:
             if self.listener:
                 self.listener.handle_disconnect(name, str(error))
@@ -92,3 +90,7 @@ class WorkerConnections:
             CONNECTED_WORKERS.dec()
             self.pool.remove_connection(name)
             self._connections.pop(name).close()
+
+    def _handle_message(self, name: str, message: WorkerMessage) -> None:
+        if self.listener:
+            self.listener.handle_message(name, message)

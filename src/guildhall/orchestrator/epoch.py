@@ -9,9 +9,8 @@ from dataclasses import dataclass
 
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.events import NodeDataChanged
-from guildhall.config import Endpoint
 from guildhall.errors import ConflictError, GuildhallError, IntegrityError, UnavailableError
-from guildhall.formats.wire.step_messages import WorkerMessage
+from guildhall.formats.wire.step_messages import StoreResult, WorkerMessage
 from guildhall.ledger.leadership import Leadership
 from guildhall.ledger.metadata import MetadataStore
 from guildhall.orchestrator.connections import WorkerConnections
@@ -20,6 +19,7 @@ from guildhall.orchestrator.metrics import COMMITTED_STEPS, STEPS_IN_FLIGHT, Sta
 from guildhall.orchestrator.pacing import Pacer
 from guildhall.orchestrator.pipeline import Pipeline, Snapshot
 from guildhall.orchestrator.storage import RETRY_DELAY_SECONDS, LedgerWriter
+from guildhall.orchestrator.uploads import Uploader
 from guildhall.transport.routes import Router
 
 TICK_SECONDS = 0.05
@@ -38,7 +38,6 @@ class Components:
     writer: LedgerWriter
     connections: WorkerConnections
     router: Router
-    relay_parents: dict[str, Endpoint]
     pacer: Pacer
     draw_generator: random.Random
 
@@ -49,15 +48,12 @@ class EpochRunner:
         self._connections = components.connections
         self._timer = StageTimer()
         self.membership = Membership(
-            epoch,
-            committed.state.control,
-            self._connections.pool,
-            components.router,
-            components.relay_parents,
+            epoch, committed.state.control, self._connections.pool, components.router
         )
         self._pipeline = Pipeline(
             committed, self.membership, components.pacer, self._end_stage, components.draw_generator
         )
+        self._uploader = Uploader(self.membership, self._connections)
         self._get_time = asyncio.get_running_loop().time
         self._may_begin = asyncio.Event()
         self._may_commit = asyncio.Event()
@@ -88,12 +84,15 @@ class EpochRunner:
         self._connections.send_messages(self.membership.initialize_workers([name]))
 
     def handle_message(self, name: str, message: WorkerMessage) -> None:
+        if isinstance(message, StoreResult):
+            self._uploader.handle_result(name, message)
         self._connections.send_messages(self._pipeline.handle_message(name, message, self._get_time()))
         if self._pipeline.abort_reason or not self._pipeline.steps_in_flight:
             self._wake_tasks()
 
     def handle_disconnect(self, name: str, reason: str) -> None:
         self._pipeline.fail_worker(name, reason, self._get_time())
+        self._uploader.handle_disconnect(name)
         self._wake_tasks()
 
     def _end_stage(self, step: int, stage: str) -> None:
@@ -158,17 +157,20 @@ class EpochRunner:
     async def _commit_steps(self) -> None:
         pipeline = self._pipeline
         while not pipeline.is_finished:
-            head, group = pipeline.committed.head, pipeline.get_commit_group()
+            head = pipeline.committed.head
+            group = pipeline.get_commit_group()
             if not group:
                 self._may_commit.clear()
                 await self._may_commit.wait()
                 continue
             try:
-                await self._components.writer.commit_group(self.membership.epoch, head, group, self._timer)
+                committed = await self._components.writer.commit_group(
+                    self.membership.epoch, head, group, self._uploader, self._timer
+                )
             except (IntegrityError, ConflictError) as error:
-                pipeline.abort_steps(head.model_version, f"the replicas refused a payload: {error}")
+                pipeline.abort_steps(head.model_version, f"the steps cannot be stored: {error}")
             else:
-                pipeline.record_commit(group)
+                pipeline.record_commit(group, committed)
                 COMMITTED_STEPS.inc(len(group))
             self._wake_tasks()
 

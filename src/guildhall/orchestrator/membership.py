@@ -1,43 +1,46 @@
-"""Keeps the workers' control state and routes current during one epoch. No I/O."""
+"""The workers of one epoch, with their control state, routes and members. No I/O."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 
 from guildhall.accounting.control import ControlState, apply_events
-from guildhall.accounting.events import (
-    Event,
-)
+from guildhall.accounting.events import Event
 from guildhall.accounting.quotas import QUOTA_CHANGES, allocate_batch
-from guildhall.config import Endpoint
-from guildhall.formats.wire.step_messages import RelayNode, StartEpoch, UpdateControl, UpdateRoutes
-from guildhall.orchestrator.assignment import Shards, assign_members, list_candidates
-from guildhall.orchestrator.broadcast import Send, build_relay_trees
+from guildhall.accounting.records import Head
+from guildhall.formats.wire.step_messages import (
+    HostLayout,
+    StartEpoch,
+    StartTraining,
+    UpdateControl,
+    UpdateRoutes,
+)
+from guildhall.orchestrator.assignment import Shards, assign_members, is_worth_adopting, list_candidates
+from guildhall.orchestrator.layout import group_workers
+from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.workers import WorkerPool
 from guildhall.transport.routes import Readiness, Route, Router
 
-REBALANCE_INTERVAL_SECONDS = 0.5
+REBALANCE_INTERVAL_SECONDS = 1.0
 
 
 class Membership:
     """control includes every event read so far, whether or not a step has pinned it."""
 
-    def __init__(
-        self,
-        epoch: int,
-        control: ControlState,
-        pool: WorkerPool,
-        router: Router,
-        relay_parents: Mapping[str, Endpoint],
-    ) -> None:
+    def __init__(self, epoch: int, control: ControlState, pool: WorkerPool, router: Router) -> None:
         self.epoch = epoch
         self.control = control
         self.pool = pool
         self.allocation = allocate_batch(control)
+        # The workers that train in this epoch. Both are empty until start_training, and constant afterward.
+        self.hosts: tuple[HostLayout, ...] = ()
+        self.worker_names: frozenset[str] = frozenset()
+        self.failed_names: set[str] = set()
+        # Set if only a new epoch can include a worker that should train.
+        self.needs_other_workers = False
         # Each worker's members, and their estimated cost. Valid after update_routes if can_start_step.
         self.shards: Shards = {}
         self.shard_costs: dict[str, float] = {}
         self._rebalance_time = -math.inf
-        self._relay_parents = relay_parents
         self._router = router
         self._routes: dict[str, Route] = {}
         # The input from which _routes was computed.
@@ -47,6 +50,13 @@ class Membership:
         """Return the first messages of this epoch for the connections to names."""
         sends = [Send(tuple(names), StartEpoch(self.epoch, self.control))]
         return [*sends, Send(tuple(names), UpdateRoutes(self._routes))] if self._routes else sends
+
+    def start_training(self, head: Head, head_epoch: int) -> Send:
+        """Fix the workers of the epoch as those of shards."""
+        domains = {name: self.pool.statuses[name].sharing_domain for name in self.shards}
+        self.hosts = group_workers(self._router.workers.values(), domains)
+        self.worker_names = frozenset(self.shards)
+        return Send(tuple(self.shards), StartTraining(self.hosts, head, head_epoch))
 
     def add_events(self, events: tuple[Event, ...]) -> list[Send]:
         if not events:
@@ -58,14 +68,14 @@ class Membership:
         return [Send(tuple(self.pool.connected_names), UpdateControl(events))]
 
     def update_routes(self, now: float) -> list[Send]:
-        readiness = {} if self.pool.is_discovering(now) else self.pool.get_readiness(now)
-        previous_readiness, self._readiness = self._readiness, readiness
-        if not readiness:
+        previous_readiness = self._readiness
+        self._readiness = {} if self.pool.is_discovering(now) else self.pool.get_readiness(now)
+        if not self._readiness:
             return []
         previous_routes = self._routes
-        if readiness != previous_readiness:
+        if self._readiness != previous_readiness:
             self._routes = self._router.compute_routes(
-                self.allocation.quotas, readiness, self.pool.member_regions
+                self.allocation.quotas, self._readiness, self.pool.member_regions
             )
             self._rebalance_time = now
         if now >= self._rebalance_time:
@@ -73,10 +83,6 @@ class Membership:
         if self._routes is previous_routes or self._routes == previous_routes:
             return []
         return [Send(tuple(self.pool.connected_names), UpdateRoutes(self._routes))]
-
-    def build_trees(self) -> tuple[RelayNode, ...]:
-        peer_names = {name: self.pool.statuses[name].peer_names for name in self.shards}
-        return build_relay_trees(self._relay_parents, peer_names)
 
     def can_start_step(self, now: float) -> bool:
         return not self.pool.is_discovering(now) and self.get_pause_reason(now) is None
@@ -86,26 +92,45 @@ class Membership:
             return reason
         if not self.pool.connected_names:
             return "no worker is reachable"
-        if not self.pool.is_discovering(now) and all(
-            ready_member_ids.isdisjoint(
-                member_id for member_id, quota in self.allocation.quotas.items() if quota
-            )
-            for ready_member_ids in self.pool.get_readiness(now).values()
-        ):
+        quotas = self.allocation.quotas
+        ready_ids = (
+            member_id for member_ids in self.pool.get_readiness(now).values() for member_id in member_ids
+        )
+        if not self.pool.is_discovering(now) and not any(map(quotas.get, ready_ids)):
             return "no member has a connected agent with data"
         return None
 
+    def list_uploaders(self) -> list[str]:
+        """Return the workers that still have this epoch's models, the most suitable first.
+
+        Statuses arrive in order of distance. A coordinator has other work, so it follows its host's others.
+        """
+        hosts = {name: host for host in self.hosts for name in host.worker_names}
+        ordered_hosts = dict.fromkeys(hosts[name] for name in self.pool.statuses if name in hosts)
+        names = (name for host in ordered_hosts for name in reversed(host.worker_names))
+        return [name for name in names if name in self.pool.statuses and name not in self.failed_names]
+
     def _assign_shards(self, now: float) -> None:
-        costs = self.pool.load_model.estimate_costs(self.control)
+        self._rebalance_time = now + REBALANCE_INTERVAL_SECONDS
+        load_model = self.pool.load_model
+        costs = load_model.estimate_costs(self.control)
+        slowdowns = load_model.estimate_slowdowns()
+        warming_names = self.pool.list_warming_workers(now)
         candidates = list_candidates(
             self._routes,
             self._readiness,
-            self.pool.list_warming_workers(now),
+            warming_names,
             self.pool.member_regions,
             self._router.worker_regions,
         )
-        self.shards = assign_members(
-            candidates, costs, self.pool.load_model.estimate_slowdowns(), self.shards
+        shards = assign_members(
+            candidates, costs, slowdowns, self.shards, load_model.list_late_members(self.control)
         )
+        # A warm worker without members is included too, so that giving it some later needs no new epoch.
+        names = shards.keys() | (self._readiness.keys() - warming_names)
+        self.needs_other_workers = bool(self.hosts) and not names <= self.worker_names
+        if self.needs_other_workers:
+            return
+        if not self.hosts or is_worth_adopting(shards, self.shards, candidates, costs, slowdowns):
+            self.shards = {name: shards.get(name, []) for name in sorted(self.worker_names or names)}
         self.shard_costs = {name: sum(map(costs.__getitem__, shard)) for name, shard in self.shards.items()}
-        self._rebalance_time = now + REBALANCE_INTERVAL_SECONDS

@@ -2,6 +2,7 @@
 
 import math
 from collections import deque
+from statistics import median_low
 
 from guildhall.config import OrchestratorConfig
 
@@ -23,7 +24,11 @@ class Pacer:
     def __init__(self, config: OrchestratorConfig) -> None:
         # A connected worker with outstanding results has failed if it sends none for this long.
         self.stall_timeout_seconds = INITIAL_STALL_TIMEOUT_SECONDS
+        # A plan is sent while at most this many earlier steps are unreduced. It covers the plan's transit.
+        self.max_steps_ahead = 2 if config.topology.spans_regions else 1
         self._config = config
+        self._reduction_time: float | None = None
+        self._step_durations: deque[float] = deque(maxlen=RATE_WINDOW_SIZE)
         self._begin_time = -math.inf
         self._is_productive = False
         self._completion_times: deque[float] = deque(maxlen=RATE_WINDOW_SIZE)
@@ -31,14 +36,22 @@ class Pacer:
     def record_begin(self, now: float) -> None:
         self._begin_time = now
 
-    def record_outcome(self, *, is_productive: bool) -> None:
-        """Note whether a step applied an update."""
+    def record_reduction(self, now: float, *, is_productive: bool) -> None:
+        """Note that a step has all of its entries, and whether it applied an update."""
         self._is_productive = is_productive
+        if self._reduction_time is not None:
+            self._step_durations.append(now - self._reduction_time)
+        self._reduction_time = now
+
+    def get_step_seconds(self) -> float | None:
+        """Return the typical time from one model to the next, if it is known."""
+        return median_low(self._step_durations) if self._step_durations else None
 
     def record_abort(self) -> None:
         """Return to the minimum depth: later traversals would preempt the scoring of the first new step."""
         self._is_productive = False
         self._completion_times.clear()
+        self._reduction_time = None
 
     def record_completion(self, now: float) -> None:
         self._completion_times.append(now)
@@ -51,16 +64,24 @@ class Pacer:
         interval_seconds = 0.0 if self._is_productive else UNPRODUCTIVE_INTERVAL_SECONDS
         return self._begin_time + max(interval_seconds, self._config.min_step_interval_seconds)
 
-    def get_depth_limit(self, scored_count: int, max_staleness: int) -> int:
-        """Return how many steps may be in flight, of which scored_count only wait to be committed."""
-        # Across regions, one more step is in its begin transaction.
-        unscored_count = MIN_UNSCORED_STEPS + max_staleness + self._config.topology.spans_regions
-        depth = max(self._get_latency_depth(), unscored_count + min(scored_count, MAX_COMMITTING_STEPS))
-        return min(max(depth, self._config.min_steps_in_flight), self._config.max_steps_in_flight)
-
-    def can_begin_early(self, steps_in_flight: int) -> bool:
-        """Return whether a step may begin during its parent's traversal, which delays edits by that long."""
-        return self._config.topology.spans_regions or steps_in_flight < self._get_latency_depth()
+    def has_capacity(self, unreduced_count: int, unscored_count: int, scored_count: int) -> bool:
+        """Return whether another step may begin. unscored_count includes unreduced_count."""
+        steps_in_flight = unscored_count + scored_count
+        latency_depth = self._get_latency_depth()
+        spans_regions = self._config.topology.spans_regions
+        # Beginning a step before its parent is reduced delays edits by that long, so it needs short steps.
+        max_unreduced_count = 0
+        if spans_regions or steps_in_flight < latency_depth:
+            max_unreduced_count = self.max_steps_ahead + 1
+        min_depth = (
+            MIN_UNSCORED_STEPS
+            + spans_regions * self.max_steps_ahead
+            + min(scored_count, MAX_COMMITTING_STEPS)
+        )
+        depth = min(
+            max(latency_depth, min_depth, self._config.min_steps_in_flight), self._config.max_steps_in_flight
+        )
+        return unreduced_count <= max_unreduced_count and steps_in_flight < depth
 
     def _get_latency_depth(self) -> int:
         """Apply Little's law: depth is latency times the rate at which steps complete."""

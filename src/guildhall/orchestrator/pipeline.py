@@ -1,65 +1,59 @@
-"""The steps in flight during one epoch. No I/O: each handler returns the messages to send.
+"""The steps in flight during one epoch. No I/O and no tensors: each handler returns the messages to send.
 
-A step is begun, traversed, reduced, scored and committed. The next step may already be begun, but its
-traversal waits for the reduction, unless the policy's max_staleness lets it start from an earlier model. An
-epoch begins each step at most once, so when a step cannot be completed, it and all later steps are dropped,
-the earlier ones are committed, and the driver continues in a new epoch.
+A step is begun, started, reduced, scored and committed. Its plan is sent while its parent is still being
+traversed, so workers proceed from one model to the next without the orchestrator. An epoch begins each step
+at most once, so when a step cannot be completed, it and all later steps are dropped, the earlier ones are
+committed, and the driver continues in a new epoch.
 """
 
+import dataclasses
 import logging
 import random
 from collections import deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
-from itertools import chain
 
-from guildhall.accounting.discounts import compute_discounts
+from guildhall.accounting.entries import Status
 from guildhall.accounting.events import Event
-from guildhall.accounting.harm import get_harm_ratios
-from guildhall.accounting.profiles import list_total_rules
-from guildhall.accounting.records import Head, StepPayload, compute_sha256
+from guildhall.accounting.records import Head
 from guildhall.errors import IntegrityError
-from guildhall.formats.wire.step_messages import (
-    ModelLoss,
-    MomentTransition,
-    ShardFailed,
-    ShardScores,
-    ShardUpdate,
-    StepKey,
-    SumChunk,
-    WorkerMessage,
-    WorkerStatus,
-)
+from guildhall.formats.wire import step_messages as messages
 from guildhall.learning.inspection import SampleInspector
 from guildhall.learning.update import add_scores
-from guildhall.orchestrator.broadcast import Send
+from guildhall.orchestrator.assignment import Shards
 from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.pacing import Pacer
-from guildhall.orchestrator.step import PendingStep, Pin, TrainingState
-from guildhall.orchestrator.subsets import SubsetQueue
+from guildhall.orchestrator.plans import build_assignments, build_plan
+from guildhall.orchestrator.sends import Send
+from guildhall.orchestrator.step import PendingStep, Pin, PlannerState
 
-# A commit group exceeds this size only if it consists of one step.
-MAX_GROUP_BYTES = 16 << 20
+# The weights of a commit group exceed this count only if it consists of one step.
+MAX_GROUP_PARAMETERS = 4 << 20
 
 logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
 class Snapshot:
-    """The state from which training continues after the steps up to head."""
+    """The state from which training continues after the steps up to head, the last of which ran in epoch."""
 
     head: Head
-    state: TrainingState
+    epoch: int
+    state: PlannerState
 
 
 @dataclass(frozen=True)
 class ScoredStep:
-    payload: StepPayload
-    snapshot: Snapshot
+    draft: messages.StepDraft
+    state: PlannerState
 
 
 class Pipeline:
-    """now is a monotonic time in seconds. on_stage_end receives a step and the stage that it finished."""
+    """now is a monotonic time in seconds. on_stage_end receives a step and the stage that it finished.
+
+    A handler that returns an iterator acts only as that is consumed, so that messages leave as early as
+    possible. The driver must exhaust it before it calls another handler.
+    """
 
     def __init__(
         self,
@@ -75,19 +69,17 @@ class Pipeline:
         self._pool = membership.pool
         self._pacer = pacer
         self._on_stage_end = on_stage_end
-        self._subsets = SubsetQueue(draw_generator)
+        self._draw_generator = draw_generator
         self._inspector = SampleInspector()
         self._unpinned_events: list[Event] = []
         # The steps in flight, in order: _scored, then _pending.
         self._scored: deque[ScoredStep] = deque()
         self._pending: deque[PendingStep] = deque()
-        # Set from the begin of next_step until its traversal starts.
+        # Set from the begin of next_step until its plan is sent.
         self._next_pin: Pin | None = None
-        # The transition of the latest reduced step, and the workers that hold that step's optimizer state.
-        self._transition: MomentTransition | None = None
-        self._synchronized_workers: set[str] = set()
-        # When each worker last delivered a result or received work with none outstanding.
-        self._progress_times: dict[str, float] = {}
+        self._assigned_shards: Shards = {}
+        # When a worker last delivered a result, or a step started with none outstanding.
+        self._progress_time = 0.0
 
     @property
     def steps_in_flight(self) -> int:
@@ -108,16 +100,11 @@ class Pipeline:
 
     def can_begin_step(self, now: float) -> bool:
         """Return whether the driver should run the begin transaction of next_step, then record_begin."""
-        max_staleness = self.membership.control.policy.max_staleness
         return (
             self.abort_reason is None
             and self._next_pin is None
-            and (
-                len(self._list_unreduced_steps()) <= max_staleness
-                or self._pacer.can_begin_early(self.steps_in_flight)
-            )
             and now >= self._pacer.get_next_begin_time()
-            and self.steps_in_flight < self._pacer.get_depth_limit(len(self._scored), max_staleness)
+            and self._pacer.has_capacity(self._count_unreduced_steps(), len(self._pending), len(self._scored))
             and self.membership.can_start_step(now)
         )
 
@@ -128,64 +115,40 @@ class Pipeline:
 
     def record_begin(
         self, revision: int, events: tuple[Event, ...], now: float, unix_time: float
-    ) -> Iterable[Send]:
+    ) -> Iterator[Send]:
         """Pin next_step, whose begin transaction returned revision and events, and start it if possible."""
-        sends = self.add_events(events)
-        control = self.membership.control
-        plans = self._subsets.take_plan(control), self._subsets.create_plan(control)
-        self._next_pin = Pin(revision, tuple(self._unpinned_events), control, unix_time, *plans)
+        yield from self.add_events(events)
+        self._next_pin = Pin(revision, tuple(self._unpinned_events), self.membership.control, unix_time)
         self._unpinned_events.clear()
         self._pacer.record_begin(now)
-        return chain(sends, self._start_step(now))
+        yield from self._start_step(now)
 
-    def handle_message(self, name: str, message: WorkerMessage, now: float) -> Iterable[Send]:
-        if isinstance(message, WorkerStatus):
-            if message.epoch == self.membership.epoch:
+    def handle_message(self, name: str, message: messages.WorkerMessage, now: float) -> Iterator[Send]:
+        is_training = name in self.membership.worker_names
+        match message:
+            case messages.WorkerStatus() if message.epoch == self.membership.epoch:
                 self._pool.record_status(name, message, now)
-            return []
-        step = next((step for step in self._pending if step.key == message.key), None)
-        if step is None:
-            return []
-        self._progress_times[name] = now
-        try:
-            match message:
-                case ShardUpdate():
-                    step.record_update(name, message)
-                    self._pool.load_model.finish_traversal(name, step.key.step, now)
-                case SumChunk():
-                    step.record_sum_chunk(name, message)
-                case ShardScores():
-                    step.record_scores(name, message)
-                    self._pool.load_model.finish_scoring(name, step.key.step, now)
-                case ModelLoss():
-                    step.record_loss(name, message)
-                    self._inspector.add_validation_sketches(message.validation_sketches)
-                    self._subsets.add_subset(step.next_scoring, message.next_subset)
-                case ShardFailed():
-                    self.fail_worker(message.child_name or name, message.reason, now)
-        except IntegrityError as error:
-            self.fail_worker(name, str(error), now)
-        self._collect_scored_steps(now)
-        return self._reduce_step(step, now) if step.can_reduce else []
+            case messages.EpochFailed() if message.epoch == self.membership.epoch and is_training:
+                self.fail_worker(self._pool.find_failed_worker(name, message.peer_name), message.reason, now)
+            case messages.ShardUpdate() | messages.ShardScores() | messages.RequestDeferral() if is_training:
+                if step := next((step for step in self._pending if step.key == message.key), None):
+                    yield from self._handle_result(name, step, message, now)
 
     def fail_worker(self, name: str, reason: str, now: float) -> None:
-        """Abort the steps that need a result from the worker, if there are any."""
-        self._synchronized_workers.discard(name)
-        if step := next((step for step in self._pending if name in step.awaited_workers), None):
+        """Abort the unscored steps if the worker trains in this epoch, because all workers depend on it."""
+        if name in self.membership.worker_names and not self.membership.failed_names:
             self._pool.record_failure(name, now)
             self._pool.failure_reasons.append(description := f"worker={name} failed: {reason}")
-            self.abort_steps(step.key.step, description)
+            self.membership.failed_names.add(name)
+            self.abort_steps(self.next_step - len(self._pending), description)
 
     def find_stalled_workers(self, now: float) -> list[str]:
         """Return the workers whose connections the driver must close because their results are overdue."""
-        oldest_time = now - self._pacer.stall_timeout_seconds
-        names = sorted(
-            name for name in self._get_awaited_workers() if self._progress_times[name] < oldest_time
-        )
-        if names:
-            self._pacer.record_stall()
-            self._progress_times |= dict.fromkeys(names, now)
-        return names
+        if not self._pending or now - self._progress_time < self._pacer.stall_timeout_seconds:
+            return []
+        self._pacer.record_stall()
+        self._progress_time = now
+        return sorted(self._pending[0].awaited_workers)
 
     def abort_steps(self, first_step: int, reason: str) -> None:
         """Drop first_step and all later steps, and begin no more in this epoch."""
@@ -199,113 +162,113 @@ class Pipeline:
 
     def get_commit_group(self) -> list[ScoredStep]:
         """Return the next steps to store and commit together, followed by a call of record_commit."""
-        group: list[ScoredStep] = []
-        byte_count = 0
-        for step in self._scored:
-            byte_count += step.payload.byte_count
-            if group and byte_count > MAX_GROUP_BYTES:
-                break
-            group.append(step)
-        return group
+        step_count = MAX_GROUP_PARAMETERS // self.membership.control.manifest.parameter_count
+        return list(self._scored)[: max(1, step_count)]
 
-    def record_commit(self, group: Sequence[ScoredStep]) -> None:
-        self._pool.failure_reasons.clear()
+    def record_commit(self, group: Sequence[ScoredStep], committed: Snapshot) -> None:
+        self._pool.record_commit()
+        self.committed = committed
         for _ in group:
-            self.committed = self._scored.popleft().snapshot
+            self._scored.popleft()
 
-    def _get_latest_snapshot(self) -> Snapshot:
-        return self._scored[-1].snapshot if self._scored else self.committed
+    def _handle_result(
+        self,
+        name: str,
+        step: PendingStep,
+        message: messages.ShardUpdate | messages.ShardScores | messages.RequestDeferral,
+        now: float,
+    ) -> Iterator[Send]:
+        self._progress_time = now
+        try:
+            match message:
+                case messages.ShardUpdate():
+                    step.record_update(name, message)
+                    self._pool.load_model.record_shard(
+                        name, self.membership.shard_costs[name], message.cpu_seconds
+                    )
+                case messages.ShardScores():
+                    step.record_scores(name, message)
+                case messages.RequestDeferral() if step.grant_deferral(name, message.member_count):
+                    yield Send((name,), messages.GrantDeferral(step.key))
+        except IntegrityError as error:
+            self.fail_worker(name, str(error), now)
+        if step.has_all_entries and not step.result and step in self._pending:
+            yield from self._reduce_step(step, now)
+        self._collect_scored_steps(now)
 
-    def _get_latest_state(self) -> TrainingState:
-        """Return the result of the latest reduced step."""
-        results = (step.result for step in reversed(self._pending) if step.result)
-        return next(results, self._get_latest_snapshot().state)
+    def _count_unreduced_steps(self) -> int:
+        return sum(not step.result for step in self._pending)
 
-    def _list_unreduced_steps(self) -> list[PendingStep]:
-        return [step for step in self._pending if not step.result]
+    def _get_scored_state(self) -> tuple[int, PlannerState]:
+        """Return the model version that the latest scored step produced, and its state."""
+        state = self._scored[-1].state if self._scored else self.committed.state
+        return self.next_step - len(self._pending), state
 
-    def _get_awaited_workers(self) -> set[str]:
-        return {name for step in self._pending for name in step.awaited_workers}
+    def _get_reduced_state(self) -> tuple[int, PlannerState]:
+        results = ((step.key.step + 1, step.result) for step in reversed(self._pending) if step.result)
+        return next(results, self._get_scored_state())
 
-    def _start_step(self, now: float) -> Iterable[Send]:
-        """Start the traversal of next_step if it is begun and a recent enough model is reduced."""
-        membership, unreduced, pin = self.membership, self._list_unreduced_steps(), self._next_pin
-        if self.abort_reason or pin is None or len(unreduced) > pin.control.policy.max_staleness:
-            return []
-        sends = membership.update_routes(now)
-        if not membership.can_start_step(now):
+    def _start_step(self, now: float) -> Iterator[Send]:
+        """Send the plan of next_step if it is begun and few enough of its predecessors are unreduced."""
+        membership = self.membership
+        unreduced_count = self._count_unreduced_steps()
+        if self.abort_reason or self._next_pin is None or unreduced_count > self._pacer.max_steps_ahead:
+            return
+        yield from membership.update_routes(now)
+        if not membership.can_start_step(now) or membership.needs_other_workers:
             self.abort_steps(self.next_step, membership.get_pause_reason(now) or "the workers have changed")
-            return sends
-        # Only the workers of the oldest unreduced step have received the latest model.
-        if unreduced and not membership.shards.keys() <= unreduced[0].awaited_workers:
-            return sends
-        # A plan carries the member's totals, which are known only once the parent is reduced.
-        if unreduced and any(
-            list_total_rules(each.profile.rules) for each in pin.control.list_enrolled_members()
-        ):
-            return sends
-        state, trees, self._next_pin = self._get_latest_state(), membership.build_trees(), None
-        key = StepKey(membership.epoch, self.next_step, state.weights_sha256, len(unreduced))
-        cursors = unreduced[-1].compute_end_cursors() if unreduced else state.checkpoint.cursors.tolist()
-        discounts = self._compute_discounts(key, state)
-        backends = {self._pool.statuses[name].backend for name in membership.shards}
-        step = PendingStep(
-            key,
-            pin,
-            state,
-            cursors,
-            membership.allocation.quotas,
-            discounts,
-            membership.shards,
-            trees,
-            backends,
+            return
+        if not membership.hosts:
+            yield membership.start_training(self.committed.head, self.committed.epoch)
+        if membership.shards != self._assigned_shards:
+            # A member's next worker needs its cursors and totals, which follow from the parent's entries.
+            if unreduced_count:
+                return
+            self._assigned_shards = membership.shards
+            yield from build_assignments(membership, self.next_step, self._get_reduced_state()[1])
+        yield self._send_plan(self._next_pin, now)
+
+    def _send_plan(self, pin: Pin, now: float) -> Send:
+        membership = self.membership
+        plan = build_plan(
+            membership,
+            self.next_step,
+            committed_version=self.committed.head.model_version,
+            scored=self._get_scored_state(),
+            reduced=self._get_reduced_state(),
+            step_seconds=self._pacer.get_step_seconds(),
+            draw_generator=self._draw_generator,
         )
-        self._progress_times |= dict.fromkeys(step.awaited_workers - self._get_awaited_workers(), now)
-        self._pool.load_model.start_shards(key.step, membership.shard_costs, now)
-        self._pending.append(step)
-        self._on_stage_end(key.step, "parent_wait")
-        # The model is first, so that it passes through the tree while the plans are built and sent.
-        return chain(sends, [] if unreduced else self._broadcast_parent(step), step.build_requests())
+        if not self._pending:
+            self._progress_time = now
+        backends = (self._pool.statuses[name].backend for name in membership.shards)
+        self._pending.append(PendingStep(plan, pin, membership.shards, backends))
+        self._next_pin = None
+        self._on_stage_end(plan.key.step, "parent_wait")
+        return Send(tuple(membership.shards), plan)
 
-    def _compute_discounts(self, key: StepKey, traversed: TrainingState) -> list[int]:
-        scored = self._get_latest_snapshot()
-        harm_ratios = get_harm_ratios(scored.state.checkpoint.harm, scored.head.model_version, key.step)
-        rules = self.membership.control.pay_rules
-        standings = traversed.checkpoint.standings
-        return list(
-            compute_discounts(
-                rules, self.membership.allocation, standings, harm_ratios, key.staleness
-            ).tolist()
-        )
-
-    def _broadcast_parent(self, step: PendingStep) -> Iterable[Send]:
-        transition = self._transition if step.awaited_workers <= self._synchronized_workers else None
-        self._synchronized_workers = step.awaited_workers
-        return step.broadcast_parent(self._get_latest_state(), transition)
-
-    def _reduce_step(self, step: PendingStep, now: float) -> Iterable[Send]:
-        """The workers take turns to evaluate the model, which is sent after the next step's requests."""
+    def _reduce_step(self, step: PendingStep, now: float) -> Iterator[Send]:
+        """Each worker sends its entries in step order, so the parent is already reduced."""
         self._on_stage_end(step.key.step, "traversal")
-        names = sorted(step.awaited_workers)
-        evaluating_worker = names[step.key.step % len(names)]
-        step.inspect_samples(self._inspector)
-        request, self._transition = step.reduce_shards(evaluating_worker)
-        self._pacer.record_outcome(is_productive=self._transition.applied_sample_count > 0)
+        visit_seconds = step.reduce_shards(self._get_reduced_state()[1], self._inspector)
+        self._pool.lag_planner.record_visits(step.entries["member_index"], visit_seconds)
+        self._pacer.record_reduction(
+            now, is_productive=bool((step.entries["status"] == Status.APPLIED).any())
+        )
         self._on_stage_end(step.key.step, "reduce")
-        stale_steps = self._list_unreduced_steps()
-        broadcast = self._broadcast_parent(stale_steps[0]) if stale_steps else []
-        return chain(broadcast, self._start_step(now), [Send((evaluating_worker,), request)])
+        yield from self._start_step(now)
+        self._inspector.add_sketches(step.get_sketches())
 
     def _collect_scored_steps(self, now: float) -> None:
-        """Build payloads in step order, since each record contains its parent's hash."""
-        while self._pending and (state := self._pending[0].result) and not self._pending[0].awaited_workers:
+        """Draft records in step order, since the harm estimates accumulate the scores."""
+        while self._pending and (state := self._pending[0].result) and self._pending[0].is_scored:
+            _, parent = self._get_scored_state()
             step = self._pending.popleft()
-            parent = self._get_latest_snapshot()
-            entries = step.merge_entries()
-            state.checkpoint = add_scores(state.checkpoint, parent.state.checkpoint, step.key.step, entries)
-            payload = step.build_payload(state, parent.head.hash)
-            head = Head(step.key.step + 1, compute_sha256(payload.record), state.control.sequence)
-            self._scored.append(ScoredStep(payload, Snapshot(head, state)))
+            step.write_scores()
+            checkpoint = add_scores(state.checkpoint, parent.checkpoint, step.key.step, step.entries)
+            scored_state = dataclasses.replace(state, checkpoint=checkpoint)
+            self._scored.append(ScoredStep(step.create_draft(checkpoint), scored_state))
+            self._inspector.add_validation_sketches(step.get_validation_sketches())
             self._pacer.record_completion(now)
-            self._pool.load_model.record_entries(entries)
+            self._pool.load_model.record_entries(step.entries)
             self._on_stage_end(step.key.step, "scoring_wait")

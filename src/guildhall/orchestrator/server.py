@@ -18,7 +18,6 @@ from guildhall.orchestrator.epoch import Components, EpochRunner
 from guildhall.orchestrator.metrics import EPOCHS, IS_LEADER
 from guildhall.orchestrator.pacing import Pacer
 from guildhall.orchestrator.storage import LedgerWriter
-from guildhall.transport.relay import compute_relay_parents
 from guildhall.transport.routes import Router
 
 HEARTBEATS_PER_TIMEOUT = 5
@@ -47,7 +46,6 @@ class Orchestrator:
             writer=LedgerWriter(config.topology, self._leadership, replicas),
             connections=WorkerConnections(config),
             router=Router(config.topology.workers),
-            relay_parents=compute_relay_parents(config.topology),
             pacer=Pacer(config),
             draw_generator=draw_generator or random.SystemRandom(),
         )

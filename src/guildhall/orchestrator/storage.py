@@ -6,16 +6,17 @@ from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import TypeVar
 
-from guildhall.accounting.records import Head
+from guildhall.accounting.records import Head, chain_records, create_head, decode_record
 from guildhall.config import Topology
 from guildhall.errors import ConflictError, UnavailableError
 from guildhall.ledger.leadership import Leadership
 from guildhall.ledger.replica_client import ReplicaClient
-from guildhall.ledger.training_state import load_training_state
+from guildhall.ledger.training_state import load_planner_state
 from guildhall.orchestrator.election import OutageTimer
 from guildhall.orchestrator.metrics import StageTimer
 from guildhall.orchestrator.pipeline import ScoredStep, Snapshot
-from guildhall.orchestrator.step import TrainingState
+from guildhall.orchestrator.step import PlannerState
+from guildhall.orchestrator.uploads import Uploader
 
 T = TypeVar("T")
 RETRY_DELAY_SECONDS = 0.05
@@ -39,22 +40,27 @@ class LedgerWriter:
     async def load_snapshot(self, head: Head) -> Snapshot:
         """Return the state at head: from memory after a rollback, and from the replicas after a takeover."""
         if self._committed is None or self._committed.head != head:
-            state = await self._call_replicas(partial(self._replicas.get_state, head, head.model_version))
-            load_state = partial(load_training_state, self._replicas, head, head.model_version)
-            weights, checkpoint = await self._call_replicas(load_state)
-            self._committed = Snapshot(
-                head, TrainingState(weights, checkpoint, state.control, state.skill_totals)
-            )
+            self._committed = await self._call_replicas(partial(self._read_snapshot, head))
         return self._committed
 
     async def commit_group(
-        self, epoch: int, previous_head: Head, group: Sequence[ScoredStep], timer: StageTimer
-    ) -> None:
-        """Return once group is committed. Raises IntegrityError or ConflictError if replicas refuse it."""
-        head = group[-1].snapshot.head
+        self,
+        epoch: int,
+        previous_head: Head,
+        group: Sequence[ScoredStep],
+        uploader: Uploader,
+        timer: StageTimer,
+    ) -> Snapshot:
+        """Return once group is committed. Raises IntegrityError or ConflictError if it cannot be stored."""
+        drafts = [step.draft for step in group]
+        store = partial(uploader.store_steps, previous_head, drafts)
+        stored = await self._call_replicas(store)
+        incarnations = stored.incarnations
+        records = chain_records(
+            [draft.record for draft in drafts], previous_head.hash, stored.checkpoint_digests
+        )
+        head = create_head(drafts[-1].record, records[-1])
         steps = range(previous_head.model_version, head.model_version)
-        store = partial(self._replicas.store_payloads, epoch, previous_head, [step.payload for step in group])
-        incarnations = await self._call_replicas(store)
         for step in steps:
             timer.end_stage(step, "store")
         # The group must not change between attempts: any of them can still take effect.
@@ -69,11 +75,23 @@ class LedgerWriter:
                     "storing the steps below model_version=%d again: %s", head.model_version, error
                 )
                 await asyncio.sleep(RETRY_DELAY_SECONDS)
-                incarnations = await self._call_replicas(store)
-        self._committed = group[-1].snapshot
+                incarnations = (await self._call_replicas(store)).incarnations
+        self._committed = Snapshot(head, epoch, group[-1].state)
         for step in steps:
             timer.end_stage(step, "commit")
         await self._replicas.announce_head(head)
+        return self._committed
+
+    async def _read_snapshot(self, head: Head) -> Snapshot:
+        version = head.model_version
+        state, checkpoint, (record,) = await asyncio.gather(
+            self._replicas.get_state(head, version),
+            load_planner_state(self._replicas, head),
+            self._replicas.get_records(head, version - 1, version),
+        )
+        return Snapshot(
+            head, decode_record(record).epoch, PlannerState(checkpoint, state.control, state.skill_totals)
+        )
 
     async def _call_replicas(self, call: Callable[[], Awaitable[T]]) -> T:
         loop = asyncio.get_running_loop()

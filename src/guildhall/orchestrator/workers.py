@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 from guildhall.formats.wire.step_messages import WorkerStatus
 from guildhall.orchestrator.assignment import LoadModel
+from guildhall.orchestrator.lags import LagPlanner
 
 # After its n-th consecutive failure, a worker must stay connected this long before it receives work again.
 BACKOFF_SECONDS = (0.0, 2.0, 4.0, 8.0, 16.0, 32.0, 60.0)
@@ -44,8 +45,11 @@ class WorkerPool:
         self.statuses: dict[str, WorkerStatus] = {}
         self.member_regions: dict[str, str] = {}
         self.load_model = LoadModel()
+        self.lag_planner = LagPlanner()
         # The reasons of the last two aborts since a step was committed.
         self.failure_reasons: deque[str] = deque(maxlen=2)
+        # For each worker, the peers with which a connection has failed since a step was committed.
+        self._unreachable_peers: defaultdict[str, set[str]] = defaultdict(set)
         self._failure_timeout_seconds = failure_timeout_seconds
         self._histories: defaultdict[str, _FailureHistory] = defaultdict(_FailureHistory)
         self._reconnect_deadline = -math.inf
@@ -74,7 +78,6 @@ class WorkerPool:
 
     def start_epoch(self, now: float) -> None:
         self.statuses.clear()
-        self.load_model.discard_shards()
         self._initial_names = set(self.connected_names) - self.list_warming_workers(now) or set(
             self.connected_names
         )
@@ -85,6 +88,22 @@ class WorkerPool:
         history = self._histories[name]
         history.count = history.count + 1 if now - history.last_failure_time < FAILURE_WINDOW_SECONDS else 1
         history.last_failure_time = now
+
+    def find_failed_worker(self, reporter_name: str, peer_name: str | None) -> str:
+        """Return the worker that caused a failure. Of a connection's ends, that has more failures."""
+        if peer_name is None:
+            return reporter_name
+        self._unreachable_peers[reporter_name].add(peer_name)
+        self._unreachable_peers[peer_name].add(reporter_name)
+
+        def count_live_peers(name: str) -> int:
+            return len(self._unreachable_peers[name] & {*self.connected_names, peer_name})
+
+        return max(peer_name, reporter_name, key=count_live_peers)
+
+    def record_commit(self) -> None:
+        self.failure_reasons.clear()
+        self._unreachable_peers.clear()
 
     def is_discovering(self, now: float) -> bool:
         """Return whether more workers are about to become live. Planning earlier would skip their members."""

@@ -11,7 +11,7 @@ import struct
 from collections import deque
 from collections.abc import Callable, Coroutine, Mapping
 from dataclasses import dataclass
-from typing import Any, cast
+from typing import Any, NoReturn, cast
 
 import msgspec
 
@@ -73,6 +73,8 @@ class Connection(asyncio.Protocol):
         self._buffer = bytearray()
         self._messages: deque[Any] = deque()
         self._is_readable = asyncio.Event()
+        self._handle_message: Callable[[Any], None] | None = None
+        self._handler_error: Exception | None = None
         self._error: ConnectionClosedError | None = None
         self._idle_tick_count = 0
         self._timer: asyncio.TimerHandle | None = None
@@ -100,6 +102,22 @@ class Connection(asyncio.Protocol):
         if len(self._messages) == MAX_QUEUED_MESSAGES and not self._error:
             self._transport.resume_reading()
         return self._messages.popleft()
+
+    async def dispatch_messages(self, handle_message: Callable[[Any], None]) -> NoReturn:
+        """Pass each message to handle_message as it is decoded, which saves a task switch per message.
+
+        Raises what handle_message raises, or ConnectionClosedError.
+        """
+        while self._messages:
+            handle_message(await self.receive_message())
+        self._handle_message = handle_message
+        try:
+            while True:
+                await self.receive_message()
+        except ConnectionClosedError as error:
+            raise self._handler_error or error from None
+        finally:
+            self._handle_message = None
 
     def close(
         self, reason: str = "closed locally", error_type: type[ConnectionClosedError] = ConnectionClosedError
@@ -151,10 +169,18 @@ class Connection(asyncio.Protocol):
 
     def _enqueue_message(self, body: memoryview) -> None:
         try:
-            self._messages.append(self._channel.decoder.decode(body))
+            message = self._channel.decoder.decode(body)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             self.close(f"malformed message: {error}", ProtocolError)
             return
+        if self._handle_message:
+            try:
+                self._handle_message(message)
+            except Exception as error:
+                self._handler_error = error
+                self.close(f"the message handler failed: {error}")
+            return
+        self._messages.append(message)
         self._is_readable.set()
         if len(self._messages) == MAX_QUEUED_MESSAGES:
             self._transport.pause_reading()

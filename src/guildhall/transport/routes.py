@@ -14,8 +14,8 @@ class Router:
     """Rendezvous hashing: all leaders derive the same routes, and a lost worker changes only its own."""
 
     def __init__(self, workers: Iterable[Endpoint]) -> None:
-        self._workers = {worker.name: worker for worker in workers}
-        self.worker_regions = {name: worker.region for name, worker in self._workers.items()}
+        self.workers = {worker.name: worker for worker in workers}
+        self.worker_regions = {name: worker.region for name, worker in self.workers.items()}
         self._rankings: dict[str, list[str]] = {}
 
     def compute_routes(
@@ -39,7 +39,7 @@ class Router:
             return (name for name in ranking if name in readiness and name != first)
 
         other_hosts = (
-            name for name in iterate_others() if self._workers[name].host != self._workers[first].host
+            name for name in iterate_others() if self.workers[name].host != self.workers[first].host
         )
         second = next(other_hosts, None) or next(iterate_others())
         if member_id not in readiness[first] and member_id not in readiness[second]:
@@ -50,6 +50,6 @@ class Router:
     def _rank_workers(self, member_id: str) -> Sequence[str]:
         if member_id not in self._rankings:
             self._rankings[member_id] = sorted(
-                self._workers, key=lambda name: derive_seed("route", member_id, name)
+                self.workers, key=lambda name: derive_seed("route", member_id, name)
             )
         return self._rankings[member_id]

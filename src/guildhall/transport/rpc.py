@@ -106,8 +106,7 @@ class RpcClient:
 
     def _decode_response(self, response: Response[msgspec.Raw], response_type: type[T]) -> T:
         if response.error_name is not None:
-            error_types = {error_type.__name__: error_type for error_type in GuildhallError.__subclasses__()}
-            raise error_types.get(response.error_name, GuildhallError)(response.error_message)
+            raise create_named_error(response.error_name, response.error_message)
         try:
             return msgspec.msgpack.decode(response.body, type=response_type)
         except msgspec.DecodeError as error:
@@ -149,9 +148,19 @@ class RpcClient:
                 future.exception()
 
 
-def _create_error_response(request_id: int, error: GuildhallError) -> Response[None]:
+def get_error_name(error: GuildhallError) -> str:
+    """Return the name of the direct subclass of GuildhallError under which error is sent to a peer."""
     bases = [base for base in GuildhallError.__subclasses__() if isinstance(error, base)]
-    return Response(request_id, None, (bases[0] if bases else GuildhallError).__name__, str(error))
+    return (bases[0] if bases else GuildhallError).__name__
+
+
+def create_named_error(error_name: str, message: str) -> GuildhallError:
+    error_types = {error_type.__name__: error_type for error_type in GuildhallError.__subclasses__()}
+    return error_types.get(error_name, GuildhallError)(message)
+
+
+def _create_error_response(request_id: int, error: GuildhallError) -> Response[None]:
+    return Response(request_id, None, get_error_name(error), str(error))
 
 
 async def serve_rpc(

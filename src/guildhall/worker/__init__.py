@@ -1,1 +1,1 @@
-"""The worker role: traverses, filters, sums and scores one shard of members."""
+"""The worker role: holds agents' sessions, and visits one shard of the members."""

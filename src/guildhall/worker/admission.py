@@ -7,7 +7,7 @@ from guildhall.accounting.manifest import Manifest, ReferenceOutput, is_same_out
 from guildhall.config import Endpoint
 from guildhall.errors import IntegrityError
 from guildhall.formats.wire.agent_messages import Route
-from guildhall.worker.actions import Action, Reject, Send
+from guildhall.worker.actions import Reject, Send
 from guildhall.worker.sessions import AgentSession, SessionRegistry
 
 _CODE_MISMATCH_REASON = "reference_output differs from the cooperative's: install the same model code"
@@ -39,7 +39,7 @@ class AgentAdmission:
         if not is_same_output(manifest.reference_output, self._reference_output):
             raise IntegrityError(_CODE_MISMATCH_REASON)
 
-    def admit_agent(self, session: AgentSession, control: ControlState | None) -> list[Action]:
+    def admit_agent(self, session: AgentSession, control: ControlState | None) -> list[Send | Reject]:
         """Without control, the check of the certificate is left to reject_unauthorized_agents."""
         if reason := self._find_rejection_reason(session, control):
             return [Reject(session.link, reason)]
@@ -49,14 +49,14 @@ class AgentAdmission:
     def reject_unauthorized_agents(
         self, control: ControlState, exempt_member_ids: Container[str] = ()
     ) -> Iterator[Reject]:
-        self._sessions.is_status_stale = True
+        self._sessions.invalidate_status()
         for session in list(self._sessions.by_link.values()):
             reason = self._find_rejection_reason(session, control)
             if reason and session.peer.member_id not in exempt_member_ids:
                 self._sessions.remove_session(session.link)
                 yield Reject(session.link, reason)
 
-    def update_routes(self, routes: dict[str, tuple[str, ...]]) -> list[Action]:
+    def update_routes(self, routes: dict[str, tuple[str, ...]]) -> list[Send | Reject]:
         previous_routes, self._routes = self._routes, routes
         return [
             self._send_route(session)

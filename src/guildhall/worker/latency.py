@@ -4,8 +4,8 @@ from collections import defaultdict, deque
 from statistics import median_low
 
 HISTORY_LENGTH = 9
-# A request is hedged once it is clearly slower than both its member's median and this quantile of the
-# worker's latest exchanges. The quantile covers the queueing that every step's burst of requests causes.
+# A request is hedged once it is clearly slower than its member's median, and exceeds the member's round trip
+# by more than this quantile of the worker's latest exchanges do. That covers the queueing within every step.
 RECENT_EXCHANGE_COUNT = 256
 HEDGE_QUANTILE = 0.95
 HEDGE_FACTOR = 1.25
@@ -30,6 +30,8 @@ class LatencyTracker:
         self._max_deadline_seconds = max_deadline_seconds
         self._histories: defaultdict[str, deque[float]] = defaultdict(lambda: deque(maxlen=HISTORY_LENGTH))
         self._medians: dict[str, float] = {}
+        self._round_trips: defaultdict[str, deque[float]] = defaultdict(lambda: deque(maxlen=HISTORY_LENGTH))
+        self._min_round_trips: dict[str, float] = {}
         self._typical_seconds: float | None = None
         self._recent_latencies: deque[float] = deque(maxlen=RECENT_EXCHANGE_COUNT)
         self._quantile_seconds = INITIAL_HEDGE_QUANTILE_SECONDS
@@ -37,8 +39,20 @@ class LatencyTracker:
     def record_latency(self, member_id: str, latency_seconds: float) -> None:
         history = self._histories[member_id]
         history.append(latency_seconds)
-        self._recent_latencies.append(latency_seconds)
+        self._recent_latencies.append(max(0.0, latency_seconds - self.get_round_trip(member_id)))
         self._medians[member_id] = median_low(history)
+        if latency_seconds < self.get_round_trip(member_id):
+            self.record_round_trip(member_id, latency_seconds)
+
+    def record_round_trip(self, member_id: str, round_trip_seconds: float) -> None:
+        history = self._round_trips[member_id]
+        history.append(round_trip_seconds)
+        # The median of the exchanges bounds it, in case only a slow node has answered pings.
+        self._min_round_trips[member_id] = min(*history, self._medians.get(member_id, 0.0))
+
+    def get_round_trip(self, member_id: str) -> float:
+        """Return the seconds that an exchange with the member takes without any computation, or 0."""
+        return self._min_round_trips.get(member_id, 0.0)
 
     def update_typical_latency(self) -> None:
         if self._medians:
@@ -49,7 +63,8 @@ class LatencyTracker:
 
     def get_hedge_delay(self, member_id: str) -> float:
         """Return the seconds after which an unanswered request is repeated on a sibling node."""
-        expected_seconds = max(self._medians.get(member_id, 0.0), self._quantile_seconds)
+        queued_seconds = self.get_round_trip(member_id) + self._quantile_seconds
+        expected_seconds = max(self._medians.get(member_id, 0.0), queued_seconds)
         return min(HEDGE_FACTOR * expected_seconds + HEDGE_MARGIN_SECONDS, self.get_deadline(member_id))
 
     def get_deadline(self, member_id: str) -> float:

@@ -1,149 +1,208 @@
-"""One step on one worker: collects the members' results, then their scores. No I/O."""
+"""A worker's members during one epoch: which visits start, and which step each gradient joins. No I/O.
 
+Call order for each step: assign_members if the assignment changes, start_step, the handlers until
+is_complete, finish_step, and optionally start_early_visits for the next step. The handlers may also be called
+between steps. Every iterator must be consumed before the next call. See journal/late-members.md.
+"""
+
+import math
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
-import numpy as np
-
-from guildhall.accounting.control import ControlState
-from guildhall.accounting.entries import create_entries
-from guildhall.accounting.profiles import get_skill_names
-from guildhall.formats.wire.step_messages import ShardScores, ShardUpdate, StartStep
-from guildhall.learning.contribution import FilterResult, record_filter_result
-from guildhall.learning.scoring import compute_score
-from guildhall.learning.update import compute_scale
-from guildhall.worker.actions import (
-    Action,
-    HalfDifferenceJob,
-    Link,
-    LossJob,
-    PrepareSkills,
-    Send,
-    StepContext,
-)
-from guildhall.worker.relay import ParentModel, Relay
-from guildhall.worker.visits import MemberTraversal
+from guildhall.accounting.control import Member
+from guildhall.accounting.entries import Reason, Status
+from guildhall.accounting.skill_totals import MemberTotals
+from guildhall.formats.wire.agent_messages import VisitReply
+from guildhall.formats.wire.step_messages import MemberState, RequestDeferral
+from guildhall.learning.verdict import Verdict
+from guildhall.worker.members import MemberVisits
+from guildhall.worker.plan import StepPlan
+from guildhall.worker.sessions import AgentSession, SessionRegistry
+from guildhall.worker.visits import Attempt, VisitAction
 
 
-@dataclass(frozen=True)
-class StepRequest:
-    """A StartStep message, with its link and the control state that it pinned."""
+@dataclass(slots=True)
+class Decision:
+    """A member's entry in the collecting step. member has the profile that the step pinned."""
 
-    link: Link
-    control: ControlState
-    message: StartStep
-
-    def create_context(self, model: ParentModel) -> StepContext:
-        return StepContext(
-            key=self.message.key,
-            control=self.control,
-            weights=model.weights,
-            weights_sha256=model.weights_sha256,
-            scale=compute_scale(self.control.policy, model.second_moment),
-            learning_rate=self.message.learning_rate,
-            batch_size=self.message.batch_size,
-            scoring_subset=self.message.scoring_subset,
-            validation_draw=self.message.validation_draw,
-        )
+    member: Member
+    # The path, if a visit reached a node's samples.
+    attempt: Attempt | None = None
+    verdict: Verdict | None = None
 
 
-class ShardStep:
-    """Sends its sum to relay and one ShardUpdate to leader_link, and later exactly one ShardScores."""
+@dataclass(slots=True)
+class FilterJob:
+    """Build the update of attempt in the collecting step, and pass its verdict to Shard.record_verdict."""
 
-    def __init__(
-        self, context: StepContext, leader_link: Link, relay: Relay, traversals: Sequence[MemberTraversal]
-    ) -> None:
-        self.context = context
-        self._has_parent = False
-        # Emptied when the ShardUpdate is sent, which releases the updates that are already scored.
-        self.traversals = {traversal.member.member_id: traversal for traversal in traversals}
-        self._leader_link = leader_link
-        self._relay = relay
-        self._undecided = list(traversals)
-        self._is_update_sent = False
-        # Both use member indexes, and None for the loss without any update.
-        self._pending_jobs: dict[LossJob, int | None] = {}
-        self._losses: dict[int | None, float] = {}
-        self._half_differences: dict[int, float] = {}
+    member: Member
+    attempt: Attempt
+    skill_totals: MemberTotals
+
+
+ShardAction = VisitAction | FilterJob | RequestDeferral
+
+
+class Shard:
+    """One step at a time is collecting. A visit belongs to no step until its gradient joins one."""
+
+    def __init__(self, sessions: SessionRegistry) -> None:
+        self.members: dict[str, MemberVisits] = {}
+        self._sessions = sessions
+        self._plan: StepPlan | None = None
+        self._decisions: dict[str, Decision] = {}
+        # The members for which the collecting step has no gradient yet.
+        self._awaited: dict[str, MemberVisits] = {}
+        self._undecided_count = 0
+        self._has_requested_deferral = False
 
     @property
     def is_complete(self) -> bool:
-        return self._is_update_sent and not self._pending_jobs
+        return self._undecided_count == 0
 
-    def set_parent(self, context: StepContext) -> Iterator[Action]:
-        """Allow filtering and scoring, at the parent model in context."""
-        self.context, self._has_parent = context, True
-        undecided = (traversal for traversal in self.traversals.values() if not traversal.result)
-        rules = (rule for traversal in undecided for rule in traversal.member.profile.rules)
-        yield PrepareSkills(context, frozenset(get_skill_names(rules)))
-        for traversal in self.traversals.values():
-            yield from traversal.set_parent(context)
+    def assign_members(self, states: Sequence[MemberState]) -> None:
+        """A member that stays keeps its visits, and has the state that the orchestrator sends."""
+        previous = self.members
+        self.members = {
+            state.member_id: previous.get(state.member_id) or MemberVisits(state, self._sessions)
+            for state in states
+        }
+        # A visit refers to its MemberVisits, and that cycle would keep its gradient allocated.
+        for member_id in previous.keys() - self.members.keys():
+            previous[member_id].visits.clear()
 
-    def record_filter_result(self, traversal: MemberTraversal, result: FilterResult) -> Iterator[Action]:
-        traversal.result = result
-        if result.update is None:
+    def start_step(self, plan: StepPlan, now: float) -> Iterator[ShardAction]:
+        """Call this once the step's parent model is available."""
+        self._plan = plan
+        self._has_requested_deferral = False
+        self._decisions = {member_id: Decision(plan.control.members[member_id]) for member_id in self.members}
+        self._undecided_count = len(self._decisions)
+        for member_id, decision in self._decisions.items():
+            if verdict := plan.find_verdict_without_visit(decision.member):
+                self.record_verdict(member_id, verdict)
+            else:
+                self._awaited[member_id] = self.members[member_id]
+        self._admit_stale_visits(plan)
+        for member_id, member_visits in self.members.items():
+            member = self._decisions[member_id].member
+            if visit_count := plan.count_needed_visits(member, is_awaited=member_id in self._awaited):
+                yield from member_visits.start_visits(plan, member, plan.step, visit_count, now)
+            else:
+                member_visits.visits.clear()
+        for member_id in list(self._awaited):
+            yield from self._collect_gradient(member_id, now)
+
+    def finish_step(self) -> list[Decision]:
+        """Return the decisions in member index order."""
+        decisions = list(self._decisions.values())
+        self._plan = None
+        self._decisions = {}
+        return decisions
+
+    def start_early_visits(self, plan: StepPlan, now: float) -> Iterator[ShardAction]:
+        """Start some visits of plan at the model before its parent, while the parent is being computed.
+
+        The members take turns, so that the stale gradients affect everybody's pay alike.
+        """
+        spare_count = self._admit_stale_visits(plan)
+        members = [plan.control.members[member_id] for member_id in self.members]
+        # The fractional parts of the multiples of the golden ratio are evenly spread in every window.
+        members.sort(key=lambda member: (plan.step + member.index) * (1 + math.sqrt(5)) / 2 % 1)
+        for member in members:
+            member_visits = self.members[member.member_id]
+            quota = plan.message.quotas[member.index]
+            if (
+                quota <= spare_count
+                and not member_visits.visits
+                and not plan.find_verdict_without_visit(member)
+            ):
+                spare_count -= quota
+                yield from member_visits.start_visits(plan, member, plan.step - 1, 1, now)
+
+    def handle_reply(self, session: AgentSession, reply: VisitReply, now: float) -> Iterator[ShardAction]:
+        member_id = session.peer.member_id
+        if member_id in self.members:
+            for visit in self.members[member_id].visits:
+                yield from visit.handle_reply(session, reply, now)
+            yield from self._collect_gradient(member_id, now)
+
+    def handle_trunk_result(
+        self, attempt: Attempt, cut_gradient: memoryview | None, now: float
+    ) -> Iterator[ShardAction]:
+        """cut_gradient is None if the ForwardReply was invalid."""
+        member_id = attempt.session.peer.member_id
+        if member_id in self.members:
+            for visit in self.members[member_id].visits:
+                yield from visit.handle_trunk_result(attempt, cut_gradient, now)
+            yield from self._collect_gradient(member_id, now)
+
+    def handle_protocol_error(self, session: AgentSession, now: float) -> Iterator[ShardAction]:
+        """session sent an oversized or malformed frame."""
+        member_id = session.peer.member_id
+        if member_id in self.members:
+            for visit in self.members[member_id].visits:
+                if not visit.is_finished and any(each.session is session for each in visit.list_attempts()):
+                    visit.skip_member(Reason.INVALID)
+            yield from self._collect_gradient(member_id, now)
+
+    def handle_tick(self, now: float) -> Iterator[ShardAction]:
+        for member_id, member_visits in self.members.items():
+            if running := [visit for visit in member_visits.visits if not visit.is_finished]:
+                for visit in running:
+                    yield from visit.check_attempts(now)
+                yield from self._collect_gradient(member_id, now)
+        if (plan := self._plan) and not self._has_requested_deferral and self._can_defer(plan):
+            self._has_requested_deferral = True
+            yield RequestDeferral(plan.message.key, len(self._awaited))
+
+    def handle_deferral_grant(self, step: int) -> None:
+        """Skip the awaited members in step. Their visits continue, and join a later step."""
+        if self._plan and self._plan.step == step and self._can_defer(self._plan):
+            while self._awaited:
+                member_id, member_visits = self._awaited.popitem()
+                member_visits.record_deferral(step)
+                self.record_verdict(member_id, Verdict(Status.SKIPPED, Reason.LATE))
+
+    def record_verdict(self, member_id: str, verdict: Verdict) -> None:
+        decision = self._decisions[member_id]
+        decision.verdict = verdict
+        self.members[member_id].record_verdict(decision.member, verdict)
+        self._undecided_count -= 1
+
+    def _can_defer(self, plan: StepPlan) -> bool:
+        return bool(self._awaited) and all(each.can_defer(plan) for each in self._awaited.values())
+
+    def _admit_stale_visits(self, plan: StepPlan) -> int:
+        """Discard the earlier visits that exceed the bounds of plan. Return how many more samples may lag."""
+        quotas = plan.message.quotas
+        unplanned: list[tuple[MemberVisits, int]] = []
+        for member_id, member_visits in self.members.items():
+            member = plan.control.members[member_id]
+            if member_visits.visits:
+                member_visits.discard_unusable_visits(plan, member)
+            if not plan.message.lags[member.index]:
+                unplanned.append((member_visits, quotas[member.index]))
+        spare_count = int(plan.message.spare_stale_share * sum(quota for _, quota in unplanned))
+        for member_visits, quota in unplanned:
+            if quota > spare_count:
+                member_visits.visits.clear()
+            elif member_visits.visits:
+                spare_count -= quota
+        return spare_count
+
+    def _collect_gradient(self, member_id: str, now: float) -> Iterator[ShardAction]:
+        member_visits = self._awaited.get(member_id)
+        if member_visits is None or self._plan is None:
             return
-        step = self.context
-        baseline_job = LossJob(
-            step.key,
-            step.control.validation_set,
-            step.weights,
-            None,
-            step.scoring_subset,
-            step.weights_sha256,
-            step.validation_draw,
-        )
-        jobs: dict[LossJob, int | None] = {} if self._pending_jobs or self._losses else {baseline_job: None}
-        update_job = replace(baseline_job, update=result.update)
-        jobs[update_job] = traversal.member.index
-        if step.validation_draw:
-            jobs[HalfDifferenceJob(**vars(update_job))] = traversal.member.index
-        self._pending_jobs |= jobs
-        yield from jobs
-
-    def record_loss(self, job: LossJob, loss: float) -> None:
-        if job not in self._pending_jobs:
+        decision = self._decisions[member_id]
+        if (visit := member_visits.take_finished_visit()) is None:
+            if not member_visits.visits:
+                yield from member_visits.start_visits(self._plan, decision.member, self._plan.step, 1, now)
+                yield from self._collect_gradient(member_id, now)
             return
-        member_index = self._pending_jobs.pop(job)
-        if isinstance(job, HalfDifferenceJob) and member_index is not None:
-            self._half_differences[member_index] = loss
-        else:
-            self._losses[member_index] = loss
-
-    def send_results(self) -> Iterator[Send]:
-        """Yield the messages that have become ready. Call after every input, until is_complete."""
-        while self._undecided and self._undecided[-1].result:
-            self._undecided.pop()
-        if self._has_parent and not self._undecided and not self._is_update_sent:
-            self._is_update_sent = True
-            yield from self._send_update()
-            self.traversals = {}
-        if self.is_complete:
-            scores = {
-                member_index: compute_score(self._losses[None], loss)
-                for member_index, loss in self._losses.items()
-                if member_index is not None
-            }
-            yield Send(self._leader_link, ShardScores(self.context.key, scores, self._half_differences))
-
-    def _send_update(self) -> Iterator[Send]:
-        # Summing in plan order makes the result independent of the order in which replies arrived.
-        update_sum = np.zeros_like(self.context.weights)
-        sketches = []
-        entries = create_entries(len(self.traversals))
-        for entry, traversal in zip(entries, self.traversals.values(), strict=True):
-            entry["member_index"] = traversal.member.index
-            entry["profile_version"] = traversal.member.profile.version
-            if visit := traversal.completed_visit:
-                entry["node_index"], entry["attempt"] = visit.node_index, visit.attempt
-                entry["sample_start"], entry["sample_count"] = visit.sample_start, visit.sample_count
-            if traversal.excluded_count:
-                entry["excluded_count"] = traversal.excluded_count
-                entry["exclusion_version"] = traversal.member.profile.version
-            if result := traversal.result:
-                record_filter_result(entry, result)
-                if result.update is not None:
-                    update_sum += result.update
-                    sketches.append(result.sketches)
-        yield from self._relay.add_own_sum(self.context.key, update_sum)
-        yield Send(self._leader_link, ShardUpdate(self.context.key, entries.tobytes(), b"".join(sketches)))
+        del self._awaited[member_id]
+        decision.attempt = visit.completed_attempt
+        if visit.skip_reason is not None:
+            self.record_verdict(member_id, Verdict(Status.SKIPPED, visit.skip_reason))
+        elif visit.completed_attempt:
+            yield FilterJob(decision.member, visit.completed_attempt, member_visits.skill_totals)

@@ -1,256 +1,243 @@
-"""One member's part of one step: node choice, hedging, deadlines and duplicate suppression. No I/O.
+"""One visit to a member: node choice, hedging, deadlines and duplicate suppression. No I/O.
 
-An attempt passes through ForwardRequest, ForwardReply, TrunkJob, BackwardRequest and BackwardReply. The first
-attempt to deliver its BackwardReply ends all others and becomes the member's only FilterJob. In a stale step,
-that job waits for the parent model, and an attempt waits while its node serves another step.
+A split attempt passes through RequestForward, ForwardReply, TrunkJob, BackwardRequest and BackwardReply. In a
+local attempt, the ForwardReply already has the encoder's gradient, so it ends with the TrunkJob. The first
+attempt to end completes the visit, and the others are dropped.
 """
 
+import itertools
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass
+from typing import Any
 
-import numpy as np
-
-from guildhall.accounting.control import Node
-from guildhall.accounting.entries import Reason, Status
-from guildhall.accounting.profile_cost import is_throttled
-from guildhall.accounting.profiles import DenyAll
-from guildhall.formats.weights import Vector
+from guildhall.accounting.control import Member, Node
+from guildhall.accounting.entries import Reason
 from guildhall.formats.wire.agent_messages import (
     BackwardReply,
     BackwardRequest,
     ForwardReply,
-    ForwardRequest,
+    VisitIdentity,
     VisitKey,
     VisitReply,
 )
-from guildhall.formats.wire.step_messages import MemberPlan
-from guildhall.learning.contribution import FilterResult
 from guildhall.learning.exclusion import list_excluded_tasks
 from guildhall.learning.planner import derive_visit_seed, order_nodes
-from guildhall.learning.verdict import Verdict
-from guildhall.worker.actions import (
-    Action,
-    FilterJob,
-    Send,
-    StepContext,
-    TrunkJob,
-    TrunkResult,
-    Visit,
-)
+from guildhall.worker.actions import Send
+from guildhall.worker.plan import StepPlan
 from guildhall.worker.sessions import AgentSession, SessionRegistry
 
+TASK_INDEX_BYTES = 4
 
-@dataclass(eq=False)
+
+@dataclass(frozen=True, slots=True)
+class VisitRequest:
+    """What all attempts of a visit ask for. member has the profile under which the visit started."""
+
+    identity: VisitIdentity
+    member: Member
+    model_version: int
+    quota: int
+    permutation_seed: int
+    dropout_seed: int
+    excluded_tasks: tuple[int, ...]
+
+
+@dataclass(eq=False, slots=True)
 class Attempt:
-    visit: Visit
+    """The use of one node for a visit."""
+
+    request: VisitRequest
+    key: VisitKey
+    node: Node
     session: AgentSession
+    sample_start: int
+    sample_count: int
+    is_local: bool
+    start_time: float
     is_hedged: bool = False
-    # Set by the ForwardReply.
-    tasks: memoryview = field(init=False)
-    trunk_gradient: Vector | None = None
-    sketches: bytes = b""
+    # The samples that the node used. Only an exclusion makes them fewer than sample_count.
+    row_count: int = 0
+    # The driver's result of the TrunkJob.
+    trunk_result: Any = None
+    encoder_gradient: memoryview | None = None
+    duration_seconds: float = 0.0
 
 
-class MemberTraversal:
-    """result is None until the member's entry is decided; completed_visit is the path of that entry."""
+@dataclass(slots=True)
+class RequestForward:
+    """Send the ForwardRequest of attempt, with the weights of its model version."""
+
+    attempt: Attempt
+
+
+@dataclass(slots=True)
+class TrunkJob:
+    """Validate reply and run the trunk on it. The result goes to Shard.handle_trunk_result."""
+
+    attempt: Attempt
+    reply: ForwardReply
+
+
+VisitAction = Send | RequestForward | TrunkJob
+
+
+def create_visit_request(
+    plan: StepPlan, member: Member, model_version: int, step: int, serial: int
+) -> VisitRequest:
+    """step is the one that the gradient is expected to join. serial must be unique within the epoch."""
+    manifest = plan.control.manifest
+    return VisitRequest(
+        # A deferred visit can still run when visits start for the steps up to max_staleness after it.
+        identity=VisitIdentity(
+            plan.message.key.epoch, step, str(serial), 2 * plan.control.policy.max_staleness
+        ),
+        member=member,
+        model_version=model_version,
+        quota=plan.message.quotas[member.index],
+        permutation_seed=manifest.seed,
+        dropout_seed=derive_visit_seed(manifest.seed, model_version, member.index),
+        excluded_tasks=list_excluded_tasks(manifest.model, member.profile.rules),
+    )
+
+
+class Visit:
+    """Once is_finished, it has a gradient in completed_attempt, or else a skip_reason.
+
+    get_cursor returns the first sample of a node that neither an entry nor another visit has used.
+    """
 
     def __init__(
-        self,
-        step: StepContext,
-        plan: MemberPlan,
-        sessions: SessionRegistry,
-        encoder_weights: memoryview,
-        is_session_busy: Callable[[AgentSession], bool],
+        self, request: VisitRequest, sessions: SessionRegistry, get_cursor: Callable[[Node], int]
     ) -> None:
-        self.member = step.control.members[plan.member_id]
-        self.result: FilterResult | None = None
-        self.completed_visit: Visit | None = None
-        # The rows of completed_visit's range that the node omitted.
-        self.excluded_count = 0
-        self._excluded_tasks = list_excluded_tasks(step.control.manifest.model, self.member.profile.rules)
-        self._step = step
-        self._plan = plan
+        self.request = request
+        # Also set with a skip_reason that concerns the samples, so that the entry moves the cursor past them.
+        self.completed_attempt: Attempt | None = None
+        self.skip_reason: Reason | None = None
+        # Whether an attempt has taken clearly longer than usual.
+        self.is_overdue = False
         self._sessions = sessions
-        self._encoder_weights = encoder_weights
-        self._untried_nodes = order_nodes(step.control.manifest.seed, step.key.step, self.member)
-        self._attempts: dict[int, Attempt] = {}
-        self._attempt_count = 0
-        self._is_session_busy = is_session_busy
-        self._is_waiting_for_node = False
-        self._parent_step: StepContext | None = None
-        self._waiting_job: FilterJob | None = None
+        self._get_cursor = get_cursor
+        self._member_id = request.member.member_id
+        self._untried_nodes = order_nodes(request.permutation_seed, request.identity.step, request.member)
+        self._attempts: dict[VisitKey, Attempt] = {}
+        self._attempt_indexes = itertools.count()
 
     @property
-    def needs_visit(self) -> bool:
-        return self.result is None and self.completed_visit is None
+    def is_finished(self) -> bool:
+        return self.completed_attempt is not None or self.skip_reason is not None
 
-    def is_visiting(self, session: AgentSession) -> bool:
-        return any(attempt.session is session for attempt in self._attempts.values())
+    def list_attempts(self) -> list[Attempt]:
+        """Return the attempts whose samples may still appear in an entry."""
+        return [self.completed_attempt] if self.completed_attempt else list(self._attempts.values())
 
-    def set_parent(self, step: StepContext) -> Iterator[FilterJob]:
-        """step has the model to which the update will be applied."""
-        self._parent_step = step
-        return self._start_filter_job()
-
-    def start_visit(self, now: float) -> Iterator[Action]:
-        rules = self.member.profile.rules
-        if withholding_reason := self.member.withholding_reason:
-            self.skip_member(withholding_reason)
-        elif DenyAll() in rules:
-            self.result = FilterResult(Verdict(Status.VETOED, Reason.DENY_ALL, rules.index(DenyAll())))
-        elif not self._plan.quota or not self._untried_nodes:
-            self.skip_member(Reason.NO_DATA)
-        elif is_throttled(self._step.control, self.member, self._step.key.step):
-            self.skip_member(Reason.PROFILE_COST)
-        else:
-            member_id = self.member.member_id
-            is_connected = any(self._sessions.find_session(member_id, node) for node in self._untried_nodes)
-            yield from self._start_attempt(Reason.LATE if is_connected else Reason.ABSENT, now)
+    def start_visit(self, now: float) -> Iterator[VisitAction]:
+        is_connected = any(self._sessions.find_session(self._member_id, node) for node in self._untried_nodes)
+        return self._start_attempt(Reason.LATE if is_connected else Reason.ABSENT, now)
 
     def skip_member(self, reason: Reason) -> None:
-        """Decide the entry as skipped, unless a visit has completed."""
-        if self.needs_visit:
-            self._attempts.clear()
-            self.result = FilterResult(Verdict(Status.SKIPPED, reason))
+        self._attempts.clear()
+        self.skip_reason = reason
 
-    def handle_reply(self, session: AgentSession, reply: VisitReply, now: float) -> Iterator[Action]:
-        """Handle the first reply to session's pending request."""
-        attempt = self._attempts.get(reply.visit.attempt)
+    def handle_reply(self, session: AgentSession, reply: VisitReply, now: float) -> Iterator[VisitAction]:
+        """reply must be the first that SessionRegistry.accept_reply accepted for its request."""
+        attempt = self._attempts.get(reply.visit)
         if attempt is None or attempt.session is not session:
             return
         if isinstance(reply, ForwardReply):
-            attempt.tasks = reply.tasks
-            if row_count := self._count_rows(attempt):
-                yield TrunkJob(attempt.visit, reply, row_count)
+            attempt.row_count = attempt.sample_count
+            if self.request.excluded_tasks:
+                attempt.row_count = min(attempt.sample_count, reply.tasks.nbytes // TASK_INDEX_BYTES)
+            attempt.encoder_gradient = reply.encoder_gradient
+            if attempt.row_count:
+                yield TrunkJob(attempt, reply)
             else:
-                self.skip_member(Reason.ALL_EXCLUDED)
-                self._record_path(attempt)
-        elif isinstance(reply, BackwardReply) and attempt.trunk_gradient is not None:
-            session.consecutive_timeout_count = 0
-            self._attempts.clear()
-            self._record_path(attempt)
-            self._waiting_job = FilterJob(
-                attempt.visit,
-                attempt.trunk_gradient,
-                reply.encoder_gradient,
-                attempt.tasks,
-                self._plan.skill_totals,
-                self._plan.discount,
-                attempt.sketches,
-            )
-            yield from self._start_filter_job()
+                self._complete_attempt(attempt, now, Reason.ALL_EXCLUDED)
+        elif isinstance(reply, BackwardReply):
+            attempt.encoder_gradient = reply.encoder_gradient
+            self._complete_attempt(attempt, now)
         else:
             yield from self._replace_attempt(attempt, Reason.NO_DATA, now)
 
-    def handle_trunk_result(self, visit: Visit, result: TrunkResult | None, now: float) -> Iterator[Action]:
-        attempt = self._attempts.get(visit.attempt)
-        if attempt is None or attempt.visit is not visit:
+    def handle_trunk_result(
+        self, attempt: Attempt, cut_gradient: memoryview | None, now: float
+    ) -> Iterator[Send]:
+        """cut_gradient is None if the ForwardReply was invalid."""
+        if self._attempts.get(attempt.key) is not attempt:
             return
-        if result is None:
-            self.skip_member(Reason.INVALID)
-            # Recording the path moves the cursor, so a sample that overflows cannot block its node.
-            self.completed_visit = visit
-            return
-        attempt.trunk_gradient = result.trunk_gradient
-        attempt.sketches = result.sketches
-        request = BackwardRequest(VisitKey(self._step.key, visit.attempt), result.cut_gradient.data)
-        yield _send_request(attempt.session, request, BackwardReply, now)
+        if cut_gradient is None:
+            self._complete_attempt(attempt, now, Reason.INVALID)
+        elif attempt.encoder_gradient is not None:
+            self._complete_attempt(attempt, now)
+        else:
+            attempt.session.expect_reply(attempt.key, BackwardReply, now)
+            yield Send(attempt.session.link, BackwardRequest(attempt.key, cut_gradient))
 
-    def check_attempts(self, now: float) -> Iterator[Action]:
+    def check_attempts(self, now: float) -> Iterator[VisitAction]:
         """Replace attempts whose node disconnected or missed its deadline, and hedge slow ones."""
-        latency, member_id = self._sessions.latency, self.member.member_id
-        if self._is_waiting_for_node and self.needs_visit:
-            yield from self._start_attempt(Reason.LATE, now)
+        sessions = self._sessions
         for attempt in list(self._attempts.values()):
             session = attempt.session
-            elapsed_seconds = now - session.request_time if session.pending_visit else 0.0
-            if session.link not in self._sessions.by_link:
+            elapsed_seconds = session.get_waiting_seconds(attempt.key, now)
+            if session.link not in sessions.by_link:
                 yield from self._replace_attempt(attempt, Reason.ABSENT, now)
-            elif self._sessions.is_timed_out(session, now):
-                self._sessions.record_timeout(session, now)
+            elif sessions.is_timed_out(session, elapsed_seconds, now):
+                sessions.record_timeout(session, now)
                 yield from self._replace_attempt(attempt, Reason.LATE, now)
-            elif not attempt.is_hedged and elapsed_seconds > latency.get_hedge_delay(member_id):
-                attempt.is_hedged = True
-                self._sessions.record_delay(session, elapsed_seconds)
+            elif not attempt.is_hedged and elapsed_seconds > sessions.latency.get_hedge_delay(
+                self._member_id
+            ):
+                attempt.is_hedged = self.is_overdue = True
+                sessions.record_delay(session, elapsed_seconds)
                 yield from self._start_attempt(Reason.LATE, now)
                 yield session.send_ping(now)
 
-    def _count_rows(self, attempt: Attempt) -> int:
-        """Return the number of samples that the ForwardReply must have. Only an exclusion allows fewer."""
-        sample_count = attempt.visit.sample_count
-        return (
-            min(sample_count, attempt.tasks.nbytes // np.int32().itemsize)
-            if self._excluded_tasks
-            else sample_count
-        )
+    def _complete_attempt(self, attempt: Attempt, now: float, skip_reason: Reason | None = None) -> None:
+        self._attempts.clear()
+        self.completed_attempt = attempt
+        self.skip_reason = skip_reason
+        attempt.session.consecutive_timeout_count = 0
+        if skip_reason is None:
+            attempt.duration_seconds = now - attempt.start_time
+            paths = self._sessions.paths[self._member_id]
+            paths.record_visit(attempt.duration_seconds, is_local=attempt.is_local)
 
-    def _record_path(self, attempt: Attempt) -> None:
-        self.completed_visit = attempt.visit
-        self.excluded_count = attempt.visit.sample_count - self._count_rows(attempt)
-
-    def _start_filter_job(self) -> Iterator[FilterJob]:
-        if self._parent_step and (job := self._waiting_job):
-            self._waiting_job = None
-            self.completed_visit = replace(job.visit, step=self._parent_step)
-            yield replace(job, visit=self.completed_visit)
-
-    def _replace_attempt(self, attempt: Attempt, reason: Reason, now: float) -> Iterator[Action]:
-        del self._attempts[attempt.visit.attempt]
+    def _replace_attempt(self, attempt: Attempt, reason: Reason, now: float) -> Iterator[VisitAction]:
+        del self._attempts[attempt.key]
         if not attempt.is_hedged or not self._attempts:
             yield from self._start_attempt(reason, now)
 
-    def _start_attempt(self, skip_reason: Reason, now: float) -> Iterator[Action]:
+    def _start_attempt(self, skip_reason: Reason, now: float) -> Iterator[VisitAction]:
         """Visit the next node. With no node left and no attempt running, skip the member for skip_reason."""
-        choice = self._choose_node()
-        self._is_waiting_for_node = choice is not None and self._is_session_busy(choice[1])
-        if self._is_waiting_for_node:
-            return
-        if choice is None:
+        if (choice := self._choose_node()) is None:
             if not self._attempts:
                 self.skip_member(skip_reason)
             return
         node, session = choice
         self._untried_nodes.remove(node)
-        seed, key = self._step.control.manifest.seed, self._step.key
-        visit = Visit(
-            step=self._step,
-            member=self.member,
-            attempt=self._attempt_count,
-            node_index=node.index,
-            sample_start=self._plan.cursors[list(self.member.nodes).index(node.node_id)],
-            sample_count=min(self._plan.quota, node.sample_count),
-            dropout_seed=derive_visit_seed(seed, key.step, self.member.index),
+        attempt = Attempt(
+            request=self.request,
+            key=VisitKey(self.request.identity, next(self._attempt_indexes)),
+            node=node,
+            session=session,
+            sample_start=self._get_cursor(node),
+            sample_count=min(self.request.quota, node.sample_count),
+            is_local=self._sessions.choose_local_visit(session),
+            start_time=now,
         )
-        self._attempts[visit.attempt] = Attempt(visit, session)
-        self._attempt_count += 1
-        request = ForwardRequest(
-            visit=VisitKey(key, visit.attempt),
-            permutation_seed=seed,
-            dropout_seed=visit.dropout_seed,
-            node_index=node.index,
-            sample_start=visit.sample_start,
-            sample_count=visit.sample_count,
-            encoder_weights=self._encoder_weights,
-            excluded_tasks=self._excluded_tasks,
-        )
-        yield _send_request(session, request, ForwardReply, now)
+        self._attempts[attempt.key] = attempt
+        session.expect_reply(attempt.key, ForwardReply, now)
+        yield RequestForward(attempt)
 
     def _choose_node(self) -> tuple[Node, AgentSession] | None:
-        """Return the first untried node that is fast and idle, or else the fastest within the deadline."""
-        latency, member_id = self._sessions.latency, self.member.member_id
-        other_choices = []
+        """Return the first untried node that is fast, or else the fastest within the deadline."""
+        latency = self._sessions.latency
+        slow_choices = []
         for node in self._untried_nodes:
-            if session := self._sessions.find_session(member_id, node):
-                is_fast = session.delay_seconds < latency.get_hedge_delay(member_id)
-                if is_fast and not self._is_session_busy(session):
-                    return node, session
-                if session.delay_seconds <= latency.get_deadline(member_id):
-                    other_choices.append((node, session))
-        return min(other_choices, key=lambda choice: choice[1].delay_seconds, default=None)
-
-
-def _send_request(
-    session: AgentSession, request: ForwardRequest | BackwardRequest, reply_type: type, now: float
-) -> Send:
-    session.pending_visit, session.expected_reply_type, session.request_time = request.visit, reply_type, now
-    return Send(session.link, request)
+            session = self._sessions.find_session(self._member_id, node)
+            if session is None or session.is_excluded:
+                continue
+            if not session.delay_seconds or session.delay_seconds < latency.get_hedge_delay(self._member_id):
+                return node, session
+            if session.delay_seconds <= latency.get_deadline(self._member_id):
+                slow_choices.append((node, session))
+        return min(slow_choices, key=lambda choice: choice[1].delay_seconds, default=None)

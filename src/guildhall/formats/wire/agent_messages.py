@@ -10,7 +10,7 @@ from msgspec import Meta, Struct
 from guildhall.accounting.events import SampleCount
 from guildhall.accounting.manifest import ReferenceOutput
 from guildhall.config import Endpoint, Region
-from guildhall.formats.wire.step_messages import Message, StepKey
+from guildhall.formats.wire.step_messages import Message
 
 # Long, because thousands of connections carry heartbeats and visit timers detect failures sooner.
 AGENT_IDLE_TIMEOUT_SECONDS = 40.0
@@ -18,8 +18,22 @@ Digest = Annotated[str, Meta(max_length=128)]
 Pem = Annotated[str, Meta(max_length=4096)]
 
 
+class VisitIdentity(Struct, frozen=True, array_like=True):
+    epoch: int
+    # The step that the gradient is expected to join. It may join another.
+    step: int
+    # Distinguishes the visits of one worker.
+    serial: str
+    # Visits for steps up to this far from step may be running on the same node.
+    max_overlap: int = 0
+
+    def overlaps_visit(self, other: "VisitIdentity") -> bool:
+        distance = abs(self.step - other.step)
+        return self.epoch == other.epoch and 0 < distance <= max(self.max_overlap, other.max_overlap)
+
+
 class VisitKey(Struct, frozen=True, array_like=True):
-    step_key: StepKey
+    identity: VisitIdentity
     attempt: int
 
 
@@ -33,6 +47,8 @@ class Hello(Message, frozen=True):
     # Asks only for the answer: the worker opens no session, so a running agent keeps its own.
     is_preflight: bool = False
     region: Region = ""
+    # Whether the agent accepts ForwardRequest.trunk_weights.
+    can_run_trunk: bool = False
 
 
 class SignedRenewal(Struct, frozen=True):
@@ -60,6 +76,8 @@ class ForwardReply(Message, frozen=True):
     activations: memoryview
     tasks: memoryview
     labels: memoryview
+    # Set in a local visit, which then needs no BackwardRequest.
+    encoder_gradient: memoryview | None = None
 
 
 class BackwardReply(Message, frozen=True):
@@ -97,6 +115,8 @@ class ForwardRequest(Message, frozen=True):
     encoder_weights: memoryview
     # The node omits the rows of these tasks from the range. If none remains, an empty reply ends the visit.
     excluded_tasks: tuple[int, ...] = ()
+    # The rest of the parameter vector. It makes the visit local: the node computes the cut gradient itself.
+    trunk_weights: memoryview | None = None
 
 
 class BackwardRequest(Message, frozen=True):

@@ -1,31 +1,17 @@
-"""Messages between the orchestrator and workers. The orchestrator dials; tensors are raw float32 bytes.
+"""Messages between the orchestrator and workers. The orchestrator dials. No message contains a tensor.
 
-A worker serves only the connection that delivered the highest StartEpoch. When that connection closes, the
-worker discards its steps, so the orchestrator continues with a new epoch if the worker had any.
-
-The model and the sums pass through a tree of workers in chunks; all other messages are sent directly.
+A worker serves only the connection that delivered the highest StartEpoch. The order within an epoch is
+StartEpoch, WorkerStatus, StartTraining and AssignMembers, and then for each step StartStep, ShardUpdate,
+ShardScores, StoreSteps and StoreResult. The failure of any worker in StartTraining ends the epoch.
 """
-
-from dataclasses import dataclass
 
 from msgspec import Struct
 
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.events import Event, NodeDataChanged
-from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.records import ScoringSubset
+from guildhall.accounting.records import Head, ScoringSubset, StepRecord
 from guildhall.accounting.skill_totals import MemberTotals
 from guildhall.accounting.validation_draw import ValidationDraw
-
-
-@dataclass(frozen=True)
-class MomentTransition:
-    """With the weights before and after a step, this determines the step's change of the second moment."""
-
-    policy: TrainingPolicy
-    learning_rate: float
-    applied_sample_count: int
-    batch_size: int
 
 
 class StepKey(Struct, frozen=True, array_like=True):
@@ -33,33 +19,30 @@ class StepKey(Struct, frozen=True, array_like=True):
 
     epoch: int
     step: int
-    # Gradients are computed at model version step - staleness, which has this hash.
-    traversed_sha256: str
-    staleness: int = 0
-
-    def overlaps_step(self, other: "StepKey") -> bool:
-        """Return whether other is a different step that may be traversed at the same time."""
-        distance = abs(self.step - other.step)
-        return self.epoch == other.epoch and 0 < distance <= max(self.staleness, other.staleness)
 
 
-class MemberPlan(Struct, frozen=True, array_like=True):
-    """One member's part of the traversal plan."""
+class HostLayout(Struct, frozen=True, array_like=True):
+    """Workers that share memory. The first is their coordinator."""
+
+    worker_names: tuple[str, ...]
+    region: str = ""
+
+
+class MemberState(Struct, frozen=True, array_like=True):
+    """What a worker needs to take over a member. It advances these values itself from then on."""
 
     member_id: str
-    quota: int
-    # The cursor of each of the member's nodes, in the order of Member.nodes.
-    cursors: tuple[int, ...]
-    # The member's totals after the parent step.
+    # By node index. A missing node has cursor 0.
+    cursors: dict[int, int]
     skill_totals: MemberTotals = {}
-    discount: int = 0
 
 
-class RelayNode(Struct, frozen=True, array_like=True):
-    """A worker, and the subtrees to which it forwards the model and whose sums it adds."""
+class StepDraft(Struct, frozen=True):
+    """A scored step without its tensors. chain_records completes the record."""
 
-    name: str
-    children: tuple["RelayNode", ...]
+    record: StepRecord
+    # An encoded Checkpoint with an empty second moment, if the step stores a checkpoint.
+    planner_checkpoint: bytes | None
 
 
 class Message(Struct, frozen=True, tag=True):
@@ -83,56 +66,58 @@ class UpdateRoutes(Message, frozen=True):
     routes: dict[str, tuple[str, ...]]
 
 
+class StartTraining(Message, frozen=True):
+    """Fixes the workers of the epoch, and the committed model from which they start."""
+
+    hosts: tuple[HostLayout, ...]
+    head: Head
+    # The epoch of the last step below head.
+    head_epoch: int
+
+
+class AssignMembers(Message, frozen=True):
+    """Replaces the worker's members from first_step on. The states are those after its parent."""
+
+    first_step: int
+    # In member index order.
+    members: tuple[MemberState, ...]
+    # For a coordinator: the members of all of its host's workers.
+    host_member_ids: tuple[str, ...]
+
+
 class StartStep(Message, frozen=True):
-    """Takes effect once the traversed model has arrived. Answered by ShardUpdate and then ShardScores."""
+    """The plan of a step, which is the same for all workers. It may arrive before the parent model exists."""
 
     key: StepKey
     # Must equal the sequence of the worker's control state, which the step then pins.
     control_sequence: int
+    committed_version: int
     learning_rate: float
-    batch_size: int
-    plans: tuple[MemberPlan, ...]
-    scoring_subset: ScoringSubset | None = None
-    validation_draw: ValidationDraw | None = None
+    validation_draw: ValidationDraw | None
+    # These three are indexed by member index. A member's visits start lag steps before they are needed.
+    quotas: tuple[int, ...]
+    discounts: tuple[int, ...]
+    lags: bytes
+    # Of the samples of a worker's members with lag 0, the fraction that may be stale all the same.
+    spare_stale_share: float
+    # Whether a worker uses that fraction to start visits while it waits for the parent model.
+    allows_early_visits: bool
 
 
-class StartBroadcast(Message, frozen=True):
-    """Precedes the ModelChunks of the parent of step key. Answered on the same connection by SumChunks."""
-
+class GrantDeferral(Message, frozen=True):
     key: StepKey
-    children: tuple[RelayNode, ...]
-    # The transition of the previous step. If None, the chunks of the second moment follow the weights.
-    transition: MomentTransition | None
-    weights_sha256: str
 
 
-class ModelChunk(Message, frozen=True):
-    key: StepKey
-    index: int
-    data: memoryview
-
-
-class SumChunk(Message, frozen=True):
-    """Part of the sum of the applied updates of the sender's subtree."""
-
-    key: StepKey
-    index: int
-    data: memoryview
-
-
-class EvaluateModel(Message, frozen=True):
-    """Requests the validation loss of the model that step key produced. Answered by ModelLoss."""
-
-    key: StepKey
-    validation_set: str
-    weights: memoryview
-    draw: ValidationDraw | None
-    # The pool and the draw from which to choose ModelLoss.next_subset, and its size.
-    next_subset_request: tuple[str, ValidationDraw | None, int] | None
+class StoreSteps(Message, frozen=True):
+    epoch: int
+    request_id: int
+    # The committed head that drafts extend.
+    head: Head
+    drafts: tuple[StepDraft, ...]
 
 
 class WorkerStatus(Message, frozen=True):
-    """Sent after StartEpoch and whenever a field changes."""
+    """Sent after StartEpoch, once the worker is warm, and whenever a field changes."""
 
     epoch: int
     agent_count: int
@@ -140,49 +125,74 @@ class WorkerStatus(Message, frozen=True):
     ready_member_ids: frozenset[str]
     # Connected nodes whose data differs from the control state. The orchestrator appends these changes.
     data_changes: tuple[NodeDataChanged, ...]
-    # The workers to which this one has a relay connection.
-    peer_names: frozenset[str] = frozenset()
     # The region of each connected member whose agents name one.
     member_regions: dict[str, str] = {}
     # See Backend.description.
     backend: str = ""
+    # See get_sharing_domain.
+    sharing_domain: str = ""
+
+
+class RequestDeferral(Message, frozen=True):
+    """The shard waits only for member_count overdue visits, and asks to leave them to a later step."""
+
+    key: StepKey
+    member_count: int
 
 
 class ShardUpdate(Message, frozen=True):
     key: StepKey
-    # ENTRY_DTYPE rows in plan order, uncompressed, with score and worker_index left at 0.
+    # Uncompressed ENTRY_DTYPE rows in the order of AssignMembers, with the columns that a worker determines.
     entries: bytes
     # The concatenated sketches of the applied updates.
-    sketches: bytes = b""
+    sketches: bytes
+    # For each entry, the duration of its visit; 0 without one.
+    visit_seconds: tuple[float, ...]
+    # The worker's CPU time since its previous ShardUpdate.
+    cpu_seconds: float
+
+
+class HostResult(Struct, frozen=True):
+    """What a coordinator adds to its scores. All hosts must report the same digest and subset."""
+
+    # Of the model that the step produced.
+    weights_sha256: str
+    scoring_subset: ScoringSubset | None
+    # The hosts take turns to supply these.
+    held_out_loss: float | None = None
+    validation_sketches: bytes = b""
 
 
 class ShardScores(Message, frozen=True):
     key: StepKey
     # The score of every applied entry of the shard, by member index.
     scores: dict[int, int]
-    # Has the same keys in a step with a draw; see StepRecord.half_differences.
+    # Empty, or has the same keys; see StepRecord.half_differences.
     half_differences: dict[int, float] = {}
+    host_result: HostResult | None = None
 
 
-class ModelLoss(Message, frozen=True):
-    key: StepKey
-    validation_loss: float
-    # Under sampled scoring: a subset for a later step, drawn according to this model's per-sample losses.
-    next_subset: ScoringSubset | None = None
-    validation_sketches: bytes = b""
+class EpochFailed(Message, frozen=True):
+    """The worker has stopped training in epoch. It can still store the steps that it has completed."""
 
-
-class ShardFailed(Message, frozen=True):
-    """The worker cannot complete its part of step key."""
-
-    key: StepKey
+    epoch: int
     reason: str
-    # Set if the cause is the lost connection to this child.
-    child_name: str | None = None
+    # Set if the cause is the lost connection to this worker.
+    peer_name: str | None = None
 
 
-OrchestratorMessage = (
-    StartEpoch | UpdateControl | UpdateRoutes | StartBroadcast | ModelChunk | StartStep | EvaluateModel
-)
-WorkerMessage = WorkerStatus | SumChunk | ShardUpdate | ShardScores | ModelLoss | ShardFailed
-PeerMessage = StartBroadcast | ModelChunk | SumChunk
+class StoreResult(Message, frozen=True):
+    epoch: int
+    request_id: int
+    # Of the acknowledging replicas, by name.
+    incarnations: dict[str, int] = {}
+    # For each draft.
+    checkpoint_digests: tuple[str | None, ...] = ()
+    # See rpc.get_error_name. None on success.
+    error_name: str | None = None
+    error_message: str = ""
+
+
+TrainingMessage = AssignMembers | StartStep | GrantDeferral
+OrchestratorMessage = StartEpoch | UpdateControl | UpdateRoutes | StartTraining | TrainingMessage | StoreSteps
+WorkerMessage = WorkerStatus | RequestDeferral | ShardUpdate | ShardScores | EpochFailed | StoreResult

@@ -189,7 +189,7 @@ def create_step_inputs(
         policy=ledger.policies[step],
         record=record,
         weights=weights,
-        traversed_weights=models[-1 - record.staleness],
+        traversed_weights=list(reversed(models)),
         second_moment=second_moment,
         validation=create_baseline(validation_set),
         scoring_subset=(

@@ -65,7 +65,8 @@ class StepInputs:
     record: StepRecord
     weights: Vector64
     # The model at which gradients were computed.
-    traversed_weights: Vector64
+    # Element k has the weights of a gradient with lag k.
+    traversed_weights: list[Vector64]
     second_moment: Vector64
     validation: LossBaseline
     # None if the step is scored directly.
@@ -133,9 +134,10 @@ def compute_update(inputs: StepInputs, entry: RecordedEntry) -> Vector64:
     manifest = inputs.manifest
     record = inputs.record
     batch = _read_samples(manifest, entry)
-    dropout_seed = derive_visit_seed(manifest.seed, record.step, int(entry.row["member_index"]))
+    lag = int(entry.row["lag"])
+    dropout_seed = derive_visit_seed(manifest.seed, record.step - lag, int(entry.row["member_index"]))
     model = get_reference_model(manifest.model)
-    gradient = model.compute_visit_gradient(inputs.traversed_weights, batch, dropout_seed)
+    gradient = model.compute_visit_gradient(inputs.traversed_weights[lag], batch, dropout_seed)
     scale = 1 / (np.sqrt(inputs.second_moment) + inputs.policy.epsilon)
     update: Vector64 = -record.learning_rate * scale * gradient / record.batch_size
     sample_share = len(batch) / record.batch_size

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from guildhall.agent.main import run_agent
 from guildhall.config import AgentConfig, load_config
-from guildhall.formats.wire.agent_messages import BackwardReply
+from guildhall.formats.wire.agent_messages import BackwardReply, ForwardReply
 from guildhall.formats.wire.step_messages import Message
 from guildhall.testing.faults.hooks import Breakpoint, HookState, install_clock_hook, register_process
 from guildhall.testing.recording.history import read_clock
@@ -36,19 +36,19 @@ class ReplyFaults:
         delay_seconds += self._link.compute_delay(request, reply, now)
         if delay_seconds:
             await asyncio.sleep(delay_seconds)
-        if isinstance(reply, BackwardReply):
+        if isinstance(reply, ForwardReply | BackwardReply) and reply.encoder_gradient is not None:
             self._state.stop_if_armed(Breakpoint.BEFORE_BACKWARD_REPLY)
             if self._cohort.invalid_reply_fraction:
-                return [self._corrupt_reply(reply)]
+                return [self._corrupt_reply(reply, reply.encoder_gradient)]
         return [reply]
 
-    def _corrupt_reply(self, reply: BackwardReply) -> BackwardReply:
+    def _corrupt_reply(self, reply: ForwardReply | BackwardReply, encoder_gradient: memoryview) -> Message:
         """With probability invalid_reply_fraction, make the gradient non-finite or one element short."""
-        generator = self._workload.create_generator("invalid", self._node_id, reply.visit.step_key.step)
+        generator = self._workload.create_generator("invalid", self._node_id, reply.visit.identity.step)
         if generator.random() >= self._cohort.invalid_reply_fraction:
             return reply
         first_elements = np.array(generator.choice([[np.nan], [np.inf], []]), np.float32)
-        gradient = np.concatenate([first_elements, np.frombuffer(reply.encoder_gradient, np.float32)[1:]])
+        gradient = np.concatenate([first_elements, np.frombuffer(encoder_gradient, np.float32)[1:]])
         return replace(reply, encoder_gradient=gradient.data)
 
 

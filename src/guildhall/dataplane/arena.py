@@ -1,0 +1,178 @@
+"""The shared memory of one host, in which every process writes only its own segment.
+
+No process holds a lock, so pausing or killing one blocks no other. An owner may reuse a slot while a paused
+reader still has its handle. A reader must therefore call Shared.verify after it has used a value and before
+it publishes a result: tokens are never repeated, so a slot that is valid then was valid throughout.
+See journal/host-arena.md.
+"""
+
+import functools
+import itertools
+import mmap
+import os
+import pickle
+import struct
+import weakref
+from collections import defaultdict
+from collections.abc import Sequence
+from typing import Any, Generic, TypeVar, cast
+
+import numpy as np
+from numpy.typing import NDArray
+
+from guildhall.dataplane.descriptors import is_descriptor_open, open_descriptor, share_descriptor
+from guildhall.errors import IntegrityError
+from guildhall.formats.weights import Vector
+from guildhall.formats.wire.peer_messages import Handle, SharedDescriptor
+
+T = TypeVar("T")
+
+# Address space only: a page uses memory once it is written.
+SEGMENT_BYTES = 1 << 38
+# A cache line, which is also the widest SIMD vector. The header of a slot has this size.
+ALIGNMENT = 64
+SIZE_CLASSES_PER_DOUBLING = 8
+# The token, which is 0 in a free slot, and the pid of the process that last called mark_reader.
+_HEADER = struct.Struct("=QQ")
+_HEADER_FIELD = struct.Struct("=Q")
+
+_segments: dict[SharedDescriptor, mmap.mmap] = {}
+
+
+class ExpiredHandleError(IntegrityError):
+    """The owner of a slot has released it or has exited."""
+
+
+class Shared(Generic[T]):
+    """A value in shared memory. Pickling it copies only the handle. Only its owner may modify its arrays."""
+
+    def __init__(self, handle: Handle, lease: object = None) -> None:
+        """The slot stays allocated at least until lease is garbage collected."""
+        self.handle = handle
+        self._lease = lease
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Shared, (self.handle,)
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Shared) and self.handle == other.handle
+
+    def __hash__(self) -> int:
+        return hash(self.handle)
+
+    @functools.cached_property
+    def value(self) -> T:
+        """The value, whose arrays are views of the slot. Raises ExpiredHandleError."""
+        handle = self.handle
+        memory = memoryview(_map_segment(handle.segment)).toreadonly()
+        pickled, *arrays = _split_slot(memory[handle.offset :], [handle.pickle_size, *handle.array_sizes])
+        pickled_copy = bytes(pickled)
+        self.verify()
+        if handle.pickle_size:
+            return cast(T, pickle.loads(pickled_copy, buffers=arrays))
+        return cast(T, np.frombuffer(arrays[0], np.float32))
+
+    def is_valid(self) -> bool:
+        try:
+            self.verify()
+        except ExpiredHandleError:
+            return False
+        return True
+
+    def verify(self) -> None:
+        """Raise ExpiredHandleError unless the slot still has this value."""
+        if (token := self._read_header()[0]) != self.handle.token:
+            raise ExpiredHandleError(f"a shared slot has token={token}; expected {self.handle.token}")
+
+    def mark_reader(self) -> None:
+        """Record this process for get_reader_pid. It is only a hint, so any process may write it."""
+        offset = self.handle.offset + _HEADER_FIELD.size
+        _HEADER_FIELD.pack_into(_map_segment(self.handle.segment), offset, os.getpid())
+
+    def get_reader_pid(self) -> int | None:
+        return self._read_header()[1] or None
+
+    def _read_header(self) -> tuple[int, ...]:
+        return _HEADER.unpack_from(_map_segment(self.handle.segment), self.handle.offset)
+
+
+class Arena:
+    """This process's segment. A slot is released when its Shared and all views of it are unreferenced."""
+
+    def __init__(self) -> None:
+        number = os.memfd_create("guildhall-arena")
+        weakref.finalize(self, os.close, number)
+        os.ftruncate(number, SEGMENT_BYTES)
+        self._descriptor = share_descriptor(number)
+        self._memory = _map_segment(self._descriptor)
+        self._end_offset = 0
+        # By slot size. The most recently released slot is reused first, because it is likely in a CPU cache.
+        self._free_offsets: defaultdict[int, list[int]] = defaultdict(list)
+        self._tokens = itertools.count(1)
+
+    def allocate_vector(self, length: int) -> Shared[Vector]:
+        """Return an uninitialized vector."""
+        shared, (_, array) = self._allocate_slot(0, (length * np.float32().itemsize,))
+        vars(shared)["value"] = np.frombuffer(array, np.float32)
+        return shared
+
+    def share_value(self, value: T) -> Shared[T]:
+        """Return a copy of value in a new slot. The result keeps every Shared within value allocated."""
+        buffers: list[pickle.PickleBuffer] = []
+        pickled = pickle.dumps(value, protocol=5, buffer_callback=buffers.append)
+        arrays = [buffer.raw() for buffer in buffers]
+        shared, destinations = self._allocate_slot(len(pickled), tuple(map(len, arrays)))
+        for destination, source in zip(destinations, [memoryview(pickled), *arrays], strict=True):
+            destination[:] = source
+        vars(shared)["value"] = value
+        return shared
+
+    def _allocate_slot(
+        self, pickle_size: int, array_sizes: tuple[int, ...]
+    ) -> tuple[Shared[Any], list[memoryview]]:
+        sizes = [pickle_size, *array_sizes]
+        used_size = ALIGNMENT + sum(_round_up(size, ALIGNMENT) for size in sizes)
+        granularity = (1 << used_size.bit_length() - 1) // SIZE_CLASSES_PER_DOUBLING
+        slot_size = _round_up(used_size, max(mmap.PAGESIZE, granularity))
+        if free_offsets := self._free_offsets[slot_size]:
+            offset = free_offsets.pop()
+        else:
+            offset = self._end_offset
+            self._end_offset += slot_size
+        slot: NDArray[np.uint8] = np.frombuffer(self._memory, np.uint8, slot_size, offset)
+        weakref.finalize(slot, self._release_slot, offset, slot_size).atexit = False
+        handle = Handle(self._descriptor, offset, next(self._tokens), pickle_size, array_sizes)
+        _HEADER.pack_into(self._memory, offset, handle.token, 0)
+        return Shared(handle, slot), _split_slot(slot.data, sizes)
+
+    def _release_slot(self, offset: int, slot_size: int) -> None:
+        # A forked child inherits the finalizers of its parent's slots.
+        if os.getpid() == self._descriptor.pid:
+            _HEADER.pack_into(self._memory, offset, 0, 0)
+            self._free_offsets[slot_size].append(offset)
+
+
+def _map_segment(descriptor: SharedDescriptor) -> mmap.mmap:
+    if descriptor not in _segments:
+        # A new segment may replace that of a process that exited, whose memory a mapping would retain.
+        for other in [other for other in _segments if not is_descriptor_open(other)]:
+            del _segments[other]
+        try:
+            with open(open_descriptor(descriptor, os.O_RDWR), "rb", buffering=0) as file:
+                _segments[descriptor] = mmap.mmap(file.fileno(), 0)
+        except OSError as error:
+            raise ExpiredHandleError(f"cannot map the memory of pid={descriptor.pid}: {error}") from error
+    return _segments[descriptor]
+
+
+def _split_slot(slot: memoryview, sizes: Sequence[int]) -> list[memoryview]:
+    parts = []
+    offset = ALIGNMENT
+    for size in sizes:
+        parts.append(slot[offset : offset + size])
+        offset += _round_up(size, ALIGNMENT)
+    return parts
+
+
+def _round_up(size: int, multiple: int) -> int:
+    return size + -size % multiple

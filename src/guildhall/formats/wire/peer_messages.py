@@ -1,0 +1,48 @@
+"""Messages between workers. Each is identified by its topic and its sender, so their order is irrelevant."""
+
+from typing import NamedTuple
+
+from guildhall.formats.wire.step_messages import Message
+
+
+class Topic(NamedTuple):
+    epoch: int
+    step: int
+    name: str
+
+
+class SharedDescriptor(NamedTuple):
+    """A file descriptor of another process on the same machine. inode detects a reused pid or number."""
+
+    pid: int
+    number: int
+    inode: int
+
+
+class Handle(NamedTuple):
+    """A slot of shared memory. It is valid while the slot's header contains token."""
+
+    segment: SharedDescriptor
+    offset: int
+    token: int
+    # In bytes. The slot has a pickle followed by its arrays, or one float32 vector if pickle_size is 0.
+    pickle_size: int
+    array_sizes: tuple[int, ...]
+
+
+class SharedValue(Message, frozen=True):
+    """Passes a value to a worker on the same host."""
+
+    topic: Topic
+    handle: Handle
+
+
+class VectorSlice(Message, frozen=True):
+    """A term of a sum, or the sum itself. The collective adds count along with data."""
+
+    topic: Topic
+    count: int
+    data: memoryview
+
+
+PeerMessage = SharedValue | VectorSlice

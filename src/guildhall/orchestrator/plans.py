@@ -1,0 +1,71 @@
+"""Builds the messages with which workers run a step. No I/O."""
+
+import random
+from collections.abc import Iterator
+
+import numpy as np
+
+from guildhall.accounting.discounts import compute_discounts
+from guildhall.accounting.harm import get_harm_ratios
+from guildhall.accounting.validation_draw import create_draw
+from guildhall.formats.wire.step_messages import AssignMembers, MemberState, StartStep, StepKey
+from guildhall.learning.update import get_learning_rate
+from guildhall.orchestrator.membership import Membership
+from guildhall.orchestrator.sends import Send
+from guildhall.orchestrator.step import PlannerState
+
+# With fewer members, a step takes as long as one visit, however many of the others started early.
+MIN_MEMBERS_FOR_EARLY_VISITS = 64
+
+
+def build_plan(
+    membership: Membership,
+    step: int,
+    *,
+    committed_version: int,
+    scored: tuple[int, PlannerState],
+    reduced: tuple[int, PlannerState],
+    step_seconds: float | None,
+    draw_generator: random.Random,
+) -> StartStep:
+    """scored and reduced are the latest model versions with all scores and all entries, with their states."""
+    control = membership.control
+    allocation = membership.allocation
+    scored_version, scored_state = scored
+    reduced_version, reduced_state = reduced
+    harm_ratios = get_harm_ratios(scored_state.checkpoint.harm, scored_version, step)
+    quotas, discounts = np.zeros((2, len(control.members)), np.int64)
+    quotas[allocation.member_indexes] = list(allocation.quotas.values())
+    discounts[allocation.member_indexes] = compute_discounts(
+        control.pay_rules, allocation, reduced_state.checkpoint.standings, harm_ratios, step - reduced_version
+    )
+    lags, spare_stale_share = membership.pool.lag_planner.plan_lags(quotas, control.policy, step_seconds)
+    return StartStep(
+        key=StepKey(membership.epoch, step),
+        control_sequence=control.sequence,
+        committed_version=committed_version,
+        learning_rate=get_learning_rate(control.policy, step),
+        validation_draw=create_draw(control, draw_generator),
+        quotas=tuple(quotas.tolist()),
+        discounts=tuple(discounts.tolist()),
+        lags=lags,
+        spare_stale_share=spare_stale_share,
+        allows_early_visits=spare_stale_share > 0 and len(allocation.quotas) >= MIN_MEMBERS_FOR_EARLY_VISITS,
+    )
+
+
+def build_assignments(membership: Membership, step: int, parent: PlannerState) -> Iterator[Send]:
+    cursors = dict(enumerate(parent.checkpoint.cursors.tolist()))
+
+    def build_state(member_id: str) -> MemberState:
+        member = membership.control.members[member_id]
+        member_cursors = {node.index: cursors.get(node.index, 0) for node in member.nodes.values()}
+        return MemberState(member_id, member_cursors, parent.skill_totals.get(member.index, {}))
+
+    for host in membership.hosts:
+        host_member_ids = tuple(
+            member_id for name in host.worker_names for member_id in membership.shards[name]
+        )
+        for index, name in enumerate(host.worker_names):
+            states = tuple(map(build_state, membership.shards[name]))
+            yield Send((name,), AssignMembers(step, states, () if index else host_member_ids))

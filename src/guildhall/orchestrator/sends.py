@@ -1,0 +1,13 @@
+"""The output of the orchestrator's state machines."""
+
+from dataclasses import dataclass
+
+from guildhall.formats.wire.step_messages import OrchestratorMessage
+
+
+@dataclass(frozen=True)
+class Send:
+    """The driver must send each worker its messages in the order in which they were returned."""
+
+    worker_names: tuple[str, ...]
+    message: OrchestratorMessage

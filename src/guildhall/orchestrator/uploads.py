@@ -1,0 +1,50 @@
+"""Has a worker store scored steps on the replicas, because only workers have the models."""
+
+import asyncio
+import itertools
+from collections.abc import Sequence
+
+from guildhall.accounting.records import Head
+from guildhall.errors import IntegrityError
+from guildhall.formats.wire.step_messages import StepDraft, StoreResult, StoreSteps
+from guildhall.orchestrator.connections import WorkerConnections
+from guildhall.orchestrator.membership import Membership
+from guildhall.orchestrator.sends import Send
+from guildhall.transport.rpc import create_named_error
+
+
+class Uploader:
+    """Makes one request at a time. After a failure, it uses the next worker."""
+
+    def __init__(self, membership: Membership, connections: WorkerConnections) -> None:
+        self._membership = membership
+        self._connections = connections
+        self._request_ids = itertools.count()
+        self._failure_count = 0
+        # The worker and request_id of the latest request. Its result is None if that worker disconnects.
+        self._request = ("", -1)
+        self._result: asyncio.Future[StoreResult | None] = asyncio.get_running_loop().create_future()
+
+    async def store_steps(self, head: Head, drafts: Sequence[StepDraft]) -> StoreResult:
+        """Raises as ReplicaClient.store_payloads does, and IntegrityError if no worker has the models."""
+        while names := self._membership.list_uploaders():
+            name = names[self._failure_count % len(names)]
+            request = StoreSteps(self._membership.epoch, next(self._request_ids), head, tuple(drafts))
+            self._request = (name, request.request_id)
+            self._result = asyncio.get_running_loop().create_future()
+            self._connections.send_messages([Send((name,), request)])
+            if result := await self._result:
+                if result.error_name is None:
+                    return result
+                self._failure_count += 1
+                raise create_named_error(result.error_name, f"worker={name}: {result.error_message}")
+        raise IntegrityError(f"no worker has the models after model_version={head.model_version}")
+
+    def handle_result(self, name: str, result: StoreResult) -> None:
+        is_current = result.epoch == self._membership.epoch and (name, result.request_id) == self._request
+        if is_current and not self._result.done():
+            self._result.set_result(result)
+
+    def handle_disconnect(self, name: str) -> None:
+        if name == self._request[0] and not self._result.done():
+            self._result.set_result(None)

@@ -1,0 +1,1 @@
+"""A host's scoring service: one queue of model evaluations, which all of its scorer processes serve."""

@@ -1,0 +1,143 @@
+"""The evaluations that depend on no update. A host's coordinator requests them for all of its workers."""
+
+import asyncio
+import itertools
+import logging
+import math
+from collections.abc import Iterable
+
+from guildhall.accounting.control import ControlState
+from guildhall.accounting.validation_draw import ValidationDraw, get_held_out_samples, is_held_out_loss_due
+from guildhall.data.batch import Batch
+from guildhall.dataplane.arena import ExpiredHandleError, Shared
+from guildhall.dataplane.collective import Collective, CountedSum
+from guildhall.dataplane.models import ModelState
+from guildhall.errors import GuildhallError, IntegrityError
+from guildhall.learning.skill_baseline import merge_probe_results
+from guildhall.learning.step_scoring import choose_scoring_subset
+from guildhall.learning.validation_pool import DrawEvaluation, DrawTotals, select_samples, split_draw
+from guildhall.scoring import jobs
+from guildhall.scoring.jobs import SharedBaseline, SharedProbe
+from guildhall.scoring.pipes import Priority
+from guildhall.scoring.service import ScoringService
+
+# A host that evaluates part of a draw sends gradients, so a small model's draw is divided among few hosts.
+MIN_DRAW_JOBS_PER_HOST = 4
+
+logger = logging.getLogger(__name__)
+
+
+class HostEvaluations:
+    def __init__(self, scoring: ScoringService, collective: Collective) -> None:
+        self._scoring = scoring
+        self._queue = scoring.queue
+        self._collective = collective
+
+    async def evaluate_probes(
+        self, control: ControlState, parent: Shared[ModelState], skills: Iterable[str]
+    ) -> dict[str, SharedProbe]:
+        """Omits a skill that cannot be evaluated, which blocks the updates of the members that name it."""
+        names = sorted(skills)
+        probes = await asyncio.gather(*(self._evaluate_probe(control, parent, name) for name in names))
+        return {name: probe for name, probe in zip(names, probes, strict=True) if probe}
+
+    async def create_baseline(
+        self, control: ControlState, step: int, parent: Shared[ModelState], draw: ValidationDraw | None
+    ) -> SharedBaseline:
+        """Every host must call this for every step, because the hosts divide the draw among them."""
+        arena = self._scoring.arena
+        pool = await self._scoring.load_asset(control.validation_set)
+        samples = arena.share_value(select_samples(pool.value, draw)) if draw else pool
+        evaluation = await self._evaluate_draw(step, parent, samples)
+        subset = choose_scoring_subset(control, step, samples.value, evaluation.losses)
+        baseline = await self._queue.run_shared_job(
+            Priority.NORMAL, jobs.create_baseline, parent, samples, arena.share_value(evaluation), subset
+        )
+        return SharedBaseline(samples, baseline)
+
+    async def compute_held_out_loss(
+        self, control: ControlState, step: int, model: Shared[ModelState]
+    ) -> float | None:
+        """Return the loss of the model that step produced, if it is due and it is this host's turn."""
+        if not is_held_out_loss_due(control, step) or not self._has_turn(step):
+            return None
+        sha256, draw = get_held_out_samples(control)
+        samples = await self._scoring.load_asset(sha256)
+        if draw:
+            samples = self._scoring.arena.share_value(select_samples(samples.value, draw))
+        sums = await asyncio.gather(
+            *(
+                self._queue.run_job(Priority.NORMAL, jobs.compute_loss_sum, model, samples, rows)
+                for rows in self._split_rows(len(samples.value))
+            )
+        )
+        if not math.isfinite(loss := sum(sums) / len(samples.value)):
+            raise IntegrityError(f"validation {loss=} is not finite")
+        return loss
+
+    async def sketch_pool(self, control: ControlState, step: int, model: Shared[ModelState]) -> bytes:
+        if not self._has_turn(step):
+            return b""
+        pool = await self._scoring.load_asset(control.validation_set)
+        job = self._queue.run_shared_job(Priority.NORMAL, jobs.sketch_pool, model, pool, step)
+        return (await job).value
+
+    def _has_turn(self, step: int) -> bool:
+        return step % self._collective.host_count == self._collective.host_index
+
+    async def _evaluate_probe(
+        self, control: ControlState, parent: Shared[ModelState], skill: str
+    ) -> SharedProbe | None:
+        try:
+            samples = await self._scoring.load_asset(control.skills[skill].probe)
+            parts = await asyncio.gather(
+                *(
+                    self._queue.run_shared_job(
+                        Priority.URGENT, jobs.evaluate_probe_rows, parent, samples, rows
+                    )
+                    for rows in self._split_rows(len(samples.value))
+                )
+            )
+        except ExpiredHandleError:
+            raise
+        except GuildhallError as error:
+            logger.warning("cannot evaluate skill=%s: %s", skill, error)
+            return None
+        if len(parts) == 1:
+            return SharedProbe(samples, parts[0])
+        result = merge_probe_results([part.value for part in parts])
+        return SharedProbe(samples, self._scoring.arena.share_value(result))
+
+    async def _evaluate_draw(
+        self, step: int, parent: Shared[ModelState], samples: Shared[Batch]
+    ) -> DrawEvaluation:
+        collective = self._collective
+        sample_count = len(samples.value)
+        parts = split_draw(sample_count, len(self._split_rows(sample_count // 2)))
+        contributor_count = min(collective.host_count, math.ceil(len(parts) / MIN_DRAW_JOBS_PER_HOST))
+        first_index = step * contributor_count + 1
+        contributors = [(first_index + index) % collective.host_count for index in range(contributor_count)]
+        own_parts = [
+            rows
+            for rows, host_index in zip(parts, itertools.cycle(contributors))
+            if host_index == collective.host_index
+        ]
+        results = await asyncio.gather(
+            *(
+                self._queue.run_shared_job(Priority.NORMAL, jobs.evaluate_draw_rows, parent, samples, rows)
+                for rows in own_parts
+            )
+        )
+        totals = DrawTotals(sample_count, self._scoring.model.parameter_count)
+        for rows, result in zip(own_parts, results, strict=True):
+            totals.add_part(rows.start, result.value)
+        term = CountedSum(totals.values)
+        totals.values[:] = (
+            await collective.add_vectors(step, "draw", term, contributors, first_index)
+        ).vector
+        return totals.create_evaluation()
+
+    def _split_rows(self, row_count: int) -> list[range]:
+        part_count = max(1, round(row_count / self._scoring.samples_per_job))
+        boundaries = [row_count * index // part_count for index in range(part_count + 1)]
+        return list(itertools.starmap(range, itertools.pairwise(boundaries)))

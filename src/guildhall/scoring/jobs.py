@@ -1,0 +1,123 @@
+"""The functions that scorers run. Each takes the model, followed by values or handles of shared memory."""
+
+import functools
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from guildhall.accounting.profiles import Rule
+from guildhall.accounting.records import ScoringSubset
+from guildhall.accounting.skill_totals import MemberTotals
+from guildhall.data.batch import Batch
+from guildhall.dataplane.arena import Shared
+from guildhall.dataplane.models import ModelState
+from guildhall.formats.weights import Vector
+from guildhall.learning.evaluation import LossEvaluator
+from guildhall.learning.filter import RuleContext, evaluate_rule
+from guildhall.learning.skill_baseline import ProbeResult, SkillBaseline, evaluate_probe
+from guildhall.learning.step_scoring import (
+    ScoringBaseline,
+    UpdateScore,
+    UpdateScorer,
+    create_scoring_baseline,
+    evaluate_part,
+)
+from guildhall.learning.traversal import sketch_validation_samples
+from guildhall.learning.validation_pool import DrawEvaluation, PartEvaluation
+from guildhall.learning.verdict import Verdict
+from guildhall.models.flat import FlatModel
+
+MAX_CACHED_EVALUATORS = 64
+# The jobs of consecutive steps interleave.
+MAX_CACHED_SCORERS = 3
+
+
+class SharedProbe(NamedTuple):
+    """A skill's probe, with its evaluation at one model."""
+
+    samples: Shared[Batch]
+    result: Shared[ProbeResult]
+
+
+class SharedBaseline(NamedTuple):
+    """A step's draw, with its evaluation at the parent model."""
+
+    samples: Shared[Batch]
+    baseline: Shared[ScoringBaseline]
+
+
+def evaluate_probe_rows(
+    model: FlatModel, parent: Shared[ModelState], samples: Shared[Batch], rows: range
+) -> ProbeResult:
+    return evaluate_probe(_get_evaluator(model, samples, rows), parent.value.weights)
+
+
+def evaluate_draw_rows(
+    model: FlatModel, parent: Shared[ModelState], samples: Shared[Batch], rows: slice
+) -> PartEvaluation:
+    return evaluate_part(model, _copy_samples(samples, rows), parent.value.weights)
+
+
+def compute_loss_sum(
+    model: FlatModel, state: Shared[ModelState], samples: Shared[Batch], rows: range
+) -> float:
+    return float(_get_evaluator(model, samples, rows).compute_sample_losses(state.value.weights).sum())
+
+
+def create_baseline(
+    model: FlatModel,
+    parent: Shared[ModelState],
+    samples: Shared[Batch],
+    evaluation: Shared[DrawEvaluation],
+    subset: ScoringSubset | None,
+) -> ScoringBaseline:
+    return create_scoring_baseline(
+        model, _copy_samples(samples, slice(None)), parent.value.weights, evaluation.value, subset
+    )
+
+
+def score_updates(
+    model: FlatModel, parent: Shared[ModelState], baseline: SharedBaseline, updates: Sequence[Shared[Vector]]
+) -> list[UpdateScore]:
+    scorer = _get_update_scorer(model, parent, baseline)
+    return [scorer.score_update(update.value) for update in updates]
+
+
+def evaluate_skill_rule(
+    model: FlatModel,
+    parent: Shared[ModelState],
+    probe: SharedProbe,
+    update: Shared[Vector],
+    rule: Rule,
+    rule_index: int,
+    skill_totals: MemberTotals,
+) -> Verdict:
+    context = RuleContext(lambda _: create_skill_baseline(model, parent, probe), {}, skill_totals)
+    return evaluate_rule(update.value, rule, rule_index, context)
+
+
+def sketch_pool(model: FlatModel, state: Shared[ModelState], pool: Shared[Batch], step: int) -> bytes:
+    return sketch_validation_samples(model, state.value.weights, pool.value, step)
+
+
+def create_skill_baseline(model: FlatModel, parent: Shared[ModelState], probe: SharedProbe) -> SkillBaseline:
+    result = probe.result.value
+    evaluator = _get_evaluator(model, probe.samples, range(len(result.sample_losses)))
+    return SkillBaseline(evaluator, parent.value.weights, result)
+
+
+@functools.lru_cache(MAX_CACHED_EVALUATORS)
+def _get_evaluator(model: FlatModel, samples: Shared[Batch], rows: range) -> LossEvaluator:
+    return LossEvaluator(model, _copy_samples(samples, slice(rows.start, rows.stop)))
+
+
+@functools.lru_cache(MAX_CACHED_SCORERS)
+def _get_update_scorer(model: FlatModel, parent: Shared[ModelState], shared: SharedBaseline) -> UpdateScorer:
+    samples = _copy_samples(shared.samples, slice(None))
+    return UpdateScorer(model, samples, parent.value.weights, shared.baseline.value)
+
+
+def _copy_samples(samples: Shared[Batch], rows: slice) -> Batch:
+    """Compiled code uses tokens as unchecked indexes, so they must not change after their validation."""
+    copy = Batch(**{name: column.copy() for name, column in vars(samples.value[rows]).items()})
+    samples.verify()
+    return copy

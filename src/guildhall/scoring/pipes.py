@@ -1,0 +1,72 @@
+"""The named pipes that form a host's scoring queue, and the records that pass through them.
+
+The kernel gives each record to exactly one reader, so the queue needs no process of its own that could fail.
+"""
+
+import contextlib
+import enum
+import hashlib
+import os
+import struct
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from guildhall.dataplane.descriptors import get_sharing_domain
+from guildhall.formats.wire.peer_messages import Handle, SharedDescriptor
+from guildhall.formats.wire.protocols import PEER_PROTOCOL
+
+# The fields of the Handle of a Job. Records have one size, so that a read never returns part of one.
+JOB_RECORD = struct.Struct("=IIQQQI")
+# The size of the pickled Reply that follows.
+REPLY_HEADER = struct.Struct("=H")
+
+
+class Priority(enum.Enum):
+    # The next model waits for the result.
+    URGENT = "urgent"
+    NORMAL = "normal"
+    # Runs only on cores that would otherwise be idle.
+    BACKGROUND = "background"
+
+
+class Job(NamedTuple):
+    """A scorer calls function(model, *arguments). An array among arguments must be within a Shared."""
+
+    function: Callable[..., Any]
+    arguments: tuple[Any, ...]
+    reply_pipe: SharedDescriptor
+    # The scorer then leaves the result in its own segment, until the job is released.
+    shares_result: bool
+
+
+class Reply(NamedTuple):
+    # Of the job's handle.
+    token: int
+    result: Any
+    error: Exception | None
+
+
+def open_job_pipes(directory: Path, model_identity: str) -> dict[Priority, int]:
+    """Return nonblocking descriptors. Only processes that can run each other's jobs get the same pipes."""
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    identity = f"{PEER_PROTOCOL.version}/{get_sharing_domain()}/{model_identity}"
+    prefix = hashlib.sha256(identity.encode()).hexdigest()[:16]
+    descriptors = {}
+    for priority in Priority:
+        path = directory / f"{prefix}.{priority.value}"
+        with contextlib.suppress(FileExistsError):
+            os.mkfifo(path, 0o600)
+        descriptors[priority] = os.open(path, os.O_RDWR | os.O_NONBLOCK)
+    return descriptors
+
+
+def encode_job_record(handle: Handle) -> bytes:
+    if handle.array_sizes:
+        raise ValueError(f"a job contains arrays of sizes={handle.array_sizes} outside of shared memory")
+    return JOB_RECORD.pack(*handle.segment, handle.offset, handle.token, handle.pickle_size)
+
+
+def decode_job_record(record: bytes) -> Handle:
+    *segment, offset, token, pickle_size = JOB_RECORD.unpack(record)
+    return Handle(SharedDescriptor(*segment), offset, token, pickle_size, ())

@@ -1,0 +1,68 @@
+"""Decides rules by dot products on the worker where that suffices, and by passes on the scorers otherwise."""
+
+import asyncio
+from collections.abc import Mapping, Sequence
+
+from guildhall.accounting.entries import Status
+from guildhall.accounting.profiles import MaxTotalSkillGain, Rule, SkillRule
+from guildhall.accounting.skill_totals import MemberTotals
+from guildhall.dataplane.arena import Shared
+from guildhall.dataplane.models import ModelState
+from guildhall.formats.weights import Vector
+from guildhall.learning.filter import RuleContext, combine_verdicts, evaluate_rule
+from guildhall.learning.skill_baseline import SkillBaseline
+from guildhall.learning.verdict import PASSED, Verdict
+from guildhall.scoring.jobs import SharedProbe, create_skill_baseline, evaluate_skill_rule
+from guildhall.scoring.pipes import Priority
+from guildhall.scoring.service import ScoringService
+
+
+class _DirectionalCheck:
+    """Finds only the violations that need no pass over the probe."""
+
+    def __init__(self, baseline: SkillBaseline) -> None:
+        self.find_violation = baseline.find_directional_violation
+        self.compute_gain = baseline.compute_gain
+
+
+class RuleEvaluator:
+    """Gives the verdicts of evaluate_rules at parent. Call verify_inputs before publishing them."""
+
+    def __init__(
+        self, scoring: ScoringService, parent: Shared[ModelState], probes: Mapping[str, SharedProbe]
+    ) -> None:
+        self._queue = scoring.queue
+        self._parent = parent
+        self._probes = probes
+        self._checks = {
+            skill: _DirectionalCheck(create_skill_baseline(scoring.model, parent, probe))
+            for skill, probe in probes.items()
+        }
+
+    async def evaluate_rules(
+        self,
+        update: Shared[Vector],
+        rules: Sequence[Rule],
+        task_counts: Mapping[str, int],
+        skill_totals: MemberTotals,
+    ) -> Verdict:
+        context = RuleContext(self._checks.__getitem__, task_counts, skill_totals)
+        passes = []
+        rejection = PASSED
+        for index, rule in enumerate(rules):
+            probe = self._probes.get(rule.skill) if isinstance(rule, SkillRule) else None
+            if not (probe and isinstance(rule, MaxTotalSkillGain)):
+                rejection = evaluate_rule(update.value, rule, index, context)
+                if rejection.status != Status.APPLIED:
+                    break
+            if probe:
+                arguments = self._parent, probe, update, rule, index, skill_totals
+                passes.append(self._queue.run_job(Priority.URGENT, evaluate_skill_rule, *arguments))
+        return combine_verdicts([*await asyncio.gather(*passes), rejection])
+
+    def verify_inputs(self) -> None:
+        """Raises ExpiredHandleError if a verdict may have been computed from a reused slot."""
+        self._parent.verify()
+        for probe in self._probes.values():
+            probe.samples.verify()
+            probe.result.verify()

@@ -1,0 +1,114 @@
+"""The scorer process: runs the jobs of any worker on its host."""
+
+import contextlib
+import gc
+import logging
+import os
+import pickle
+import select
+import signal
+import stat
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+from guildhall.dataplane.arena import Arena, ExpiredHandleError, Shared
+from guildhall.dataplane.descriptors import open_descriptor
+from guildhall.errors import GuildhallError, InvalidInputError
+from guildhall.formats.wire.peer_messages import SharedDescriptor
+from guildhall.models.flat import FlatModel
+from guildhall.runtime import exit_with_parent
+from guildhall.scoring.pipes import JOB_RECORD, REPLY_HEADER, Job, Reply, decode_job_record
+
+BACKGROUND_NICENESS = 19
+# A reply must not exceed PIPE_BUF, or it could interleave with another scorer's.
+MAX_ERROR_CHARACTERS = 500
+
+logger = logging.getLogger(__name__)
+
+
+def run_scorer(model: FlatModel, job_pipes: Sequence[int], is_background: bool, parent_pid: int) -> None:
+    """Serve job_pipes, the first of which has the highest priority, until the parent exits."""
+    exit_with_parent(parent_pid)
+    _detach_from_worker()
+    if is_background:
+        os.nice(BACKGROUND_NICENESS)
+        # Unlike the niceness, this policy yields the core as soon as a traversal needs it. gVisor rejects it.
+        with contextlib.suppress(OSError):
+            os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+    scorer = _Scorer(model)
+    for record in _read_records(job_pipes):
+        # An expired job was cancelled, or another scorer has answered it.
+        with contextlib.suppress(ExpiredHandleError):
+            scorer.run_job(Shared(decode_job_record(record)))
+
+
+class _Scorer:
+    def __init__(self, model: FlatModel) -> None:
+        self._model = model
+        self._arena = Arena()
+        self._shared_results: list[tuple[Shared[Job], Shared[Any]]] = []
+        self._reply_pipes: dict[SharedDescriptor, int] = {}
+
+    def run_job(self, shared_job: Shared[Job]) -> None:
+        job = shared_job.value
+        shared_job.mark_reader()
+        token = shared_job.handle.token
+        try:
+            result = job.function(self._model, *job.arguments)
+            reply = Reply(
+                token, self._share_result(shared_job, result) if job.shares_result else result, None
+            )
+        except Exception as error:
+            # The model is user code that may raise anything. So may a job whose inputs were released.
+            shared_job.verify()
+            if not isinstance(error, GuildhallError):
+                logger.exception("job=%s failed", job.function.__name__)
+            error_type = InvalidInputError if isinstance(error, InvalidInputError) else GuildhallError
+            reply = Reply(token, None, error_type(repr(error)[:MAX_ERROR_CHARACTERS]))
+        # The submitter has exited, or is paused with a full pipe and will repeat the job.
+        with contextlib.suppress(OSError):
+            self._send_reply(job.reply_pipe, reply)
+
+    def _share_result(self, job: Shared[Job], result: object) -> Shared[Any]:
+        self._shared_results = [pair for pair in self._shared_results if pair[0].is_valid()]
+        shared = self._arena.share_value(result)
+        self._shared_results.append((job, shared))
+        return shared
+
+    def _send_reply(self, pipe: SharedDescriptor, reply: Reply) -> None:
+        if pipe not in self._reply_pipes:
+            self._reply_pipes[pipe] = open_descriptor(pipe, os.O_WRONLY | os.O_NONBLOCK)
+        body = pickle.dumps(reply)
+        if REPLY_HEADER.size + len(body) > select.PIPE_BUF:
+            error = GuildhallError(f"a result of {len(body)} bytes must be returned in shared memory")
+            body = pickle.dumps(Reply(reply.token, None, error))
+        os.write(self._reply_pipes[pipe], REPLY_HEADER.pack(len(body)) + body)
+
+
+def _read_records(job_pipes: Sequence[int]) -> Iterator[bytes]:
+    poller = select.epoll()
+    for pipe in job_pipes:
+        # Each record then wakes one idle scorer instead of all.
+        poller.register(pipe, select.EPOLLIN | select.EPOLLEXCLUSIVE)
+    while True:
+        for pipe in job_pipes:
+            try:
+                record = os.read(pipe, JOB_RECORD.size)
+            except BlockingIOError:
+                continue
+            yield record
+            break
+        else:
+            poller.poll()
+
+
+def _detach_from_worker() -> None:
+    """Drop the signal handlers and sockets inherited by fork, which would keep closed connections open."""
+    gc.freeze()
+    signal.set_wakeup_fd(-1)
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    for number in map(int, os.listdir("/proc/self/fd")):
+        with contextlib.suppress(OSError):
+            if number > 2 and stat.S_ISSOCK(os.fstat(number).st_mode):
+                os.close(number)

@@ -1,0 +1,28 @@
+"""What a worker needs to have a model evaluated, and the size of the jobs that suits that model."""
+
+import functools
+from dataclasses import dataclass
+
+from guildhall.dataplane.arena import Arena
+from guildhall.models.flat import FlatModel
+from guildhall.models.tensors import count_dense_parameters
+from guildhall.scoring.assets import AssetLoader
+from guildhall.scoring.queue import ScoringQueue
+
+# A forward pass of this size takes a few milliseconds, which is long compared with the cost of a job.
+MULTIPLICATIONS_PER_JOB = 6 * 10**8
+# Smaller batches use the vector units poorly.
+MIN_SAMPLES_PER_JOB = 16
+
+
+@dataclass(frozen=True)
+class ScoringService:
+    model: FlatModel
+    arena: Arena
+    queue: ScoringQueue
+    load_asset: AssetLoader
+
+    @functools.cached_property
+    def samples_per_job(self) -> int:
+        sample_cost = max(1, count_dense_parameters(self.model.module) * self.model.spec.sequence_length)
+        return max(MIN_SAMPLES_PER_JOB, MULTIPLICATIONS_PER_JOB // sample_cost)

@@ -1,0 +1,97 @@
+"""What a host's coordinator does in each step for all workers of its host.
+
+It sends them the parent model, the probes and the scoring baseline, and adds their sums.
+"""
+
+import asyncio
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+
+from guildhall.accounting.profiles import get_skill_names
+from guildhall.accounting.records import compute_sha256
+from guildhall.dataplane.arena import Shared
+from guildhall.dataplane.collective import Collective, CountedSum
+from guildhall.dataplane.host import HostGroup
+from guildhall.dataplane.models import ModelState
+from guildhall.formats.weights import Vector, encode_weights
+from guildhall.formats.wire.step_messages import HostResult
+from guildhall.learning.update import MomentTransition, advance_second_moment
+from guildhall.scoring.evaluations import HostEvaluations
+from guildhall.scoring.jobs import SharedBaseline
+from guildhall.scoring.service import ScoringService
+from guildhall.worker.plan import StepPlan
+
+# The names of the values within a host.
+MODEL = "model"
+PROBES = "probes"
+BASELINE = "baseline"
+SHARD_SUM = "shard sum"
+
+
+class ShardSum(NamedTuple):
+    total: Shared[Vector]
+    applied_sample_count: int
+
+
+class HostCoordinator:
+    def __init__(self, host: HostGroup, collective: Collective, scoring: ScoringService) -> None:
+        self._host = host
+        self._collective = collective
+        self._evaluations = HostEvaluations(scoring, collective)
+
+    async def share_probes(
+        self, plan: StepPlan, parent: Shared[ModelState], member_ids: Iterable[str]
+    ) -> None:
+        members = (plan.control.members[member_id] for member_id in member_ids)
+        skills: set[str] = set()
+        for member in members:
+            names = get_skill_names(member.profile.rules)
+            if not names <= skills and not plan.find_verdict_without_visit(member):
+                skills |= names
+        probes = await self._evaluations.evaluate_probes(plan.control, parent, skills)
+        self._host.broadcast_value(plan.step, PROBES, probes)
+
+    async def share_baseline(self, plan: StepPlan, parent: Shared[ModelState]) -> None:
+        draw = plan.message.validation_draw
+        baseline = await self._evaluations.create_baseline(plan.control, plan.step, parent, draw)
+        self._host.broadcast_value(plan.step, BASELINE, baseline)
+
+    async def share_next_model(self, plan: StepPlan, parent: ModelState) -> None:
+        """Every host receives the same total and advances its own copy, so only the total is exchanged."""
+        host_sum = await self._add_shard_sums(plan.step, len(parent.weights))
+        total, sample_count = await self._collective.add_vectors(plan.step, "update", host_sum)
+        # Adding zero would turn a weight of -0.0 into 0.0, and so change the hash of an unchanged model.
+        weights = parent.weights + total if sample_count else parent.weights
+        transition = MomentTransition(
+            plan.control.policy, plan.message.learning_rate, sample_count, plan.batch_size
+        )
+        second_moment = advance_second_moment(parent.second_moment, parent.weights, weights, transition)
+        self._host.broadcast_value(plan.step + 1, MODEL, ModelState(weights, second_moment))
+
+    async def describe_result(
+        self, plan: StepPlan, model: Shared[ModelState], shared: SharedBaseline
+    ) -> HostResult:
+        """model is the one that the step of plan produced."""
+        held_out_loss, sketches = await asyncio.gather(
+            self._evaluations.compute_held_out_loss(plan.control, plan.step, model),
+            self._evaluations.sketch_pool(plan.control, plan.step, model),
+        )
+        encoded_weights = encode_weights(model.value.weights, plan.control.manifest.parameter_shapes)
+        return HostResult(
+            compute_sha256(encoded_weights), shared.baseline.value.subset, held_out_loss, sketches
+        )
+
+    async def _add_shard_sums(self, step: int, parameter_count: int) -> CountedSum:
+        """Add them as they arrive, so that only one addition follows the slowest worker."""
+        total = np.zeros(parameter_count, np.float32)
+
+        async def add_shard_sum(name: str) -> int:
+            shard_sum: ShardSum = (await self._host.receive_value(step, SHARD_SUM, name)).value
+            np.add(total, shard_sum.total.value, out=total)
+            shard_sum.total.verify()
+            return shard_sum.applied_sample_count
+
+        sample_counts = await asyncio.gather(*map(add_shard_sum, self._host.worker_names))
+        return CountedSum(total, sum(sample_counts))

@@ -1,0 +1,97 @@
+"""The tensors of one visit on the worker: the weights that it sends, and the trunk's pass."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from guildhall.data.batch import IntArray
+from guildhall.dataplane.arena import Arena, Shared
+from guildhall.dataplane.models import ModelState
+from guildhall.formats.weights import Vector
+from guildhall.formats.wire.agent_messages import ForwardReply, ForwardRequest
+from guildhall.formats.wire.protocols import AGENT_PROTOCOL
+from guildhall.learning.sketches import sketch_visit
+from guildhall.learning.traversal import run_trunk
+from guildhall.models.flat import FlatModel
+from guildhall.transport.connection import encode_frame
+from guildhall.transport.tensors import decode_tensor, view_tensor
+from guildhall.worker.visits import Attempt
+
+
+class TrunkResult(NamedTuple):
+    activations: Vector
+    tasks: IntArray
+    labels: IntArray
+    cut_gradient: Vector
+    # Has the length of the whole parameter vector; the encoder's gradient is added to its prefix.
+    gradient: Shared[Vector]
+
+
+class VisitPasses:
+    def __init__(self, model: FlatModel, arena: Arena, sketch_generator: np.random.Generator) -> None:
+        self._model = model
+        self._arena = arena
+        self._sketch_generator = sketch_generator
+
+    def encode_forward_request(self, attempt: Attempt, state: Shared[ModelState]) -> bytearray:
+        request = attempt.request
+        weights = state.value.weights
+        encoder_size = self._model.encoder_parameter_count
+        message = ForwardRequest(
+            visit=attempt.key,
+            permutation_seed=request.permutation_seed,
+            dropout_seed=request.dropout_seed,
+            node_index=attempt.node.index,
+            sample_start=attempt.sample_start,
+            sample_count=attempt.sample_count,
+            encoder_weights=weights[:encoder_size].data,
+            excluded_tasks=request.excluded_tasks,
+            trunk_weights=weights[encoder_size:].data if attempt.is_local else None,
+        )
+        frame = encode_frame(message, AGENT_PROTOCOL)
+        # A reused slot could contain another member's update, which must not reach this one.
+        state.verify()
+        return frame
+
+    def allocate_gradient(self) -> Shared[Vector]:
+        return self._arena.allocate_vector(self._model.parameter_count)
+
+    def run_trunk(
+        self, attempt: Attempt, reply: ForwardReply, state: Shared[ModelState], gradient: Shared[Vector]
+    ) -> TrunkResult:
+        """Raises InvalidInputError if reply is invalid.
+
+        The worker runs the trunk in a local visit too, so that a node cannot choose the trunk's gradient.
+        """
+        shape = (attempt.row_count,)
+        activations = decode_tensor(
+            "activations", reply.activations, np.float32, shape + self._model.cut_shape
+        )
+        tasks = decode_tensor("tasks", reply.tasks, np.int32, shape)
+        labels = decode_tensor("labels", reply.labels, np.int32, shape)
+        cut_gradient, _ = run_trunk(
+            self._model,
+            state.value.weights,
+            activations,
+            tasks,
+            labels,
+            attempt.request.dropout_seed,
+            out=gradient.value,
+        )
+        return TrunkResult(activations, tasks, labels, cut_gradient, gradient)
+
+    def complete_gradient(self, attempt: Attempt) -> Shared[Vector]:
+        """Return the gradient of a completed attempt, which may not be finite. Raises InvalidInputError."""
+        gradient: Shared[Vector] = attempt.trunk_result.gradient
+        size = self._model.encoder_parameter_count
+        data = attempt.encoder_gradient or memoryview(b"")
+        with np.errstate(all="ignore"):
+            gradient.value[:size] += view_tensor("encoder_gradient", data, np.float32, (size,))
+        return gradient
+
+    def sketch_samples(self, attempt: Attempt, batch_size: int) -> bytes:
+        result: TrunkResult = attempt.trunk_result
+        member_index = attempt.request.member.index
+        return sketch_visit(
+            result.activations, result.tasks, result.labels, member_index, batch_size, self._sketch_generator
+        )

@@ -1,0 +1,256 @@
+"""A worker's part of every step of one epoch, from the parent model to the scores."""
+
+import asyncio
+import logging
+import time
+from collections import deque
+from collections.abc import Callable, Coroutine, Iterable, Sequence
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+from guildhall.accounting.control import ControlState
+from guildhall.computation_runner import ComputationRunner
+from guildhall.dataplane.arena import Shared
+from guildhall.dataplane.collective import Collective
+from guildhall.dataplane.host import HostGroup
+from guildhall.dataplane.models import ModelKey, ModelState, ModelStore
+from guildhall.dataplane.peers import PeerNetwork
+from guildhall.errors import GuildhallError, IntegrityError
+from guildhall.formats.weights import Vector
+from guildhall.formats.wire import step_messages as messages
+from guildhall.scoring.rules import RuleEvaluator
+from guildhall.scoring.scores import score_updates
+from guildhall.scoring.service import ScoringService
+from guildhall.worker.collection import GradientCollector
+from guildhall.worker.coordination import BASELINE, MODEL, PROBES, SHARD_SUM, HostCoordinator, ShardSum
+from guildhall.worker.passes import VisitPasses
+from guildhall.worker.plan import StepPlan
+from guildhall.worker.sessions import SessionRegistry
+from guildhall.worker.shard import Decision, Shard, ShardAction
+from guildhall.worker.updates import ShardUpdates
+
+T = TypeVar("T")
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True, kw_only=True)
+class Components:
+    """The parts of a worker that outlive an epoch."""
+
+    sessions: SessionRegistry
+    peers: PeerNetwork
+    models: ModelStore
+    scoring: ScoringService
+    passes: VisitPasses
+    runner: ComputationRunner
+
+
+class EpochTrainer:
+    """Runs from its construction until stop_training, or until a failure, which it reports to the leader."""
+
+    def __init__(
+        self,
+        epoch: int,
+        start: messages.StartTraining,
+        components: Components,
+        send_to_leader: Callable[[messages.Message], None],
+    ) -> None:
+        self.shard = Shard(components.sessions)
+        self._epoch = epoch
+        self._components = components
+        self._send_to_leader = send_to_leader
+        self._peer_names = {name for host in start.hosts for name in host.worker_names}
+        self._host = HostGroup(epoch, start.hosts, components.peers, components.scoring.arena)
+        self._coordinator: HostCoordinator | None = None
+        if self._host.is_coordinator:
+            collective = Collective(epoch, start.hosts, components.peers)
+            self._coordinator = HostCoordinator(self._host, collective, components.scoring)
+        self._collector = GradientCollector(
+            self.shard,
+            components.passes,
+            components.runner,
+            self._get_model,
+            send_to_leader,
+            self._start_task,
+        )
+        # The plans that have arrived, from that of the collecting step on.
+        self._plans: deque[StepPlan] = deque()
+        self._next_planned_step = start.head.model_version
+        self._has_plan = asyncio.Event()
+        # By first_step.
+        self._assignments: dict[int, messages.AssignMembers] = {}
+        self._host_member_ids: Sequence[str] = ()
+        self._is_awaiting_model = False
+        self._reported_cpu_seconds = time.process_time()
+        self._is_stopped = False
+        self._tasks: set[asyncio.Task[Any]] = set()
+        self._start_task(self._run_steps(start))
+
+    def stop_training(self) -> None:
+        """Discard the uncompleted steps, and every gradient, since its model may be aborted."""
+        self._is_stopped = True
+        self.shard.assign_members(())
+        self._plans.clear()
+        for task in self._tasks:
+            task.cancel()
+
+    def list_planned_member_ids(self) -> set[str]:
+        """Return the members that a step which has already begun may still visit here."""
+        if not self._plans:
+            return set()
+        assigned_ids = (state.member_id for each in self._assignments.values() for state in each.members)
+        return {*self.shard.members, *assigned_ids}
+
+    def handle_message(self, message: messages.TrainingMessage, control: ControlState) -> None:
+        """control is the worker's current state."""
+        if self._is_stopped:
+            return
+        match message:
+            case messages.AssignMembers(first_step) if first_step == self._next_planned_step:
+                self._assignments[first_step] = message
+            case messages.StartStep(key) if key.step == self._next_planned_step:
+                self._add_plan(StepPlan(message, control))
+            case messages.GrantDeferral(key):
+                self.shard.handle_deferral_grant(key.step)
+                self.perform_actions(())
+
+    def handle_peer_failure(self, name: str, reason: str) -> None:
+        if name in self._peer_names:
+            self._report_failure(GuildhallError(reason), name)
+
+    def perform_actions(self, actions: Iterable[ShardAction]) -> None:
+        """actions is the result of a handler of shard."""
+        if not self._is_stopped:
+            try:
+                self._collector.perform_actions(actions)
+            except Exception as error:
+                self._report_failure(error)
+
+    def _add_plan(self, plan: StepPlan) -> None:
+        if (sequence := plan.message.control_sequence) != plan.control.sequence:
+            error = IntegrityError(f"control_sequence={sequence}; the worker has {plan.control.sequence}")
+            return self._report_failure(error)
+        self._next_planned_step += 1
+        self._plans.append(plan)
+        self._has_plan.set()
+        self._host.release_values(plan.message.committed_version)
+        self._components.models.release_models(plan.message.committed_version - 1)
+        if self._is_awaiting_model and len(self._plans) == 1:
+            self._start_early_visits()
+        return None
+
+    async def _run_steps(self, start: messages.StartTraining) -> None:
+        models = self._components.models
+        version = start.head.model_version
+        committed_key = ModelKey(start.head_epoch, version)
+        models.discard_other_models(committed_key)
+        if self._coordinator:
+            self._host.broadcast_value(
+                version, MODEL, await models.load_committed_model(committed_key, start.head)
+            )
+        model = await self._receive_model(version)
+        models.add_model(committed_key, model)
+        while True:
+            while not self._plans:
+                self._has_plan.clear()
+                await self._has_plan.wait()
+            model = await self._run_step(self._plans[0], model)
+
+    async def _run_step(self, plan: StepPlan, parent: Shared[ModelState]) -> Shared[ModelState]:
+        """Return the model that the step produces. Its scores follow in another task."""
+        if assignment := self._assignments.pop(plan.step, None):
+            self.shard.assign_members(assignment.members)
+            self._host_member_ids = assignment.host_member_ids
+        if coordinator := self._coordinator:
+            self._start_task(coordinator.share_probes(plan, parent, self._host_member_ids))
+            self._start_task(coordinator.share_next_model(plan, parent.value))
+        evaluator = self._start_task(self._receive_probes(plan.step, parent))
+        updates = ShardUpdates(plan, parent, evaluator, self._components.scoring, self._components.passes)
+        decisions = await self._collector.collect_step(plan, updates)
+        (await evaluator).verify_inputs()
+        self._host.send_to_coordinator(
+            plan.step, SHARD_SUM, ShardSum(updates.total, updates.applied_sample_count)
+        )
+
+        # The host's cores would be idle from here until the next model arrives.
+        self._plans.popleft()
+        self._is_awaiting_model = True
+        self._start_early_visits()
+        self._send_entries(plan, updates, decisions)
+        if coordinator:
+            self._start_task(coordinator.share_baseline(plan, parent))
+        next_model = self._start_task(self._receive_model(plan.step + 1))
+        self._start_task(self._send_scores(plan, parent, updates.applied, next_model))
+        return await next_model
+
+    def _start_early_visits(self) -> None:
+        plan = self._plans[0] if self._plans else None
+        if plan and plan.message.allows_early_visits and plan.step not in self._assignments:
+            self.perform_actions(self.shard.start_early_visits(plan, asyncio.get_running_loop().time()))
+
+    def _send_entries(self, plan: StepPlan, updates: ShardUpdates, decisions: Sequence[Decision]) -> None:
+        previous_cpu_seconds = self._reported_cpu_seconds
+        self._reported_cpu_seconds = time.process_time()
+        message = messages.ShardUpdate(
+            key=plan.message.key,
+            entries=updates.create_entries(decisions).tobytes(),
+            sketches=updates.sketch_applied_samples(decisions),
+            visit_seconds=tuple(each.attempt.duration_seconds if each.attempt else 0.0 for each in decisions),
+            cpu_seconds=self._reported_cpu_seconds - previous_cpu_seconds,
+        )
+        self._send_to_leader(message)
+
+    async def _send_scores(
+        self,
+        plan: StepPlan,
+        parent: Shared[ModelState],
+        updates: dict[int, Shared[Vector]],
+        next_model: asyncio.Future[Shared[ModelState]],
+    ) -> None:
+        baseline = (await self._host.receive_value(plan.step, BASELINE)).value
+        results = await score_updates(self._components.scoring, parent, baseline, list(updates.values()))
+        scores = dict(zip(updates, results, strict=True))
+        # The leader asks for a step to be stored once it has all scores, so the model must be here by then.
+        model = await next_model
+        message = messages.ShardScores(
+            key=plan.message.key,
+            scores={index: result.score for index, result in scores.items()},
+            half_differences={index: result.half_difference for index, result in scores.items()},
+            host_result=await self._coordinator.describe_result(plan, model, baseline)
+            if self._coordinator
+            else None,
+        )
+        self._send_to_leader(message)
+
+    async def _receive_probes(self, step: int, parent: Shared[ModelState]) -> RuleEvaluator:
+        probes = await self._host.receive_value(step, PROBES)
+        return RuleEvaluator(self._components.scoring, parent, probes.value)
+
+    async def _receive_model(self, version: int) -> Shared[ModelState]:
+        model = await self._host.receive_value(version, MODEL)
+        self._components.models.add_model(ModelKey(self._epoch, version), model)
+        self._is_awaiting_model = False
+        return model
+
+    def _get_model(self, version: int) -> Shared[ModelState]:
+        return self._components.models.get_model(ModelKey(self._epoch, version))
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._finish_task)
+        if self._is_stopped:
+            task.cancel()
+        return task
+
+    def _finish_task(self, task: asyncio.Task[Any]) -> None:
+        self._tasks.remove(task)
+        if not task.cancelled() and (error := task.exception()):
+            self._report_failure(error)
+
+    def _report_failure(self, error: BaseException, peer_name: str | None = None) -> None:
+        if not self._is_stopped:
+            details = None if isinstance(error, GuildhallError) else error
+            logger.error("epoch=%d failed: %s", self._epoch, error, exc_info=details)
+            self._send_to_leader(messages.EpochFailed(self._epoch, str(error), peer_name))
+            self.stop_training()

@@ -1,0 +1,114 @@
+"""The tensors of one step on one worker: its members' updates, their sum and their entries."""
+
+import asyncio
+import logging
+from collections.abc import Sequence
+
+import numpy as np
+
+from guildhall.accounting.entries import Reason, Status
+from guildhall.accounting.profiles import get_skill_names
+from guildhall.dataplane.arena import Shared
+from guildhall.dataplane.models import ModelState
+from guildhall.errors import InvalidInputError
+from guildhall.formats.entries import Entries, create_entries
+from guildhall.formats.weights import Vector
+from guildhall.learning.contribution import (
+    FilterResult,
+    UpdateParameters,
+    create_filter_result,
+    create_update,
+    record_filter_result,
+)
+from guildhall.learning.exclusion import count_tasks
+from guildhall.learning.sketches import measure_trunk_norm
+from guildhall.learning.update import compute_scale
+from guildhall.learning.verdict import PASSED, Verdict
+from guildhall.scoring.rules import RuleEvaluator
+from guildhall.scoring.service import ScoringService
+from guildhall.worker.passes import VisitPasses
+from guildhall.worker.plan import StepPlan
+from guildhall.worker.shard import Decision, FilterJob
+
+logger = logging.getLogger(__name__)
+
+
+class ShardUpdates:
+    """evaluator becomes available when the host has evaluated the probes at parent."""
+
+    def __init__(
+        self,
+        plan: StepPlan,
+        parent: Shared[ModelState],
+        evaluator: asyncio.Future[RuleEvaluator],
+        scoring: ScoringService,
+        passes: VisitPasses,
+    ) -> None:
+        self.total = passes.allocate_gradient()
+        self.total.value.fill(0)
+        self.applied_sample_count = 0
+        # By member index.
+        self.applied: dict[int, Shared[Vector]] = {}
+        self._results: dict[int, FilterResult] = {}
+        self._trunk_norms: dict[int, float] = {}
+        self._encoder_size = scoring.model.encoder_parameter_count
+        self._plan = plan
+        self._passes = passes
+        self._evaluator = evaluator
+        self._evaluator_without_probes = RuleEvaluator(scoring, parent, {})
+        scale = compute_scale(plan.control.policy, parent.value.second_moment)
+        self._parameters = UpdateParameters(plan.control, scale, plan.message.learning_rate, plan.batch_size)
+
+    async def filter_gradient(self, job: FilterJob) -> Verdict:
+        """Turn the job's gradient into an update, and add that to total if it passes."""
+        member = job.member
+        attempt = job.attempt
+        discount = self._plan.message.discounts[member.index]
+        try:
+            update = self._passes.complete_gradient(attempt)
+            update_norm = create_update(self._parameters, update.value, attempt.row_count, discount)
+        except InvalidInputError as error:
+            logger.warning("step=%d skips member_id=%s: %s", self._plan.step, member.member_id, error)
+            return Verdict(Status.SKIPPED, Reason.INVALID)
+        verdict = PASSED
+        if rules := member.profile.rules:
+            evaluator = await self._evaluator if get_skill_names(rules) else self._evaluator_without_probes
+            task_counts = count_tasks(self._plan.control.manifest.model, attempt.trunk_result.tasks)
+            verdict = await evaluator.evaluate_rules(update, rules, task_counts, job.skill_totals)
+        if verdict.status == Status.APPLIED:
+            self._results[member.index] = create_filter_result(
+                self._parameters, update.value, update_norm, verdict
+            )
+            self._trunk_norms[member.index] = measure_trunk_norm(update.value, self._encoder_size, discount)
+            self.applied[member.index] = update
+            self.applied_sample_count += attempt.row_count
+            np.add(self.total.value, update.value, out=self.total.value)
+        return verdict
+
+    def create_entries(self, decisions: Sequence[Decision]) -> Entries:
+        entries = create_entries(len(decisions))
+        for entry, decision in zip(entries, decisions, strict=True):
+            member = decision.member
+            entry["member_index"] = member.index
+            entry["profile_version"] = member.profile.version
+            entry["discount"] = self._plan.message.discounts[member.index]
+            entry["trunk_norm"] = self._trunk_norms.get(member.index, 0.0)
+            if decision.verdict:
+                record_filter_result(entry, self._results.get(member.index) or FilterResult(decision.verdict))
+            if attempt := decision.attempt:
+                entry["node_index"] = attempt.node.index
+                entry["attempt"] = attempt.key.attempt
+                entry["sample_start"] = attempt.sample_start
+                entry["sample_count"] = attempt.sample_count
+                entry["lag"] = self._plan.step - attempt.request.model_version
+                if excluded_count := attempt.sample_count - attempt.row_count:
+                    entry["excluded_count"] = excluded_count
+                    entry["exclusion_version"] = attempt.request.member.profile.version
+        return entries
+
+    def sketch_applied_samples(self, decisions: Sequence[Decision]) -> bytes:
+        return b"".join(
+            self._passes.sketch_samples(decision.attempt, self._plan.batch_size)
+            for decision in decisions
+            if decision.attempt and decision.member.index in self.applied
+        )
