@@ -28,6 +28,8 @@ RECENCY_SCALE = 256
 AGREEMENT_SCALE = 16
 # The agreement of a member counts as this many standard deviations higher than measured.
 AGREEMENT_MARGIN = 1.5
+# A relative difference of two squared float32 norms below this counts as zero.
+NORM_ROUNDING_ERROR = 1e-5
 # The sums of a standing cover about this many of the member's latest applied, or compared, samples.
 NORM_HORIZON_SAMPLES = 500
 EVIDENCE_HORIZON_SAMPLES = 150
@@ -60,6 +62,7 @@ def _add_entries(rows: NDArray[np.void], applied: Entries) -> None:
     sample_counts = count_used_samples(applied).astype(np.float64)
     trunk_squares = np.square(applied["trunk_norm"], dtype=np.float64)
     encoder_squares = np.square(applied["update_norm"], dtype=np.float64) - trunk_squares
+    encoder_squares *= encoder_squares > NORM_ROUNDING_ERROR * trunk_squares
     # Hard or rare data enlarges both parts of an update, but a node can scale only the encoder's. Without a
     # trunk part, a member is compared as if its data were of median difficulty.
     terms = {

@@ -21,7 +21,7 @@ from guildhall.accounting.settlement import (
     validate_revenue,
     verify_total,
 )
-from guildhall.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
+from guildhall.errors import ConflictError, InvalidInputError, NotFoundError, RateLimitError, UnavailableError
 from guildhall.ledger import keys
 from guildhall.ledger.calendar import replace_calendar, start_month_end
 from guildhall.ledger.metadata import LedgerView, MetadataStore
@@ -213,8 +213,8 @@ class Treasury:
     async def _adopt_due_pay_rules(self, view: LedgerView) -> None:
         schedule = view.control.scheduled_pay_rules
         if schedule and schedule.first_month <= view.open_month:
-            # A conflict means that another process was first.
-            with contextlib.suppress(ConflictError):
+            # A conflict means that another process was first. run_calendar retries after a rate limit.
+            with contextlib.suppress(ConflictError, RateLimitError):
                 await self._metadata.append_change(PayRulesAdopted(schedule.first_month))
 
     async def _compute_settlement(self, view: LedgerView, month: Month, revenue_cents: int) -> Settlement:
