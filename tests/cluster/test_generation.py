@@ -12,6 +12,7 @@ from guildhall.cluster.spec import CooperativeSpec, MemberSpec, SkillSpec
 from guildhall.config import FileSource, LedgerConfig, OrchestratorConfig, WorkerConfig, load_config
 from guildhall.errors import ConflictError, GuildhallError, InvalidInputError
 from tests.support.docs import REPOSITORY_DIRECTORY
+from tests.support.pretrained import PRETRAINED_MODEL, require_pretrained_model
 
 EXAMPLE_DIRECTORY = REPOSITORY_DIRECTORY / "examples" / "deployment"
 SPEC = load_config(EXAMPLE_DIRECTORY / "cooperative.toml", CooperativeSpec)
@@ -133,3 +134,19 @@ def test_regeneration_refuses_a_changed_model_and_leaves_no_files(tmp_path):
         with pytest.raises(InvalidInputError, match=f"model.{next(iter(fields))}="):
             regenerate_deployment(tmp_path / "second", spec, INVENTORY, tmp_path / "first")
         assert list(tmp_path.glob("second/*")) == []
+
+
+@pytest.mark.parametrize("expected_options", [{}, {"adapted_layer_count": 3, "pretrained_dropout": False}])
+def test_regeneration_keeps_the_model_defaults_of_the_first_deployment(
+    tmp_path, monkeypatch, expected_options
+):
+    require_pretrained_model()
+    model = replace(SPEC.model, factory="huggingface", tokenizer=PRETRAINED_MODEL, vocabulary_size=30522)
+    spec = replace(SPEC, model=model)
+    with monkeypatch.context() as patch:
+        if not expected_options:
+            # Release 0.1.0 stored no defaults.
+            patch.setattr("guildhall.cluster.generation.complete_options", lambda model: model)
+        generate_deployment(tmp_path / "first", spec, INVENTORY)
+    host = Host(regenerate_deployment(tmp_path / "second", spec, INVENTORY, tmp_path / "first")["compute-b"])
+    assert load_config(host.get_config_path("worker-2"), WorkerConfig).model.options == expected_options

@@ -7,6 +7,8 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import get_args
 
+from msgspec.structs import replace
+
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.cluster import admin
 from guildhall.cluster.credentials import DeploymentCredentials, create_credentials
@@ -21,6 +23,7 @@ from guildhall.config import ServiceConfig, TlsConfig, WorkerConfig, load_config
 from guildhall.errors import InvalidInputError, UnavailableError
 from guildhall.formats.versions import ADMIN_DIRECTORY_FORMAT
 from guildhall.ledger.client import LedgerClient
+from guildhall.models.options import complete_options
 from guildhall.output_directory import create_output_directory
 from guildhall.transport.certificates import Authority, write_secret
 
@@ -50,6 +53,8 @@ def regenerate_deployment(
         raise InvalidInputError(
             f"member_id={placement.agents[0].member_id!r} has nodes, which only a new deployment can generate"
         )
+    existing_options = _load_worker_models(previous_directory)[0].options
+    spec = replace(spec, model=complete_options(spec.model, existing_options))
     credentials = DeploymentCredentials(
         service_authority=Authority.load(previous.ca_file, previous.directory / admin.SERVICE_CA_KEY_FILE),
         agent_authority=Authority.load(
@@ -72,6 +77,7 @@ def write_directories(
     spec: CooperativeSpec, placement: Placement, admin_directory: Path, host_directories: Mapping[str, Path]
 ) -> None:
     """Create new credentials and a new ledger, and write them with the configuration of placement."""
+    spec = replace(spec, model=complete_options(spec.model))
     credentials = create_credentials(spec)
     serials = {node_id: agent.serial for node_id, agent in credentials.agents.items()}
     genesis = create_genesis(spec, serials, credentials.token_changes)

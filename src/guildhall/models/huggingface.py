@@ -30,6 +30,8 @@ logger = logging.getLogger(__name__)
 
 
 class LoraOptions(Settings, frozen=True, kw_only=True):
+    """These defaults define stored models. complete_options has those of a new cooperative."""
+
     lora_rank: PositiveInt = 8
     lora_alpha: PositiveInt = 16
     lora_dropout: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.0
