@@ -107,3 +107,5 @@ class RetentionPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     keep_latest: Annotated[int, Meta(ge=1)] | None = None
     keep_every: Annotated[int, Meta(ge=1)] | None = None
     keep_month_ends: bool = True
+    # Keeps all that a member needs to verify a few consecutive steps: this often, and as each month starts.
+    keep_sample_every: Annotated[int, Meta(ge=1)] | None = None

@@ -10,6 +10,7 @@ import typer
 from guildhall.accounting.control import MAX_NODES_PER_MEMBER
 from guildhall.cli.host import NamesOption, print_processes, stop_processes
 from guildhall.cli.options import JsonOption, print_json
+from guildhall.cli.retention import RetentionOption, choose_retention
 from guildhall.cluster.local import MAX_STORAGE_BYTES, LocalCluster
 from guildhall.cluster.spec import ClusterSpec, create_synthetic_spec
 from guildhall.config import load_config
@@ -42,6 +43,7 @@ def initialize_cluster(
     cooperative: Annotated[
         Path | None, typer.Option(help="A cooperative file, instead of synthetic members.")
     ] = None,
+    retention: RetentionOption = None,
 ) -> None:
     """Write configuration, credentials and the initial ledger in an empty directory."""
     if cooperative is None:
@@ -59,7 +61,7 @@ def initialize_cluster(
         raise InvalidInputError("--cooperative excludes --members and --nodes-per-member")
     else:
         spec = load_config(cooperative, ClusterSpec)
-    cluster = LocalCluster.create(directory, spec)
+    cluster = LocalCluster.create(directory, choose_retention(spec, retention))
     typer.echo(f"Configured {len(spec.members)} members and {len(cluster.list_names())} processes.")
     typer.echo(f"Start them with: guildhall cluster up {shlex.quote(str(directory))}")
 

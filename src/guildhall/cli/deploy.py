@@ -5,10 +5,12 @@ from typing import Annotated
 
 import typer
 
+from guildhall.cli.retention import RetentionOption, choose_retention
 from guildhall.cluster.admin import ADMIN_DIRECTORY
 from guildhall.cluster.inventory import Inventory
 from guildhall.cluster.spec import CooperativeSpec
 from guildhall.config import load_config
+from guildhall.errors import InvalidInputError
 
 app = typer.Typer(
     help="Prepare a deployment on several hosts.",
@@ -26,6 +28,7 @@ def generate_directories(
     previous: Annotated[
         Path | None, typer.Option(help="An earlier output directory whose ledger and credentials continue.")
     ] = None,
+    retention: RetentionOption = None,
 ) -> None:
     """Write one directory per host, with only that host's configuration and credentials."""
     hosts, spec = load_config(inventory, Inventory), load_config(cooperative, CooperativeSpec)
@@ -33,10 +36,12 @@ def generate_directories(
     from guildhall.cluster.generation import generate_deployment, regenerate_deployment
 
     if previous is None:
-        directories = generate_deployment(output_directory, spec, hosts)
+        directories = generate_deployment(output_directory, choose_retention(spec, retention), hosts)
         instruction = (
             "Copy each directory to its host. There, run `guildhall host init` once, then `host up`."
         )
+    elif retention:
+        raise InvalidInputError("--previous excludes --retention; use `guildhall training retention`")
     else:
         directories = regenerate_deployment(output_directory, spec, hosts, previous)
         instruction = (

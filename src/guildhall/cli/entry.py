@@ -10,10 +10,7 @@ from guildhall.cli.options import JsonOption
 from guildhall.client import Client
 from guildhall.config import AgentConfig, load_config
 
-# The callback keeps Typer from collapsing a group that has one command.
-app = typer.Typer(
-    add_completion=False, no_args_is_help=True, callback=lambda: None, help="Verify a committed entry."
-)
+app = typer.Typer(add_completion=False, no_args_is_help=True, help="Verify committed entries.")
 
 
 @app.command("verify")
@@ -32,3 +29,21 @@ def verify_entry(
     from guildhall.member import verification
 
     report_checks(verification.verify_entry(client, member_id, step, configs), as_json)
+
+
+@app.command("verify-month")
+@pass_client
+def verify_month(
+    client: Client,
+    month: Annotated[str, typer.Argument(help="YYYY-MM.")],
+    config_files: AgentConfigFiles,
+    entry_count: Annotated[int, typer.Option(min=1, max=1000, help="The most entries to verify.")] = 10,
+    member_id: MemberOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Verify random entries of a month, among the steps whose models the retention policy keeps."""
+    configs = [load_config(path, AgentConfig) for path in config_files]
+    member_id = resolve_member_id(client, member_id)
+    from guildhall.member import month_sample
+
+    report_checks(month_sample.verify_month(client, member_id, month, configs, entry_count), as_json)

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from guildhall.accounting import events
 from guildhall.accounting.genesis import create_genesis_payload
-from guildhall.accounting.manifest import Manifest, ModelSpec
+from guildhall.accounting.manifest import Manifest, ModelSpec, RetentionPolicy
 from guildhall.accounting.money import get_minor_digits
 from guildhall.accounting.months import get_calendar_month
 from guildhall.accounting.records import (
@@ -43,7 +43,7 @@ def create_genesis(
         *(events.HeldOutSetReplaced(_hash_batch(batch)) for batch in held_out_sets),
         events.PayRulesScheduled(spec.pay_rules, manifest.first_month),
         events.PayRulesAdopted(manifest.first_month),
-        events.RetentionChanged(spec.retention),
+        events.RetentionChanged(spec.retention or RetentionPolicy()),
         *(events.MemberAdmitted(member.member_id) for member in spec.members),
         *_create_node_changes(spec, certificate_serials),
         *(

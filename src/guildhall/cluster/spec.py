@@ -68,7 +68,8 @@ class CooperativeSpec(Settings, frozen=True, kw_only=True):
     skills: tuple[SkillSpec, ...] = ()
     policy: TrainingPolicy = TrainingPolicy()
     pay_rules: PayRules = PayRules()
-    retention: RetentionPolicy = RetentionPolicy()
+    # None keeps every version, unless a command chooses a policy for the size of the model.
+    retention: RetentionPolicy | None = None
     seed: Annotated[int, Meta(ge=0)] = 0
     # YYYY-MM; None is the current month in time_zone.
     first_month: Annotated[str, Meta(pattern=r"^[0-9]{4}-(0[1-9]|1[0-2])$", max_length=7)] | None = None

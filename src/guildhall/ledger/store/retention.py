@@ -8,6 +8,9 @@ from guildhall.accounting.manifest import RetentionPolicy
 from guildhall.accounting.months import Month
 from guildhall.accounting.records import CHECKPOINT_INTERVAL
 
+# A sample starts at a checkpoint. The steps of its second half can be verified even if a gradient was late.
+SAMPLE_VERSION_COUNT = 2 * CHECKPOINT_INTERVAL
+
 
 def get_checkpoint_version(model_version: int) -> int:
     """Return the latest version at or before model_version that has a checkpoint."""
@@ -17,6 +20,21 @@ def get_checkpoint_version(model_version: int) -> int:
 def get_month_ends(months: Iterable[Month]) -> frozenset[int]:
     """Return the last model version of each month that has ended."""
     return frozenset(month.end_step for month in months if month.end_step is not None)
+
+
+def list_sample_steps(policy: RetentionPolicy, month_steps: range) -> list[int]:
+    """Return the steps of a month that stay verifiable because of keep_sample_every."""
+    if policy.keep_latest is None or (interval := policy.keep_sample_every) is None:
+        return []
+    anchors = [month_steps.start, *month_steps[-month_steps.start % interval :: interval]]
+    steps = {step for anchor in anchors for step in _get_sample_versions(anchor)[CHECKPOINT_INTERVAL:]}
+    return sorted(step for step in steps if step in month_steps)
+
+
+def _get_sample_versions(anchor_version: int) -> range:
+    """No version precedes anchor_version, because those can be deleted before a month's end is known."""
+    start_version = get_checkpoint_version(anchor_version + CHECKPOINT_INTERVAL - 1)
+    return range(start_version, start_version + SAMPLE_VERSION_COUNT)
 
 
 class RetentionPeriod(Struct, frozen=True):
@@ -37,7 +55,14 @@ class RetentionPeriod(Struct, frozen=True):
             model_version >= self.first_recent_version
             or (self.policy.keep_every is not None and model_version % self.policy.keep_every == 0)
             or (self.policy.keep_month_ends and model_version in month_ends)
+            or self._is_in_sample(model_version, month_ends)
         )
+
+    def _is_in_sample(self, model_version: int, month_ends: frozenset[int]) -> bool:
+        if (interval := self.policy.keep_sample_every) is None:
+            return False
+        latest_anchor = get_checkpoint_version(model_version) // interval * interval
+        return any(model_version in _get_sample_versions(anchor) for anchor in (latest_anchor, *month_ends))
 
 
 class Retention(Struct, frozen=True):
