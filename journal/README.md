@@ -10,6 +10,8 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Flat parameters](flat-parameters.md) | Running an ordinary `nn.Module` from one weight vector |
 | [Veto precision](veto-precision.md) | Verdicts in float32, repeated in float64 near a rule's limit |
 | [Incentives](incentives.md) | Why random labels were paid after convergence, and the learning-rate decay against it |
+| [Task rules](task-rules.md) | Omitting a task, exact totals, and why a total alone stalled training |
+| [Profile cost](profile-cost.md) | Fewer contributions for a member with many probe samples |
 | [Fingerprints](fingerprints.md) | Detecting a dropped or doubled update without storing updates |
 | [Member recomputation](member-recomputation.md) | Previews and entry verification from a member's own data |
 | [Dataset index](dataset-index.md) | Random access to large JSON Lines, CSV and Parquet files |

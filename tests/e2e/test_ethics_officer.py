@@ -102,11 +102,13 @@ def refuse_unsafe_edits(runner, directory):
     (directory / "cleared.toml").write_text('member_id = "clinic"\nbase_version = 1\nrules = []\n')
     result = runner.run_script("guildhall profile apply cleared.toml")
     assert result.returncode == 1
-    assert "removes or changes these rules:\n  max_skill_gain skill=patient-risk" in result.stderr
+    assert "removes or changes these rules:\n  exclude_task task=sentiment" in result.stderr
 
 
 def test_ethics_officer_follows_the_documentation(cluster, tmp_path):
     replacements = {"/etc/guildhall-agent/agent.toml": cluster.get_config_path("clinic-node-0")}
+    # The clinic has no examples of another task than the page's.
+    replacements['task = "insurance-risk"'] = 'task = "sentiment"'
     runner = create_member_runner(PAGE, tmp_path, cluster, "clinic", replacements)
     register_skills(runner, tmp_path)
     runner.run_section("Write the profile")
@@ -121,13 +123,16 @@ def test_ethics_officer_follows_the_documentation(cluster, tmp_path):
     assert "base_version = 1" in (tmp_path / "profile.toml").read_text()
     receipt = json.loads((tmp_path / "receipt.json").read_text())
     assert receipt["version"] == 1
-    assert receipt["rules"] == [{"type": "max_skill_gain", "skill": "patient-risk", "limit": 0}]
+    assert receipt["rules"] == [
+        {"type": "exclude_task", "task": "sentiment"},
+        {"type": "max_total_skill_gain", "skill": "patient-risk", "limit": 0},
+    ]
     assert receipt["probes"]["patient-risk"] in printed_receipt
     runner.run_section("Wait for steps in flight")
 
     step = find_entry(cluster, "vetoed", "clinic").step
     runner.replacements[" 1234"] = f" {step}"
-    assert "ok      verdict: vetoed by max_skill_gain" in runner.run_section("Verify an entry")
+    assert "ok      verdict: vetoed by max_total_skill_gain" in runner.run_section("Verify an entry")
     assert "name='verdict', status='ok'" in run_python_example(runner, PAGE)
     assert runner.remaining_headings == []
 

@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from experiments import pay_report, sampled_scoring
+from experiments import pay_report, sampled_scoring, task_rules
 from experiments.strategies import STRATEGIES
 from tests.support.docs import REPOSITORY_DIRECTORY
 
@@ -49,3 +49,9 @@ def test_sampling_report_shows_less_error_for_larger_subsets(run_directory, caps
     assert 0 < float(re.search(r"Another pool \| ([\d.]+)%", report)[1]) < 100
     errors = dict(re.findall(r"^\| (\d+) \|.*, ([\d.]+)%", report, re.MULTILINE))
     assert float(errors["64"]) < float(errors["16"]) < 5
+
+
+def test_task_rules_report_has_the_pay_of_each_profile(capsys):
+    task_rules.run_experiment(seed=1, member_count=7, step_count=2)
+    names = re.findall(r"([\w-]+)=\d+%", capsys.readouterr().out.splitlines()[-1])
+    assert names == ["clean", *task_rules.PROFILES]
