@@ -190,6 +190,8 @@ class Visit(Struct, frozen=True, kw_only=True):
     sample_count: int
     attempt: int
     worker: str
+    # The version at which the gradient was computed. It is below the entry's step if the gradient was late.
+    model_version: int
     # The rows that the node omitted, and the profile version whose exclude_task rules selected them.
     excluded_count: int = 0
     exclusion_version: int | None = None
@@ -236,8 +238,10 @@ class Step(Struct, frozen=True, kw_only=True):
     parent_hash: str
     month: str
     scoring: ScoringMethod
-    # Gradients were computed at model version step - staleness.
+    # The largest difference between step and the model_version of a visit.
     staleness: int = 0
+    # That of the stored record. A visit's dropout seed follows from step in 1, and from model_version later.
+    format_version: int = 1
     epoch: int
     timestamp: float
     batch_size: int

@@ -1,10 +1,12 @@
 import pytest
+from msgspec.structs import replace
 
 from guildhall.accounting.entries import Reason, Status
-from guildhall.accounting.events import ProfileEdited
+from guildhall.accounting.events import PolicyChanged, ProfileEdited
+from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profiles import ExcludeTask
 from guildhall.accounting.records import decode_record
-from guildhall.accounting.verification import verify_entries
+from guildhall.accounting.verification import verify_entries, verify_successor
 from guildhall.errors import IntegrityError
 from tests.support.replica_chain import Chain
 
@@ -37,6 +39,55 @@ def test_inconsistent_exclusion_is_refused(rules, columns):
     verify_entry(EXCLUSION, excluded_count=1, exclusion_version=1)
     with pytest.raises(IntegrityError, match="excluded_count"):
         verify_entry(rules, **columns)
+
+
+def verify_lags(lags, policy, step_count=5, sample_counts=2, **fields):
+    """Verify the last of step_count steps, whose three entries have lags."""
+    chain = Chain()
+    chain.append_steps(step_count - 1)
+    record = decode_record(chain.append_step(PolicyChanged(policy)).record)
+    entries = chain.entries[-1]
+    entries["lag"] = lags
+    entries["sample_count"] = sample_counts
+    fields = {"staleness": max(lags), "batch_size": 8} | fields
+    verify_entries(replace(record, **fields), entries, chain.control)
+
+
+@pytest.mark.parametrize(
+    ("lags", "policy", "arguments", "message"),
+    [
+        ([1, 0, 0], TrainingPolicy(max_staleness=0), {}, "max_staleness=0"),
+        ([3, 0, 0], TrainingPolicy(max_staleness=2), {}, "max_staleness=2"),
+        ([2, 0, 0], TrainingPolicy(), {"step_count": 2}, "step=1 has staleness=2"),
+        ([2, 0, 0], TrainingPolicy(), {"staleness": 1}, "staleness=1; expected 2"),
+        ([0, 0, 0], TrainingPolicy(), {"staleness": 1}, "staleness=1; expected 0"),
+        ([1, 1, 1], TrainingPolicy(max_stale_share=0.5), {}, "stale_sample_count=6"),
+        ([1, 0, 0], TrainingPolicy(max_stale_share=0), {}, "stale_sample_count=2"),
+        (
+            [1, 0, 0],
+            TrainingPolicy(max_stale_share=0.5),
+            {"sample_counts": [5, 2, 1]},
+            "stale_sample_count=5",
+        ),
+    ],
+)
+def test_lags_beyond_the_policy_are_refused(lags, policy, arguments, message):
+    verify_lags([2, 1, 0], TrainingPolicy(max_staleness=2, max_stale_share=0.5))
+    with pytest.raises(IntegrityError, match=message):
+        verify_lags(lags, policy, **arguments)
+
+
+def test_version_1_step_may_lag_as_a_whole():
+    verify_lags([1, 1, 1], TrainingPolicy(max_stale_share=0.5), format_version=1)
+
+
+def test_first_step_of_an_epoch_cannot_have_a_lag():
+    chain = Chain()
+    parent = decode_record(chain.append_steps(3)[-1].record)
+    record = replace(decode_record(chain.append_step().record), staleness=1)
+    verify_successor(parent, record.parent_hash, record)
+    with pytest.raises(IntegrityError, match="begins epoch=2"):
+        verify_successor(parent, record.parent_hash, replace(record, epoch=2))
 
 
 def test_inexpensive_profile_cannot_be_skipped_for_its_cost():

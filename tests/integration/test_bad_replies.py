@@ -1,16 +1,18 @@
 from msgspec.structs import replace
 
+from guildhall.accounting.manifest import TrainingPolicy
 from tests.support.cluster import run_cluster
-from tests.support.interceptors import CORRUPTIONS, DEADLINE_SECONDS, LATE_REPLY_TYPES, is_faulty_step
+from tests.support.interceptors import CORRUPTIONS, DEADLINE_SECONDS, LATE_FIELDS, is_faulty_step
 from tests.support.replay import RecordedRun
 from tests.support.training import create_training_spec, wait_for_entry, wait_for_members
 
-EXPECTED_REASONS = dict.fromkeys(CORRUPTIONS, "invalid") | dict.fromkeys(LATE_REPLY_TYPES, "late")
+EXPECTED_REASONS = dict.fromkeys(CORRUPTIONS, "invalid") | dict.fromkeys(LATE_FIELDS, "late")
 MEMBER_IDS = ["healthy", "duplicating", *EXPECTED_REASONS]
 
 
 def test_bad_reply_skips_only_its_member_and_a_duplicate_counts_once(tmp_path):
-    spec = create_training_spec(len(MEMBER_IDS), deadline_seconds=DEADLINE_SECONDS)
+    policy = TrainingPolicy(target_batch_size=12 * len(MEMBER_IDS), max_staleness=0)
+    spec = create_training_spec(len(MEMBER_IDS), deadline_seconds=DEADLINE_SECONDS, policy=policy)
     members = (replace(member, member_id=name) for member, name in zip(spec.members, MEMBER_IDS, strict=True))
     spec = replace(spec, members=tuple(members))
     with run_cluster(tmp_path, spec, "tests.support.interceptors:run_faulty_agent") as cluster:

@@ -22,9 +22,12 @@ class Edit(NamedTuple):
 
 @contextlib.contextmanager
 def pause_scorers(cluster):
-    """Empty the pipeline, and then let steps begin and traverse while none can commit."""
+    """Empty the pipeline, and then let steps begin and traverse while none can commit.
+
+    Rules need the other scorers, so this pauses only those for direct scores, which have a low priority.
+    """
     workers = [psutil.Process(cluster.get_pid(name)) for name in cluster.list_names("worker")]
-    scorers = [scorer for worker in workers for scorer in worker.children()]
+    scorers = [scorer for worker in workers for scorer in worker.children() if scorer.nice() > worker.nice()]
     with cluster.create_client("operator") as client:
         client.set_paused(True)
         wait_for_status(cluster, lambda status: status.steps_in_flight == 0)

@@ -1,15 +1,18 @@
 """Agent entry points that delay, corrupt or duplicate replies."""
 
 import asyncio
+import logging
 import random
 
 import numpy as np
 from msgspec.structs import replace
 
 from guildhall.agent.main import run_agent
-from guildhall.formats.wire.agent_messages import BackwardReply, ForwardReply, Pong
+from guildhall.formats.wire.agent_messages import Pong
 
 DEADLINE_SECONDS = 4.0
+DISTANT_MEMBER_ID = "member-000"
+DISTANT_ROUND_TRIP_SECONDS = 0.3
 
 
 def fill_tensor(value):
@@ -20,17 +23,19 @@ def truncate_tensor(data):
     return memoryview(data.tobytes()[:-4])
 
 
-# By member_id: the reply type, its field, and the function that corrupts that field.
+# By member_id: a field of a reply, and the function that corrupts it. encoder_gradient is in the
+# BackwardReply of a split visit, and in the ForwardReply of a local one.
 CORRUPTIONS = {
-    "nan-activations": (ForwardReply, "activations", fill_tensor(np.float32("nan"))),
-    "short-activations": (ForwardReply, "activations", truncate_tensor),
-    "unknown-labels": (ForwardReply, "labels", fill_tensor(np.int32(4))),
-    "infinite-gradient": (BackwardReply, "encoder_gradient", fill_tensor(np.float32("inf"))),
-    "overflowing-gradient": (BackwardReply, "encoder_gradient", fill_tensor(np.float32(3e38))),
-    "short-gradient": (BackwardReply, "encoder_gradient", truncate_tensor),
-    "oversized-gradient": (BackwardReply, "encoder_gradient", lambda data: memoryview(bytes(1 << 20))),
+    "nan-activations": ("activations", fill_tensor(np.float32("nan"))),
+    "short-activations": ("activations", truncate_tensor),
+    "unknown-labels": ("labels", fill_tensor(np.int32(4))),
+    "infinite-gradient": ("encoder_gradient", fill_tensor(np.float32("inf"))),
+    "overflowing-gradient": ("encoder_gradient", fill_tensor(np.float32(3e38))),
+    "short-gradient": ("encoder_gradient", truncate_tensor),
+    "oversized-gradient": ("encoder_gradient", lambda data: memoryview(bytes(1 << 20))),
 }
-LATE_REPLY_TYPES = {"late-forward": ForwardReply, "late-backward": BackwardReply}
+# By member_id: the reply with this field is late.
+LATE_FIELDS = {"late-forward": "activations", "late-backward": "encoder_gradient"}
 
 
 def is_faulty_step(step):
@@ -44,16 +49,28 @@ def run_faulty_agent(config):
     async def intercept_reply(request, reply):
         if member_id == "duplicating":
             return [reply, reply]
-        if isinstance(reply, Pong) or not is_faulty_step(reply.visit.step_key.step):
+        if isinstance(reply, Pong) or not is_faulty_step(reply.visit.identity.step):
             return [reply]
-        if type(reply) is LATE_REPLY_TYPES.get(member_id):
+        if getattr(reply, LATE_FIELDS.get(member_id, ""), None) is not None:
             await asyncio.sleep(2 * DEADLINE_SECONDS)
-        reply_type, field, corrupt_field = CORRUPTIONS.get(member_id, (None, None, None))
-        if type(reply) is reply_type:
+        field, corrupt_field = CORRUPTIONS.get(member_id, ("", None))
+        if getattr(reply, field, None) is not None:
             return [replace(reply, **{field: corrupt_field(getattr(reply, field))})]
         return [reply]
 
     run_agent(config, intercept_reply)
+
+
+def run_distant_agent(config):
+    """Delay the replies of DISTANT_MEMBER_ID, and log the sample_start of each of its local visits."""
+
+    async def intercept_reply(request, reply):
+        if getattr(request, "trunk_weights", None) is not None:
+            logging.warning("local visit with sample_start=%d", request.sample_start)
+        await asyncio.sleep(DISTANT_ROUND_TRIP_SECONDS)
+        return [reply]
+
+    run_agent(config, intercept_reply if config.name.startswith(DISTANT_MEMBER_ID) else None)
 
 
 def run_jittering_agent(config):

@@ -82,10 +82,11 @@ class RecordedRun:
             )
 
     def _verify_paths(self):
-        """Each node's recorded sample ranges must be consecutive, so that none is used twice or omitted."""
+        """No sample of a node is used twice, and only a discarded early visit may leave some unused."""
         cursors = {}
         for visit in (visit for entry in self.list_entries() for visit in entry.path):
-            assert visit.sample_start == cursors.get(visit.node_id, 0), visit
+            gap = visit.sample_start - cursors.get(visit.node_id, 0)
+            assert gap == 0 or (gap > 0 and self.spec.policy.max_staleness), visit
             cursors[visit.node_id] = visit.sample_start + visit.sample_count
 
     def _verify_entry(self, step, entry, optimizer):
@@ -94,9 +95,10 @@ class RecordedRun:
             assert entry.status != "applied" and entry.score == 0, entry
             return 0
         reference, weights, batch = self.reference, self.weights[step.step], self.read_samples([entry])
-        update = optimizer.compute_update(
-            step.step, reference.sum_gradients(weights, batch), len(batch), step.batch_size
-        )
+        version = entry.path[0].model_version
+        assert 0 <= step.step - version <= self.spec.policy.max_staleness, entry
+        gradient = reference.sum_gradients(self.weights[version], batch)
+        update = optimizer.compute_update(step.step, gradient, len(batch), step.batch_size)
         update *= 1 - entry.discount / 1000
         rules = self._rules[entry.member_id, entry.profile_version]
         rule_index = find_rejecting_rule(reference, weights, update, rules, self._probes)

@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from guildhall.accounting.entries import Reason, Status
-from guildhall.accounting.events import Event, ProfileEdited, SampleLimitChanged
+from guildhall.accounting.events import Event, PolicyChanged, ProfileEdited, SampleLimitChanged
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.months import Month, get_next_month
 from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxSkillGain, MaxTotalSkillGain, MaxUpdateNorm
@@ -44,7 +44,9 @@ def run_directory(tmp_path_factory):
         await driver.wait_for_new_steps(60)
 
     workload = create_test_workload(
-        policy=TrainingPolicy(target_batch_size=48, scoring="direct", validation_draw_size=32),
+        policy=TrainingPolicy(
+            target_batch_size=48, scoring="direct", validation_draw_size=32, max_staleness=0
+        ),
         stragglers=Stragglers(absent_fraction=0, delayed_fraction=0),
         rules=RuleMix(member_fraction=0.5, probe_sample_count=16),
         traffic=Traffic(reads_per_second=30, edits_per_second=5),
@@ -93,9 +95,27 @@ def record_subset_under_direct_scoring(run):
     run.record = replace(run.record, scoring_subset=ScoringSubset((0, 1), (0.5, 0.5)))
 
 
-@expect_detection("check_staleness_follows_the_pinned_policy", "recomputation")
-def record_staleness_under_lossless_traversal(run):
+@expect_detection("check_staleness_follows_the_pinned_policy", "audit", "recomputation")
+def record_lag_under_lossless_traversal(run):
+    run.entries["lag"][run.list_applied_indexes()[0]] = 1
     run.record = replace(run.record, staleness=1)
+
+
+@expect_detection("check_staleness_follows_the_pinned_policy", "audit")
+def exceed_the_stale_share(run):
+    pin_change(run, PolicyChanged(replace(run.ledger.policies[-1], max_staleness=1, max_stale_share=0.01)))
+    record_lag_under_lossless_traversal(run)
+
+
+@expect_detection("check_samples_are_used_once")
+def skip_one_sample_under_lossless_traversal(run):
+    run.entries["sample_start"][run.list_applied_indexes()[0]] += 1
+
+
+@expect_detection("check_samples_are_used_once")
+def skip_more_samples_than_discarded_visits_can_reserve(run):
+    pin_change(run, PolicyChanged(replace(run.ledger.policies[-1], max_staleness=1)))
+    run.entries["sample_start"][run.list_applied_indexes()[0]] += 100_000
 
 
 @expect_detection("check_paths_follow_the_quotas")

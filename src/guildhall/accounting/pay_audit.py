@@ -1,6 +1,5 @@
 """Reproduces the quotas, discounts and rate limits of an export from its events and earlier entries."""
 
-from collections import deque
 from collections.abc import Iterable, Sequence
 
 import numpy as np
@@ -17,9 +16,6 @@ from guildhall.accounting.settlement import Settlement
 from guildhall.accounting.standings import advance_standings
 from guildhall.errors import IntegrityError
 
-# Exceeds every value of the lag column.
-_QUOTA_HISTORY_STEPS = 256
-
 
 class PayAuditor:
     """Call verify_step for each step after the genesis, in order, and then verify_months."""
@@ -28,7 +24,6 @@ class PayAuditor:
         self._allocation = allocate_batch(genesis)
         self._standings = np.zeros(0)
         self._harm = np.zeros(0)
-        self._recent_quotas: deque[dict[str, int]] = deque(maxlen=_QUOTA_HISTORY_STEPS)
         # Both by the first step that pinned the adoption.
         self._rules = {GENESIS_STEP: genesis.pay_rules}
         self._first_months: dict[int, str] = {}
@@ -42,7 +37,6 @@ class PayAuditor:
             if isinstance(change, PayRulesAdopted):
                 self._rules[record.step] = control.pay_rules
                 self._first_months[record.step] = change.first_month
-        self._recent_quotas.appendleft(self._allocation.quotas)
         if control.pay_rules:
             self._verify_quotas(record, entries)
         harm_ratios = get_harm_ratios(self._harm, record.step, record.step)
@@ -74,12 +68,9 @@ class PayAuditor:
             raise IntegrityError(
                 f"step={record.step} has batch_size={record.batch_size}; expected {sum(quotas.values())}"
             )
-        # A late gradient has the quota of the step in which its visit began.
         for row in np.flatnonzero(entries["sample_count"] > list(quotas.values())):
             member_id = list(quotas)[row]
-            sample_count, lag = entries[["sample_count", "lag"]][row].tolist()
-            quota = max(each.get(member_id, 0) for each in list(self._recent_quotas)[: lag + 1])
-            if sample_count > quota:
-                raise IntegrityError(
-                    f"step={record.step}: entry of {member_id=} has {sample_count=} with {quota=}"
-                )
+            raise IntegrityError(
+                f"step={record.step}: entry of {member_id=} has sample_count={entries['sample_count'][row]} "
+                f"with quota={quotas[member_id]}"
+            )

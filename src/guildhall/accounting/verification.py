@@ -7,6 +7,7 @@ from guildhall.accounting.entries import SKIP_REASONS, Entries, Reason, Status
 from guildhall.accounting.epochs import get_generation
 from guildhall.accounting.events import LedgerRestored
 from guildhall.accounting.fingerprints import Fingerprinter, compute_tolerance
+from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profile_cost import is_throttled
 from guildhall.accounting.profiles import VETO_REASONS, DenyAll, get_omitted_task_names
 from guildhall.accounting.records import GENESIS_STEP, StepRecord
@@ -28,6 +29,11 @@ def verify_successor(parent_record: StepRecord, parent_hash: str, record: StepRe
     if record.epoch < parent_record.epoch:
         raise IntegrityError(
             f"step={record.step} has epoch={record.epoch}, below its parent's epoch={parent_record.epoch}"
+        )
+    if record.staleness and record.epoch != parent_record.epoch:
+        raise IntegrityError(
+            f"step={record.step} begins epoch={record.epoch} with staleness={record.staleness}; "
+            "a gradient of an earlier epoch may be that of an aborted model"
         )
     _verify_pin(parent_record, record)
 
@@ -55,6 +61,7 @@ def verify_entries(record: StepRecord, entries: Entries, control: ControlState) 
                 "profile_cost in a step in which its profile contributes"
             )
     _verify_exclusions(record.step, entries, members)
+    _verify_lags(record, entries, control.policy)
 
 
 def verify_fingerprints(
@@ -98,6 +105,26 @@ def _verify_exclusions(step: int, entries: Entries, members: list[Member]) -> No
                 f"{step=}: entry of member_id={members[row].member_id!r} has {excluded_count=} of "
                 f"{sample_count=} and {exclusion_version=}, which contradict its reason or its profile"
             )
+
+
+def _verify_lags(record: StepRecord, entries: Entries, policy: TrainingPolicy) -> None:
+    _verify_field(record, "staleness", int(entries["lag"].max(initial=0)))
+    if not record.staleness:
+        return
+    if record.staleness > min(policy.max_staleness, record.step):
+        raise IntegrityError(
+            f"step={record.step} has staleness={record.staleness}; max_staleness={policy.max_staleness}"
+        )
+    sample_counts = entries["sample_count"][entries["lag"] > 0]
+    if not sample_counts.all():
+        raise IntegrityError(f"step={record.step} has an entry with a lag but without a path")
+    stale_sample_count = int(sample_counts.sum())
+    # In format version 1, all gradients of a step have the same lag.
+    if record.format_version > 1 and stale_sample_count > policy.max_stale_share * record.batch_size:
+        raise IntegrityError(
+            f"step={record.step} has {stale_sample_count=} of batch_size={record.batch_size}; "
+            f"max_stale_share={policy.max_stale_share}"
+        )
 
 
 def _verify_field(record: StepRecord, name: str, expected: object) -> None:

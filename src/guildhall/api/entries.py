@@ -19,6 +19,7 @@ _PATH_COLUMNS = [
     "sample_start",
     "sample_count",
     "attempt",
+    "lag",
     "excluded_count",
     "exclusion_version",
 ]
@@ -59,7 +60,7 @@ def _describe_chunk(entries: Entries, origins: Iterable[tuple[int, Member, str]]
             reason=_REASON_NAMES.get(reason),
             profile_version=profile_version,
             score=score,
-            path=_describe_path(member, worker, *path),
+            path=_describe_path(step, member, worker, *path),
             fingerprint=fingerprint if status == Status.APPLIED else None,
             rule_index=rule_index if status == Status.VETOED else None,
             measurement=measurement if status == Status.VETOED else None,
@@ -71,12 +72,14 @@ def _describe_chunk(entries: Entries, origins: Iterable[tuple[int, Member, str]]
 
 
 def _describe_path(
+    step: int,
     member: Member,
     worker: str,
     node_index: int,
     sample_start: int,
     sample_count: int,
     attempt: int,
+    lag: int,
     excluded_count: int,
     exclusion_version: int,
 ) -> tuple[Visit, ...]:
@@ -89,6 +92,7 @@ def _describe_path(
         sample_count=sample_count,
         attempt=attempt,
         worker=worker,
+        model_version=step - lag,
         excluded_count=excluded_count,
         exclusion_version=exclusion_version or None,
     )

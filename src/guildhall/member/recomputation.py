@@ -58,7 +58,8 @@ class UpdateRecomputer:
     def recompute_update(self, state: StepState, batch: Batch) -> Vector:
         step = state.step
         policy = state.inputs.policy
-        dropout_seed = derive_visit_seed(self.manifest.seed, step.step, state.inputs.member.index)
+        seed_version = step.step if step.format_version == 1 else state.traversed_version
+        dropout_seed = derive_visit_seed(self.manifest.seed, seed_version, state.inputs.member.index)
         gradient = run_visit(self._model, state.traversed_weights, batch, dropout_seed)
         scale = compute_scale(policy, state.second_moment)
         update = build_update(gradient, scale, policy, step.learning_rate, len(batch), step.batch_size)

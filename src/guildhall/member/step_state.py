@@ -21,18 +21,21 @@ class StepState:
     inputs: StepInputs
     parent_weights: Vector
     # The model at which the gradient was computed.
+    traversed_version: int
     traversed_weights: Vector
     second_moment: Vector
     discount: int
 
 
 def download_step_state(client: Client, entry: Entry) -> StepState:
-    """Raises ExpiredError if the retention policy removed a model or optimizer state that the step used."""
-    step, parent_weights = client.get_step(entry.step), _download_weights(client, entry.step)
-    traversed_version = entry.step - step.staleness
+    """entry must have a path. Raises ExpiredError if a model or optimizer state that it used has expired."""
+    step = client.get_step(entry.step)
+    traversed_version = entry.path[0].model_version
+    weights = {version: _download_weights(client, version) for version in {entry.step, traversed_version}}
     return StepState(
-        parent_weights=parent_weights,
-        traversed_weights=_download_weights(client, traversed_version) if step.staleness else parent_weights,
+        parent_weights=weights[entry.step],
+        traversed_version=traversed_version,
+        traversed_weights=weights[traversed_version],
         second_moment=decode_checkpoint(client.download_optimizer_state(entry.step)).second_moment,
         step=step,
         discount=entry.discount,

@@ -77,6 +77,7 @@ async def get_step(context: RequestContext, step: PathNumber) -> schemas.Step:
         month=get_month_of_step(context.view.months, step).month,
         scoring=record.scoring,
         staleness=record.staleness,
+        format_version=record.format_version,
         epoch=record.epoch,
         timestamp=record.timestamp,
         batch_size=record.batch_size,

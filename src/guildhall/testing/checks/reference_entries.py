@@ -64,7 +64,6 @@ class StepInputs:
     policy: TrainingPolicy
     record: StepRecord
     weights: Vector64
-    # The model at which gradients were computed.
     # Element k has the weights of a gradient with lag k.
     traversed_weights: list[Vector64]
     second_moment: Vector64
@@ -127,7 +126,8 @@ def _read_samples(manifest: Manifest, entry: RecordedEntry) -> Batch:
     )
     batch = SyntheticDataset(entry.source, manifest.model).read_batch(indexes)
     names = [manifest.model.tasks[task].name for task in batch.tasks]
-    return batch[np.flatnonzero([ExcludeTask(name) not in entry.visit_rules for name in names])]
+    omitting_rules = [{ExcludeTask(name), MaxTotalSkillGain(name, 0)} for name in names]
+    return batch[np.flatnonzero([rules.isdisjoint(entry.visit_rules) for rules in omitting_rules])]
 
 
 def compute_update(inputs: StepInputs, entry: RecordedEntry) -> Vector64:

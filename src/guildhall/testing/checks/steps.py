@@ -8,8 +8,9 @@ import numpy as np
 
 from guildhall.accounting import events
 from guildhall.accounting.entries import SKIP_REASONS, Status
+from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.testing.checks.evidence import Check, Evidence
-from guildhall.testing.checks.ledger import get_revision_order
+from guildhall.testing.checks.ledger import ExportedLedger, get_revision_order
 
 
 def check_steps_form_one_chain(evidence: Evidence) -> Iterator[str]:
@@ -51,25 +52,32 @@ def check_skipped_entries_have_reasons(evidence: Evidence) -> Iterator[str]:
 def check_samples_are_used_once(evidence: Evidence) -> Iterator[str]:
     """A node's paths must be consecutive: an overlap repeats an update, and a gap keeps an aborted cursor.
 
-    Only a stale step may leave a gap, for the samples that it reserved for the steps that it overlapped.
+    Only where the policy allows lags can visits reserve samples ahead, and leave a gap if they are discarded.
+    Those visits started in the path's epoch, and no earlier than the node's previous path.
     """
     ledger = evidence.ledger
     cursors = [0] * len(ledger.nodes)
-    for step, entries in enumerate(ledger.entries):
+    previous_versions = [0] * len(ledger.nodes)
+    reservable_counts = [_count_reservable_samples(policy) for policy in ledger.policies]
+    for step, (entries, epoch_start) in enumerate(
+        zip(ledger.entries, _list_epoch_starts(ledger), strict=True)
+    ):
         paths = entries[entries["sample_count"] > 0][
-            ["member_index", "node_index", "sample_start", "sample_count"]
+            ["member_index", "node_index", "sample_start", "sample_count", "lag"]
         ]
-        for member_index, node_index, start, count in paths.tolist():
+        for member_index, node_index, start, count, lag in paths.tolist():
             if ledger.nodes[node_index][0] != ledger.member_ids[member_index]:
                 yield f"{ledger.describe_entry(step, member_index)} uses another member's {node_index=}"
-            if start < cursors[node_index] or (
-                start > cursors[node_index] and not ledger.steps[step].staleness
-            ):
-                yield (
-                    f"{ledger.describe_entry(step, member_index)} has sample_start={start}; "
-                    f"the node's previous path ended at {cursors[node_index]}"
-                )
+            if gap := start - cursors[node_index]:
+                first_step = max(epoch_start, previous_versions[node_index])
+                max_gap = sum(reservable_counts[first_step : step + 1]) if reservable_counts[step] else 0
+                if not 0 < gap <= max_gap:
+                    yield (
+                        f"{ledger.describe_entry(step, member_index)} has sample_start={start}; "
+                        f"the node's previous path ended at {cursors[node_index]}, with {max_gap=}"
+                    )
             cursors[node_index] = start + count
+            previous_versions[node_index] = step - lag
 
 
 def check_empty_steps_keep_the_weights(evidence: Evidence) -> Iterator[str]:
@@ -109,9 +117,30 @@ def check_scoring_follows_the_pinned_policy(evidence: Evidence) -> Iterator[str]
 
 
 def check_staleness_follows_the_pinned_policy(evidence: Evidence) -> Iterator[str]:
-    for record, policy in zip(evidence.ledger.steps, evidence.ledger.policies, strict=True):
-        if not 0 <= record.staleness <= policy.max_staleness:
-            yield f"step={record.step} has staleness={record.staleness}; max_staleness={policy.max_staleness}"
+    ledger = evidence.ledger
+    steps = zip(ledger.steps, ledger.entries, ledger.policies, _list_epoch_starts(ledger), strict=True)
+    for record, entries, policy, epoch_start in steps:
+        step = record.step
+        max_lag = int(entries["lag"].max(initial=0))
+        if not record.staleness == max_lag <= policy.max_staleness:
+            yield f"{step=} has {record.staleness=} and {max_lag=}; {policy.max_staleness=}"
+        if step - max_lag < epoch_start:
+            yield f"{step=} has {max_lag=}, but its epoch began with step={epoch_start}"
+        stale_sample_count = int(entries["sample_count"][entries["lag"] > 0].sum())
+        if stale_sample_count > policy.max_stale_share * record.batch_size:
+            yield f"{step=} has {stale_sample_count=}, above max_stale_share={policy.max_stale_share}"
+
+
+def _count_reservable_samples(policy: TrainingPolicy) -> int:
+    """Return how many samples of one node the visits that start in one step can reserve ahead."""
+    allows_lags = policy.max_staleness > 0 and policy.max_stale_share > 0
+    return (policy.max_staleness + 1) * policy.max_quota if allows_lags else 0
+
+
+def _list_epoch_starts(ledger: ExportedLedger) -> list[int]:
+    """Return the first step of each step's epoch."""
+    first_steps: dict[int, int] = {}
+    return [first_steps.setdefault(record.epoch, record.step) for record in ledger.steps]
 
 
 CHECKS: tuple[Check, ...] = (
