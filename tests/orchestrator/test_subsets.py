@@ -6,11 +6,14 @@ from msgspec.structs import replace
 
 from guildhall.accounting.control import apply_events
 from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.records import ScoringSubset, decode_record
 from guildhall.testing.simulator.model import create_genesis
 
 POLICY = TrainingPolicy(scoring="sampled")
-CONTROL = replace(apply_events(None, decode_record(create_genesis({}).record).events), policy=POLICY)
+CONTROL = replace(
+    apply_events(None, decode_record(create_genesis({}).record).events), policy=POLICY, pay_rules=PayRules()
+)
 
 
 @pytest.mark.parametrize(

@@ -21,7 +21,7 @@ class ValidationDraw(Struct, frozen=True, array_like=True):
 
 def get_draw_size(control: ControlState) -> int | None:
     """Return how many samples a step that pins control draws, or None if it uses the whole pool."""
-    return control.policy.validation_draw_size if control.pay_rules or control.held_out_set else None
+    return control.policy.validation_draw_size if control.pay_rules else None
 
 
 def create_draw(control: ControlState, generator: random.Random) -> ValidationDraw | None:

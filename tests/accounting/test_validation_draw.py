@@ -1,0 +1,34 @@
+import random
+
+from msgspec.structs import replace
+
+from guildhall.accounting.control import apply_events
+from guildhall.accounting.pay_rules import PayRules
+from guildhall.accounting.records import decode_record
+from guildhall.accounting.validation_draw import (
+    ValidationDraw,
+    create_draw,
+    get_held_out_samples,
+    is_held_out_loss_due,
+)
+from guildhall.testing.simulator.model import create_genesis
+
+CONTROL = replace(apply_events(None, decode_record(create_genesis({}).record).events), pay_rules=PayRules())
+
+
+def test_steps_draw_only_under_the_new_pay_rules():
+    generator = random.Random(0)
+    assert create_draw(replace(CONTROL, pay_rules=None), generator) is None
+    assert len({create_draw(CONTROL, generator) for _ in range(10)}) == 10
+
+
+def test_progress_is_measured_on_fixed_samples_even_without_a_held_out_set():
+    adopted = replace(CONTROL, held_out_set=None)
+    assert get_held_out_samples(CONTROL) == (CONTROL.held_out_set, None)
+    assert get_held_out_samples(adopted) == (CONTROL.validation_set, ValidationDraw(0, 8))
+    assert get_held_out_samples(replace(adopted, pay_rules=None)) == (CONTROL.validation_set, None)
+
+
+def test_held_out_loss_is_due_at_multiples_of_the_interval():
+    control = replace(CONTROL, manifest=replace(CONTROL.manifest, held_out_interval=4))
+    assert [step + 1 for step in range(-1, 9) if is_held_out_loss_due(control, step)] == [0, 4, 8]

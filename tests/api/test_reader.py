@@ -1,0 +1,19 @@
+from msgspec.structs import replace
+
+from guildhall.api.reader import LedgerReader
+from tests.support.coroutines import run_async
+from tests.support.memory_ledger import MemoryLedger
+
+
+@run_async
+async def test_version_without_a_measured_loss_reports_the_last_due_one():
+    ledger = MemoryLedger()
+    for _ in range(5):
+        await ledger.commit_step()
+    records = ledger.replicas.records
+    for version, loss in enumerate([0.9, None, None, None, 0.5, None]):
+        records[version] = replace(records[version], validation_loss=loss)
+    ledger.control = replace(ledger.control, manifest=replace(ledger.control.manifest, held_out_interval=4))
+    reader = LedgerReader(ledger.replicas)
+    losses = [await reader.get_validation_loss(ledger, version) for version in range(6)]
+    assert losses == [0.9, 0.9, 0.9, 0.9, 0.5, 0.5]
