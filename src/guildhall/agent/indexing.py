@@ -17,9 +17,8 @@ from guildhall.errors import GuildhallError
 from guildhall.runtime import configure_process, exit_with_parent
 
 POLL_INTERVAL_SECONDS = 2.0
-# With many files the interval grows, so that listing them takes at most this share of a core.
-MAX_POLL_CPU_SHARE = 0.05
-MAX_POLL_INTERVAL_SECONDS = 30.0
+# Added to the interval, so that listing many files takes a small share of a core.
+POLL_SECONDS_PER_FILE = 0.0005
 MAX_GROWTH_INTERVAL_SECONDS = 3600.0
 RESTART_DELAY_SECONDS = 10.0
 NICENESS = 5
@@ -80,7 +79,6 @@ def _poll_files(catalog: Catalog) -> None:
     logged_version = None
     logged_problems: list[str] = []
     while True:
-        start_cpu_seconds = time.process_time()
         previous_sample_count = catalog.sample_count
         indexer.update_index(include_growth=schedule.is_due(time.monotonic()))
         if catalog.sample_count != previous_sample_count:
@@ -93,8 +91,7 @@ def _poll_files(catalog: Catalog) -> None:
                     logger.warning("%s", problem)
             logged_version = version
             logged_problems = problems
-        interval_seconds = (time.process_time() - start_cpu_seconds) / MAX_POLL_CPU_SHARE
-        time.sleep(min(max(POLL_INTERVAL_SECONDS, interval_seconds), MAX_POLL_INTERVAL_SECONDS))
+        time.sleep(POLL_INTERVAL_SECONDS + POLL_SECONDS_PER_FILE * len(catalog.files))
 
 
 if __name__ == "__main__":

@@ -3,22 +3,21 @@
 import asyncio
 import logging
 
+from guildhall.agent.datasets import serve_datasets
 from guildhall.agent.renewal import run_until_renewal
 from guildhall.agent.service import AgentService, ReplyInterceptor
 from guildhall.agent.visits import VisitRunner, prepare_passes
 from guildhall.computation_runner import ComputationRunner
 from guildhall.config import AgentConfig
 from guildhall.data.consent import NO_CONSENT_REASON, get_disclosure
-from guildhall.data.sources import Dataset, DatasetChangedError, open_dataset
+from guildhall.data.sources import Dataset
 from guildhall.data.synthetic import create_validation_set
-from guildhall.errors import GuildhallError
 from guildhall.learning.traversal import EncoderPass
 from guildhall.models.disclosure import check_disclosure
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
 from guildhall.runtime import configure_process, run_until_signal
 
-REOPEN_INTERVAL_SECONDS = 5.0
 CONSENT_WARNING_INTERVAL_SECONDS = 3600.0
 
 logger = logging.getLogger(__name__)
@@ -41,8 +40,7 @@ def run_agent(config: AgentConfig, intercept_reply: ReplyInterceptor | None = No
     model = build_model(config.model)
     check_disclosure(model, config.allow_token_activations, config.allow_embedding_gradients)
     prepare_passes(model)
-    dataset = open_dataset(config.data, config.model, config.data_directory)
-    run_until_signal(_serve_agent(config, model, dataset, intercept_reply))
+    run_until_signal(_serve_agent(config, model, intercept_reply))
 
 
 async def _serve_protected_agent(config: AgentConfig) -> None:
@@ -58,23 +56,14 @@ async def _log_missing_consent() -> None:
 
 
 async def _serve_agent(
-    config: AgentConfig, model: FlatModel, dataset: Dataset, intercept_reply: ReplyInterceptor | None
+    config: AgentConfig, model: FlatModel, intercept_reply: ReplyInterceptor | None
 ) -> None:
     computations = ComputationRunner()
-    while True:
-        logger.info("serving sample_count=%d, dataset_digest=%s", dataset.sample_count, dataset.digest)
-        runner = VisitRunner(model, dataset, config.region)
-        try:
+
+    async def serve_dataset(dataset: Dataset) -> None:
+        while True:
+            logger.info("serving sample_count=%d, dataset_digest=%s", dataset.sample_count, dataset.digest)
+            runner = VisitRunner(model, dataset, config.region)
             await run_until_renewal(config, AgentService(config, runner, computations, intercept_reply).run())
-        except* DatasetChangedError as errors:
-            logger.warning("%s", errors.exceptions[0])
-        dataset = await _reopen_dataset(config)
 
-
-async def _reopen_dataset(config: AgentConfig) -> Dataset:
-    while True:
-        try:
-            return await asyncio.to_thread(open_dataset, config.data, config.model, config.data_directory)
-        except GuildhallError as error:
-            logger.error("%s", error)
-        await asyncio.sleep(REOPEN_INTERVAL_SECONDS)
+    await serve_datasets(config, serve_dataset)
