@@ -19,6 +19,22 @@ async def serve_forever():
 configure_process("api-0")
 run_until_signal(serve_forever())
 """
+EXHAUSTED_DESCRIPTORS_SCRIPT = """
+import asyncio, contextlib, os, resource
+from guildhall import runtime
+
+async def exhaust_descriptors():
+    with contextlib.suppress(OSError):
+        while True:
+            os.dup(1)
+    for _ in range(10):
+        await asyncio.sleep(0)
+
+resource.setrlimit(resource.RLIMIT_NOFILE, (64, 64))
+runtime.DESCRIPTOR_CHECK_INTERVAL_SECONDS = 0
+runtime.configure_process("worker-0")
+runtime.run_until_signal(exhaust_descriptors())
+"""
 PARENT_SCRIPT = """
 import os, time
 from guildhall.runtime import exit_with_parent
@@ -49,3 +65,8 @@ def test_child_exits_with_a_killed_parent(tmp_path):
         write_pid_file(tmp_path / "child", int(process.stdout.readline()))
         process.kill()
     assert wait_until(lambda: read_running_pid(tmp_path / "child") is None)
+
+
+def test_process_at_its_descriptor_limit_logs_that():
+    command = [sys.executable, "-c", EXHAUSTED_DESCRIPTORS_SCRIPT]
+    assert b"64 of RLIMIT_NOFILE=64" in subprocess.run(command, capture_output=True, check=True).stderr

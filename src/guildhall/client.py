@@ -18,7 +18,7 @@ from guildhall.accounting.profiles import Profile, Rule
 from guildhall.accounting.settlement import Payment, Payout, Settlement
 from guildhall.data.examples import Example
 from guildhall.errors import GuildhallError
-from guildhall.pay_schemas import PayRulesInfo, Standing
+from guildhall.pay_schemas import Explanation, PayRulesInfo, Standing
 from guildhall.transport.http import FailoverSession, QueryValue
 
 T = TypeVar("T")
@@ -201,6 +201,10 @@ class Client:
 
     def list_standings(self) -> list[Standing]:
         return self._call("GET", "/standings", list[Standing], None, BULK_TIMEOUT_SECONDS)
+
+    def explain_earnings(self, member_id: str) -> Explanation:
+        path = f"{_get_member_path(member_id)}/explanation"
+        return self._call("GET", path, Explanation, None, BULK_TIMEOUT_SECONDS)
 
     # Members, nodes and tokens
 

@@ -4,6 +4,18 @@ from msgspec import Struct
 
 from guildhall.accounting.pay_rules import PayRules
 
+_FINDING_TEMPLATES = {
+    "unverified_size": "size not verified",
+    "duplicate_dataset": "a node has the dataset of an earlier node",
+    "small_dataset": "too little data for the minimum quota",
+    "large_updates": "gradients have {0.norm_ratio:.1f} times the expected norm",
+    "wrong_labels": "labels reach {0.agreement_ratio:.0%} of the expected agreement",
+    "harmful_updates": "updates raise the validation loss",
+    "repeats": "{0.repeat_share:.0%} of samples are repeats",
+    "copies": "{0.copy_share:.0%} of samples were last sent by others",
+    "validation_overlap": "{0.validation_share:.0%} of samples are in the validation pool",
+}
+
 
 class PayRulesInfo(Struct, frozen=True, kw_only=True):
     """current is null in a cooperative from version 0.1 that has not adopted pay rules."""
@@ -37,3 +49,24 @@ class Standing(Struct, frozen=True, kw_only=True):
     validation_share: float
     copied_member_id: str | None
     findings: list[str]
+
+
+class Cause(Struct, frozen=True):
+    """code is the reason of entry_count entries, or if entry_count is 0 names a current condition."""
+
+    code: str
+    message: str
+    entry_count: int = 0
+
+
+class Explanation(Struct, frozen=True, kw_only=True):
+    """A summary of a member's latest entries, and why it earns nothing or less than it could."""
+
+    entry_count: int
+    applied_count: int
+    net_score: int
+    causes: list[Cause]
+
+
+def describe_findings(standing: Standing) -> dict[str, str]:
+    return {name: _FINDING_TEMPLATES.get(name, name).format(standing) for name in standing.findings}

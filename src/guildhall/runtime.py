@@ -16,9 +16,13 @@ from typing import Any
 import uvloop
 
 HEAP_TRIM_INTERVAL_SECONDS = 30
+DESCRIPTOR_CHECK_INTERVAL_SECONDS = 10.0
+DESCRIPTOR_WARNING_SHARE = 0.95
 _PR_SET_PDEATHSIG = 1
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 _LIBC = ctypes.CDLL(None, use_errno=True)
+
+logger = logging.getLogger(__name__)
 
 
 class JsonFormatter(logging.Formatter):
@@ -87,15 +91,35 @@ def raise_descriptor_limit() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 
 
+async def _monitor_descriptors() -> None:
+    """At the descriptor limit, libuv closes each new connection without reporting an error."""
+    while True:
+        await asyncio.sleep(DESCRIPTOR_CHECK_INTERVAL_SECONDS)
+        limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+        # The kernel assigns the lowest unused number, so at least that many descriptors are open.
+        open_count = limit
+        with contextlib.suppress(OSError), open(os.devnull) as stream:
+            open_count = stream.fileno()
+        if open_count >= DESCRIPTOR_WARNING_SHARE * limit:
+            logger.error(
+                "%d of RLIMIT_NOFILE=%d file descriptors are open, and new connections fail at the limit; "
+                "raise LimitNOFILE or `ulimit -n`",
+                open_count,
+                limit,
+            )
+
+
 def run_until_signal(coroutine: Coroutine[Any, Any, object]) -> None:
     """Run coroutine on uvloop until it returns, or until SIGTERM or SIGINT cancels it."""
 
     async def supervise_task() -> None:
         task = asyncio.create_task(coroutine)
+        monitor = asyncio.create_task(_monitor_descriptors())
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
         with contextlib.suppress(asyncio.CancelledError):
             await task
+        monitor.cancel()
 
     # A full collection of the imported modules' objects would stall the event loop for 100 ms or more.
     gc.freeze()

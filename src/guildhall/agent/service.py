@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import Awaitable, Callable, Sequence
 
 from guildhall.agent.connector import Connector
@@ -25,6 +26,7 @@ from guildhall.transport.connection import Connection
 
 # Receiving pauses while this many requests are unanswered.
 MAX_CONCURRENT_REQUESTS = 32
+EXCLUSION_WARNING_INTERVAL_SECONDS = 60.0
 
 # Maps a request and its reply to the messages to send instead of that reply.
 ReplyInterceptor = Callable[[Message, Message], Awaitable[Sequence[Message]]]
@@ -47,6 +49,7 @@ class AgentService:
         self._connector = Connector(config.workers, self._serve_worker)
         self._request_limit = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
         self._tasks = asyncio.TaskGroup()
+        self._next_warning_time = time.monotonic()
 
     async def run(self) -> None:
         """Serve until the data files change, which raises DatasetChangedError in an ExceptionGroup."""
@@ -75,6 +78,8 @@ class AgentService:
 
     async def _compute_reply(self, request: ForwardRequest | BackwardRequest | Ping) -> Message:
         if isinstance(request, Ping):
+            if request.is_excluded:
+                self._log_exclusion()
             return Pong(request.send_time)
         size = request.sample_count if isinstance(request, ForwardRequest) else request.cut_gradient.nbytes
         # Requests of one kind differ in cost by less than a factor of 2.
@@ -86,3 +91,11 @@ class AgentService:
         except GuildhallError as error:
             logger.warning("visit of step=%d failed: %s", request.visit.identity.step, error)
             return VisitFailed(request.visit)
+
+    def _log_exclusion(self) -> None:
+        if time.monotonic() >= self._next_warning_time:
+            self._next_warning_time = time.monotonic() + EXCLUSION_WARNING_INTERVAL_SECONDS
+            logger.warning(
+                "this node answers too late, so it is not visited and earns nothing until it recovers; "
+                "check its load and its network latency to the workers"
+            )

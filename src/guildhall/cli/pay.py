@@ -12,21 +12,9 @@ from guildhall.cli.options import JsonOption, print_json
 from guildhall.cli.training import AssignmentsArgument, apply_assignments, print_fields
 from guildhall.client import Client
 from guildhall.formats.entries import DISCOUNT_SCALE
-from guildhall.pay_schemas import PayRulesInfo, Standing
+from guildhall.pay_schemas import PayRulesInfo, Standing, describe_findings
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, help="Show and change the limits on pay.")
-
-_FINDING_TEMPLATES = {
-    "unverified_size": "size not verified",
-    "duplicate_dataset": "a node has the dataset of an earlier node",
-    "small_dataset": "too little data for the minimum quota",
-    "large_updates": "gradients have {0.norm_ratio:.1f} times the expected norm",
-    "wrong_labels": "labels reach {0.agreement_ratio:.0%} of the expected agreement",
-    "harmful_updates": "updates raise the validation loss",
-    "repeats": "{0.repeat_share:.0%} of samples are repeats",
-    "copies": "{0.copy_share:.0%} of samples were last sent by others",
-    "validation_overlap": "{0.validation_share:.0%} of samples are in the validation pool",
-}
 
 
 @app.command("rules")
@@ -66,7 +54,7 @@ def _create_table(standings: list[Standing]) -> Table:
     number_columns = (Column(name, justify="right") for name in ("Quota", "Discount"))
     table = Table(Column("Member", overflow="fold"), *number_columns, "Findings")
     for standing in standings:
-        findings = [_FINDING_TEMPLATES.get(name, name).format(standing) for name in standing.findings]
+        findings = list(describe_findings(standing).values())
         if standing.copied_member_id:
             findings.append(f"the latest copy matched {standing.copied_member_id}")
         discount = f"{standing.discount / DISCOUNT_SCALE:.1%}"

@@ -49,7 +49,7 @@ class AgentSession:
 
     def send_ping(self, now: float) -> Send:
         self.ping_time, self.next_ping_time = min(self.ping_time, now), now + PING_INTERVAL_SECONDS
-        return Send(self.link, Ping(now))
+        return Send(self.link, Ping(now, self.is_excluded))
 
     def find_node(self, control: ControlState) -> Node | None:
         """Return the node that control enrolls under this session's certificate."""

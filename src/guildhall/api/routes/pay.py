@@ -1,6 +1,7 @@
 """Pay rules, and the members' standings under them."""
 
 import asyncio
+from datetime import UTC, datetime
 
 from msgspec.structs import replace
 
@@ -9,12 +10,16 @@ from guildhall.accounting.months import get_next_month
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.api.access import READERS
 from guildhall.api.context import RequestContext
+from guildhall.api.explanations import explain_earnings
 from guildhall.api.operations import OperationGroup
+from guildhall.api.routes.credit import get_entries
 from guildhall.api.standings import describe_standings
 from guildhall.ledger.training_state import load_training_state
-from guildhall.pay_schemas import PayRulesInfo, Standing
+from guildhall.pay_schemas import Explanation, PayRulesInfo, Standing
 
 group = OperationGroup("pay")
+
+EXPLAINED_STEP_COUNT = 1000
 
 
 @group.add_operation("GET", "/v1/pay-rules", READERS)
@@ -46,3 +51,15 @@ async def list_standings(context: RequestContext) -> list[Standing]:
     if (member_id := context.caller.member_id) is None:
         return standings
     return [replace(each, copied_member_id=None) for each in standings if each.member_id == member_id]
+
+
+@group.add_operation("GET", "/v1/members/{member_id}/explanation", READERS, is_bulk=True)
+async def get_explanation(context: RequestContext, member_id: str) -> Explanation:
+    """Explain why the member is not earning, from its nodes, its discount and the last 1,000 steps."""
+    view = context.view
+    member = view.control.get_member(member_id)
+    start_step = max(0, view.head.model_version - EXPLAINED_STEP_COUNT)
+    page = await get_entries(context, member_id, start_step, EXPLAINED_STEP_COUNT)
+    standing = next((each for each in await list_standings(context) if each.member_id == member_id), None)
+    pause_reason = view.control.pause_reason or view.leader_status.pause_reason
+    return explain_earnings(member, page.entries, standing, pause_reason, datetime.now(UTC))

@@ -128,6 +128,8 @@ class Ping(Message, frozen=True):
     """Measures whether a slow node has recovered. Pong echoes send_time."""
 
     send_time: float
+    # Whether the worker has stopped visiting the node, because it answers too late.
+    is_excluded: bool = False
 
 
 VisitReply = ForwardReply | BackwardReply | VisitFailed

@@ -1,0 +1,106 @@
+"""Explains in plain words what limits a member's earnings. No I/O."""
+
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from datetime import datetime
+
+from guildhall.accounting.control import Member
+from guildhall.formats.entries import DISCOUNT_SCALE
+from guildhall.pay_schemas import Cause, Explanation, Standing, describe_findings
+from guildhall.schemas import Entry
+from guildhall.transport.certificates import get_serial_expiry
+
+SKIP_CAUSES = {
+    "absent": "no node was connected. Start the agent, or run `guildhall node preflight` on its machine.",
+    "late": "no node answered before the deadline. Check the nodes' load and network latency.",
+    "invalid": "a node's reply was malformed or not finite. Run `guildhall node preflight` on its machine.",
+    "no_data": "no node had usable data. Run `guildhall node data` on their machines.",
+    "rule_error": "a profile rule could not be evaluated, so the update was withheld. Tell the operator.",
+    "profile_cost": "the profile's probes are too large to evaluate in every step. Use smaller ones.",
+    "all_excluded": "the profile excludes the tasks of all samples that were drawn.",
+    "unconfirmed": "the member has not confirmed its profile. See `guildhall restore confirm`.",
+    "unreviewed": "the operator has not reinstated the member since the ledger was restored.",
+}
+VETO_CAUSES = {
+    "deny_all": "it refuses every update",
+    "exclude_task": "the update contained an excluded task",
+    "max_skill_gain": "the update raised the skill by more than the limit",
+    "max_skill_loss": "the update lowered the skill by more than the limit",
+    "max_total_skill_gain": "the update took the total gain of the skill above the limit",
+    "max_update_norm": "the update was larger than the limit",
+}
+
+
+def explain_earnings(
+    member: Member,
+    entries: Sequence[Entry],
+    standing: Standing | None,
+    pause_reason: str | None,
+    now: datetime,
+) -> Explanation:
+    """entries are the member's latest. standing is None for a departed member."""
+    applied_count = sum(entry.status == "applied" for entry in entries)
+    net_score = sum(entry.score for entry in entries)
+    causes = [
+        *_explain_state(member, pause_reason),
+        *_explain_nodes(member, now),
+        *_explain_verdicts(entries),
+    ]
+    if standing:
+        causes += _explain_standing(standing)
+    if applied_count and net_score <= 0:
+        message = (
+            "Together, the applied updates did not lower the validation loss. A month pays only for credit "
+            "above the penalty. If this lasts, check the labels, and ask whether the pool covers your tasks."
+        )
+        causes.append(Cause("no_net_credit", message))
+    return Explanation(
+        entry_count=len(entries), applied_count=applied_count, net_score=net_score, causes=causes
+    )
+
+
+def _explain_state(member: Member, pause_reason: str | None) -> Iterator[Cause]:
+    if not member.is_enrolled:
+        yield Cause("departed", "The member has departed, so no step visits it.")
+    if pause_reason:
+        yield Cause("paused", f"Nobody earns while training is paused: {pause_reason}.")
+    if reason := member.withholding_reason:
+        yield Cause("withheld", f"Every step skips the member: {SKIP_CAUSES[reason.name.lower()]}")
+
+
+def _explain_nodes(member: Member, now: datetime) -> Iterator[Cause]:
+    nodes = [node for node in member.nodes.values() if node.certificate_serials]
+    if not nodes:
+        yield Cause("no_nodes", "The member has no node with a certificate. See `guildhall node enroll`.")
+    for node in nodes:
+        if (expiry_time := get_serial_expiry(node.certificate_serials[-1])) and expiry_time <= now:
+            message = f"Node {node.node_id} has an expired certificate. Run `guildhall node renew`."
+            yield Cause("expired_certificate", message)
+        elif not node.dataset_digest:
+            message = f"Node {node.node_id} has never reported data. Run `guildhall node preflight` there."
+            yield Cause("unreported_node", message)
+        elif not node.sample_count:
+            message = f"Node {node.node_id} has no usable data. Run `guildhall node data` there."
+            yield Cause("empty_node", message)
+
+
+def _explain_verdicts(entries: Sequence[Entry]) -> Iterator[Cause]:
+    counts = Counter(
+        (entry.reason, _describe_verdict(entry, entry.reason)) for entry in entries if entry.reason
+    )
+    for (reason, description), count in counts.most_common():
+        yield Cause(reason, f"{count:,} of {len(entries):,} entries were {description}", count)
+
+
+def _describe_verdict(entry: Entry, reason: str) -> str:
+    if entry.status == "skipped":
+        return f"skipped: {SKIP_CAUSES[reason]}"
+    rule = f"rule {entry.rule_index} ({reason}) of profile version {entry.profile_version}"
+    return f"vetoed by {rule}: {VETO_CAUSES[reason]}."
+
+
+def _explain_standing(standing: Standing) -> Iterator[Cause]:
+    if standing.discount:
+        findings = [text for name, text in describe_findings(standing).items() if name != "unverified_size"]
+        message = f"The pay rules shrink each update by {standing.discount / DISCOUNT_SCALE:.1%}"
+        yield Cause("discount", "; ".join([message, *findings]) + ".")

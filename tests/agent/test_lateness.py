@@ -1,0 +1,20 @@
+import asyncio
+from unittest.mock import Mock
+
+from guildhall.agent.service import AgentService
+from guildhall.worker.sessions import AgentSession
+
+
+def test_node_that_the_worker_excludes_as_late_logs_that_once(caplog):
+    session = AgentSession(Mock(), Mock(), Mock())
+
+    async def count_warnings():
+        service = AgentService(Mock(workers=()), Mock(), Mock(), None)
+        counts = []
+        for is_excluded in False, True, True:
+            session.is_excluded = is_excluded
+            await service._compute_reply(session.send_ping(0.0).message)
+            counts.append(caplog.text.count("answers too late"))
+        return counts
+
+    assert asyncio.run(count_warnings()) == [0, 1, 1]

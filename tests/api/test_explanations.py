@@ -1,0 +1,41 @@
+from datetime import UTC, datetime
+from types import SimpleNamespace
+
+import pytest
+
+from guildhall.accounting.control import Member
+from guildhall.accounting.entries import SKIP_REASONS, Reason
+from guildhall.api.explanations import explain_earnings
+
+NOW = datetime.now(UTC)
+
+
+def create_entry(status, reason=None, score=0):
+    return SimpleNamespace(status=status, reason=reason, score=score, rule_index=1, profile_version=3)
+
+
+def explain_entries(entries, standing=None, pause_reason=None, **member_fields):
+    member = Member(member_id="archive", index=0, **member_fields)
+    return {
+        cause.code: cause.message
+        for cause in explain_earnings(member, entries, standing, pause_reason, NOW).causes
+    }
+
+
+@pytest.mark.parametrize("reason", [reason for reason in Reason if reason != Reason.NONE])
+def test_every_reason_is_explained_with_its_frequency(reason):
+    status = "skipped" if reason in SKIP_REASONS else "vetoed"
+    entries = [create_entry(status, reason.name.lower())] * 2 + [create_entry("applied", score=5)]
+    assert explain_entries(entries)[reason.name.lower()].startswith(f"2 of 3 entries were {status}")
+
+
+def test_causes_that_leave_no_entry_are_explained():
+    causes = explain_entries([], pause_reason="the operator has paused training", needs_review=True)
+    assert list(causes) == ["paused", "withheld", "no_nodes"]
+
+
+def test_discount_and_negative_scores_are_explained():
+    standing = SimpleNamespace(discount=250, findings=["unverified_size", "repeats"], repeat_share=0.8)
+    causes = explain_entries([create_entry("applied", score=score) for score in (5, -6)], standing)
+    assert causes["discount"] == "The pay rules shrink each update by 25.0%; 80% of samples are repeats."
+    assert "no_net_credit" in causes
