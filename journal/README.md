@@ -62,3 +62,4 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Regions and staleness](regions-and-staleness.md) | Regional routes against overlapping traversals, at 80 ms round trips |
 | [Step rate](step-rate.md) | The remaining distance from the roofline, with AVX-512 and with AVX2 |
 | [Large models](large-models.md) | A calculation of what 100 million parameters would need |
+| [Dataset index](dataset-index.md) | Positions instead of tokens, duplicates, appends, and why compressed files are copied |
