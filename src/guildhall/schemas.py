@@ -249,6 +249,8 @@ class Step(Struct, frozen=True, kw_only=True):
     validation_set: str
     validation_loss: float
     weights_sha256: str
+    # What executed the model on the step's workers. Empty in records of format version 1.
+    backends: tuple[str, ...] = ()
     entries: list[Entry]
 
 
