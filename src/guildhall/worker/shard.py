@@ -97,6 +97,7 @@ class Shard:
         decisions = list(self._decisions.values())
         self._plan = None
         self._decisions = {}
+        self._sessions.latency.update_typical_latency()
         return decisions
 
     def start_early_visits(self, plan: StepPlan, now: float) -> Iterator[ShardAction]:
