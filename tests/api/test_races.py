@@ -10,7 +10,7 @@ from guildhall.accounting.records import compute_sha256
 from guildhall.api.context import RequestContext
 from guildhall.api.routes import datasets, members, tokens
 from guildhall.data.batch import encode_batch
-from guildhall.data.examples import Example, encode_examples
+from guildhall.data.examples import Example, encode_examples, encode_truncated_examples
 from guildhall.errors import ConflictError, InvalidInputError
 from guildhall.problems import AuthenticationError
 from guildhall.tokens import create_token, hash_token
@@ -85,3 +85,14 @@ async def test_concurrent_probe_and_validation_set_stay_disjoint(first_index):
     await requests.pop(first_index)
     with pytest.raises(InvalidInputError, match="must be disjoint"):
         await requests.pop()
+
+
+@run_async
+async def test_long_text_is_recognized_in_a_pool_that_stores_only_its_start():
+    context, _ = await create_contexts("operator")
+    spec = context.view.control.manifest.model
+    examples = create_examples(spec, " ".join(map(str, range(spec.sequence_length + 1))))
+    sha256 = await context.ledger.replicas.put_asset(encode_batch(encode_truncated_examples(spec, examples)))
+    await context.append_change(ValidationSetReplaced(sha256))
+    with pytest.raises(InvalidInputError, match="must be disjoint"):
+        await datasets.replace_held_out_set(context, schemas.ValidationSetRequest(examples))

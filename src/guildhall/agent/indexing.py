@@ -79,11 +79,9 @@ def _poll_files(catalog: Catalog) -> None:
     logged_version = None
     logged_problems: list[str] = []
     while True:
-        previous_sample_count = catalog.sample_count
         indexer.update_index(include_growth=schedule.is_due(time.monotonic()))
-        if catalog.sample_count != previous_sample_count:
-            schedule.record_growth(time.monotonic())
         if (version := (catalog.generation, catalog.committed_bytes)) != logged_version:
+            schedule.record_growth(time.monotonic())
             logger.log(logging.INFO if catalog.sample_count else logging.ERROR, "%s", describe_usage(catalog))
             problems = list_problems(catalog)
             for problem in problems:

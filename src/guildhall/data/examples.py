@@ -165,6 +165,15 @@ def encode_documents(
     return create_batch(spec, samples), np.array(example_indexes, np.int64)
 
 
+def encode_truncated_examples(spec: ModelSpec, examples: Sequence[Example]) -> Batch:
+    """Return the one sample per example that release 0.1.0 stored, to compare examples with its sets."""
+    tokenizer = load_tokenizer(spec)
+    documents = map(ExampleParser(spec).resolve_example, examples)
+    return create_batch(
+        spec, [(tokenizer.encode_text(each.text), each.task_index, each.label_index) for each in documents]
+    )
+
+
 def create_batch(spec: ModelSpec, samples: Sequence[Sample]) -> Batch:
     tokens = np.zeros((len(samples), spec.sequence_length), np.int32)
     lengths, tasks, labels = np.zeros((3, len(samples)), np.int32)

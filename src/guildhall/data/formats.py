@@ -127,10 +127,12 @@ def parse_rows(content: bytes | list[Values], layout: FileLayout, is_example: Ro
 
 
 def _parse_json_line(line: str) -> Values | str:
+    if line.startswith("["):
+        return "expected one JSON object per line, not an array"
     try:
         pairs, end = _JSON_DECODER.raw_decode(line)
         if not isinstance(pairs, tuple) or end < len(line):
-            return "expected one JSON object per line, not an array or several values"
+            return "expected one JSON object per line, and nothing else"
         return {name: pairs[index][1] for name, index in find_columns(tuple([key for key, _ in pairs]))}
     except json.JSONDecodeError as error:
         return f"expected one JSON object per line: {error.msg} (column {error.colno})"

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 from collections.abc import Sequence
 from typing import Annotated
 
@@ -18,7 +19,7 @@ from guildhall.api.access import PROFILE_READERS, can_access_member
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup
 from guildhall.data.batch import Batch, count_shared_samples, decode_batch, encode_batch
-from guildhall.data.examples import Example, encode_examples
+from guildhall.data.examples import Example, encode_examples, encode_truncated_examples
 from guildhall.data.held_out import remove_held_out_samples
 from guildhall.errors import ConflictError, InvalidInputError, NotFoundError
 from guildhall.ledger.admission import ChangeAdmission, normalize_change
@@ -63,7 +64,7 @@ async def register_skill(context: RequestContext, name: str, body: schemas.Skill
     probe = await _tokenize_examples(context, body.examples, schemas.MAX_PROBE_SAMPLES)
     skill = SkillRegistered(name, compute_sha256(encode_batch(probe)), len(probe), context.caller.member_id)
     try:
-        await _store_skill(context, skill, probe)
+        await _store_skill(context, skill, probe, body.examples)
     except ConflictError:
         if (await context.refresh_view()).control.skills.get(name) != skill:
             raise
@@ -106,7 +107,7 @@ async def replace_validation_set(
         raise InvalidInputError("every example is in the held-out set, so the validation pool would be empty")
     sha256 = compute_sha256(encode_batch(validation_set))
     if sha256 != context.view.control.validation_set:
-        await _append_disjoint_samples(context, ValidationSetReplaced(sha256), validation_set)
+        await _append_disjoint_samples(context, ValidationSetReplaced(sha256), validation_set, body.examples)
     return schemas.ValidationSet(sha256, len(validation_set))
 
 
@@ -153,19 +154,25 @@ async def replace_held_out_set(
     held_out_set = await _tokenize_examples(context, body.examples, MAX_EVALUATED_SAMPLES)
     sha256 = compute_sha256(encode_batch(held_out_set))
     if sha256 != context.view.control.held_out_set:
-        await _append_disjoint_samples(context, HeldOutSetReplaced(sha256), held_out_set)
+        await _append_disjoint_samples(context, HeldOutSetReplaced(sha256), held_out_set, body.examples)
     return schemas.ValidationSet(sha256, len(held_out_set))
 
 
-async def _store_skill(context: RequestContext, skill: SkillRegistered, probe: Batch) -> None:
+async def _store_skill(
+    context: RequestContext, skill: SkillRegistered, probe: Batch, examples: Sequence[Example]
+) -> None:
     # Validate first, so that a refused request leaves no asset on the replicas.
     ChangeAdmission(context.view.control, context.view.pending_events).admit_change(normalize_change(skill))
-    await _append_disjoint_samples(context, skill, probe)
+    await _append_disjoint_samples(context, skill, probe, examples)
 
 
-async def _append_disjoint_samples(context: RequestContext, change: SampleChange, samples: Batch) -> None:
+async def _append_disjoint_samples(
+    context: RequestContext, change: SampleChange, samples: Batch, examples: Sequence[Example]
+) -> None:
     """Store samples and append change, unless the pool would then overlap a probe or the held-out set."""
     checked_assets: set[str] = set()
+    model = context.view.control.manifest.model
+    get_truncated_samples = functools.cache(lambda: encode_truncated_examples(model, examples))
 
     def require_checked_assets(control: ControlState) -> None:
         if _list_counterparts(control, change).keys() - checked_assets:
@@ -176,6 +183,10 @@ async def _append_disjoint_samples(context: RequestContext, change: SampleChange
             if sha256 not in checked_assets:
                 counterpart = decode_batch(await context.ledger.replicas.get_asset(sha256))
                 await _require_disjoint(description, samples, counterpart)
+                # A pool or probe may be from release 0.1.0, which had no held-out set.
+                if sha256 != context.view.control.held_out_set:
+                    truncated_samples = await asyncio.to_thread(get_truncated_samples)
+                    await _require_disjoint(description, truncated_samples, counterpart)
                 checked_assets.add(sha256)
         await _store_asset(context, encode_batch(samples))
         with contextlib.suppress(_UncheckedAssetError):
