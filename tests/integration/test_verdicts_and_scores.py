@@ -35,3 +35,4 @@ def test_results_match_serial_float64_evaluation_in_any_arrival_order(tmp_path, 
     assert veto_reasons == {"max_skill_gain", "max_skill_loss", "max_update_norm", "deny_all"}
     assert len({entry.member_id for entry in entries if entry.status == "applied"}) == 4
     assert len({visit.worker for entry in entries for visit in entry.path}) == worker_count
+    assert {backend.split()[0] for step in run.steps for backend in step.backends} == {"compiled"}

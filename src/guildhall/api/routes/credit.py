@@ -85,6 +85,7 @@ async def get_step(context: RequestContext, step: PathNumber) -> schemas.Step:
         validation_set=record.validation_set,
         validation_loss=await context.services.reader.get_validation_loss(context.view, step + 1),
         weights_sha256=record.weights_sha256,
+        backends=record.backends,
         entries=await _list_visible_entries(context, committed),
     )
 
