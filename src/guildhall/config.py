@@ -155,6 +155,8 @@ class SyntheticSource(Settings, frozen=True, kw_only=True, tag="synthetic"):
     label_noise: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
     # When set, the dataset repeats this many distinct samples.
     distinct_sample_count: PositiveInt | None = None
+    # When set, lengths are uniform from this to sequence_length.
+    min_length: PositiveInt | None = None
 
 
 class FileSource(Settings, frozen=True, kw_only=True, tag="files"):

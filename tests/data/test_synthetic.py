@@ -75,3 +75,13 @@ def test_data_and_planning_modules_do_not_import_torch():
     modules = ["data.sources", "learning.planner", "learning.scoring", "learning.update", "learning.verdict"]
     script = f"import sys, guildhall.{', guildhall.'.join(modules)}; print('torch' in sys.modules)"
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == "False\n"
+
+
+def test_min_length_gives_padded_samples_with_equally_many_cues():
+    batch = create_validation_set(STANDIN_SPEC, 0, len(INDEXES), min_length=6)
+    assert set(batch.lengths) == set(range(6, 33))
+    assert np.array_equal(batch.tokens > 0, batch.create_mask())
+    cues = create_cue_tokens(STANDIN_SPEC.tasks, STANDIN_SPEC.vocabulary_size)[batch.tasks, batch.labels]
+    cue_counts = (batch.tokens[:, :, None] == cues[:, None, :]).sum((1, 2))
+    for rows in batch.lengths < 12, batch.lengths > 26:
+        assert cue_counts[rows].mean() == pytest.approx(0.12 * 32, rel=0.05)

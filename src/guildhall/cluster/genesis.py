@@ -106,7 +106,9 @@ def _load_validation_samples(spec: CooperativeSpec) -> tuple[Batch, Batch | None
     if isinstance(source, FileSource):
         return split_held_out_set(*encode_documents(spec.model, _read_source(spec.model, source)))
     held_out_count = min(source.sample_count, MAX_HELD_OUT_SAMPLES)
-    samples = create_validation_set(spec.model, source.seed, held_out_count + source.sample_count)
+    samples = create_validation_set(
+        spec.model, source.seed, held_out_count + source.sample_count, source.min_length
+    )
     return samples[held_out_count:], samples[:held_out_count]
 
 
@@ -123,7 +125,7 @@ def _load_probes(spec: CooperativeSpec, validation: Batch) -> list[Batch]:
 def _load_samples(model: ModelSpec, source: SyntheticProbe | FileSource) -> Batch:
     match source:
         case SyntheticProbe():
-            return create_probe(model, source.seed, source.task_index, source.sample_count)
+            return create_probe(model, source.seed, source.task_index, source.sample_count, source.min_length)
         case FileSource():
             return encode_examples(model, _read_source(model, source))
 

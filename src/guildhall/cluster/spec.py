@@ -23,12 +23,14 @@ class SyntheticValidation(Settings, frozen=True, kw_only=True, tag="synthetic"):
     seed: int = 0
     # The size of the pool. The held-out set consists of further samples.
     sample_count: PositiveInt = 65536
+    min_length: PositiveInt | None = None
 
 
 class SyntheticProbe(Settings, frozen=True, kw_only=True, tag="synthetic"):
     task_index: Annotated[int, Meta(ge=0)]
     seed: int = 0
     sample_count: PositiveInt = 64
+    min_length: PositiveInt | None = None
 
 
 class SkillSpec(Settings, frozen=True, kw_only=True):

@@ -54,9 +54,9 @@ class SyntheticDataset:
 
     def read_batch(self, indexes: Indexes) -> Batch:
         length, vocabulary_size = self._spec.sequence_length, self._spec.vocabulary_size
-        draws = self._draw_uniform(indexes, 4 + 2 * length)
+        draws = self._draw_uniform(indexes, 5 + 2 * length)
         task_draw, label_draw, noise_draw, noisy_label_draw = draws[:, :4].T
-        cue_draws, token_draws = draws[:, 4 : 4 + length], draws[:, 4 + length :]
+        cue_draws, token_draws = draws[:, 4 : 4 + length], draws[:, 4 + length : -1]
 
         tasks = np.searchsorted(self._task_thresholds, task_draw, side="right")
         label_counts = self._label_counts[tasks]
@@ -65,9 +65,16 @@ class SyntheticDataset:
         cues = self._cue_tokens[tasks[:, None], labels[:, None], cue_indexes]
         background = np.minimum(vocabulary_size**token_draws, vocabulary_size - 1)
         is_noisy = noise_draw < self._source.label_noise
+        lengths = np.full(len(draws), length, np.int32)
+        if (min_length := self._source.min_length or length) < length:
+            lengths -= (draws[:, -1] * (length + 1 - min_length)).astype(np.int32)
+            # A sample of any length has the same expected number of cues.
+            cue_draws *= lengths[:, None] / length
+            is_padding = np.arange(length) >= lengths[:, None]
+            cues[is_padding] = background[is_padding] = 0
         return Batch(
             tokens=np.where(cue_draws < CUE_PROBABILITY, cues, background).astype(np.int32),
-            lengths=np.full(len(draws), length, np.int32),
+            lengths=lengths,
             tasks=tasks.astype(np.int32),
             labels=np.where(is_noisy, noisy_label_draw * label_counts, labels).astype(np.int32),
         )
@@ -94,16 +101,22 @@ def create_cue_tokens(tasks: tuple[Task, ...], vocabulary_size: int) -> Indexes:
     return cues
 
 
-def create_validation_set(spec: ModelSpec, seed: int, sample_count: int) -> Batch:
+def create_validation_set(
+    spec: ModelSpec, seed: int, sample_count: int, min_length: int | None = None
+) -> Batch:
     """Return samples without label noise, drawn uniformly from all tasks."""
-    source = SyntheticSource(seed=seed, sample_count=sample_count)
+    source = SyntheticSource(seed=seed, sample_count=sample_count, min_length=min_length)
     return SyntheticDataset(source, spec, "validation").read_batch(np.arange(sample_count))
 
 
-def create_probe(spec: ModelSpec, seed: int, task_index: int, sample_count: int) -> Batch:
+def create_probe(
+    spec: ModelSpec, seed: int, task_index: int, sample_count: int, min_length: int | None = None
+) -> Batch:
     """Return samples of one task, without label noise."""
     task_weights = tuple(float(index == task_index) for index in range(len(spec.tasks)))
-    source = SyntheticSource(seed=seed, sample_count=sample_count, task_weights=task_weights)
+    source = SyntheticSource(
+        seed=seed, sample_count=sample_count, min_length=min_length, task_weights=task_weights
+    )
     return SyntheticDataset(source, spec, f"probe-{task_index}").read_batch(np.arange(sample_count))
 
 

@@ -33,9 +33,15 @@ def create_cluster_spec(workload: Workload) -> ClusterSpec:
             factory=workload.model_factory,
             options=workload.model_options,
             tasks=SYNTHETIC_TASKS,
+            tokenizer=workload.tokenizer,
+            vocabulary_size=workload.vocabulary_size,
             seed=workload.seed,
         ),
-        validation=SyntheticValidation(seed=workload.seed, sample_count=workload.validation_sample_count),
+        validation=SyntheticValidation(
+            seed=workload.seed,
+            sample_count=workload.validation_sample_count,
+            min_length=workload.min_sample_length,
+        ),
         members=create_members(workload),
         skills=(*_create_skills(workload), *own_skills),
         policy=workload.policy,
@@ -56,7 +62,7 @@ def create_members(workload: Workload) -> tuple[MemberSpec, ...]:
         MemberSpec(
             member_id=member_id,
             region=cohort.region,
-            nodes=_draw_nodes(cohort, workload.bytes_per_sample, generator),
+            nodes=_draw_nodes(workload, cohort, generator),
             rules=create_own_rules(workload, member_id, cohort)
             or draw_rules(workload.rules, rule_counts.get(member_id, 0), generator),
         )
@@ -95,14 +101,12 @@ def _draw_rule_counts(mix: RuleMix, member_ids: list[str], generator: random.Ran
     }
 
 
-def _draw_nodes(
-    cohort: Cohort, bytes_per_sample: int, generator: random.Random
-) -> tuple[SyntheticSource, ...]:
+def _draw_nodes(workload: Workload, cohort: Cohort, generator: random.Random) -> tuple[SyntheticSource, ...]:
     task_weights = cohort.task_weights or tuple(
         generator.gammavariate(cohort.task_concentration, 1.0) for _ in SYNTHETIC_TASKS
     )
     size_ratio = cohort.max_node_gigabytes / cohort.min_node_gigabytes
-    min_sample_count = cohort.min_node_gigabytes * 1e9 / bytes_per_sample
+    min_sample_count = cohort.min_node_gigabytes * 1e9 / workload.bytes_per_sample
     return tuple(
         SyntheticSource(
             seed=generator.getrandbits(62),
@@ -110,6 +114,7 @@ def _draw_nodes(
             task_weights=task_weights,
             label_noise=cohort.label_noise,
             distinct_sample_count=cohort.distinct_sample_count,
+            min_length=workload.min_sample_length,
         )
         for _ in range(cohort.nodes_per_member)
     )
@@ -128,6 +133,7 @@ def _create_skills(workload: Workload) -> tuple[SkillSpec, ...]:
                 task_index=index % len(SYNTHETIC_TASKS),
                 seed=workload.seed + index,
                 sample_count=workload.rules.probe_sample_count,
+                min_length=workload.min_sample_length,
             ),
         )
         for index in range(workload.rules.skill_count)
@@ -143,6 +149,7 @@ def _create_own_skills(workload: Workload, member_id: str, cohort: Cohort) -> li
                 task_index=index % len(SYNTHETIC_TASKS),
                 seed=generator.getrandbits(62),
                 sample_count=cohort.own_probe_sample_count,
+                min_length=workload.min_sample_length,
             ),
             owner_id=member_id,
         )

@@ -193,7 +193,12 @@ class Workload(Settings, frozen=True, kw_only=True):
     bytes_per_sample: PositiveInt = 1000
     # The size of the pool, from which each step draws policy.validation_draw_size samples.
     validation_sample_count: PositiveInt = 65536
+    # When set, samples have from this many to 32 tokens.
+    min_sample_length: PositiveInt | None = None
     model_factory: str = "standin"
+    # The factory "huggingface" loads the pretrained model of this name. Samples remain synthetic tokens.
+    tokenizer: str = "hashing"
+    vocabulary_size: Annotated[int, Meta(ge=2)] = 8192
     model_options: dict[str, bool | int | float | str] = {}
     policy: TrainingPolicy = TrainingPolicy()
     cohorts: Annotated[tuple[Cohort, ...], Meta(min_length=1)] = (
