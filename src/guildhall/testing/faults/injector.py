@@ -14,7 +14,8 @@ import psutil
 
 from guildhall.cluster.local import LocalCluster
 from guildhall.cluster.processes import kill_process_groups
-from guildhall.errors import InvalidInputError
+from guildhall.errors import InvalidInputError, UnavailableError
+from guildhall.ledger.etcd.gateway import Gateway, create_session, get_client_url
 from guildhall.schemas import ClusterStatus
 from guildhall.testing.faults import disks, processes
 from guildhall.testing.faults.hooks import Breakpoint, SyncJournal, open_hook_state
@@ -25,6 +26,7 @@ from guildhall.testing.recording.session import RECOVERY_TIMEOUT_SECONDS, Record
 from guildhall.testing.recording.traffic import STATUS_REQUEST
 from guildhall.testing.workload.launch import start_workload_processes
 from guildhall.testing.workload.spec import Fault
+from guildhall.transport.tls import create_tls_context
 
 Effects = dict[str, int]
 
@@ -113,6 +115,8 @@ class FaultInjector:
         leader = None
         if fault.role == "orchestrator" and fault.count != "all":
             leader = (await self._session.fetch_response(STATUS_REQUEST, ClusterStatus)).leader
+        if fault.includes_etcd_leader:
+            leader = await self._find_etcd_leader()
         if fault.role == "scorer":
             names = [str(process.pid) for process in list_processes_by_role(self.cluster)["scorer"]]
         else:
@@ -126,6 +130,16 @@ class FaultInjector:
             )
         self._generator.shuffle(names)
         return sorted(names, key=lambda name: name != leader)[:count]
+
+    async def _find_etcd_leader(self) -> str:
+        config = self.cluster.admin_config
+        async with create_session(create_tls_context(config.tls, is_server=False)) as session:
+            for replica in config.topology.replicas:
+                gateway = Gateway(session, get_client_url(replica), config.topology.failure_timeout_seconds)
+                with contextlib.suppress(UnavailableError):
+                    if (await gateway.read_status()).is_leader:
+                        return replica.name
+        raise UnavailableError("a fault has includes_etcd_leader=true, but no replica leads etcd")
 
     def _create_context(
         self, fault: Fault, names: Sequence[str]

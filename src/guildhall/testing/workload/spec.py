@@ -170,6 +170,8 @@ class Fault(Settings, frozen=True, kw_only=True):
     role: FaultRole
     # The number of processes affected. The leader is always among the orchestrators chosen.
     count: PositiveInt | Literal["all"] = 1
+    # For role="ledger": choose the replica that leads etcd first, instead of a random one.
+    includes_etcd_leader: bool = False
     clock_offset_seconds: Annotated[float, Meta(ge=-1e9, le=1e9)] = 45 * 86400.0
 
     def __post_init__(self) -> None:
