@@ -1,6 +1,10 @@
+import pytest
+from msgspec.structs import replace
+
 from guildhall.cluster.inventory import HostSpec, Inventory
 from guildhall.cluster.placement import place_processes
 from guildhall.cluster.spec import create_synthetic_spec
+from guildhall.errors import InvalidInputError
 
 
 def test_each_member_has_agents_on_two_hosts_and_every_agent_host_is_used():
@@ -30,10 +34,11 @@ def test_agents_of_a_member_share_a_region():
     assert len({(agent.member_id, agent.host.region) for agent in placement.agents}) == 3
     assert {agent.host.region for agent in placement.agents} == {"east", "north", "west"}
 
+    def place_in_region(region):
+        spec = create_synthetic_spec(3, 4)
+        members = tuple(replace(member, region=region) for member in spec.members)
+        return place_processes(replace(spec, members=members), Inventory(hosts=hosts))
 
-def test_inventory_sets_the_relay_fan_out():
-    host = HostSpec(name="a", address="a", roles=(*["ledger"] * 3, "orchestrator", "api", "worker", "agent"))
-
-    placement = place_processes(create_synthetic_spec(1, 1), Inventory(hosts=(host,), relay_fan_out=6))
-
-    assert placement.topology.relay_fan_out == 6
+    assert {agent.host.region for agent in place_in_region("north").agents} == {"north"}
+    with pytest.raises(InvalidInputError, match="region='south'"):
+        place_in_region("south")

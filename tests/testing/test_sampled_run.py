@@ -3,7 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
+from guildhall.accounting.events import HeldOutSetReplaced
 from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.validation_draw import ValidationDraw
+from guildhall.testing.checks.evidence import Evidence
+from guildhall.testing.checks.validation import check_held_out_samples_are_never_scored
 from guildhall.testing.recording.run_directory import RunDirectory
 from guildhall.testing.workload.spec import RuleMix
 from tests.support.scenarios import create_test_workload, run_verified_scenario
@@ -19,7 +23,9 @@ SUBSET_DEFECTS = {
 @pytest.fixture(scope="module")
 def run_directory(tmp_path_factory):
     workload = create_test_workload(
-        policy=TrainingPolicy(target_batch_size=48, scoring="sampled", scoring_subset_size=16),
+        policy=TrainingPolicy(
+            target_batch_size=48, scoring="sampled", scoring_subset_size=16, validation_draw_size=32
+        ),
         rules=RuleMix(member_fraction=0.5, probe_sample_count=16),
     )
     directory = tmp_path_factory.mktemp("run")
@@ -32,6 +38,36 @@ def test_sampled_scores_match_float64_on_the_recorded_subset(run_directory):
     assert len(run.record.scoring_subset.indexes) == 16
     assert len(run.list_applied_indexes())
     assert run.find_violations() == {}
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_checks"),
+    [
+        ({"validation_draw": ValidationDraw(1, 32)}, {"recomputation"}),
+        ({"validation_draw": None}, {"audit", "check_sample_counts_follow_the_pinned_policy"}),
+        ({"validation_loss": None}, {"audit"}),
+        ({"half_differences": bytes(400)}, {"audit"}),
+    ],
+)
+def test_wrong_validation_field_is_detected(run_directory, changes, expected_checks):
+    run = TamperedRun(run_directory)
+    run.record = replace(run.record, **changes)
+    assert expected_checks <= run.find_violations().keys()
+
+
+def test_wrong_half_difference_is_detected(run_directory):
+    run = TamperedRun(run_directory)
+    run.record = replace(run.record, half_differences=bytes(len(run.record.half_differences)))
+    assert "half_difference" in run.find_violations()["recomputation"][0]
+
+
+def test_held_out_set_that_overlaps_the_pool_is_detected(run_directory):
+    evidence = Evidence.load(run_directory)
+    [(_, change)] = evidence.ledger.select_changes(HeldOutSetReplaced)
+    evidence.ledger.assets[change.held_out_set] = evidence.ledger.assets[
+        evidence.ledger.creation.validation_set
+    ]
+    assert "shared_count=64" in next(check_held_out_samples_are_never_scored(evidence))
 
 
 @pytest.mark.parametrize("defect_name", SUBSET_DEFECTS)

@@ -118,7 +118,7 @@ def _place_agents(
     agent_hosts = [host for host in inventory.hosts if "agent" in host.roles]
     service_hosts = {service.name: service.host.name for service in services}
     regions = itertools.cycle(host.region for host in agent_hosts)
-    member_regions = {member.member_id: next(regions, "") for member in spec.members}
+    member_regions = {member.member_id: member.region or next(regions, "") for member in spec.members}
     routes = Router(topology.workers).compute_routes(
         member_regions, {worker.name: set() for worker in topology.workers}, member_regions
     )
@@ -128,6 +128,11 @@ def _place_agents(
             raise InvalidInputError(f"member_id={member.member_id!r} has nodes, but no host has role='agent'")
         route_host_names = {service_hosts[name] for name in routes[member.member_id]}
         region_hosts = [host for host in agent_hosts if host.region == member_regions[member.member_id]]
+        if member.nodes and not region_hosts:
+            raise InvalidInputError(
+                f"member_id={member.member_id!r} has region={member.region!r}, "
+                "but no host of the inventory with role='agent' has that region"
+            )
         route_hosts = [host for host in region_hosts if host.name in route_host_names]
         hosts = route_hosts if len(route_hosts) > 1 else region_hosts
         for node_id, source in member.get_node_sources().items():

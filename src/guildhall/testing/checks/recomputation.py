@@ -36,7 +36,7 @@ from guildhall.testing.checks.reference_entries import (
     recompute_entries,
 )
 from guildhall.testing.checks.reference_model import Vector64, get_reference_model
-from guildhall.testing.checks.validation import read_drawn_samples, read_held_out_samples
+from guildhall.testing.checks.validation import list_half_weights, read_drawn_samples, read_held_out_samples
 from guildhall.testing.workload.cooperative import create_members
 
 MIN_ENTRIES_PER_PROCESS = 6
@@ -192,6 +192,7 @@ def create_step_inputs(
         traversed_weights=list(reversed(models)),
         second_moment=second_moment,
         validation=create_baseline(validation_set),
+        half_difference=create_baseline(validation_set, list_half_weights(len(validation_set))),
         scoring_subset=(
             create_baseline(validation_set[np.array(subset.indexes)], subset.sample_weights)
             if subset
@@ -205,6 +206,9 @@ def list_recorded_entries(evidence: Evidence, step: int) -> list[RecordedEntry]:
     """Return the entries whose visit completed and whose update was applied or vetoed."""
     ledger, rows = evidence.ledger, evidence.ledger.entries[step]
     members = {member.member_id: member for member in create_members(evidence.workload)}
+    applied_indexes = rows["member_index"][rows["status"] == Status.APPLIED]
+    values = np.frombuffer(ledger.steps[step].half_differences, "<f4").tolist()
+    half_differences = dict(zip(applied_indexes, values, strict=False))
     entries = []
     for row in rows[(rows["sample_count"] > 0) & (rows["status"] != Status.SKIPPED)]:
         member_id, node_id = ledger.nodes[row["node_index"]]
@@ -213,7 +217,10 @@ def list_recorded_entries(evidence: Evidence, step: int) -> list[RecordedEntry]:
         visit_rules = ledger.profiles[member_id].get(row["exclusion_version"], Profile()).rules
         totals = next(islice(replay_skill_totals(ledger, member_id), step, None))
         description = ledger.describe_entry(step, row["member_index"])
-        entries.append(RecordedEntry(description, row, rules, source, visit_rules, totals))
+        difference = half_differences.get(row["member_index"], np.nan)
+        entries.append(
+            RecordedEntry(description, row, rules, source, visit_rules, totals, half_difference=difference)
+        )
     return entries
 
 

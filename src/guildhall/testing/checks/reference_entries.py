@@ -70,6 +70,8 @@ class StepInputs:
     validation: LossBaseline
     # None if the step is scored directly.
     scoring_subset: LossBaseline | None
+    # The mean loss of the first half of the draw minus that of the second.
+    half_difference: LossBaseline
     probes: dict[str, LossBaseline]
 
 
@@ -79,6 +81,7 @@ class RecordedEntry:
     row: np.void
     rules: Sequence[Rule]
     source: SyntheticSource
+    half_difference: float = field(default=math.nan, kw_only=True)
     # The rules of the row's exclusion_version, and the member's totals before the step.
     visit_rules: Sequence[Rule]
     skill_totals: dict[str, int]
@@ -105,6 +108,7 @@ def recompute_entries(inputs: StepInputs, entries: Sequence[RecordedEntry]) -> C
         result.applied_sum += update
         result.applied_norms.append(float(np.linalg.norm(update)))
         result.violations += _check_skill_gains(inputs, entry, update)
+        result.violations += _check_half_difference(inputs, entry, update)
         expected = _compute_score(inputs, update)
         actual = int(entry.row["score"]) / SCORE_UNITS_PER_LOSS
         result.score_errors.append(abs(actual - expected))
@@ -152,6 +156,15 @@ def _compute_score(inputs: StepInputs, update: Vector64) -> float:
         return inputs.validation.measure_gain(updated_weights)
     remainder = subset.measure_gain(updated_weights) + subset.gradient @ update
     return float(remainder - inputs.validation.gradient @ update)
+
+
+def _check_half_difference(inputs: StepInputs, entry: RecordedEntry, update: Vector64) -> Iterator[str]:
+    if inputs.record.validation_draw is None:
+        return
+    actual = entry.half_difference / SCORE_UNITS_PER_LOSS
+    expected = -inputs.half_difference.gradient @ update
+    if not abs(actual - expected) <= 2 * SCORE_TOLERANCE:
+        yield f"{entry.description} has half_difference={actual:.9f}; float64 gives {expected:.9f}"
 
 
 def _check_verdict(inputs: StepInputs, entry: RecordedEntry, update: Vector64) -> Iterator[str]:

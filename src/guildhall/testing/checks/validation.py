@@ -26,6 +26,11 @@ def read_drawn_samples(ledger: ExportedLedger, record: StepRecord) -> Batch:
     return pool[np.array(rows)]
 
 
+def list_half_weights(sample_count: int) -> list[float]:
+    first_count, second_count = sample_count // 2, (sample_count + 1) // 2
+    return [1 / first_count] * first_count + [-1 / second_count] * second_count if first_count else [0.0]
+
+
 def read_held_out_samples(ledger: ExportedLedger, model_version: int) -> Batch:
     """Runs of release 0.1.0 have no held-out set, and report the loss on the validation set."""
     sha256 = ledger.records[model_version].validation_set
