@@ -50,10 +50,9 @@ def test_changed_sizes_apply_from_the_first_step_that_pins_them(clients, tmp_pat
     ledger = ExportedLedger(read_export(tmp_path / "ledger.export"))
     for record, policy in zip(ledger.steps, ledger.policies, strict=True):
         assert record.validation_draw.sample_count == policy.validation_draw_size
-        if record.scoring_subset:
-            assert len(record.scoring_subset.indexes) == policy.scoring_subset_size
+        assert len(record.scoring_subset.indexes) == policy.scoring_subset_size
     assert len(ledger.steps[-1].scoring_subset.indexes) == 8
-    assert len({record.validation_draw.seed for record in ledger.steps}) > ledger.step_count / 2
+    assert len({record.validation_draw.seed for record in ledger.steps}) == ledger.step_count
 
 
 def test_sensitivity_covers_the_requested_steps(clients):

@@ -4,7 +4,7 @@ import pytest
 
 from guildhall.accounting.records import ScoringSubset
 from guildhall.data.synthetic import create_validation_set
-from guildhall.learning.sampling import choose_subset, compute_correction_weights, estimate_loss
+from guildhall.learning.sampling import choose_subset, estimate_loss
 from guildhall.learning.traversal import run_visit
 from guildhall.models.factory import build_model
 from tests.support.centralized import CentralizedModel
@@ -31,7 +31,7 @@ class SampledUpdate:
     def estimate_score(self, step, subset_size):
         subset = choose_subset(0, step, self.losses, TASKS, subset_size)
         factors = expand_subset(subset)
-        gradient = compute_correction_weights(subset, SAMPLE_COUNT) @ self.gradients
+        gradient = (1 / SAMPLE_COUNT - factors) @ self.gradients
         return factors @ self.losses - estimate_loss(factors @ self.updated_losses, gradient, self.update)
 
 

@@ -56,13 +56,6 @@ def draw_subset(
     return ScoringSubset(tuple(indexes.tolist()), tuple(sample_weights.tolist()))
 
 
-def compute_correction_weights(subset: ScoringSubset, sample_count: int) -> Floats:
-    """Return the sample weights under which the loss is the validation loss minus the subset loss."""
-    sample_weights = np.full(sample_count, 1 / sample_count)
-    sample_weights[list(subset.indexes)] -= subset.sample_weights
-    return sample_weights
-
-
 def estimate_loss(subset_loss: float, correction_gradient: Vector, update: Vector) -> float:
     """Return the loss for compute_score, whose baseline_loss is the subset loss at the parent weights.
 
