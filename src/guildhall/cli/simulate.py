@@ -14,6 +14,7 @@ from guildhall.accounting.manifest import MAX_STALENESS
 from guildhall.runtime import exit_with_parent
 from guildhall.testing.simulator.faults import PAIRS, Coverage
 from guildhall.testing.simulator.loop import add_process_name
+from guildhall.testing.simulator.occurrences import Occurrence, Occurrences
 from guildhall.testing.simulator.run import run_seed
 
 app = typer.Typer(add_completion=False)
@@ -25,17 +26,21 @@ def run_simulations(
     first_seed: Annotated[int, typer.Option(min=0, help="The first of the consecutive seeds.")] = 0,
     processes: Annotated[int | None, typer.Option(min=1, help="Default: one per core.")] = None,
     max_staleness: Annotated[
-        int, typer.Option(min=0, max=MAX_STALENESS, help="The initial policy's value.")
-    ] = 0,
+        int | None,
+        typer.Option(min=0, max=MAX_STALENESS, help="The initial policy's value. Default: drawn per seed."),
+    ] = None,
     verbose: Annotated[bool, typer.Option("--verbose", help="Log faults and the roles' messages.")] = False,
 ) -> None:
     """Run seeded fault simulations of a cluster. Prints a JSON summary; exits with 1 after a violation."""
     coverage: Coverage = Counter()
-    failed_seeds, step_count = [], 0
+    occurrences: Occurrences = Counter()
+    failed_seeds = []
+    step_count = 0
     process_count = min(seeds, processes or len(os.sched_getaffinity(0)))
     with ProcessPoolExecutor(process_count, initializer=_configure_process, initargs=(verbose,)) as executor:
         for result in executor.map(run_seed, range(first_seed, first_seed + seeds), repeat(max_staleness)):
             coverage += result.coverage
+            occurrences += result.occurrences
             step_count += result.step_count
             if result.violation:
                 failed_seeds.append(result.seed)
@@ -50,6 +55,7 @@ def run_simulations(
         "pair_count": len(PAIRS),
         "covered_pair_count": len(coverage),
         "min_faults_per_pair": min(coverage[pair] for pair in PAIRS),
+        "occurrences": {each.name.lower(): occurrences[each] for each in Occurrence},
     }
     typer.echo(json.dumps(summary))
     raise typer.Exit(1 if failed_seeds else 0)
@@ -59,5 +65,7 @@ def _configure_process(verbose: bool) -> None:
     exit_with_parent()
     handler = logging.StreamHandler()
     handler.addFilter(add_process_name)
-    level = logging.INFO if verbose else logging.CRITICAL
+    handler.setLevel(logging.INFO if verbose else logging.CRITICAL)
+    # The simulator inspects the workers' errors even if they are not printed.
+    level = logging.INFO if verbose else logging.ERROR
     logging.basicConfig(level=level, format="%(created)8.3f %(processName)s: %(message)s", handlers=[handler])

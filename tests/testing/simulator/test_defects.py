@@ -1,23 +1,32 @@
 """Each test breaks one mechanism of the production code and expects the simulator to report the damage."""
 
+import asyncio
+import dataclasses
 import re
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from guildhall.formats.weights import Checkpoint
+from guildhall.dataplane import models
+from guildhall.dataplane.arena import Shared
+from guildhall.dataplane.collective import Collective, CountedSum
 from guildhall.ledger import keys
 from guildhall.ledger.leadership import Leadership
 from guildhall.ledger.replica import payloads
 from guildhall.orchestrator import storage
 from guildhall.orchestrator.pipeline import Pipeline
-from guildhall.orchestrator.step import PendingStep, TrainingState
-from guildhall.testing.simulator import worker
+from guildhall.orchestrator.step import PendingStep, PlannerState
+from guildhall.orchestrator.uploads import Uploader
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.faults import Phase
 from guildhall.testing.simulator.loop import Scheduler, ViolationError
 from guildhall.testing.simulator.run import run_seed
+from guildhall.worker import updates
+from guildhall.worker.members import MemberVisits
+from guildhall.worker.passes import VisitPasses
+from guildhall.worker.shard import Shard
+from guildhall.worker.training import EpochTrainer
 
 MAX_SEED_COUNT = 300
 
@@ -56,47 +65,52 @@ def pin_stale_profiles(monkeypatch):
     monkeypatch.setattr(payloads, "verify_successor", lambda *_: None)
 
 
-def change_recovered_checkpoint(monkeypatch, change_checkpoint):
-    load_training_state = storage.load_training_state
+def reset_optimizer_on_failover(monkeypatch):
+    load_training_state = models.load_training_state
 
     async def load_changed_state(*arguments):
         weights, checkpoint = await load_training_state(*arguments)
-        return weights, change_checkpoint(checkpoint)
+        return weights, dataclasses.replace(checkpoint, second_moment=np.full_like(weights, 0.1))
 
-    monkeypatch.setattr(storage, "load_training_state", load_changed_state)
+    monkeypatch.setattr(models, "load_training_state", load_changed_state)
 
 
-def reset_optimizer_on_failover(monkeypatch):
-    change_recovered_checkpoint(
-        monkeypatch, lambda old: Checkpoint(np.ones_like(old.second_moment), old.cursors)
-    )
+def reset_planner_array_on_failover(monkeypatch, name):
+    load_planner_state = storage.load_planner_state
+
+    async def load_changed_state(*arguments):
+        checkpoint = await load_planner_state(*arguments)
+        return dataclasses.replace(checkpoint, **{name: np.zeros_like(getattr(checkpoint, name))})
+
+    monkeypatch.setattr(storage, "load_planner_state", load_changed_state)
 
 
 def reset_cursors_on_failover(monkeypatch):
-    change_recovered_checkpoint(
-        monkeypatch, lambda old: Checkpoint(old.second_moment, np.zeros_like(old.cursors))
-    )
+    reset_planner_array_on_failover(monkeypatch, "cursors")
+
+
+def reset_standings_on_failover(monkeypatch):
+    reset_planner_array_on_failover(monkeypatch, "standings")
 
 
 def reset_skill_totals_on_failover(monkeypatch):
-    monkeypatch.setattr(storage, "TrainingState", lambda *arguments: TrainingState(*arguments[:-1], {}))
+    monkeypatch.setattr(storage, "PlannerState", lambda *arguments: PlannerState(*arguments[:-1], {}))
     # The replicas would refuse some of these steps.
     monkeypatch.setattr(payloads, "verify_skill_gains", lambda *_: None)
 
 
 def trust_nodes_to_exclude_tasks(monkeypatch):
-    monkeypatch.setattr(worker, "count_tasks", lambda *_: {})
+    monkeypatch.setattr(updates, "count_tasks", lambda *_: {})
 
 
 def apply_updates_twice(monkeypatch):
-    record_sum_chunk = PendingStep.record_sum_chunk
+    add_vectors = Collective.add_vectors
 
-    def record_doubled_chunk(self, name, message):
-        record_sum_chunk(
-            self, name, replace(message, data=(2 * np.frombuffer(message.data, np.float32)).data)
-        )
+    def add_doubled_vectors(self, step, name, term, *arguments):
+        factor = 2 if name == "update" else 1
+        return add_vectors(self, step, name, term._replace(vector=factor * term.vector), *arguments)
 
-    monkeypatch.setattr(PendingStep, "record_sum_chunk", record_doubled_chunk)
+    monkeypatch.setattr(Collective, "add_vectors", add_doubled_vectors)
     # The replicas would refuse these steps.
     monkeypatch.setattr(payloads, "verify_fingerprints", lambda *_: None)
 
@@ -115,6 +129,88 @@ def ignore_lost_workers(monkeypatch):
     monkeypatch.setattr(Pipeline, "fail_worker", lambda *_: None)
 
 
+def ignore_lost_uploaders(monkeypatch):
+    monkeypatch.setattr(Uploader, "handle_disconnect", lambda *_: None)
+
+
+def ignore_broken_links_between_workers(monkeypatch):
+    monkeypatch.setattr(EpochTrainer, "handle_peer_failure", lambda *_: None)
+
+
+def continue_without_a_silent_host(monkeypatch):
+    receive_slice = Collective._receive_slice
+
+    async def receive_slice_or_zeros(self, sender, topic, template):
+        try:
+            async with asyncio.timeout(0.9 if topic.name.startswith("update") else None):
+                return await receive_slice(self, sender, topic, template)
+        except TimeoutError:
+            return CountedSum(np.zeros_like(template))
+
+    monkeypatch.setattr(Collective, "_receive_slice", receive_slice_or_zeros)
+    monkeypatch.setattr(payloads, "verify_fingerprints", lambda *_: None)
+
+
+def trust_reused_slots(monkeypatch):
+    monkeypatch.setattr(Shared, "verify", lambda _: None)
+
+
+def reuse_late_gradients_of_aborted_models(monkeypatch):
+    complete_gradient = VisitPasses.complete_gradient
+
+    def get_cached_gradient(self, attempt):
+        gradient = complete_gradient(self, attempt)
+        request = attempt.request
+        if request.model_version < request.identity.step:
+            # The key lacks the epoch.
+            path = attempt.node.index, attempt.sample_start, attempt.sample_count, attempt.row_count
+            key = request.model_version, request.excluded_tasks, path
+            gradient.value[:] = vars(self).setdefault("cache", {}).setdefault(key, gradient.value.copy())
+        return gradient
+
+    monkeypatch.setattr(VisitPasses, "complete_gradient", get_cached_gradient)
+
+
+def filter_late_gradients_with_the_profile_of_their_visit(monkeypatch):
+    filter_gradient = updates.ShardUpdates.filter_gradient
+
+    def filter_without_newer_rules(self, job):
+        member = job.attempt.request.member
+        return filter_gradient(self, job if member.profile.rules else dataclasses.replace(job, member=member))
+
+    monkeypatch.setattr(updates.ShardUpdates, "filter_gradient", filter_without_newer_rules)
+
+
+def keep_gradients_beyond_the_lag_bounds(monkeypatch):
+    monkeypatch.setattr(Shard, "_admit_stale_visits", lambda *_: 1000)
+    monkeypatch.setattr(payloads, "verify_entries", lambda *_: None)
+
+
+def use_overtaken_visits(monkeypatch):
+    take_finished_visit = MemberVisits.take_finished_visit
+
+    def take_overtaken_visit(self):
+        cursors = self._cursors
+        self._cursors = {}
+        visit = take_finished_visit(self)
+        self._cursors = cursors | self._cursors
+        return visit
+
+    monkeypatch.setattr(MemberVisits, "take_finished_visit", take_overtaken_visit)
+
+
+def reset_skill_totals_of_moved_members(monkeypatch):
+    assign_members = Shard.assign_members
+
+    def assign_without_totals(self, states):
+        assign_members(
+            self, [replace(state, skill_totals={}) for state in states] if self.members else states
+        )
+
+    monkeypatch.setattr(Shard, "assign_members", assign_without_totals)
+    monkeypatch.setattr(payloads, "verify_skill_gains", lambda *_: None)
+
+
 DEFECTS = [
     (remove_commit_fence, "was committed while only|does not pin the acknowledged|skips no member"),
     (pin_stale_profiles, "its begin transaction requires|does not pin the acknowledged"),
@@ -124,7 +220,17 @@ DEFECTS = [
     (trust_nodes_to_exclude_tasks, "is APPLIED .*ExcludeTask"),
     (apply_updates_twice, "the model after"),
     (swap_scores, "the score of"),
-    (ignore_lost_workers, "skips no member"),
+    (reset_standings_on_failover, "has discount="),
+    (ignore_lost_workers, "skips no member|orchestrator-. failed"),
+    (ignore_lost_uploaders, "skips no member"),
+    (ignore_broken_links_between_workers, "skips no member"),
+    (continue_without_a_silent_host, "the model after"),
+    (trust_reused_slots, "not a model's|the (score|status|gain|model|validation loss) "),
+    (reuse_late_gradients_of_aborted_models, "the (score|status|gain|half difference|model) "),
+    (filter_late_gradients_with_the_profile_of_their_visit, "with lag=[1-9] is APPLIED"),
+    (keep_gradients_beyond_the_lag_bounds, "the lags of"),
+    (use_overtaken_visits, "the sample cursor"),
+    (reset_skill_totals_of_moved_members, "the status .*MaxTotalSkillGain"),
 ]
 
 
@@ -137,14 +243,6 @@ def test_defect_is_detected(monkeypatch, introduce_defect, expected_pattern):
     violations = filter(None, (run_seed(seed).violation for seed in range(MAX_SEED_COUNT)))
 
     assert re.search(expected_pattern, next(violations, "no violation"))
-
-
-def test_overlapping_steps_that_share_samples_are_detected(monkeypatch):
-    monkeypatch.setattr(PendingStep, "compute_end_cursors", lambda self: self._cursors)
-
-    violations = filter(None, (run_seed(seed, max_staleness=1).violation for seed in range(MAX_SEED_COUNT)))
-
-    assert "the sample cursor" in next(violations, "no violation")
 
 
 def erase_disk_between_acknowledgement_and_commit():

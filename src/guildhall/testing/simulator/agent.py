@@ -1,62 +1,93 @@
-"""An agent for the simulated model. It follows routes with the production Connector."""
+"""An agent with random computation times. It uses the production Connector and VisitRunner."""
 
 import ssl
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 
-import numpy as np
+from msgspec.structs import replace
 
 from guildhall.agent.connector import Connector
+from guildhall.agent.visits import VisitRunner
 from guildhall.config import Endpoint
+from guildhall.data.batch import Batch, Indexes
+from guildhall.errors import NotFoundError
 from guildhall.formats.wire import agent_messages as messages
 from guildhall.testing.simulator import model
+from guildhall.testing.simulator.backend import get_flat_model
+from guildhall.testing.simulator.network import Process
 from guildhall.transport.agent_handshake import AGENT_CHANNEL, receive_request
 from guildhall.transport.connection import Connection, open_connection
 
 CONNECT_TIMEOUT_SECONDS = 5.0
+# Like those of release 0.1.0, such an agent ignores excluded_tasks and cannot run a local visit.
+OLD_RELEASE_PROBABILITY = 0.2
+MAX_COMPUTATION_SECONDS = 0.05
+# A slow computation causes hedging and deferrals, but ends before the deadline.
+SLOW_COMPUTATION_PROBABILITY = 0.03
+MAX_SLOW_COMPUTATION_SECONDS = 0.6
+
+
+@dataclass
+class _NodeDataset:
+    node_index: int
+    sample_count: int = model.SAMPLES_PER_NODE
+    digest: str = model.DATASET_DIGEST
+
+    def read_batch(self, indexes: Indexes) -> Batch:
+        return model.get_samples(self.node_index)[indexes]
 
 
 class SimulatedAgent:
-    def __init__(self, workers: Sequence[Endpoint], context: ssl.SSLContext, can_exclude: bool) -> None:
-        """An agent without can_exclude ignores excluded_tasks, as those of release 0.1.0 do."""
-        self._can_exclude = can_exclude
+    """check_request receives each ForwardRequest."""
+
+    def __init__(
+        self,
+        process: Process,
+        node_index: int,
+        workers: Sequence[Endpoint],
+        context: ssl.SSLContext,
+        check_request: Callable[[messages.ForwardRequest], None],
+    ) -> None:
         self.connector = Connector(workers, self._serve_worker)
+        self._process = process
+        self._random = process.scheduler.random
         self._context = context
+        self._check_request = check_request
+        self._is_old_release = self._random.random() < OLD_RELEASE_PROBABILITY
+        region = process.network.regions[process.name]
+        self._runner = VisitRunner(get_flat_model(), _NodeDataset(node_index), region)
 
     async def _serve_worker(self, endpoint: Endpoint) -> None:
         connection = await open_connection(
             endpoint, self._context, "worker", AGENT_CHANNEL, CONNECT_TIMEOUT_SECONDS
         )
         try:
-            connection.send_message(
-                messages.Hello(model.MODEL_DIGEST, model.SAMPLES_PER_NODE, model.DATASET_DIGEST)
-            )
-            await self._answer_requests(endpoint, connection)
+            connection.send_message(replace(self._runner.hello, can_run_trunk=not self._is_old_release))
+            await self._receive_requests(endpoint, connection)
         finally:
             connection.close()
 
-    async def _answer_requests(self, endpoint: Endpoint, connection: Connection) -> None:
-        features = np.zeros(0)
+    async def _receive_requests(self, endpoint: Endpoint, connection: Connection) -> None:
         while True:
             match request := await receive_request(connection):
                 case messages.Route(workers):
                     self.connector.set_route(endpoint, workers)
                 case messages.Ping(send_time):
                     connection.send_message(messages.Pong(send_time))
-                case messages.ForwardRequest(visit):
-                    features, labels = model.get_samples(
-                        request.node_index, request.sample_start, request.sample_count
-                    )
-                    tasks = model.get_tasks(request.sample_start, request.sample_count)
-                    is_kept = ~np.isin(tasks, request.excluded_tasks if self._can_exclude else ())
-                    features = features[is_kept]
-                    activations = features * np.frombuffer(request.encoder_weights, np.float32)
-                    connection.send_message(
-                        messages.ForwardReply(
-                            visit, activations.ravel().data, tasks[is_kept].data, labels[is_kept].data
-                        )
-                    )
-                case messages.BackwardRequest(visit, cut_gradient):
-                    gradient = (
-                        np.frombuffer(cut_gradient, np.float32).reshape(features.shape) * features
-                    ).sum(0)
-                    connection.send_message(messages.BackwardReply(visit, gradient.data))
+                case messages.ForwardRequest() | messages.BackwardRequest():
+                    is_slow = self._random.random() < SLOW_COMPUTATION_PROBABILITY
+                    max_seconds = MAX_SLOW_COMPUTATION_SECONDS if is_slow else MAX_COMPUTATION_SECONDS
+                    delay_seconds = self._random.uniform(0, max_seconds)
+                    self._process.call_later(delay_seconds, self._answer_request, connection, request)
+
+    def _answer_request(
+        self, connection: Connection, request: messages.ForwardRequest | messages.BackwardRequest
+    ) -> None:
+        if isinstance(request, messages.ForwardRequest):
+            self._check_request(request)
+            if self._is_old_release:
+                request = replace(request, excluded_tasks=())
+        try:
+            connection.send_message(self._runner.run_request(request))
+        except NotFoundError:
+            connection.send_message(messages.VisitFailed(request.visit))

@@ -1,17 +1,26 @@
-"""Checks safety at the instant of each etcd write and each client response."""
+"""Checks safety at the instant of each etcd write, each request to a node and each client response."""
 
+from collections import Counter
 from collections.abc import Mapping
 from fractions import Fraction
 
 from guildhall.accounting.balances import Balances
+from guildhall.accounting.control import apply_events
 from guildhall.accounting.entries import Status, decode_entries
 from guildhall.accounting.events import Event
+from guildhall.accounting.pay_audit import PayAuditor
 from guildhall.accounting.records import Head, StepPayload, StepRecord, compute_sha256, decode_record
 from guildhall.accounting.settlement import Settlement
+from guildhall.errors import IntegrityError
+from guildhall.formats.weights import Vector, decode_weights
+from guildhall.formats.wire.agent_messages import ForwardRequest
+from guildhall.learning.planner import derive_visit_seed
 from guildhall.ledger import keys
 from guildhall.testing.memory_store import MemoryStore
 from guildhall.testing.simulator.disks import Disk
 from guildhall.testing.simulator.loop import ViolationError
+from guildhall.testing.simulator.model import FEATURE_COUNT, SEED
+from guildhall.testing.simulator.occurrences import Occurrence, Occurrences
 from guildhall.testing.simulator.reference import ReferenceModel, check_equal
 
 
@@ -35,6 +44,14 @@ class SafetyChecker:
         # By replica, the etcd revision at which its disk was last damaged.
         self._damage_revisions: dict[str, int] = {}
         self._settlements: dict[str, Settlement] = {}
+        self._control = apply_events(None, decode_record(genesis.record).events)
+        self._pay_auditor = PayAuditor(self._control)
+        self._occurrences = self._reference.occurrences
+        # A model is identified by its encoder's weights. These are all that a worker has computed or loaded.
+        self._shared_models: set[bytes] = set()
+        # The model and the step of each visit that started before the parent of its step existed.
+        self._late_requests: Counter[tuple[bytes, int]] = Counter()
+        self._committed_models = {_identify_model(decode_weights(genesis.weights))}
 
     @property
     def model_version(self) -> int:
@@ -47,6 +64,27 @@ class SafetyChecker:
         self._acknowledged_sequence = max(self._acknowledged_sequence, event.sequence)
         self._pending_events.append(event)
         self._check_pending_events()
+
+    def record_model(self, weights: Vector) -> None:
+        self._shared_models.add(_identify_model(weights))
+
+    def check_request(self, request: ForwardRequest) -> None:
+        """Anything but a model, such as the content of a reused slot, could be another member's update."""
+        if (weights := request.encoder_weights.tobytes()) not in self._shared_models:
+            raise ViolationError(f"node_index={request.node_index} received weights that are not a model's")
+        self._occurrences[Occurrence.LOCAL_VISIT if request.trunk_weights else Occurrence.SPLIT_VISIT] += 1
+        step = request.visit.identity.step
+        fresh_seeds = (derive_visit_seed(SEED, step, index) for index in range(len(self._control.members)))
+        if request.dropout_seed not in fresh_seeds:
+            self._late_requests[weights, step] += 1
+
+    def count_occurrences(self) -> Occurrences:
+        aborted_count = sum(
+            count
+            for (weights, step), count in self._late_requests.items()
+            if step <= self.model_version and weights not in self._committed_models
+        )
+        return self._occurrences + Counter({Occurrence.LATE_GRADIENT_OF_ABORTED_MODEL: aborted_count})
 
     def check_write(self) -> None:
         values = self._store.values
@@ -80,6 +118,8 @@ class SafetyChecker:
             member_id: max(0, sum(self._list_scores(member_id, settlement.start_step, settlement.end_step)))
             for member_id in self._reference.members
         }
+        if rules := self._control.pay_rules:
+            weights = self._limit_rates(weights, settlement, rules.max_rate_percent)
         total_weight = sum(weights.values())
         paid = sum(settlement.amounts.values()), settlement.unallocated_cents
         check_equal(
@@ -102,6 +142,28 @@ class SafetyChecker:
     def _list_scores(self, member_id: str, start_step: int, end_step: int) -> list[int]:
         return [scores.get(member_id, 0) for scores in self._reference.scores[start_step:end_step]]
 
+    def _limit_rates(
+        self, weights: dict[str, int], settlement: Settlement, max_percent: int
+    ) -> dict[str, int]:
+        """Limit the weight per sample to max_percent of that of the median sample."""
+        steps = self._reference.paid_sample_counts[settlement.start_step : settlement.end_step]
+        counts = sum(steps, Counter[str]())
+        rates = {each: Fraction(weight, counts[each]) for each, weight in weights.items() if weight}
+
+        def is_at_least_median(rate: Fraction) -> bool:
+            return sum(counts[each] if rates[each] <= rate else -counts[each] for each in rates) >= 0
+
+        max_rate = min(filter(is_at_least_median, rates.values()), default=0) * Fraction(max_percent, 100)
+        return {each: min(weight, int(max_rate * counts[each])) for each, weight in weights.items()}
+
+    def _check_discounts(self, record: StepRecord) -> None:
+        """The audit derives them from committed steps, but the orchestrator plans ahead and fails over."""
+        self._control = apply_events(self._control, record.events)
+        try:
+            self._pay_auditor.verify_step(record, decode_entries(record.entries), self._control)
+        except IntegrityError as error:
+            raise ViolationError(str(error)) from error
+
     def _check_commit(self, head: Head) -> None:
         steps, record_hash = [], head.hash
         for version in range(head.model_version, self.model_version, -1):
@@ -117,6 +179,8 @@ class SafetyChecker:
                     f"its begin transaction requires {required_sequence}"
                 )
             self._reference.apply_step(record, payload)
+            self._check_discounts(record)
+            self._committed_models.add(_identify_model(decode_weights(payload.weights)))
             self.records.append(record)
             self.hashes.append(record_hash)
             if Status.SKIPPED not in decode_entries(record.entries)["status"].tolist():
@@ -148,3 +212,7 @@ class SafetyChecker:
                     f"the change at sequence={event.sequence}", changes[event.sequence - 1], event.change
                 )
         self._pending_events = [event for event in self._pending_events if event.sequence > len(changes)]
+
+
+def _identify_model(weights: Vector) -> bytes:
+    return weights[:FEATURE_COUNT].tobytes()

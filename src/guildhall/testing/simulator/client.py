@@ -9,7 +9,14 @@ from msgspec.structs import replace
 
 from guildhall.accounting import events
 from guildhall.accounting.manifest import MAX_STALENESS
-from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxTotalSkillGain, MaxUpdateNorm, Rules
+from guildhall.accounting.profiles import (
+    DenyAll,
+    ExcludeTask,
+    MaxSkillGain,
+    MaxTotalSkillGain,
+    MaxUpdateNorm,
+    Rules,
+)
 from guildhall.errors import ConflictError, UnavailableError
 from guildhall.ledger.metadata import LedgerView, MetadataStore
 from guildhall.ledger.replica_client import ReplicaClient
@@ -69,9 +76,10 @@ class SimulatedClient:
         exclusion = ExcludeTask(self._random.choice(model.TASKS).name)
         first, second = (
             MaxTotalSkillGain(skill, self._random.choice((0.0, 0.002)))
-            for skill in self._random.sample(list(model.SKILL_TARGETS), 2)
+            for skill in self._random.sample(list(model.PROBES), 2)
         )
         choices += [(exclusion,), (first,), (first, exclusion, second)]
+        choices += [(MaxSkillGain(first.skill, first.limit),), (MaxSkillGain(first.skill, 0.001), second)]
         rules = self._random.choice(choices)
         await self._append_change(events.ProfileEdited(member.member_id, member.profile.version + 1, rules))
 
@@ -99,6 +107,8 @@ class SimulatedClient:
             learning_rate=self._random.uniform(0.01, 0.03),
             second_moment_rate=self._random.uniform(0.02, 0.1),
             target_batch_size=self._random.randint(8, 16),
+            scoring=self._random.choice(("direct", "sampled")),
+            max_stale_share=self._random.choice((0.0, 0.3, 0.5, 0.8, 1.0)),
             # A lossless run stays lossless.
             max_staleness=view.control.policy.max_staleness and self._random.randint(0, MAX_STALENESS),
         )

@@ -1,4 +1,4 @@
-"""The simulated cluster: production orchestrators and replicas, with workers, agents and clients."""
+"""The simulated cluster: production orchestrators, workers and replicas, with agents and clients."""
 
 import contextlib
 import tempfile
@@ -6,7 +6,18 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from guildhall.config import Endpoint, LedgerConfig, OrchestratorConfig, ReplicaEndpoint, TlsConfig, Topology
+import numpy as np
+
+from guildhall.accounting.manifest import ScoringMethod
+from guildhall.config import (
+    Endpoint,
+    LedgerConfig,
+    OrchestratorConfig,
+    ReplicaEndpoint,
+    TlsConfig,
+    Topology,
+    WorkerConfig,
+)
 from guildhall.ledger import keys
 from guildhall.ledger.leadership import Leader, decode_leader
 from guildhall.ledger.maintenance.initialize import initialize_replica
@@ -17,22 +28,28 @@ from guildhall.ledger.store.state import advance_state
 from guildhall.ledger.transactions import Get
 from guildhall.ledger.treasury import Treasury
 from guildhall.orchestrator.server import Orchestrator
+from guildhall.scoring.assets import create_asset_loader
+from guildhall.scoring.service import ScoringService
 from guildhall.testing.memory_store import MemoryStore
 from guildhall.testing.simulator import model
 from guildhall.testing.simulator.agent import SimulatedAgent
+from guildhall.testing.simulator.backend import get_flat_model
 from guildhall.testing.simulator.checker import SafetyChecker
 from guildhall.testing.simulator.client import SimulatedClient
 from guildhall.testing.simulator.disks import Disk
 from guildhall.testing.simulator.environment import virtualize_environment
 from guildhall.testing.simulator.etcd import SimulatedEtcdClient
 from guildhall.testing.simulator.loop import Scheduler
-from guildhall.testing.simulator.network import Network, Process
-from guildhall.testing.simulator.worker import SimulatedWorker
+from guildhall.testing.simulator.network import REGION_ROUND_TRIP_SECONDS, Network, Process
+from guildhall.testing.simulator.worker import ObservedArena, SimulatedQueue
 from guildhall.transport.tls import PeerIdentity, create_tls_context
+from guildhall.worker.passes import VisitPasses
+from guildhall.worker.server import WorkerServer
 
-# The simulated network reads neither certificate files nor port numbers.
+# The simulated network reads no certificate files.
 _TLS = TlsConfig(ca_file=Path(), certificate_file=Path(), key_file=Path())
-_PORT = 1
+# The draw, the baseline, the scores and the held-out loss.
+_SEQUENTIAL_JOB_COUNT = 4
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -40,12 +57,18 @@ class ClusterShape:
     replica_count: int = 3
     orchestrator_count: int = 2
     worker_count: int = 2
-    relay_fan_out: int = 2
+    # Consecutive workers share a machine's memory, and the machines alternate between the regions.
+    workers_per_machine: int = 1
+    region_count: int = 1
     client_count: int = 2
     member_count: int = 3
     nodes_per_member: int = 2
+    # The round trips of the first members, in addition to the network's random latency.
+    member_round_trips: tuple[float, ...] = ()
     min_steps_in_flight: int = 1
     max_staleness: int = 0
+    scoring: ScoringMethod = "direct"
+    has_pay_rules: bool = False
     min_step_interval_seconds: float = 0.25
     max_latency_seconds: float = 0.004
     max_scoring_seconds: float = 0.2
@@ -65,6 +88,9 @@ class ClusterShape:
                 PeerIdentity(node_id, "agent", member_id, model.CERTIFICATE_SERIAL) for node_id in node_ids
             )
 
+    def get_region(self, index: int) -> str:
+        return f"region-{index % self.region_count}" if self.region_count > 1 else ""
+
     def get_node_ids(self) -> dict[str, list[str]]:
         member_ids = [f"member-{index}" for index in range(self.member_count)]
         return {
@@ -83,20 +109,17 @@ class SimulatedCluster:
         self.processes: dict[str, Process] = {}
         self.may_disrupt = True
         self._shape = shape
-        self.topology = Topology(
-            replicas=tuple(
-                ReplicaEndpoint(
-                    name=name, host=name, port=_PORT, guard_port=2, etcd_client_port=3, etcd_peer_port=4
-                )
-                for name in self.list_hosts("ledger")
-            ),
-            workers=tuple(Endpoint(name=name, host=name, port=_PORT) for name in self.list_hosts("worker")),
-            relay_fan_out=shape.relay_fan_out,
-        )
-        genesis = model.create_genesis(shape.get_node_ids(), shape.max_staleness)
+        # That of the latest process of each worker.
+        self.arenas: dict[str, ObservedArena] = {}
+        self._ports = {name: port for port, name in enumerate(self.identities, start=1024)}
+        self.network.names_by_port = {port: name for name, port in self._ports.items()}
+        self.topology = self._create_topology()
+        self._locate_processes()
+        pay_rules = model.PAY_RULES if shape.has_pay_rules else None
+        genesis = model.create_genesis(shape.get_node_ids(), shape.max_staleness, shape.scoring, pay_rules)
         self.disks = {name: Disk(directory / name) for name in self.list_hosts("ledger")}
         for disk in self.disks.values():
-            initialize_replica(disk.directory, genesis, [model.VALIDATION_ASSET, model.HELD_OUT_ASSET])
+            initialize_replica(disk.directory, genesis, model.ASSETS)
         self.store = MemoryStore(
             keys.create_initial_keys(advance_state(None, genesis.record).head, model.FIRST_MONTH)
         )
@@ -120,22 +143,73 @@ class SimulatedCluster:
         replicas = ReplicaClient(self.topology, _TLS)
         return store, MetadataStore(store, replicas.get_control_state), replicas
 
+    def _create_topology(self) -> Topology:
+        replicas = tuple(
+            ReplicaEndpoint(
+                name=name,
+                host=name,
+                port=self._ports[name],
+                guard_port=1,
+                etcd_client_port=2,
+                etcd_peer_port=3,
+            )
+            for name in self.list_hosts("ledger")
+        )
+        workers = []
+        for index, name in enumerate(self.list_hosts("worker")):
+            machine_index = index // self._shape.workers_per_machine
+            host = f"machine-{machine_index}"
+            region = self._shape.get_region(machine_index)
+            workers.append(Endpoint(name=name, host=host, port=self._ports[name], region=region))
+        round_trip_seconds = REGION_ROUND_TRIP_SECONDS if self._shape.region_count > 1 else 0.0
+        return Topology(replicas=replicas, workers=tuple(workers), round_trip_seconds=round_trip_seconds)
+
+    def _locate_processes(self) -> None:
+        self.network.regions = {worker.name: worker.region for worker in self.topology.workers}
+        round_trips = dict(enumerate(self._shape.member_round_trips))
+        for index, node_ids in enumerate(self._shape.get_node_ids().values()):
+            self.network.regions |= dict.fromkeys(node_ids, self._shape.get_region(index))
+            self.network.access_latencies |= dict.fromkeys(node_ids, round_trips.get(index, 0.0) / 2)
+
     async def _run_role(self, process: Process) -> None:
-        shape, context = self._shape, create_tls_context(_TLS, is_server=False)
         match process.identity.role:
             case "agent":
-                can_exclude = process.scheduler.random.random() < 0.8
-                await SimulatedAgent(self.topology.workers, context, can_exclude).connector.run()
+                await self._run_agent(process)
             case "worker":
-                await SimulatedWorker(
-                    process, self.topology, shape.max_scoring_seconds, shape.scorer_failure_probability
-                ).run(context)
+                await self._run_worker(process)
             case "orchestrator":
                 await self._run_orchestrator(process)
             case "ledger":
                 await self._run_replica(process)
             case "api":
                 await self._run_client(process)
+
+    async def _run_agent(self, process: Process) -> None:
+        node_index = self.list_hosts("agent").index(process.name)
+        context = create_tls_context(_TLS, is_server=False)
+        agent = SimulatedAgent(
+            process, node_index, self.topology.workers, context, self.checker.check_request
+        )
+        await agent.connector.run()
+
+    async def _run_worker(self, process: Process) -> None:
+        config = WorkerConfig(
+            name=process.name,
+            tls=_TLS,
+            topology=self.topology,
+            model=model.SPEC,
+            cache_directory=Path(),
+            max_deadline_seconds=3.0,
+        )
+        arena = self.arenas[process.name] = ObservedArena(self.checker.record_model)
+        max_job_seconds = self._shape.max_scoring_seconds / _SEQUENTIAL_JOB_COUNT
+        queue = SimulatedQueue(process, max_job_seconds, self._shape.scorer_failure_probability)
+        replicas = ReplicaClient(self.topology, _TLS)
+        scoring = ScoringService(
+            get_flat_model(), arena, queue, create_asset_loader(replicas.get_asset, arena)
+        )
+        passes = VisitPasses(scoring.model, arena, np.random.default_rng(0))
+        await WorkerServer(config, scoring, passes, replicas, "simulated", config.endpoint.host).run()
 
     async def _run_orchestrator(self, process: Process) -> None:
         config = OrchestratorConfig(
@@ -155,7 +229,7 @@ class SimulatedCluster:
         )
         _, metadata, _ = self.connect_ledger(process)
         peers = ReplicaClient(topology.exclude_replica(name), _TLS)
-        await ReplicaServer(config, metadata, peers, lambda: None).run(_PORT)
+        await ReplicaServer(config, metadata, peers, lambda: None).run(self._ports[name])
 
     async def _run_client(self, process: Process) -> None:
         store, metadata, replicas = self.connect_ledger(process)

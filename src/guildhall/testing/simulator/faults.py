@@ -3,6 +3,7 @@
 import enum
 import itertools
 import logging
+import re
 from collections import Counter
 from collections.abc import Callable
 
@@ -19,27 +20,40 @@ logger = logging.getLogger(__name__)
 
 
 class Phase(enum.Enum):
-    """Each value is the message tag, or the first written etcd key, by which a packet is recognized."""
+    """Each value is a pattern in a packet's frame, or the first etcd key that its transaction writes."""
 
     ELECTION = keys.EPOCH
     RECOVERY = "GetSnapshot"
     START_EPOCH = "StartEpoch"
     BEGIN = keys.NEXT_STEP
-    BROADCAST = "ModelChunk"
+    START_TRAINING = "StartTraining"
+    ASSIGN = "AssignMembers"
     START_STEP = "StartStep"
+    SHARE_MODEL = "SharedValue.*model"
     FORWARD = "ForwardReply"
     BACKWARD = "BackwardReply"
-    REDUCE = "SumChunk"
+    DEFERRAL = "GrantDeferral"
+    SHARD_SUM = "SharedValue.*shard sum"
+    # The collective: a term goes to its slice's owner, to the other regions' owners, and back to each host.
+    SLICE_TERM = r"update/\d(?!/)"
+    REGION_TOTAL = r"update/\d/region"
+    SLICE_TOTAL = r"update/\d/total"
+    DRAW = r"draw/\d"
     ENTRIES = "ShardUpdate"
     SCORE = "ShardScores"
+    UPLOAD = "StoreSteps"
     STORE = "StorePayloads"
+    UPLOAD_RESULT = "StoreResult"
     COMMIT = keys.HEAD
     EDIT = keys.EVENTS
     MONTH_CLOSE = keys.CALENDAR
 
+    def __init__(self, pattern: str) -> None:
+        self._pattern = re.compile(pattern.encode(), re.DOTALL)
+
     def matches_packet(self, packet: Packet) -> bool:
-        marker: bytes = self.value.encode()
-        return packet.data.startswith(marker) if packet.destination == ETCD_HOST else marker in packet.data
+        find = self._pattern.match if packet.destination == ETCD_HOST else self._pattern.search
+        return find(packet.data) is not None
 
 
 class Fault(enum.Enum):
@@ -47,7 +61,10 @@ class Fault(enum.Enum):
     PAUSE = enum.auto()
     PARTITION = enum.auto()
     ONE_WAY_PARTITION = enum.auto()
+    BROKEN_LINK = enum.auto()
     POWER_LOSS = enum.auto()
+    MACHINE_LOSS = enum.auto()
+    REUSED_SLOTS = enum.auto()
     EMPTY_DISK = enum.auto()
     OLD_DISK = enum.auto()
     CORRUPT_DISK = enum.auto()
@@ -85,7 +102,7 @@ class FaultInjector:
 
     def arm_faults(self) -> None:
         """Choose a phase, and up to MAX_FAULTS_PER_PACKET faults for its next packet."""
-        phase = self._random.choice([*Phase, Phase.COMMIT, Phase.COMMIT])
+        phase = self._random.choice([*Phase, *[Phase.COMMIT] * 3])
         pairs = [pair for pair in PAIRS if pair[0] is phase]
         weights = [_FAULT_WEIGHTS.get(fault, 1) for _, fault in pairs]
         fault_count = self._random.randint(1, MAX_FAULTS_PER_PACKET)
@@ -139,6 +156,16 @@ class FaultInjector:
                 self._scheduler.schedule_call(seconds, process.resume_process)
             case Fault.PARTITION | Fault.ONE_WAY_PARTITION:
                 self._partition_host(host, seconds, direction_count=2 if fault is Fault.PARTITION else 1)
+            case Fault.BROKEN_LINK:
+                ends = frozenset((packet.source, packet.destination))
+                self._cluster.network.add_partition(Partition(ends, ends), seconds)
+            case Fault.MACHINE_LOSS:
+                for name in self._choose_machine(packet):
+                    self._cluster.network.unpowered_hosts.add(name)
+                    self._crash_process(name, seconds)
+            case Fault.REUSED_SLOTS:
+                for name in self._choose_machine(packet):
+                    self._cluster.arenas[name].reuse_model_slots()
             case Fault.POWER_LOSS:
                 for name in self._random.choice(
                     ([process.name], list(self._cluster.disks), list(self._cluster.processes))
@@ -155,6 +182,13 @@ class FaultInjector:
                 self._damage_disk(self._disk.restore_backup, seconds)
             case Fault.CORRUPT_DISK:
                 self._damage_disk(lambda: self._disk.corrupt_files(self._random), seconds)
+
+    def _choose_machine(self, packet: Packet) -> list[str]:
+        """Return the workers of one machine, which is that of an end of packet if an end is a worker."""
+        workers = self._cluster.topology.workers
+        ends = [worker for worker in workers if worker.name in (packet.source, packet.destination)]
+        machine = self._random.choice(ends or workers).host
+        return [worker.name for worker in workers if worker.host == machine]
 
     def _crash_process(self, name: str, seconds: float) -> None:
         logger.info("killing %s", name)

@@ -1,9 +1,10 @@
-"""The simulated cooperative: a four-parameter regression model, its data and its genesis record.
+"""The simulated cooperative: a classifier with four parameters, its data and its genesis record.
 
-The encoder multiplies two features by its two weights. The trunk predicts the dot product of the result with
-its own two weights. The loss is half the squared error.
+The encoder multiplies two features by its two weights. The trunk's dot product of the result with its own two
+weights is the logit of each task's second label. That of the first label is 0.
 """
 
+import functools
 from collections.abc import Mapping, Sequence
 
 import numpy as np
@@ -11,10 +12,10 @@ from numpy.typing import NDArray
 
 from guildhall.accounting import events
 from guildhall.accounting.genesis import create_genesis_payload
-from guildhall.accounting.manifest import Manifest, ModelSpec, Task, TrainingPolicy
+from guildhall.accounting.manifest import Manifest, ModelSpec, ScoringMethod, Task, TrainingPolicy
+from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.records import StepPayload, compute_sha256
-from guildhall.accounting.validation_draw import ValidationDraw
-from guildhall.learning.validation_pool import expand_draw
+from guildhall.data.batch import Batch, encode_batch
 
 Floats = NDArray[np.float64]
 
@@ -26,51 +27,59 @@ MODEL_DIGEST = "simulated"
 DATASET_DIGEST = "simulated"
 CERTIFICATE_SERIAL = "1"
 SAMPLES_PER_NODE = 1000
-VALIDATION_ASSET = b"validation set"
-VALIDATION_SHA256 = compute_sha256(VALIDATION_ASSET)
-HELD_OUT_ASSET = b"held-out set"
-HELD_OUT_SHA256 = compute_sha256(HELD_OUT_ASSET)
 TASKS = (Task("common", ("low", "high")), Task("rare", ("low", "high")))
-# The loss of a skill is half the squared distance from the effective weights to its target.
-SKILL_TARGETS = {"first": (1.0, 1.0), "second": (-1.0, -1.5)}
+SPEC = ModelSpec(tasks=TASKS, vocabulary_size=256, sequence_length=FEATURE_COUNT)
+# Stricter than the defaults, so that honest members are discounted within a short run.
+PAY_RULES = PayRules(max_norm_percent=100, max_harm_percent=1)
 
 
-def get_tasks(start: int, count: int) -> NDArray[np.int32]:
-    """Return the task indexes at those positions. Runs of 5 make some visits consist of one task."""
-    return np.array(np.arange(start, start + count) // 5 % 3 == 0, np.int32)
+@functools.cache
+def get_samples(seed: int, sample_count: int = SAMPLES_PER_NODE) -> Batch:
+    """The seed of a node's data is its index."""
+    generator = np.random.RandomState(seed)
+    tokens = generator.randint(SPEC.vocabulary_size, size=(sample_count, FEATURE_COUNT), dtype=np.int32)
+    noise = generator.normal(0, SPEC.vocabulary_size / 4, sample_count)
+    return Batch(
+        tokens=tokens,
+        lengths=np.full(sample_count, FEATURE_COUNT, np.int32),
+        tasks=np.array(generator.random_sample(sample_count) < 0.4, np.int32),
+        labels=np.array(tokens[:, 0] - tokens[:, 1] > noise, np.int32),
+    )
 
 
-def compute_skill_gain(skill: str, weights: Floats, update: Floats) -> float:
-    errors = np.stack([weights, weights + update]).reshape(2, 2, -1).prod(axis=1) - SKILL_TARGETS[skill]
-    loss, updated_loss = np.square(errors).sum(axis=1) / 2
-    return float(loss - updated_loss)
+VALIDATION_SET = get_samples(1000, 32)
+HELD_OUT_SET = get_samples(1001, 4)
+PROBES = {"first": get_samples(1002, 3), "second": get_samples(1003, 8)}
+ASSETS = [encode_batch(samples) for samples in (VALIDATION_SET, HELD_OUT_SET, *PROBES.values())]
 
 
-def get_samples(node_index: int, start: int, count: int) -> tuple[Floats, Floats]:
-    """Return the features and labels at positions [start, start + count) of a node's sample sequence."""
-    features = np.sin(np.outer(np.arange(start, start + count) + 0.37 * node_index, (1.7, 2.9)))
-    return features, features @ (3.0, -2.0)
+def get_features(samples: Batch) -> Floats:
+    return np.asarray(samples.tokens * (4 / SPEC.vocabulary_size) - 2, np.float64)
 
 
-_ASSET_SAMPLES = {
-    VALIDATION_SHA256: get_samples(node_index=1000, start=0, count=32),
-    HELD_OUT_SHA256: get_samples(node_index=1001, start=0, count=8),
-}
+def compute_losses(weights: Floats, samples: Batch) -> Floats:
+    logits = get_features(samples) @ (weights[:FEATURE_COUNT] * weights[FEATURE_COUNT:])
+    return np.asarray(np.logaddexp(0, logits) - samples.labels * logits)
 
 
-def compute_validation_loss(weights: Floats, asset_sha256: str, draw: ValidationDraw | None) -> float:
-    features, labels = _ASSET_SAMPLES[asset_sha256]
-    errors = features @ (weights[:FEATURE_COUNT] * weights[FEATURE_COUNT:]) - labels
-    if draw:
-        errors = errors[expand_draw(draw, len(errors))]
-    return float(errors @ errors) / (2 * len(errors))
+def compute_gradients(weights: Floats, samples: Batch) -> Floats:
+    """Return an array of shape [sample_count, PARAMETER_COUNT]."""
+    encoder, trunk = weights.reshape(2, -1)
+    features = get_features(samples)
+    errors = 1 / (1 + np.exp(-features @ (encoder * trunk))) - samples.labels
+    return np.asarray(errors[:, None] * np.hstack([features * trunk, features * encoder]))
 
 
-def create_genesis(node_ids_by_member: Mapping[str, Sequence[str]], max_staleness: int = 0) -> StepPayload:
+def create_genesis(
+    node_ids_by_member: Mapping[str, Sequence[str]],
+    max_staleness: int = 0,
+    scoring: ScoringMethod = "direct",
+    pay_rules: PayRules | None = None,
+) -> StepPayload:
     """Only each member's first node has data in the record, so the orchestrator must append the others'."""
     manifest = Manifest(
         name="simulated",
-        model=ModelSpec(tasks=TASKS),
+        model=SPEC,
         model_digest=MODEL_DIGEST,
         parameter_shapes={"encoder": (FEATURE_COUNT,), "trunk": (FEATURE_COUNT,)},
         seed=SEED,
@@ -78,22 +87,26 @@ def create_genesis(node_ids_by_member: Mapping[str, Sequence[str]], max_stalenes
     )
     policy = TrainingPolicy(
         target_batch_size=12,
-        validation_draw_size=8,
-        scoring="direct",
+        validation_draw_size=12,
+        scoring=scoring,
+        scoring_subset_size=6,
         learning_rate=0.02,
         decay_start_step=20,
         max_staleness=max_staleness,
     )
+    validation_set, held_out_set, *probes = map(compute_sha256, ASSETS)
     changes: list[events.Change] = [
-        events.CooperativeCreated(manifest, policy, VALIDATION_SHA256),
-        events.HeldOutSetReplaced(HELD_OUT_SHA256),
+        events.CooperativeCreated(manifest, policy, validation_set),
+        events.HeldOutSetReplaced(held_out_set),
     ]
-    # Replicas store every probe, but nothing decodes one, so the validation asset serves.
-    changes += [events.SkillRegistered(name, compute_sha256(VALIDATION_ASSET), 1) for name in SKILL_TARGETS]
+    if pay_rules:
+        changes += [events.PayRulesScheduled(pay_rules, FIRST_MONTH), events.PayRulesAdopted(FIRST_MONTH)]
+    for (name, samples), probe in zip(PROBES.items(), probes, strict=True):
+        changes.append(events.SkillRegistered(name, probe, len(samples)))
     for member_id, node_ids in node_ids_by_member.items():
         changes.append(events.MemberAdmitted(member_id))
         changes += [events.NodeEnrolled(member_id, node_id, (CERTIFICATE_SERIAL,)) for node_id in node_ids]
         changes.append(events.NodeDataChanged(member_id, node_ids[0], SAMPLES_PER_NODE, DATASET_DIGEST))
     weights = np.array([0.5, -0.4, 0.3, 0.6], np.float32)
-    loss = compute_validation_loss(weights.astype(np.float64), HELD_OUT_SHA256, None)
-    return create_genesis_payload(changes, weights, np.ones_like(weights), loss, timestamp=0.0)
+    loss = float(compute_losses(weights.astype(np.float64), HELD_OUT_SET).mean())
+    return create_genesis_payload(changes, weights, np.full_like(weights, 0.1), loss, timestamp=0.0)

@@ -11,6 +11,7 @@ from guildhall.transport.tls import PeerIdentity
 
 RETRANSMISSION_SECONDS = 0.2
 HANDSHAKE_TRIP_COUNT = 4
+REGION_ROUND_TRIP_SECONDS = 0.08
 
 
 @dataclass
@@ -36,12 +37,17 @@ class Partition:
 
 
 class Network:
-    """Each host runs one process at a time, and has that process's name."""
+    """Each process has its own network interface, so faults can separate even the workers of one machine."""
 
     def __init__(self, scheduler: Scheduler, max_latency_seconds: float) -> None:
         self.scheduler = scheduler
         self._partitions: list[Partition] = []
-        self.listeners: dict[str, Listener] = {}
+        # Ports are unique in the cluster.
+        self.names_by_port: dict[int, str] = {}
+        self.listeners: dict[int, Listener] = {}
+        # Both by process name. A process without a region is near to all others.
+        self.regions: dict[str, str] = {}
+        self.access_latencies: dict[str, float] = {}
         # Hosts that send no reset for their lost connections.
         self.unpowered_hosts: set[str] = set()
         self.on_packet: Callable[[Packet], None] | None = None
@@ -52,6 +58,11 @@ class Network:
 
     def create_packet(self, source: str, destination: str, data: bytes) -> Packet:
         packet = Packet(source, destination, data, self.draw_latency())
+        packet.delay_seconds += self.access_latencies.get(source, 0) + self.access_latencies.get(
+            destination, 0
+        )
+        if (region := self.regions.get(source)) and self.regions.get(destination, region) != region:
+            packet.delay_seconds += REGION_ROUND_TRIP_SECONDS / 2
         if self.on_packet:
             self.on_packet(packet)
         return packet
@@ -74,17 +85,22 @@ class Process(VirtualLoop):
         super().__init__(identity.name, network.scheduler)
         self.identity = identity
         self.network = network
+        # Differences between workers make the orchestrator move members.
+        self.cpu_share = network.scheduler.random.uniform(0.2, 1)
 
-    async def create_server(self, protocol_factory: Any, *_: Any, **__: Any) -> Any:
-        listener = self.network.listeners[self.name] = Listener(self, protocol_factory)
+    async def create_server(self, protocol_factory: Any, host: Any = None, port: Any = None, **_: Any) -> Any:
+        listener = self.network.listeners[port] = Listener(self, port, protocol_factory)
         return listener
 
-    async def create_connection(self, protocol_factory: Any, host: Any = None, *_: Any, **__: Any) -> Any:
+    async def create_connection(
+        self, protocol_factory: Any, host: Any = None, port: Any = None, **_: Any
+    ) -> Any:
         network = self.network
         await asyncio.sleep(HANDSHAKE_TRIP_COUNT * network.draw_latency())
-        while network.is_blocked(self.name, host) or network.is_blocked(host, self.name):
+        name = network.names_by_port[port]
+        while network.is_blocked(self.name, name) or network.is_blocked(name, self.name):
             await asyncio.sleep(RETRANSMISSION_SECONDS)
-        if (listener := network.listeners.get(host)) is None:
+        if (listener := network.listeners.get(port)) is None:
             raise ConnectionRefusedError(f"host={host} refused the connection")
         local, remote = (
             Stream(self, protocol_factory()),
@@ -101,10 +117,11 @@ class Process(VirtualLoop):
 @dataclass(frozen=True)
 class Listener:
     process: Process
+    port: int
     protocol_factory: Callable[[], asyncio.Protocol]
 
     def close(self) -> None:
-        del self.process.network.listeners[self.process.name]
+        del self.process.network.listeners[self.port]
 
 
 class Stream(asyncio.Transport):

@@ -7,15 +7,26 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from guildhall.accounting import events
-from guildhall.accounting.entries import Status, decode_entries
+from guildhall.accounting.entries import Entries, Status, decode_entries
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxTotalSkillGain, MaxUpdateNorm, Rules
+from guildhall.accounting.profiles import (
+    DenyAll,
+    ExcludeTask,
+    MaxSkillGain,
+    MaxTotalSkillGain,
+    MaxUpdateNorm,
+    Rules,
+)
 from guildhall.accounting.records import StepPayload, StepRecord, decode_record
 from guildhall.accounting.skill_totals import MIN_TOTAL
+from guildhall.data.batch import Batch
 from guildhall.formats.weights import decode_checkpoint, decode_weights
+from guildhall.learning.planner import get_sample_indexes
+from guildhall.learning.validation_pool import select_samples
 from guildhall.testing.simulator import model
 from guildhall.testing.simulator.loop import ViolationError
 from guildhall.testing.simulator.model import Floats
+from guildhall.testing.simulator.occurrences import Occurrence, Occurrences
 
 # The cluster computes in float32 and the reference in float64. One member's update is about 1e-3.
 WEIGHT_TOLERANCE = 5e-7
@@ -41,7 +52,10 @@ class _Member:
     is_enrolled: bool = True
     profile_version: int = 0
     rules_by_version: dict[int, Rules] = field(default_factory=lambda: {0: ()})
+    # The first step that pinned profile_version.
+    profile_step: int = 0
     skill_totals: dict[str, int] = field(default_factory=dict)
+    worker_name: str = ""
 
     @property
     def rules(self) -> Rules:
@@ -55,6 +69,9 @@ class ReferenceModel:
         self.changes: list[events.Change] = []
         # For each committed step, the scores by member_id.
         self.scores: list[dict[str, int]] = []
+        # The same for the applied samples, in thousandths and after the discount.
+        self.paid_sample_counts: list[Counter[str]] = []
+        self.occurrences: Occurrences = Counter()
         self.members: dict[str, _Member] = {}
         self._policy = TrainingPolicy()
         self._weights = decode_weights(genesis.weights).astype(np.float64)
@@ -62,27 +79,33 @@ class ReferenceModel:
         self._models = [self._weights]
         self._second_moment = decode_checkpoint(genesis.checkpoint or b"").second_moment.astype(np.float64)
         self._cursors: Counter[int] = Counter()
+        self._first_steps_by_epoch: dict[int, int] = {}
         self._apply_events(decode_record(genesis.record))
 
     def apply_step(self, record: StepRecord, payload: StepPayload) -> None:
         self._apply_events(record)
-        if not 0 <= record.staleness <= self._policy.max_staleness:
-            raise ViolationError(f"step={record.step} has staleness={record.staleness} under {self._policy}")
         entries = decode_entries(record.entries)
+        self._check_lags(record, entries)
         enrolled = {member_id: member for member_id, member in self.members.items() if member.is_enrolled}
         indexes = [member.index for member in enrolled.values()]
         check_equal(f"the member list of step={record.step}", entries["member_index"].tolist(), indexes)
-        expected_weights = self._weights.copy()
-        for member, entry in zip(enrolled.values(), entries, strict=True):
-            expected_weights += self._check_entry(record, member, entry)
+        updates = {
+            member_id: self._check_entry(record, member, entry)
+            for (member_id, member), entry in zip(enrolled.items(), entries, strict=True)
+        }
+        applied_updates = {member_id: update for member_id, update in updates.items() if update is not None}
+        applied = entries[entries["status"] == Status.APPLIED]
+        self._check_scores(record, applied, list(applied_updates.values()))
+        expected_weights = sum(applied_updates.values(), self._weights)
         weights = decode_weights(payload.weights).astype(np.float64)
         _check_close(f"the model after step={record.step}", weights, expected_weights, WEIGHT_TOLERANCE)
         if record.validation_loss is not None:
-            loss = model.compute_validation_loss(weights, model.HELD_OUT_SHA256, None)
+            loss = model.compute_losses(weights, model.HELD_OUT_SET).mean()
             _check_close(f"the validation loss of step={record.step}", record.validation_loss, loss, 1e-9)
-        applied = entries[entries["status"] == Status.APPLIED]
-        applied_sample_count = int((applied["sample_count"] - applied["excluded_count"]).sum())
-        self._advance_optimizer(weights, applied_sample_count / record.batch_size)
+        sample_counts = (applied["sample_count"] - applied["excluded_count"]).astype(int)
+        self._advance_optimizer(weights, sample_counts.sum() / record.batch_size)
+        paid_counts = (sample_counts * (1000 - applied["discount"])).tolist()
+        self.paid_sample_counts.append(Counter(dict(zip(applied_updates, paid_counts, strict=True))))
         self.scores.append(dict(zip(enrolled, entries["score"].tolist(), strict=True)))
         if payload.checkpoint:
             self._check_checkpoint(record.step, payload.checkpoint)
@@ -100,65 +123,137 @@ class ReferenceModel:
                     self.members[member_id].is_enrolled = False
                 case events.ProfileEdited(member_id, version, rules):
                     self.members[member_id].profile_version = version
+                    self.members[member_id].profile_step = record.step
                     self.members[member_id].rules_by_version[version] = rules
 
-    def _check_entry(self, record: StepRecord, member: _Member, entry: np.void) -> Floats:
-        """Return the update that entry contributes to the model."""
-        subject = f"of member_index={member.index} in step={record.step}"
+    def _check_lags(self, record: StepRecord, entries: Entries) -> None:
+        first_step = self._first_steps_by_epoch.setdefault(record.epoch, record.step)
+        check_equal(f"the staleness of step={record.step}", record.staleness, entries["lag"].max(initial=0))
+        stale_sample_count = entries["sample_count"][entries["lag"] > 0].sum()
+        if (
+            record.staleness > min(self._policy.max_staleness, record.step - first_step)
+            or stale_sample_count > self._policy.max_stale_share * record.batch_size
+        ):
+            raise ViolationError(f"the lags of step={record.step} are {entries['lag']} under {self._policy}")
+
+    def _check_entry(self, record: StepRecord, member: _Member, entry: np.void) -> Floats | None:
+        """Return the entry's update if it is applied."""
+        subject = _describe_entry(record, entry)
         check_equal(f"the profile version {subject}", entry["profile_version"], member.profile_version)
-        node_index, sample_count = int(entry["node_index"]), int(entry["sample_count"])
-        update = np.zeros(model.PARAMETER_COUNT)
-        task_names: list[str] = []
-        if sample_count:
-            if record.staleness:
-                self._cursors[node_index] = max(self._cursors[node_index], int(entry["sample_start"]))
-            check_equal(f"the sample cursor {subject}", entry["sample_start"], self._cursors[node_index])
-            names = [model.TASKS[task].name for task in model.get_tasks(entry["sample_start"], sample_count)]
-            visit_rules = member.rules_by_version[entry["exclusion_version"]]
-            rows = [row for row, name in enumerate(names) if ExcludeTask(name) not in visit_rules]
-            check_equal(f"the excluded_count {subject}", entry["excluded_count"], sample_count - len(rows))
-            task_names = [names[row] for row in rows]
-            if rows:
-                update = self._compute_update(node_index, rows, record)
-            self._cursors[node_index] += sample_count
+        samples = self._read_path(record, member, entry)
+        update = self._compute_update(record, entry, samples)
         skills = [rule.skill for rule in member.rules if isinstance(rule, MaxTotalSkillGain)]
         member.skill_totals = {skill: member.skill_totals.get(skill, 0) for skill in skills}
-        skill_gains = {skill: model.compute_skill_gain(skill, self._weights, update) for skill in skills}
+        self._count_occurrences(record, member, entry)
         status = Status(entry["status"])
-        norm = math.hypot(*update)
-        verdicts = {
-            _evaluate_rules(member, norm, task_names, skill_gains, margin)
-            for margin in (-WEIGHT_TOLERANCE, WEIGHT_TOLERANCE)
-        }
+        margins = (-WEIGHT_TOLERANCE, WEIGHT_TOLERANCE)
+        verdicts = (self._evaluate_rules(member, samples, update, margin) for margin in margins)
         if status != Status.SKIPPED and status not in verdicts:
             raise ViolationError(
-                f"the status {subject} is {status.name} at norm={norm}, rules={member.rules}, "
+                f"the status {subject} is {status.name} for update={update}, rules={member.rules}, "
                 f"skill_totals={member.skill_totals}"
             )
         if status != Status.APPLIED:
             check_equal(f"the score {subject}", entry["score"], 0)
-            return np.zeros_like(update)
+            return None
         for skill, recorded_gain in zip(skills, entry["skill_gains"].tolist(), strict=False):
-            _check_close(f"the gain {subject}", recorded_gain, skill_gains[skill] * 1e9, SCORE_TOLERANCE)
+            gain = self._measure_gains(model.PROBES[skill], update).mean()
+            _check_close(f"the gain {subject}", recorded_gain, gain * 1e9, SCORE_TOLERANCE)
             member.skill_totals[skill] = max(MIN_TOTAL, member.skill_totals[skill] + recorded_gain)
-        loss_before, loss_after = (
-            model.compute_validation_loss(weights, record.validation_set, record.validation_draw)
-            for weights in (self._weights, self._weights + update)
-        )
-        gain = loss_before - loss_after
-        _check_close(f"the score {subject}", entry["score"], gain * 1e9, SCORE_TOLERANCE)
         return update
 
-    def _compute_update(self, node_index: int, rows: list[int], record: StepRecord) -> Floats:
-        samples = model.get_samples(node_index, self._cursors[node_index], rows[-1] + 1)
-        features, labels = (column[rows] for column in samples)
-        encoder, trunk = self._models[record.step - record.staleness].reshape(2, -1)
-        product_gradient = (features @ (encoder * trunk) - labels) @ features
-        gradient = np.concatenate([product_gradient * trunk, product_gradient * encoder])
-        update: Floats = -self._get_step_sizes() * gradient / record.batch_size
+    def _read_path(self, record: StepRecord, member: _Member, entry: np.void) -> Batch:
+        """Advance the node's cursor, and return the samples that the visit's profile did not exclude."""
+        subject = _describe_entry(record, entry)
+        node_index, start, count = entry[["node_index", "sample_start", "sample_count"]].item()
+        if not count:
+            return model.get_samples(node_index)[:0]
+        if start > self._cursors[node_index] and self._policy.max_staleness and self._policy.max_stale_share:
+            self.occurrences[Occurrence.SAMPLE_GAP] += 1
+        else:
+            check_equal(f"the sample cursor {subject}", start, self._cursors[node_index])
+        self._cursors[node_index] = start + count
+        indexes = get_sample_indexes(model.SEED, node_index, model.SAMPLES_PER_NODE, start, count)
+        samples = model.get_samples(node_index)[indexes]
+        visit_rules = member.rules_by_version[entry["exclusion_version"]]
+        rows = np.flatnonzero(
+            [ExcludeTask(model.TASKS[task].name) not in visit_rules for task in samples.tasks]
+        )
+        check_equal(f"the excluded_count {subject}", entry["excluded_count"], count - len(rows))
+        return samples[rows]
+
+    def _compute_update(self, record: StepRecord, entry: np.void, samples: Batch) -> Floats:
+        gradients = model.compute_gradients(self._models[record.step - int(entry["lag"])], samples)
+        update: Floats = -self._get_step_sizes() * gradients.sum(axis=0) / record.batch_size
         max_norm = self._policy.clip_factor * self._policy.learning_rate
-        max_norm *= math.sqrt(model.PARAMETER_COUNT * len(rows) / record.batch_size)
-        return update * max_norm / max(max_norm, math.hypot(*update))
+        max_norm *= math.sqrt(model.PARAMETER_COUNT * len(samples) / record.batch_size)
+        if (norm := math.hypot(*update)) > max_norm:
+            update *= max_norm / norm
+        return update * (1 - int(entry["discount"]) / 1000)
+
+    def _evaluate_rules(self, member: _Member, samples: Batch, update: Floats, margin: float) -> Status:
+        for rule in member.rules:
+            match rule:
+                case MaxUpdateNorm(limit):
+                    is_vetoed = math.hypot(*update) + margin > limit
+                case ExcludeTask(task):
+                    is_vetoed = any(model.TASKS[index].name == task for index in samples.tasks)
+                case MaxSkillGain(skill, limit):
+                    probe = model.PROBES[skill]
+                    gains = self._measure_gains(probe, update), self._estimate_gains(probe, update)
+                    is_vetoed = any(each.mean() + margin > limit for each in gains)
+                case MaxTotalSkillGain(skill, limit):
+                    gain = self._measure_gains(model.PROBES[skill], update).mean()
+                    is_vetoed = gain + margin > max(0, limit - member.skill_totals[skill] / 1e9)
+                case _:
+                    is_vetoed = rule == DenyAll()
+            if is_vetoed:
+                return Status.VETOED
+        return Status.APPLIED
+
+    def _check_scores(self, record: StepRecord, applied: Entries, updates: list[Floats]) -> None:
+        samples = select_samples(model.VALIDATION_SET, record.validation_draw)
+        half_differences = np.frombuffer(record.half_differences, "<f4")
+        subset = record.scoring_subset
+        self.occurrences[Occurrence.SAMPLED_SCORE if subset else Occurrence.DIRECT_SCORE] += len(updates)
+        for index, (entry, update) in enumerate(zip(applied, updates, strict=True)):
+            subject = _describe_entry(record, entry)
+            gains = self._measure_gains(samples, update) * 1e9
+            estimates = self._estimate_gains(samples, update) * 1e9
+            score = gains.mean()
+            if subset:
+                score = estimates.mean() + (gains - estimates)[list(subset.indexes)] @ subset.sample_weights
+            _check_close(f"the score {subject}", entry["score"], score, SCORE_TOLERANCE)
+            if record.validation_draw:
+                first_half, second_half = np.split(estimates, [len(samples) // 2])
+                expected = first_half.mean() - second_half.mean()
+                _check_close(
+                    f"the half difference {subject}", half_differences[index], expected, SCORE_TOLERANCE
+                )
+
+    def _measure_gains(self, samples: Batch, update: Floats) -> Floats:
+        losses = model.compute_losses(self._weights, samples)
+        return losses - model.compute_losses(self._weights + update, samples)
+
+    def _estimate_gains(self, samples: Batch, update: Floats) -> Floats:
+        """Return each sample's gain to first order."""
+        return -model.compute_gradients(self._weights, samples) @ update
+
+    def _count_occurrences(self, record: StepRecord, member: _Member, entry: np.void) -> None:
+        lag = int(entry["lag"])
+        worker_name = record.workers[entry["worker_index"]]
+        has_moved = (
+            worker_name != member.worker_name and record.step > self._first_steps_by_epoch[record.epoch]
+        )
+        member.worker_name = worker_name
+        conditions = {
+            Occurrence.LATE_GRADIENT: lag > 0,
+            # An early visit already has the profile of the step after its model version.
+            Occurrence.LATE_GRADIENT_UNDER_NEWER_PROFILE: member.profile_step > record.step - lag + 1,
+            Occurrence.MOVE_WITH_SKILL_TOTALS: has_moved and any(member.skill_totals.values()),
+            Occurrence.DISCOUNTED_UPDATE: entry["discount"] and entry["status"] == Status.APPLIED,
+        }
+        self.occurrences.update(occurrence for occurrence, holds in conditions.items() if holds)
 
     def _get_step_sizes(self) -> Floats:
         policy, step = self._policy, len(self.scores)
@@ -179,19 +274,5 @@ class ReferenceModel:
         check_equal(f"the sample cursor list after step={step}", cursors, self._cursors)
 
 
-def _evaluate_rules(
-    member: _Member, norm: float, task_names: list[str], skill_gains: dict[str, float], margin: float
-) -> Status:
-    for rule in member.rules:
-        match rule:
-            case MaxUpdateNorm(limit):
-                is_vetoed = norm + margin > limit
-            case ExcludeTask(task):
-                is_vetoed = task in task_names
-            case MaxTotalSkillGain(skill, limit):
-                is_vetoed = skill_gains[skill] + margin > max(0, limit - member.skill_totals[skill] / 1e9)
-            case _:
-                is_vetoed = rule == DenyAll()
-        if is_vetoed:
-            return Status.VETOED
-    return Status.APPLIED
+def _describe_entry(record: StepRecord, entry: np.void) -> str:
+    return f"of member_index={entry['member_index']} in step={record.step} with lag={entry['lag']}"

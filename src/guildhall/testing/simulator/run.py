@@ -5,11 +5,13 @@ import random
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 
+from guildhall.accounting.manifest import MAX_STALENESS
 from guildhall.testing.simulator.cluster import ClusterShape, SimulatedCluster, simulate_cluster
 from guildhall.testing.simulator.faults import Coverage, FaultInjector
 from guildhall.testing.simulator.loop import Scheduler, ViolationError
+from guildhall.testing.simulator.occurrences import Occurrences
 
-ROUND_COUNT = 6
+ROUND_COUNT = 8
 MAX_ROUND_SECONDS = 3.0
 DEGRADED_PROBABILITY = 0.3
 # Below the orchestrator's stall timeout, so that a lost message is reported instead of being masked.
@@ -25,14 +27,19 @@ class SeedResult:
     seed: int
     violation: str | None
     coverage: Coverage
+    occurrences: Occurrences
     step_count: int
     head_hash: str
     virtual_seconds: float
 
 
-def run_seed(seed: int, max_staleness: int = 0) -> SeedResult:
-    scheduler, violation = Scheduler(seed), None
-    shape = replace(_draw_shape(scheduler.random), max_staleness=max_staleness)
+def run_seed(seed: int, max_staleness: int | None = None) -> SeedResult:
+    """max_staleness replaces the value that the seed draws for the initial policy."""
+    scheduler = Scheduler(seed)
+    violation = None
+    shape = _draw_shape(scheduler.random)
+    if max_staleness is not None:
+        shape = replace(shape, max_staleness=max_staleness)
     with simulate_cluster(scheduler, shape) as cluster:
         logger.info("seed=%d runs %s", seed, shape)
         injector = FaultInjector(cluster)
@@ -46,6 +53,7 @@ def run_seed(seed: int, max_staleness: int = 0) -> SeedResult:
         seed=seed,
         violation=violation,
         coverage=injector.coverage,
+        occurrences=cluster.checker.count_occurrences(),
         step_count=cluster.checker.model_version,
         head_hash=cluster.checker.hashes[-1],
         virtual_seconds=scheduler.now,
@@ -56,14 +64,20 @@ def _draw_shape(generator: random.Random) -> ClusterShape:
     return ClusterShape(
         replica_count=generator.choice((3, 3, 3, 5)),
         orchestrator_count=generator.choice((1, 2, 2, 3)),
-        worker_count=generator.randint(1, 4),
-        relay_fan_out=generator.choice((0, 1, 1, 2)),
-        member_count=generator.randint(2, 4),
+        worker_count=generator.randint(1, 6),
+        workers_per_machine=generator.choice((1, 1, 2, 2, 3)),
+        region_count=generator.choice((1, 1, 2, 3)),
+        member_count=generator.randint(2, 6),
+        member_round_trips=tuple(generator.uniform(0.02, 0.6) for _ in range(generator.randint(0, 2))),
+        max_staleness=generator.choice((0, 1, 2, MAX_STALENESS)),
+        scoring=generator.choice(("direct", "sampled")),
+        has_pay_rules=generator.random() < 0.7,
+        min_step_interval_seconds=generator.choice((0.1, 0.1, 0.25)),
         nodes_per_member=generator.randint(1, 2),
         min_steps_in_flight=generator.choice((1, 50)),
         max_latency_seconds=generator.choice((0.001, 0.01, 0.04)),
         max_scoring_seconds=generator.choice((0.05, 0.4, 1.2)),
-        scorer_failure_probability=generator.choice((0.0, 0.005)),
+        scorer_failure_probability=generator.choice((0.0, 0.001)),
     )
 
 
