@@ -52,15 +52,16 @@ async def test_debt_applies_to_all_tokens_of_a_member_and_to_no_other_member_or_
 
 
 @run_async
-async def test_failed_request_is_charged_for_its_tasks():
+async def test_failed_request_is_charged_for_the_tasks_that_outlive_it():
     async def load_value():
         add_cost(100)
-        raise NotFoundError
 
     queue = RequestQueues().get_queue(CALLER, "read")
     with pytest.raises(NotFoundError):
         async with queue.run_request(0):
-            await asyncio.create_task(load_value())
+            task = asyncio.create_task(load_value())
+            raise NotFoundError
+    await task
     assert queue.is_in_debt
 
 

@@ -136,7 +136,9 @@ def test_flapping_worker_does_not_stop_progress(cluster):
 
 def test_full_disks_pause_training_with_a_reason_until_they_have_space(cluster):
     epoch = cluster.get_leader().epoch
-    with patch.object(StepStore, "write_blob", side_effect=OSError(errno.ENOSPC, "No space left on device")):
+    with patch.object(
+        StepStore, "write_group_blobs", side_effect=OSError(errno.ENOSPC, "No space left on device")
+    ):
         cluster.scheduler.advance_time(5)
         assert "free disk space" in cluster.get_leader().status.pause_reason
 

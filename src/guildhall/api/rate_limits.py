@@ -9,7 +9,7 @@ from typing import Literal, NamedTuple
 
 from guildhall.accounting.events import TokenIssued
 from guildhall.errors import RateLimitError
-from guildhall.ledger.request_cost import measure_cost
+from guildhall.ledger.request_cost import attribute_cost
 
 # A bulk request transfers a model or a dataset, or runs many ledger operations. Profile edits are a kind of
 # their own, so that a member's other requests never delay its veto.
@@ -33,7 +33,7 @@ MEMBER_LIMITS: dict[RequestKind, CostLimit] = {
     "read": CostLimit(0.15, 0.3, max_running_count=4, max_pending_count=64),
     "edit": CostLimit(0.1, 0.5, max_running_count=4, max_pending_count=64),
     "write": CostLimit(0.03, 1.0, max_running_count=4, max_pending_count=64),
-    "bulk": CostLimit(0.1, 1.0, max_running_count=1, max_pending_count=16),
+    "bulk": CostLimit(0.1, 0.3, max_running_count=1, max_pending_count=16),
 }
 STAFF_LIMITS: dict[RequestKind, CostLimit] = {
     "read": CostLimit(0.5, 10.0, max_running_count=16, max_pending_count=256),
@@ -102,11 +102,8 @@ class RequestQueue:
         deadline = time.monotonic() + max_wait_seconds
         async with self._running_slots, self._debt_lock if self.is_in_debt else contextlib.nullcontext():
             await self._wait_for_balance(deadline)
-            with measure_cost() as cost:
-                try:
-                    yield
-                finally:
-                    self._bucket.withdraw_amount(cost.cpu_seconds)
+            with attribute_cost(self._bucket.withdraw_amount):
+                yield
 
     async def _wait_for_balance(self, deadline: float) -> None:
         rate = self._limit.cpu_seconds_per_second

@@ -12,6 +12,7 @@ from typing import Self
 from guildhall.accounting.balances import Balances, decode_balances
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.entries import Entries, decode_entries
+from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profiles import Profile
 from guildhall.accounting.records import Head, StepPayload, compute_sha256
 from guildhall.config import TlsConfig, Topology
@@ -89,6 +90,13 @@ class ReplicaClient:
 
     async def get_control_state(self, head: Head) -> ControlState:
         return await self._group.read_from_any(messages.GetControlState(head), ControlState)
+
+    async def get_policy(self, head: Head, version: int) -> TrainingPolicy:
+        return await self._group.read_from_any(messages.GetPolicy(head, version), TrainingPolicy)
+
+    async def get_member_state(self, head: Head, version: int, member_id: str) -> messages.MemberState:
+        request = messages.GetMemberState(head, version, member_id)
+        return await self._group.read_from_any(request, messages.MemberState)
 
     async def get_profile(self, head: Head, member_id: str, version: int) -> Profile:
         """Return a profile version that a record up to head embeds."""

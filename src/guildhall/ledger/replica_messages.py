@@ -2,7 +2,10 @@
 
 from msgspec import Struct
 
+from guildhall.accounting.control import Member
+from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.records import Head, StepPayload
+from guildhall.accounting.skill_totals import MemberTotals
 from guildhall.ledger.store.layout import BlobKind
 
 REPLICA_ROLE = "ledger"
@@ -78,6 +81,19 @@ class GetControlState(BaseRead, frozen=True):
     """The ControlState at head."""
 
 
+class GetPolicy(BaseRead, frozen=True):
+    """The TrainingPolicy that the step before model_version pinned."""
+
+    model_version: int
+
+
+class GetMemberState(BaseRead, frozen=True):
+    """A MemberState."""
+
+    model_version: int
+    member_id: str
+
+
 class GetProfile(BaseRead, frozen=True):
     """A Profile."""
 
@@ -100,7 +116,15 @@ class GetMemberEntries(BaseRead, frozen=True):
 
 
 ReadRequest = (
-    GetRecords | GetBlob | GetSnapshot | GetControlState | GetProfile | GetBalances | GetMemberEntries
+    GetRecords
+    | GetBlob
+    | GetSnapshot
+    | GetControlState
+    | GetPolicy
+    | GetMemberState
+    | GetProfile
+    | GetBalances
+    | GetMemberEntries
 )
 ReplicaRequest = (
     StorePayloads | AnnounceHead | PutAsset | GetAsset | GetIntactFrames | GetStatus | ReadRequest
@@ -113,6 +137,14 @@ class MemberEntries(Struct, frozen=True):
     entries: bytes
     # The worker of each row; empty if the record names none.
     worker_names: list[str]
+
+
+class MemberState(Struct, frozen=True):
+    """One member's part of a snapshot, which takes tens of milliseconds to decode as a whole."""
+
+    policy: TrainingPolicy
+    member: Member
+    skill_totals: MemberTotals
 
 
 class ReplicaStatus(Struct, frozen=True, kw_only=True):

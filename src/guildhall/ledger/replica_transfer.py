@@ -16,7 +16,7 @@ from msgspec import Struct
 
 from guildhall.errors import InvalidInputError, UnavailableError
 from guildhall.ledger.replica_messages import PutAsset, ReplicaRequest, StorePayloads
-from guildhall.ledger.request_cost import measure_cost
+from guildhall.ledger.request_cost import attribute_cost
 from guildhall.transport.rpc import RpcClient
 from guildhall.transport.tls import PeerIdentity
 
@@ -123,15 +123,16 @@ class TransferServer:
         if not isinstance(request, StorePayloads | PutAsset):
             self._read_tasks[transfer_id] = asyncio.current_task()
         response = bytearray()
+        costs: list[float] = []
         try:
-            with measure_cost() as cost:
+            with attribute_cost(costs.append):
                 msgspec.msgpack.Encoder().encode_into(await self._handle_request(request, peer), response)
         finally:
             self._read_tasks.pop(transfer_id, None)
         if len(response) <= MAX_IMMEDIATE_RESPONSE_BYTES:
-            return Fragment(transfer_id, len(response), 0, memoryview(response), cost.cpu_seconds)
+            return Fragment(transfer_id, len(response), 0, memoryview(response), sum(costs))
         self._keep_buffer(transfer_id, response)
-        return Fragment(transfer_id, len(response), 0, memoryview(b""), cost.cpu_seconds)
+        return Fragment(transfer_id, len(response), 0, memoryview(b""), sum(costs))
 
     def _send_fragment(self, transfer_id: str, response: bytearray, offset: int) -> Fragment:
         if offset + FRAGMENT_BYTES < len(response):

@@ -5,8 +5,8 @@ import dataclasses
 
 import numpy as np
 
-from guildhall.accounting.control import apply_events
 from guildhall.accounting.entries import decode_entries
+from guildhall.accounting.events import PolicyChanged
 from guildhall.accounting.records import Head, decode_record
 from guildhall.formats.weights import Checkpoint, Vector, decode_checkpoint, decode_weights
 from guildhall.learning.update import add_scores, advance_checkpoint, advance_planner_state
@@ -21,8 +21,8 @@ async def load_training_state(replicas: ReplicaClient, head: Head, version: int)
     the state of an uninterrupted run bit for bit.
     """
     start_version = get_checkpoint_version(version)
-    state, encoded_checkpoint, records, encoded_weights = await asyncio.gather(
-        replicas.get_state(head, start_version),
+    initial_policy, encoded_checkpoint, records, encoded_weights = await asyncio.gather(
+        replicas.get_policy(head, start_version),
         replicas.get_checkpoint(head, start_version),
         # A checkpoint interval lies within one segment, so one call returns all of its records.
         replicas.get_records(head, start_version, version),
@@ -30,14 +30,18 @@ async def load_training_state(replicas: ReplicaClient, head: Head, version: int)
     )
 
     def replay_steps() -> tuple[Vector, Checkpoint]:
-        control, checkpoint = state.control, decode_checkpoint(encoded_checkpoint)
+        policy = initial_policy
+        checkpoint = decode_checkpoint(encoded_checkpoint)
         weights = decode_weights(encoded_weights[0])
         for record, data in zip(map(decode_record, records), encoded_weights[1:], strict=True):
-            control, next_weights = apply_events(control, record.events), decode_weights(data)
+            for event in record.events:
+                if isinstance(event.change, PolicyChanged):
+                    policy = event.change.policy
+            next_weights = decode_weights(data)
             entries = decode_entries(record.entries)
             reduced = advance_checkpoint(
                 checkpoint,
-                control.policy,
+                policy,
                 weights,
                 next_weights,
                 entries,

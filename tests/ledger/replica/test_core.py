@@ -1,5 +1,6 @@
 import errno
 import os
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -128,7 +129,7 @@ def test_invalid_payload_rejects_its_whole_group(tmp_path, chain, message):
     assert core.get_state(1) is None
 
 
-@pytest.mark.parametrize("failing_call", range(5))
+@pytest.mark.parametrize("failing_call", range(4))
 def test_failed_fsync_is_not_acknowledged_and_a_retry_succeeds(tmp_path, chain, monkeypatch, failing_call):
     core = start_core(tmp_path)
     core.store_payloads(1, chain.head, chain.append_steps(1))
@@ -145,6 +146,20 @@ def test_failed_fsync_is_not_acknowledged_and_a_retry_succeeds(tmp_path, chain, 
     assert core.get_state(2) is None
     assert core.store_payloads(1, head, payloads) == INCARNATION
     assert start_core(tmp_path).get_state(3).head == chain.head
+
+
+def test_group_is_written_before_its_first_fsync_and_its_records_last(tmp_path, chain, monkeypatch):
+    core = start_core(tmp_path)
+    core.store_payloads(1, chain.head, chain.append_steps(1))
+    calls = []
+
+    def record_fsync(descriptor):
+        path = Path(os.readlink(f"/proc/self/fd/{descriptor}"))
+        calls.append((path.stem, len(list(tmp_path.rglob("weights-*")))))
+
+    monkeypatch.setattr(os, "fsync", record_fsync)
+    core.store_payloads(1, chain.head, chain.append_steps(3))
+    assert calls == [(name, 5) for name in ("weights-2", "weights-3", "weights-4", "00000001", "records")]
 
 
 def test_restart_after_a_torn_write_keeps_the_complete_records(tmp_path, chain):

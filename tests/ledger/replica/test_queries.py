@@ -73,6 +73,15 @@ def test_every_profile_version_is_retrievable(history, chain):
         assert answer_query(history, messages.GetProfile(chain.head, "member-0", profile.version)) == profile
 
 
+def test_member_state_and_policy_are_those_of_the_version(history, chain):
+    states = [
+        answer_query(history, messages.GetMemberState(chain.head, version, "member-0"))
+        for version in (700, 701)
+    ]
+    assert [state.member.profile.version for state in states] == [3, 4]
+    assert answer_query(history, messages.GetPolicy(chain.head, 700)) == chain.control.policy
+
+
 def test_record_pages_cover_the_chain(history, chain):
     records = []
     while page := answer_query(history, messages.GetRecords(chain.head, len(records) - 1, STEP_COUNT)):

@@ -1,5 +1,6 @@
 import asyncio
 import threading
+import time
 
 import pytest
 
@@ -9,7 +10,7 @@ from guildhall.ledger.replica import read_scheduler, server
 from guildhall.ledger.replica.read_scheduler import MAX_QUEUED_READS, ReadCost, ReadScheduler
 from guildhall.ledger.replica_client import ReplicaClient
 from guildhall.ledger.replica_group import CALL_COST_SECONDS
-from guildhall.ledger.request_cost import measure_cost
+from guildhall.ledger.request_cost import attribute_cost
 from tests.support.coroutines import run_async
 from tests.support.replica_set import REPLICA_NAMES, run_with_replicas
 
@@ -56,13 +57,15 @@ def test_blocked_client_scans_delay_no_commit_and_are_dropped_when_abandoned(tmp
 
 
 def test_caller_is_charged_the_cpu_time_of_the_replica(tmp_path, monkeypatch):
+    costs = []
+
     async def run_scenario(replicas):
         async with connect_as_api(replicas) as client:
-            with measure_cost() as cost:
+            with attribute_cost(costs.append):
                 await client.get_state(replicas.head, 0)
-        assert cost.cpu_seconds >= 7 + CALL_COST_SECONDS
+        assert sum(costs) >= 7 + CALL_COST_SECONDS
 
-    monkeypatch.setattr(read_scheduler.time, "thread_time", iter(range(0, 7000, 7)).__next__)
+    monkeypatch.setattr(time, "thread_time", iter(range(0, 7000, 7)).__next__)
     run_with_replicas(tmp_path, run_scenario)
 
 

@@ -12,7 +12,7 @@ from guildhall.api.access import PROFILE_READERS, READERS, STAFF
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup, PathNumber
 from guildhall.api.reader import require_committed_step
-from guildhall.errors import ConflictError
+from guildhall.errors import ConflictError, NotFoundError
 
 group = OperationGroup("members")
 
@@ -56,17 +56,16 @@ async def set_sample_limit(
 async def get_step_inputs(context: RequestContext, member_id: str, step: PathNumber) -> schemas.StepInputs:
     """Return the policy, nodes and rules that a step pinned, with which a member recomputes its entry."""
     require_committed_step(context.view, step)
-    control = (await context.ledger.replicas.get_state(context.view.head, step + 1)).control
-    member = control.get_member(member_id)
+    replicas = context.ledger.replicas
+    pinned = await replicas.get_member_state(context.view.head, step + 1, member_id)
+    rules = pinned.member.profile.rules
     skill_totals = {}
-    if list_total_rules(member.profile.rules):
-        parent = await context.ledger.replicas.get_state(context.view.head, step)
-        skill_totals = parent.skill_totals.get(member.index, {})
+    if list_total_rules(rules):
+        # The step itself may have pinned the member's admission.
+        with contextlib.suppress(NotFoundError):
+            skill_totals = (await replicas.get_member_state(context.view.head, step, member_id)).skill_totals
     return schemas.StepInputs(
-        policy=control.policy,
-        member=_describe_member(member),
-        rules=member.profile.rules,
-        skill_totals=skill_totals,
+        policy=pinned.policy, member=_describe_member(pinned.member), rules=rules, skill_totals=skill_totals
     )
 
 

@@ -34,6 +34,8 @@ class StepStorage(Protocol):
 
     def write_blob(self, record: StepRecord, kind: BlobKind, data: bytes) -> None: ...
 
+    def write_group_blobs(self, blobs: Sequence[tuple[StepRecord, BlobKind, bytes]]) -> None: ...
+
 
 class BehindHeadError(UnavailableError):
     """The replica must copy committed records from its peers first."""
@@ -135,14 +137,16 @@ class ReplicaCore:
         self._epoch = epoch
         self.mark_committed(head)
         records = [decode_record(payload.record) for payload in payloads]
-        blobs = list(map(list_verified_blobs, records, payloads))
+        blobs = [
+            (record, kind, data)
+            for record, payload in zip(records, payloads, strict=True)
+            for kind, data in list_verified_blobs(record, payload)
+        ]
         new_states = self._verify_new_payloads(records, payloads)
         if new_states:
             self._discard_states_from(new_states[0].model_version)
         # Known records get their blobs again: after a restart or a catch-up, those may be missing.
-        for record, record_blobs in zip(records, blobs, strict=True):
-            for kind, data in record_blobs:
-                self._storage.write_blob(record, kind, data)
+        self._storage.write_group_blobs(blobs)
         self._append_states(new_states)
         return self.incarnation
 

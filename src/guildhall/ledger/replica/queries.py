@@ -42,6 +42,14 @@ def answer_query(history: History, request: messages.ReadRequest) -> object:
             return history.get_state(head.model_version).control
         case messages.GetBalances(_, version):
             return encode_balances(history.get_state(_check_version(head, version)).balances)
+        case messages.GetPolicy(_, version):
+            return history.get_state(_check_version(head, version)).control.policy
+        case messages.GetMemberState(_, version, member_id):
+            state = history.get_state(_check_version(head, version))
+            member = state.control.get_member(member_id)
+            return messages.MemberState(
+                state.control.policy, member, state.skill_totals.get(member.index, {})
+            )
         case messages.GetProfile(_, member_id, profile_version):
             return find_profile(history, head, member_id, profile_version)
         case messages.GetMemberEntries():

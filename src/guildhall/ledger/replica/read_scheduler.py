@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
 from guildhall.errors import UnavailableError
-from guildhall.ledger.request_cost import add_cost
+from guildhall.ledger.request_cost import MeteredExecutor
 
 T = TypeVar("T")
 
@@ -38,8 +38,8 @@ class ReadCost(enum.Enum):
 class ReadScheduler:
     def __init__(self) -> None:
         self._executors = {
-            ReadCost.FILE: ThreadPoolExecutor(2, "replica-file"),
-            ReadCost.SCAN: ThreadPoolExecutor(1, SCAN_THREAD_NAME),
+            ReadCost.FILE: MeteredExecutor(2, "replica-file"),
+            ReadCost.SCAN: MeteredExecutor(1, SCAN_THREAD_NAME),
         }
         self._index_executor = ThreadPoolExecutor(1, SCAN_THREAD_NAME)
         self._queue_lengths: Counter[ReadCost] = Counter()
@@ -76,22 +76,11 @@ class ReadScheduler:
             return await asyncio.to_thread(read)
         if self._queue_lengths[cost] >= MAX_QUEUED_READS:
             raise UnavailableError(f"the replica is overloaded: max_queued_reads={MAX_QUEUED_READS}")
-        cpu_seconds = 0.0
-
-        def time_read() -> T:
-            nonlocal cpu_seconds
-            start_seconds = time.thread_time()
-            try:
-                return read()
-            finally:
-                cpu_seconds = time.thread_time() - start_seconds
-
         self._queue_lengths[cost] += 1
         try:
-            return await asyncio.get_running_loop().run_in_executor(self._executors[cost], time_read)
+            return await asyncio.get_running_loop().run_in_executor(self._executors[cost], read)
         finally:
             self._queue_lengths[cost] -= 1
-            add_cost(cpu_seconds)
 
     async def run_indexing(self, build_index: Callable[[], None]) -> None:
         await asyncio.get_running_loop().run_in_executor(self._index_executor, build_index)

@@ -72,7 +72,9 @@ class Writer:
 
     async def repair_open_segments(self) -> None:
         await self._run_on_thread(self._core.synchronize_open_segments)
-        await self._run_on_thread(self._history.store.repair_open_segments)
+        # The check reads megabytes, which would delay a store on the writer's thread.
+        if await asyncio.to_thread(self._history.store.has_damaged_open_segment):
+            await self._run_on_thread(self._history.store.repair_open_segments)
 
     async def _has_head(self, head: Head) -> bool:
         if (state := self._history.get_committed_state()) and state.head == head:

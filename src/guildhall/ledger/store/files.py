@@ -6,11 +6,11 @@ import logging
 import os
 import time
 from collections import Counter, deque
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import BinaryIO, TypeVar
 
-from guildhall.durable_files import PRIVATE_FILE_MODE, create_directory, write_file_atomically
+from guildhall.durable_files import PRIVATE_FILE_MODE, create_directory, sync_directory, write_file_atomically
 
 T = TypeVar("T")
 
@@ -72,15 +72,46 @@ class FileTree:
         else:
             self.mark_changed(path.parent)
 
+    def write_files(self, contents: Mapping[Path, bytes]) -> None:
+        """Durably write files that a reader verifies by digest. After a crash, a new file may be incomplete.
+
+        All new files are written before the first fsync, so that they share a commit of the file system's
+        journal. An existing file may have been acknowledged, so it is replaced atomically.
+        """
+        new_files: dict[Path, BinaryIO] = {}
+        with contextlib.ExitStack() as open_files, contextlib.ExitStack() as rollback:
+            for path, data in contents.items():
+                create_directory(path.parent)
+                try:
+                    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, PRIVATE_FILE_MODE)
+                except FileExistsError:
+                    self.replace_file(path, data)
+                    continue
+                rollback.callback(self.delete_file, path)
+                file = new_files[path] = open_files.enter_context(os.fdopen(descriptor, "wb"))
+                file.write(data)
+                file.flush()
+                # For dirty pages, this starts the writeback.
+                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+                self._additions.append((path.parent, len(data)))
+            for file in new_files.values():
+                os.fsync(file.fileno())
+                # The next write reuses these pages. In a virtual machine, new ones cost more than the fsync.
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            for directory in sorted({path.parent for path in new_files}):
+                sync_directory(directory)
+            rollback.pop_all()
+
     def append_to_file(self, path: Path, data: bytes, expected_size: int) -> bool:
         """Durably append data. Returns False, without writing, unless path has expected_size bytes."""
         try:
             with path.open("r+b") as file:
                 if file.seek(0, os.SEEK_END) != expected_size:
                     return False
-                file.write(data)
-                file.flush()
-                os.fsync(file.fileno())
+                if data:
+                    file.write(data)
+                    file.flush()
+                    os.fsync(file.fileno())
         except FileNotFoundError:
             return False
         self._additions.append((path.parent, len(data)))

@@ -93,6 +93,13 @@ class StepStore:
             self.replace_segment(segment_index, records)
         self._durable_records[segment_index] = list(records)
 
+    def has_damaged_open_segment(self) -> bool:
+        """Any thread may call this. A concurrent replacement of a suffix can make it return True."""
+        return any(
+            self.read_segment(segment_index)[: len(records)] != records
+            for segment_index, records in self._durable_records.copy().items()
+        )
+
     def repair_open_segments(self) -> None:
         """Rewrite each open segment whose file differs from what this process wrote."""
         for segment_index, records in list(self._durable_records.items()):
@@ -160,8 +167,13 @@ class StepStore:
     def write_blob(self, record: StepRecord, kind: BlobKind, data: bytes) -> None:
         path = self._get_blob_path(record.model_version, kind)
         self._files.replace_file(path, data)
-        # The next write reuses these pages. In a virtual machine, new ones cost more than the fsync.
         evict_cached_pages(path)
+
+    def write_group_blobs(self, blobs: Sequence[tuple[StepRecord, BlobKind, bytes]]) -> None:
+        """Call this before writing the records, so that none refers to an incomplete file."""
+        self._files.write_files(
+            {self._get_blob_path(record.model_version, kind): data for record, kind, data in blobs}
+        )
 
     def list_missing_blobs(self, segment_index: int) -> list[tuple[int, BlobKind]]:
         """Return the model version and kind of each blob of the segment that has no file."""
