@@ -1,5 +1,7 @@
 """The invariants of one step. Replicas check them before acknowledging, and the audit checks them again."""
 
+import operator
+
 import numpy as np
 
 from guildhall.accounting.control import ControlState, Member
@@ -19,6 +21,8 @@ from guildhall.formats.weights import Vector
 _APPLIED, _VETOED, _SKIPPED, _NO_REASON = map(
     int, (Status.APPLIED, Status.VETOED, Status.SKIPPED, Reason.NONE)
 )
+_DENY_ALL = DenyAll()
+_get_index = operator.attrgetter("index")
 
 
 def verify_successor(parent_record: StepRecord, parent_hash: str, record: StepRecord) -> None:
@@ -51,8 +55,9 @@ def verify_entries(record: StepRecord, entries: Entries, control: ControlState) 
             f"expected one for each of the {len(members)} enrolled members, in index order"
         )
     names = ("status", "reason", "profile_version", "score", "rule_index", "node_index", "sample_count")
-    for member, *values in zip(members, *(entries[name].tolist() for name in names), strict=True):
-        if violation := _find_entry_violation(member, *values):
+    violations = map(_find_entry_violation, members, *(entries[name].tolist() for name in names))
+    for member, violation in zip(members, violations, strict=True):
+        if violation:
             raise IntegrityError(f"step={record.step}: entry of member_id={member.member_id!r} {violation}")
     for row in np.flatnonzero(entries["reason"] == Reason.PROFILE_COST):
         if not is_throttled(control, members[row], record.step):
@@ -196,9 +201,9 @@ def _find_entry_violation(
     if withholding_reason and (status, reason, sample_count) != (_SKIPPED, withholding_reason, 0):
         return f"must be skipped without a visit, with reason={withholding_reason.name.lower()}"
     if status == _APPLIED and reason == _NO_REASON:
-        if DenyAll() in rules:
+        if _DENY_ALL in rules:
             return "is applied under a deny_all rule"
-        if sample_count == 0 or node_index not in [node.index for node in member.nodes.values()]:
+        if sample_count == 0 or node_index not in map(_get_index, member.nodes.values()):
             return f"is applied with an invalid path: node_index={node_index}, sample_count={sample_count}"
     elif score != 0:
         return f"has score={score} but is not applied"

@@ -78,7 +78,7 @@ class FileTree:
         All new files are written before the first fsync, so that they share a commit of the file system's
         journal. An existing file may have been acknowledged, so it is replaced atomically.
         """
-        new_files: dict[Path, BinaryIO] = {}
+        new_files: dict[Path, io.BufferedWriter] = {}
         with contextlib.ExitStack() as open_files, contextlib.ExitStack() as rollback:
             for path, data in contents.items():
                 create_directory(path.parent)
