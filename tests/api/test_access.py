@@ -28,7 +28,7 @@ ALLOWED_CALLERS = {
     "GET /v1/models/{version}/weights": READERS,
     "GET /v1/models/{version}/optimizer-state": READERS,
     "GET /v1/history": READERS,
-    "GET /v1/members/{member_id}/explanation": READERS,
+    "GET /v1/members/{member_id}/explanation": STAFF | {"member"},
     "GET /v1/pay-rules": READERS,
     "PUT /v1/pay-rules": {"operator"},
     "GET /v1/standings": READERS,
