@@ -101,10 +101,12 @@ class RecordedRun:
         update = optimizer.compute_update(step.step, gradient, len(batch), step.batch_size)
         update *= 1 - entry.discount / 1000
         rules = self._rules[entry.member_id, entry.profile_version]
-        rule_index = find_rejecting_rule(reference, weights, update, rules, self._probes)
-        if rule_index is not None:
-            assert (entry.status, entry.rule_index, entry.score) == ("vetoed", rule_index, 0), entry
+        if entry.status == "vetoed":
+            recorded_rules = [rules[entry.rule_index]]
+            assert find_rejecting_rule(reference, weights, update, recorded_rules, self._probes) == 0, entry
+            assert entry.score == 0, entry
             return 0
+        assert find_rejecting_rule(reference, weights, update, rules, self._probes) is None, entry
         before, after = (reference.compute_loss(w, self.validation_set) for w in (weights, weights + update))
         assert entry.status == "applied", entry
         assert entry.score * 1e-9 == pytest.approx(before - after, abs=SCORE_TOLERANCE), entry

@@ -1,7 +1,7 @@
 """Compares a committed entry with what the member's own data and profile produce."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import zip_longest
 
 import numpy as np
@@ -83,7 +83,11 @@ def _check_update(
         detail = f"recorded excluded_count={visit.excluded_count}; recomputed {excluded_count}"
         return [Check("data", "failed", f"{detail} of sample_count={visit.sample_count}")]
     update = recomputer.recompute_update(state, batch)
-    verdict = recomputer.evaluate_rules(state, update, rules, batch, state.inputs.skill_totals)
+    verdict = _recompute_verdict(
+        entry,
+        rules,
+        lambda each: recomputer.evaluate_rules(state, update, each, batch, state.inputs.skill_totals),
+    )
     checks = [
         Check("data", "ok", f"{len(batch)} samples of node_id={visit.node_id}, which is unchanged"),
         _check_verdict(entry, verdict),
@@ -93,6 +97,15 @@ def _check_update(
     if entry.skill_gains or verdict.skill_gains:
         checks.append(_check_skill_gains(entry, verdict))
     return checks
+
+
+def _recompute_verdict(entry: Entry, rules: Rules, evaluate_rules: Callable[[Rules], Verdict]) -> Verdict:
+    """If several rules reject an update, its entry may name any of them."""
+    if (index := entry.rule_index) is not None:
+        verdict = evaluate_rules(rules[index : index + 1])
+        if verdict.status == Status.VETOED:
+            return Verdict(verdict.status, verdict.reason, index, verdict.measurement)
+    return evaluate_rules(rules)
 
 
 def _check_skill_gains(entry: Entry, verdict: Verdict) -> Check:
