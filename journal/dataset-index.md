@@ -17,3 +17,27 @@ It also cut texts at `sequence_length`; storing all tokens instead would take 35
 | An edited or removed file | A new generation of the whole index | Removing one file's hashes needs an owner per hash, and must restore its duplicates in other files. |
 | Append or edit | Compare the first and last segment; every read compares its block's checksum | Hashing the old part reads 200 GB for one appended row. |
 | Ledger events | One per fourfold growth while indexing, then an interval that doubles up to an hour | One per append is 17,280 events a day for a file that grows every 5 s. |
+
+## Measurements
+
+One run each, at a load of about 80 on 32 cores. [docs/data.md](../docs/data.md) has the 20 GB node, which reported 6 sizes
+and was skipped in 3 of 1,114 steps. Per CPU second, a process indexes 36 MB of its 1 KB rows, or 6.8 MB of 61-byte CSV rows.
+
+| Data, with 2 processes | Size | First commit | Complete | Index | 10 samples |
+| --- | --- | --- | --- | --- | --- |
+| 50,000 JSON Lines files | 132 MB | 3.5 s | 45 s | 6.6% | 23 ms |
+| CSV with 67-byte rows | 67 MB | 2.1 s | 8.5 s | 12.6% | 6.3 ms |
+| JSON Lines with 265-byte rows | 53 MB | 2.1 s | 2.2 s | 3.7% | 2.2 ms |
+| The same as zstd | 17 MB | 2.1 s | 2.6 s | 131% | 3.0 ms |
+| The same as Parquet | 29 MB | 2.1 s | 2.8 s | 79% | 3.1 ms |
+
+A file that grew every 5 s, always ending within a row, was applied in 465 of 469 steps and reported 7 sizes in 2 minutes.
+
+## Wrong guesses
+
+- The polling interval first followed the CPU time of the previous pass, to bound the cost of listing many files. That time
+  included indexing, so the next append took 17.6 s to be reported. The interval now follows the number of files.
+- A larger file was assumed to be a possible append in every format. A rewritten Parquet file that happened to be larger
+  was then still read from its copy.
+- Parts of equal length avoid a last sample of one token, but differ from the truncated samples in stored pools and
+  probes. The disjointness check therefore compares both forms.
