@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from guildhall.errors import InvalidInputError
-from guildhall.learning.traversal import EncoderPass, run_trunk, run_visit
+from guildhall.learning.traversal import EncoderPass, run_local_visit, run_trunk, run_visit
 from guildhall.models.factory import build_model
 from tests.support.centralized import CentralizedModel, compute_relative_error
 from tests.support.models import STANDIN_SPEC, create_padded_batch, create_small_spec, create_variant_spec
@@ -34,12 +34,13 @@ def test_visit_with_padding_equals_centralized_backpropagation(spec):
     weights = model.initial_weights * np.float32(1.1)
     expected = CentralizedModel(model).sum_gradients(weights, batch, dropout_seed=7)
     local_gradient, split_gradient = np.full((2, len(weights)), np.nan, np.float32)
-    run_visit(model, weights, batch, 7, out=local_gradient)
+    activations, _ = run_local_visit(model, weights, batch, 7, out=local_gradient)
     encoder_pass = EncoderPass(model, weights[: model.encoder_parameter_count], batch, 7)
     cut_gradient, _ = run_trunk(
         model, weights, encoder_pass.activations, batch.tasks, batch.labels, 7, out=split_gradient
     )
     split_gradient[: model.encoder_parameter_count] += encoder_pass.run_backward(cut_gradient)
+    assert compute_relative_error(activations, encoder_pass.activations) < 1e-6
     assert compute_relative_error(local_gradient, expected) < 1e-5
     assert compute_relative_error(split_gradient, expected) < 1e-5
 

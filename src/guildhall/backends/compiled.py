@@ -98,12 +98,15 @@ class CompiledBackend:
         cut_gradient, gradient = program.run_once(weights, samples, dropout_seed, out)
         return cut_gradient, gradient
 
-    def run_visit(self, weights: Vector, batch: Batch, dropout_seed: int, out: Vector | None) -> Vector:
+    def run_visit(
+        self, weights: Vector, batch: Batch, dropout_seed: int, out: Vector | None
+    ) -> tuple[CutTensor, Vector]:
         program = get_visit_program(self._model)
         if program is None:
             return run_split_visit(self, self._model, weights, batch, dropout_seed, out)
         samples = batch.tokens, batch.create_mask(), *self._model.mask_labels(batch.tasks, batch.labels)
-        return program.run_once(weights, samples, dropout_seed, out)[0]
+        activations, gradient = program.run_once(weights, samples, dropout_seed, out)
+        return activations, gradient
 
     def bind_batch(self, batch: Batch, sample_weights: FloatArray) -> BoundBatch:
         if self._compiles_evaluation():

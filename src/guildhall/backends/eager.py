@@ -79,7 +79,9 @@ class EagerBackend:
         out[:] = gradient
         return cut_gradient, out
 
-    def run_visit(self, weights: Vector, batch: Batch, dropout_seed: int, out: Vector | None) -> Vector:
+    def run_visit(
+        self, weights: Vector, batch: Batch, dropout_seed: int, out: Vector | None
+    ) -> tuple[CutTensor, Vector]:
         return run_split_visit(self, self._model, weights, batch, dropout_seed, out)
 
     def bind_batch(self, batch: Batch, sample_weights: FloatArray) -> BoundBatch:
@@ -95,7 +97,7 @@ def _warm_up_model(model: FlatModel, dtype: type) -> None:
 
 def run_split_visit(
     backend: Backend, model: FlatModel, weights: Vector, batch: Batch, dropout_seed: int, out: Vector | None
-) -> Vector:
+) -> tuple[CutTensor, Vector]:
     """Implement backend.run_visit with its separate passes."""
     encoder_size = model.encoder_parameter_count
     activations, run_backward = backend.run_encoder(weights[:encoder_size], batch, dropout_seed)
@@ -103,7 +105,7 @@ def run_split_visit(
         weights, activations, batch.tasks, batch.labels, dropout_seed, out
     )
     gradient[:encoder_size] += run_backward(cut_gradient)
-    return gradient
+    return activations, gradient
 
 
 class EagerBatch:

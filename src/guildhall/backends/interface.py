@@ -62,7 +62,9 @@ class Backend(Protocol):
     ) -> tuple[CutTensor, Vector]:
         """Return the summed loss's gradients at activations and at weights. out receives the second."""
 
-    def run_visit(self, weights: Vector, batch: Batch, dropout_seed: int, out: Vector | None) -> Vector:
-        """Return the gradient of a whole visit. out receives it."""
+    def run_visit(
+        self, weights: Vector, batch: Batch, dropout_seed: int, out: Vector | None
+    ) -> tuple[CutTensor, Vector]:
+        """Return the activations and the gradient of a whole visit. out receives the second."""
 
     def bind_batch(self, batch: Batch, sample_weights: FloatArray) -> BoundBatch: ...

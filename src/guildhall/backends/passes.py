@@ -59,11 +59,14 @@ def differentiate_trunk(
 def differentiate_visit(
     model: FlatModel, dropout_seed: int, weights: Tensor, tokens: Tensor, mask: Tensor, *label_masks: Tensor
 ) -> Outputs:
-    """Return the gradient of the summed loss, in training mode."""
+    """Return the activations and the gradient of the summed loss, in training mode."""
     parameters = model.split_weights(weights.requires_grad_())
     activations = model.encoder.run_forward(parameters, (tokens, mask), dropout_seed)
     logits = model.trunk.run_forward(parameters, (activations.clone(),), dropout_seed + TRUNK_SEED_OFFSET)
-    return [backpropagate_gradient(logits, _differentiate_loss(logits, *label_masks), parameters)]
+    return [
+        activations,
+        backpropagate_gradient(logits, _differentiate_loss(logits, *label_masks), parameters),
+    ]
 
 
 def backpropagate_gradient(output: Tensor, gradient: Tensor, inputs: Sequence[Tensor]) -> Sequence[Tensor]:

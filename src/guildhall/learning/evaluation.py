@@ -19,8 +19,9 @@ from guildhall.models.smoothness import Smoothness, get_smoothness
 
 # The largest difference between a score and its float64 evaluation.
 SCORE_TOLERANCE = 2e-7
-# A score is the difference of two losses, and SCORE_TOLERANCE is at least four of its standard deviations.
-MAX_LOSS_DEVIATION = SCORE_TOLERANCE / (4 * math.sqrt(2))
+MAX_SCORE_DEVIATION = SCORE_TOLERANCE / 4
+# Relative to the weights' root mean square. It changes every rounding error that an update would change.
+TRIAL_UPDATE_SIZE = 1e-3
 # Relative to the norm. It keeps a sampled score within the tolerance; see journal/compiler-checks.md.
 MAX_GRADIENT_ERROR = 1e-5
 PASSES_PER_CHECK = 64
@@ -113,14 +114,23 @@ class LossEvaluator:
 
     def _is_float32_loss_accurate(self, weights: Vector) -> bool:
         samples = self._draw_check_samples()
-        errors = samples.compute_sample_losses_float32(weights)
-        errors -= samples.compute_sample_losses_float64(weights)
-        errors *= samples._sample_weights
         fraction = len(samples.batch) / len(self.batch)
-        deviation = norm(errors) / math.sqrt(fraction)
+        max_norm = MAX_SCORE_DEVIATION * math.sqrt(fraction)
+        errors = samples._measure_float32_errors(weights)
         # An error that the samples share does not average out. Chance explains three deviations of the sum.
         shared_error = (abs(errors.sum()) - 3 * norm(errors - errors.mean())) / fraction
-        return bool(deviation <= MAX_LOSS_DEVIATION and shared_error <= SCORE_TOLERANCE / 2)
+        if not (norm(errors) <= max_norm and shared_error <= SCORE_TOLERANCE / 2):
+            return False
+        # A score is the difference of two losses. Their errors are independent, except in frozen layers.
+        if math.sqrt(2) * norm(errors) <= max_norm:
+            return True
+        update = np.random.default_rng(0).standard_normal(len(weights), np.float32)
+        update *= TRIAL_UPDATE_SIZE * norm(weights) / norm(update)
+        return bool(norm(samples._measure_float32_errors(weights + update) - errors) <= max_norm)
+
+    def _measure_float32_errors(self, weights: Vector) -> Float64Array:
+        errors = self.compute_sample_losses_float32(weights) - self.compute_sample_losses_float64(weights)
+        return errors * self._sample_weights
 
     def _is_float32_gradient_accurate(self, weights: Vector) -> bool:
         passes = self._draw_check_samples().passes

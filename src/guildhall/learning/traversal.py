@@ -60,6 +60,13 @@ def run_visit(
     model: FlatModel, weights: Vector, batch: Batch, seed: int = 0, out: Vector | None = None
 ) -> Vector:
     """Run both sides of a visit in this process, and return the member's gradient, in out if given."""
+    return run_local_visit(model, weights, batch, seed, out)[1]
+
+
+def run_local_visit(
+    model: FlatModel, weights: Vector, batch: Batch, seed: int, out: Vector | None = None
+) -> tuple[CutTensor, Vector]:
+    """Return the activations and the result of run_visit. This takes less time than the separate passes."""
     validate_targets(model.spec, batch.tasks, batch.labels)
     return get_backend(model).run_visit(weights, batch, seed, out)
 

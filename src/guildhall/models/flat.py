@@ -76,6 +76,11 @@ class FlatModel:
         """Return the output of the whole module in evaluation mode."""
         encoder, trunk = self._get_parts(parameters[0].dtype)
         activations = encoder.run_forward(parameters, (tokens, mask), None, cache)
+        if self.has_caching_encoder and cache is not None and not torch.is_grad_enabled():
+            # Beside such an encoder, the trunk takes almost no time but adds much of a score's error.
+            _, trunk = self._float64_parts
+            parameters = [parameter.double() for parameter in parameters]
+            activations = activations.double()
         return trunk.run_forward(parameters, (activations,), None)
 
     def run_encoder(

@@ -40,7 +40,9 @@ def compute_gradient_errors(model, weights, batch):
     expected = reference.sum_gradients(weights, batch, 7)
     return [
         compute_relative_error(run_visit(model, weights, batch, 7), expected),
-        compute_relative_error(run_split_visit(get_backend(model), model, weights, batch, 7, None), expected),
+        compute_relative_error(
+            run_split_visit(get_backend(model), model, weights, batch, 7, None)[1], expected
+        ),
         compute_relative_error(loss_gradient, reference.sum_gradients(weights, batch, None)),
     ]
 

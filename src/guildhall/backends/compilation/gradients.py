@@ -70,7 +70,7 @@ def get_trunk_program(model: FlatModel) -> Program | None:
 
 @functools.lru_cache(maxsize=4)
 def get_visit_program(model: FlatModel) -> Program | None:
-    """Return (tokens, mask, *model.mask_labels(...)) -> gradient of the summed loss."""
+    """Return (tokens, mask, *model.mask_labels(...)) -> (activations, gradient of the summed loss)."""
     if not _compiles_encoder(model):
         return None
     samples = [*_create_check_inputs(model), *_create_check_labels(model)]
