@@ -186,7 +186,7 @@ def test_rewritten_step_is_detected(ledger, export_ledger):
 
 def test_wrong_balance_is_detected(export_ledger):
     *frames, _, settlement = read_export(export_ledger())
-    balances = BalancesFrame(encode_balances(Balances(*np.ones((3, 4), np.int64))))
+    balances = BalancesFrame(encode_balances(Balances(*np.ones((4, 4), np.int64))))
     with pytest.raises(IntegrityError, match="its entries sum to"):
         audit_frames([*frames, balances, settlement])
 

@@ -17,5 +17,5 @@ class PayRules(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     min_agreement_percent: Annotated[int, Meta(ge=0, le=100)] = 60
     # A member whose mean score is further below zero, relative to the magnitude of a score, is discounted.
     max_harm_percent: Annotated[int, Meta(ge=1, le=10**9)] = 300
-    # A month's settlement pays at most this net score per applied sample. A discounted sample counts less.
+    # A month's settlement pays at most this net score per sample. A discounted sample counts less.
     max_rate_percent: Annotated[int, Meta(ge=100, le=10**9)] = 120

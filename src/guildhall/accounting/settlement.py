@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from guildhall.accounting.balances import Balances
 from guildhall.accounting.months import Month
-from guildhall.accounting.rate_limit import compute_excess_scores
+from guildhall.accounting.rate_limit import SampleCounts, compute_excess_scores
 from guildhall.errors import IntegrityError, InvalidInputError
 
 MAX_REVENUE_CENTS = 10**30
@@ -118,7 +118,7 @@ def settle_balances(
     start, end = balances
     net_scores = compute_weights(member_ids, start, end)
     sample_counts = {
-        member_id: end.get_sample_count(index) - start.get_sample_count(index)
+        member_id: SampleCounts(*(end.get_sample_counts(index) - start.get_sample_counts(index)).tolist())
         for index, member_id in enumerate(member_ids)
     }
     excess_scores = (

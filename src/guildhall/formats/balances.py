@@ -17,11 +17,11 @@ def encode_totals(*totals: NDArray[np.int64]) -> bytes:
 
 
 def decode_totals(data: bytes) -> list[NDArray[np.int64]]:
-    """Return [credit, penalty, sample_count]. Version 1 has no sample counts, which are then zero."""
+    """Return the credits, penalties, and applied and vetoed sample counts. Version 1 has no counts."""
     if header := re.match(rb"GHBAL([0-9]{3})", data):
         BALANCES_FORMAT.check_version(int(header[1]))
-    total_count = 2 if header and int(header[1]) == 1 else 3
+    total_count = 2 if header and int(header[1]) == 1 else 4
     if not header or (len(data) - len(_HEADER)) % (total_count * _TOTAL_DTYPE.itemsize):
         raise IntegrityError(f"balances of {len(data)} bytes are not in format {_HEADER.decode()}")
     totals = np.split(np.frombuffer(data, _TOTAL_DTYPE, offset=len(_HEADER)), total_count)
-    return [*totals, np.zeros_like(totals[0])][:3]
+    return [*totals, *np.zeros((4 - total_count, len(totals[0])), _TOTAL_DTYPE)]

@@ -8,6 +8,7 @@ from datetime import UTC, datetime
 from fractions import Fraction
 from itertools import accumulate, pairwise
 
+from guildhall.accounting.entries import Status
 from guildhall.accounting.settlement import Settlement
 from guildhall.schemas import PayoutReceipt, SettlementRequest
 from guildhall.testing.checks.evidence import Check, Evidence, Observation, find_regressions
@@ -150,16 +151,19 @@ def _limit_rates(ledger: ExportedLedger, settlement: Settlement, weights: dict[s
         return weights
     entries = ledger.entries[settlement.start_step : settlement.end_step]
     used_counts = entries["sample_count"].astype(int) - entries["excluded_count"]
-    totals = (
-        (used_counts * (1000 - entries["discount"])).sum(axis=0, where=entries["update_norm"] > 0).tolist()
+    used_counts *= (1000 - entries["discount"]) * entries["update_norm"].any(axis=1, keepdims=True)
+    applied, vetoed = (
+        dict(zip(ledger.member_ids, used_counts.sum(axis=0, where=is_counted).tolist(), strict=True))
+        for is_counted in (entries["status"] == Status.APPLIED, entries["status"] == Status.VETOED)
     )
-    counts = {
-        member_id: count for member_id in weights if (count := totals[ledger.member_indexes[member_id]])
-    }
+    counts = {member_id: applied[member_id] for member_id in weights if applied[member_id]}
     ranking = sorted((Fraction(weights[member_id], count), count) for member_id, count in counts.items())
     middle = bisect_left(list(accumulate(2 * count for _, count in ranking)), sum(counts.values()))
     return weights | {
-        member_id: min(weights[member_id], ranking[middle][0] * count * rules.max_rate_percent // 100)
+        member_id: min(
+            weights[member_id],
+            ranking[middle][0] * (count + vetoed[member_id]) * rules.max_rate_percent // 100,
+        )
         for member_id, count in counts.items()
     }
 
