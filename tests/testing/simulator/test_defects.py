@@ -19,16 +19,28 @@ from guildhall.orchestrator.pipeline import Pipeline
 from guildhall.orchestrator.step import PendingStep, PlannerState
 from guildhall.orchestrator.uploads import Uploader
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
-from guildhall.testing.simulator.faults import Phase
+from guildhall.testing.simulator.faults import Fault, Phase
 from guildhall.testing.simulator.loop import Scheduler, ViolationError
-from guildhall.testing.simulator.run import run_seed
+from guildhall.testing.simulator.run import run_scenario
 from guildhall.worker import updates
 from guildhall.worker.members import MemberVisits
 from guildhall.worker.passes import VisitPasses
 from guildhall.worker.shard import Shard
 from guildhall.worker.training import EpochTrainer
 
-MAX_SEED_COUNT = 300
+MAX_SEED_COUNT = 100
+SMALL_SHAPE = ClusterShape(member_count=4, nodes_per_member=1, has_pay_rules=True)
+DISTRIBUTED_SHAPE = ClusterShape(worker_count=5, workers_per_machine=2, region_count=2, nodes_per_member=1)
+LATE_SHAPE = ClusterShape(
+    worker_count=1,
+    member_count=4,
+    nodes_per_member=1,
+    member_round_trips=(0.4, 0.6),
+    max_staleness=4,
+    min_steps_in_flight=50,
+    min_step_interval_seconds=0.1,
+    max_scoring_seconds=1.2,
+)
 
 
 def remove_commit_fence(monkeypatch):
@@ -142,12 +154,14 @@ def continue_without_a_silent_host(monkeypatch):
 
     async def receive_slice_or_zeros(self, sender, topic, template):
         try:
-            async with asyncio.timeout(0.9 if topic.name.startswith("update") else None):
+            async with asyncio.timeout(0.5 if topic.name.startswith("update") else None):
                 return await receive_slice(self, sender, topic, template)
         except TimeoutError:
             return CountedSum(np.zeros_like(template))
 
     monkeypatch.setattr(Collective, "_receive_slice", receive_slice_or_zeros)
+    # The orchestrator compares the hosts' models, and the replicas would refuse these steps.
+    monkeypatch.setattr("guildhall.orchestrator.step._identify_result", lambda _: None)
     monkeypatch.setattr(payloads, "verify_fingerprints", lambda *_: None)
 
 
@@ -161,11 +175,14 @@ def reuse_late_gradients_of_aborted_models(monkeypatch):
     def get_cached_gradient(self, attempt):
         gradient = complete_gradient(self, attempt)
         request = attempt.request
-        if request.model_version < request.identity.step:
-            # The key lacks the epoch.
-            path = attempt.node.index, attempt.sample_start, attempt.sample_count, attempt.row_count
-            key = request.model_version, request.excluded_tasks, path
-            gradient.value[:] = vars(self).setdefault("cache", {}).setdefault(key, gradient.value.copy())
+        cache = vars(self).setdefault("late_gradients", {})
+        path = attempt.node.index, attempt.sample_start, attempt.sample_count, attempt.row_count
+        # The key lacks the epoch.
+        key = request.model_version, request.excluded_tasks, path
+        if key in cache:
+            gradient.value[:] = cache[key]
+        elif request.model_version < request.identity.step:
+            cache[key] = gradient.value.copy()
         return gradient
 
     monkeypatch.setattr(VisitPasses, "complete_gradient", get_cached_gradient)
@@ -211,38 +228,78 @@ def reset_skill_totals_of_moved_members(monkeypatch):
     monkeypatch.setattr(payloads, "verify_skill_gains", lambda *_: None)
 
 
+# Each is a shape, and the pairs of phase and fault that it receives.
+SCENARIOS = {
+    "delayed_commit": (SMALL_SHAPE, [(Phase.COMMIT, Fault.REORDER), (Phase.COMMIT, Fault.PAUSE)]),
+    "power_loss": (SMALL_SHAPE, [(Phase.COMMIT, Fault.POWER_LOSS)]),
+    "lost_uploader": (SMALL_SHAPE, [(Phase.UPLOAD, Fault.MACHINE_LOSS)]),
+    "lost_slice_owner": (DISTRIBUTED_SHAPE, [(Phase.REGION_TOTAL, Fault.CRASH)]),
+    "paused_slice_owner": (DISTRIBUTED_SHAPE, [(Phase.REGION_TOTAL, Fault.PAUSE)]),
+    "host_lost_between_hops": (SMALL_SHAPE, [(Phase.SLICE_TERM, Fault.MACHINE_LOSS)]),
+    "broken_link": (SMALL_SHAPE, [(Phase.SLICE_TERM, Fault.BROKEN_LINK)]),
+    "reused_slots": (
+        DISTRIBUTED_SHAPE,
+        [(Phase.SHARE_MODEL, Fault.REUSED_SLOTS), (Phase.FORWARD, Fault.REUSED_SLOTS)],
+    ),
+    "aborted_late_gradients": (LATE_SHAPE, [(Phase.SCORE, Fault.UNKNOWN_OUTCOME)]),
+    "moving_members": (
+        SMALL_SHAPE,
+        [(Phase.FORWARD, Fault.UNKNOWN_OUTCOME), (Phase.FORWARD, Fault.BROKEN_LINK)],
+    ),
+}
+WRONG_RESULT = "the (score|status|gain|half difference|model|validation loss|optimizer state) "
+NO_PROGRESS = "skips no member"
 DEFECTS = [
-    (remove_commit_fence, "was committed while only|does not pin the acknowledged|skips no member"),
-    (pin_stale_profiles, "its begin transaction requires|does not pin the acknowledged"),
-    (reset_optimizer_on_failover, "the (score|status|model|optimizer state) "),
-    (reset_cursors_on_failover, "the sample cursor"),
-    (reset_skill_totals_on_failover, "the status .*MaxTotalSkillGain"),
-    (trust_nodes_to_exclude_tasks, "is APPLIED .*ExcludeTask"),
-    (apply_updates_twice, "the model after"),
-    (swap_scores, "the score of"),
-    (reset_standings_on_failover, "has discount="),
-    (ignore_lost_workers, "skips no member|orchestrator-. failed"),
-    (ignore_lost_uploaders, "skips no member"),
-    (ignore_broken_links_between_workers, "skips no member"),
-    (continue_without_a_silent_host, "the model after"),
-    (trust_reused_slots, "not a model's|the (score|status|gain|model|validation loss) "),
-    (reuse_late_gradients_of_aborted_models, "the (score|status|gain|half difference|model) "),
-    (filter_late_gradients_with_the_profile_of_their_visit, "with lag=[1-9] is APPLIED"),
-    (keep_gradients_beyond_the_lag_bounds, "the lags of"),
-    (use_overtaken_visits, "the sample cursor"),
-    (reset_skill_totals_of_moved_members, "the status .*MaxTotalSkillGain"),
+    (
+        remove_commit_fence,
+        "delayed_commit",
+        f"was committed while only|does not pin the acknowledged|{NO_PROGRESS}",
+    ),
+    (pin_stale_profiles, "power_loss", "its begin transaction requires|does not pin the acknowledged"),
+    (reset_optimizer_on_failover, "power_loss", WRONG_RESULT),
+    (reset_cursors_on_failover, "power_loss", "the sample cursor"),
+    (reset_standings_on_failover, "power_loss", "has discount="),
+    (reset_skill_totals_on_failover, "power_loss", "the status .*MaxTotalSkillGain"),
+    (trust_nodes_to_exclude_tasks, "moving_members", "is APPLIED .*ExcludeTask"),
+    (apply_updates_twice, "power_loss", "the model after"),
+    (swap_scores, "power_loss", "the score of"),
+    (ignore_lost_workers, "lost_slice_owner", f"{NO_PROGRESS}|orchestrator-. failed"),
+    (ignore_lost_workers, "host_lost_between_hops", f"{NO_PROGRESS}|orchestrator-. failed"),
+    (continue_without_a_silent_host, "paused_slice_owner", "the model after"),
+    (ignore_lost_uploaders, "lost_uploader", NO_PROGRESS),
+    (ignore_broken_links_between_workers, "broken_link", NO_PROGRESS),
+    (trust_reused_slots, "reused_slots", f"not a model's|{WRONG_RESULT}"),
+    (reuse_late_gradients_of_aborted_models, "aborted_late_gradients", WRONG_RESULT),
+    (
+        filter_late_gradients_with_the_profile_of_their_visit,
+        "aborted_late_gradients",
+        "the (status|gain) .* lag=[1-9]",
+    ),
+    (keep_gradients_beyond_the_lag_bounds, "aborted_late_gradients", "the lags of"),
+    (use_overtaken_visits, "aborted_late_gradients", "the sample cursor"),
+    (reset_skill_totals_of_moved_members, "moving_members", "the status .*MaxTotalSkillGain"),
 ]
 
 
+@pytest.mark.parametrize("scenario", SCENARIOS)
+def test_scenario_without_a_defect_has_faults_and_no_violation(scenario):
+    result = run_scenario(0, *SCENARIOS[scenario])
+
+    assert result.violation is None
+    assert result.coverage
+
+
 @pytest.mark.parametrize(
-    ("introduce_defect", "expected_pattern"), DEFECTS, ids=[each.__name__ for each, _ in DEFECTS]
+    ("introduce_defect", "scenario", "expected_pattern"),
+    DEFECTS,
+    ids=[f"{defect.__name__}-{scenario}" for defect, scenario, _ in DEFECTS],
 )
-def test_defect_is_detected(monkeypatch, introduce_defect, expected_pattern):
+def test_defect_is_detected(monkeypatch, introduce_defect, scenario, expected_pattern):
     introduce_defect(monkeypatch)
 
-    violations = filter(None, (run_seed(seed).violation for seed in range(MAX_SEED_COUNT)))
+    violations = (run_scenario(seed, *SCENARIOS[scenario]).violation for seed in range(MAX_SEED_COUNT))
 
-    assert re.search(expected_pattern, next(violations, "no violation"))
+    assert re.search(expected_pattern, next(filter(None, violations), "no violation"))
 
 
 def erase_disk_between_acknowledgement_and_commit():

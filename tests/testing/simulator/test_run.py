@@ -3,31 +3,62 @@ import os
 import subprocess
 import sys
 from collections import Counter
+from itertools import pairwise
 
-import pytest
-
+from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.faults import PAIRS, Fault, Phase
+from guildhall.testing.simulator.loop import Scheduler
+from guildhall.testing.simulator.occurrences import Occurrence
 from guildhall.testing.simulator.run import run_seed
+from guildhall.worker.shard import Shard
 from tests.support.commands import run_guildhall
 
-SEEDS_PER_TEST = 50
+SEED_COUNT = 60
 
 
-@pytest.mark.parametrize("first_seed", range(0, 100, SEEDS_PER_TEST))
-def test_seeds_keep_every_guarantee_and_cover_every_phase_and_fault(first_seed):
-    results = [run_seed(seed) for seed in range(first_seed, first_seed + SEEDS_PER_TEST)]
-
-    assert {result.seed: result.violation for result in results if result.violation} == {}
-    coverage = sum((result.coverage for result in results), Counter())
-    assert {phase for phase, _ in coverage} == set(Phase)
-    assert {fault for _, fault in coverage} == set(Fault)
-
-
-@pytest.mark.parametrize("max_staleness", [1, 2])
-def test_seeds_keep_every_guarantee_with_stale_gradients(max_staleness):
-    results = [run_seed(seed, max_staleness) for seed in range(20)]
+def test_seeds_keep_every_guarantee_and_cover_every_fault_and_occurrence():
+    results = [run_seed(seed) for seed in range(SEED_COUNT)]
 
     assert {result.seed: result.violation for result in results if result.violation} == {}
+    assert {fault for result in results for _, fault in result.coverage} == set(Fault)
+    assert set(sum((result.occurrences for result in results), Counter())) == set(Occurrence)
+
+
+def test_small_cluster_has_every_phase_several_slices_and_early_visits(monkeypatch):
+    start_early_visits = Shard.start_early_visits
+    early_requests = []
+    packets = []
+
+    def record_early_visits(*arguments):
+        early_requests.extend(requests := list(start_early_visits(*arguments)))
+        return requests
+
+    monkeypatch.setattr(Shard, "start_early_visits", record_early_visits)
+    shape = ClusterShape(
+        worker_count=5,
+        workers_per_machine=2,
+        region_count=2,
+        member_count=6,
+        max_staleness=2,
+        min_step_interval_seconds=0,
+    )
+    with simulate_cluster(Scheduler(seed=0), shape) as cluster:
+        cluster.network.on_packet = packets.append
+        cluster.scheduler.advance_time(15)
+
+    assert {phase for phase in Phase if any(map(phase.matches_packet, packets))} == set(Phase)
+    assert any(b"update/1" in packet.data for packet in packets)
+    assert early_requests
+
+
+def test_silent_node_delays_a_lossless_step_by_the_minimum_deadline():
+    with simulate_cluster(Scheduler(seed=0), ClusterShape(nodes_per_member=1, client_count=0)) as cluster:
+        cluster.scheduler.advance_time(4)
+        cluster.processes["member-0-node-0"].pause_process()
+        cluster.scheduler.advance_time(6)
+
+    intervals = [later.timestamp - earlier.timestamp for earlier, later in pairwise(cluster.checker.records)]
+    assert 0.5 < max(intervals) < 1.5
 
 
 def test_results_are_equal_in_another_interpreter():

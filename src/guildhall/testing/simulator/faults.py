@@ -5,7 +5,7 @@ import itertools
 import logging
 import re
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from guildhall.ledger import keys
 from guildhall.testing.simulator.cluster import SimulatedCluster
@@ -76,6 +76,7 @@ class Fault(enum.Enum):
 
 # Fencing matters only when a leader or its requests outlive its epoch, so such faults are drawn more often.
 _FAULT_WEIGHTS = {Fault.PAUSE: 3, Fault.PARTITION: 2, Fault.REORDER: 4}
+_PHASE_WEIGHTS = {Phase.COMMIT: 5}
 # The orchestrator never repeats a message to a worker, and TLS prevents the network from doing so.
 _IMPOSSIBLE_PAIRS = {(Phase.START_EPOCH, Fault.DUPLICATE), (Phase.START_STEP, Fault.DUPLICATE)}
 PAIRS = [pair for pair in itertools.product(Phase, Fault) if pair not in _IMPOSSIBLE_PAIRS]
@@ -83,9 +84,10 @@ Coverage = Counter[tuple[Phase, Fault]]
 
 
 class FaultInjector:
-    """Every fault heals by itself."""
+    """Draws its faults from pairs. Every fault heals by itself."""
 
-    def __init__(self, cluster: SimulatedCluster) -> None:
+    def __init__(self, cluster: SimulatedCluster, pairs: Sequence[tuple[Phase, Fault]]) -> None:
+        self._pairs = pairs
         self.coverage: Coverage = Counter()
         # Each pair is injected, and removed, at the next packet of its phase.
         self._armed_pairs: list[tuple[Phase, Fault]] = []
@@ -102,8 +104,9 @@ class FaultInjector:
 
     def arm_faults(self) -> None:
         """Choose a phase, and up to MAX_FAULTS_PER_PACKET faults for its next packet."""
-        phase = self._random.choice([*Phase, *[Phase.COMMIT] * 3])
-        pairs = [pair for pair in PAIRS if pair[0] is phase]
+        phases = list(dict.fromkeys(phase for phase, _ in self._pairs))
+        (phase,) = self._random.choices(phases, [_PHASE_WEIGHTS.get(phase, 1) for phase in phases])
+        pairs = [pair for pair in self._pairs if pair[0] is phase]
         weights = [_FAULT_WEIGHTS.get(fault, 1) for _, fault in pairs]
         fault_count = self._random.randint(1, MAX_FAULTS_PER_PACKET)
         self._armed_pairs += self._random.choices(pairs, weights, k=fault_count)

@@ -2,18 +2,22 @@
 
 import logging
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 
 from guildhall.accounting.manifest import MAX_STALENESS
 from guildhall.testing.simulator.cluster import ClusterShape, SimulatedCluster, simulate_cluster
-from guildhall.testing.simulator.faults import Coverage, FaultInjector
+from guildhall.testing.simulator.faults import PAIRS, Coverage, Fault, FaultInjector, Phase
 from guildhall.testing.simulator.loop import Scheduler, ViolationError
 from guildhall.testing.simulator.occurrences import Occurrences
 
-ROUND_COUNT = 8
+ROUND_COUNT = 6
 MAX_ROUND_SECONDS = 3.0
 DEGRADED_PROBABILITY = 0.3
+# Some rounds first wait for steps to commit, so that their faults meet a full pipeline with late gradients.
+WARM_UP_PROBABILITY = 0.3
+WARM_UP_STEP_COUNT = 5
+MAX_WARM_UP_SECONDS = 6.0
 # Below the orchestrator's stall timeout, so that a lost message is reported instead of being masked.
 RECOVERY_TIMEOUT_SECONDS = 45.0
 
@@ -35,16 +39,18 @@ class SeedResult:
 
 def run_seed(seed: int, max_staleness: int | None = None) -> SeedResult:
     """max_staleness replaces the value that the seed draws for the initial policy."""
+    shape = _draw_shape(random.Random(f"shape {seed}"))
+    return run_scenario(seed, shape if max_staleness is None else replace(shape, max_staleness=max_staleness))
+
+
+def run_scenario(seed: int, shape: ClusterShape, pairs: Sequence[tuple[Phase, Fault]] = PAIRS) -> SeedResult:
     scheduler = Scheduler(seed)
     violation = None
-    shape = _draw_shape(scheduler.random)
-    if max_staleness is not None:
-        shape = replace(shape, max_staleness=max_staleness)
     with simulate_cluster(scheduler, shape) as cluster:
         logger.info("seed=%d runs %s", seed, shape)
-        injector = FaultInjector(cluster)
+        injector = FaultInjector(cluster, pairs)
         try:
-            _inject_faults(scheduler, injector)
+            _inject_faults(cluster, injector)
             _check_liveness(cluster)
         except ViolationError as error:
             logger.exception("seed=%d failed", seed)
@@ -81,14 +87,22 @@ def _draw_shape(generator: random.Random) -> ClusterShape:
     )
 
 
-def _inject_faults(scheduler: Scheduler, injector: FaultInjector) -> None:
+def _inject_faults(cluster: SimulatedCluster, injector: FaultInjector) -> None:
     """Return once all faults have healed. A round may start before the previous one's faults heal."""
+    scheduler = cluster.scheduler
     if scheduler.random.random() < DEGRADED_PROBABILITY:
         injector.isolate_replica(ROUND_COUNT * MAX_ROUND_SECONDS / 2)
     for _ in range(ROUND_COUNT):
+        if scheduler.random.random() < WARM_UP_PROBABILITY:
+            _warm_up_pipeline(cluster)
         injector.arm_faults()
         scheduler.advance_time(scheduler.random.uniform(0, MAX_ROUND_SECONDS))
     injector.wait_for_heal()
+
+
+def _warm_up_pipeline(cluster: SimulatedCluster) -> None:
+    version = cluster.checker.model_version + WARM_UP_STEP_COUNT
+    cluster.scheduler.run_until(lambda: cluster.checker.model_version >= version, MAX_WARM_UP_SECONDS)
 
 
 def _check_liveness(cluster: SimulatedCluster) -> None:

@@ -38,7 +38,8 @@ class ObservedArena(Arena):
 
     def reuse_model_slots(self) -> None:
         """Give readers the view that they have if they were paused while every model's slot was reused."""
-        for model in filter(Shared.is_valid, list(self._models)):
+        while self._models:
+            model = self._models.pop()
             offset = model.handle.offset
             weights = model.value.weights
             self._memory[offset : offset + TOKEN_BYTES] = bytes(TOKEN_BYTES)
