@@ -21,7 +21,7 @@ from guildhall.transport.tls import create_tls_context
 DEADLINE_FACTOR = 5
 MIN_HEDGE_DELAY_SECONDS = 0.1
 # A transaction that lasts this much longer than usual starts a check whether the leader is reachable.
-FAILOVER_DELAY_SECONDS = 0.04
+FAILOVER_DELAY_SECONDS = 0.03
 LEADER_PROBE_INTERVAL_SECONDS = 2.0
 # Weight of the newest sample in a member's latency estimate.
 LATENCY_SMOOTHING = 0.3

@@ -18,9 +18,11 @@ from guildhall.ledger.etcd.gateway import Gateway, MemberStatus, format_address,
 from guildhall.ledger.etcd.protobuf import encode_fields
 
 # A member counts as unreachable after this time, plus the round trips of a new TLS connection and a request.
-MIN_ANSWER_TIMEOUT_SECONDS = 0.08
+MIN_ANSWER_TIMEOUT_SECONDS = 0.04
 ANSWER_ROUND_TRIP_COUNT = 4
-POLL_INTERVAL_SECONDS = 0.01
+# The next candidate starts after this time plus two transactions. Starting too early splits the vote.
+MIN_CAMPAIGN_TIMEOUT_SECONDS = 0.08
+POLL_INTERVAL_SECONDS = 0.005
 # raftpb.MessageType
 _TIMEOUT_NOW = 14
 
@@ -38,9 +40,10 @@ class LeaderFailover:
         self.is_obsolete = False
         self._session = session
         self._topology = topology
-        self._timeout_seconds = MIN_ANSWER_TIMEOUT_SECONDS + max(
-            ANSWER_ROUND_TRIP_COUNT * topology.round_trip_seconds, 2 * latency_seconds
+        self._answer_timeout_seconds = MIN_ANSWER_TIMEOUT_SECONDS + max(
+            ANSWER_ROUND_TRIP_COUNT * topology.round_trip_seconds, latency_seconds
         )
+        self._campaign_timeout_seconds = MIN_CAMPAIGN_TIMEOUT_SECONDS + 2 * latency_seconds
 
     async def replace_leader(self) -> ReplicaEndpoint | None:
         """Return the replica that leads the reachable majority, after an election if none did.
@@ -70,7 +73,7 @@ class LeaderFailover:
         """Unlike a status request, /version never waits for the member's disk."""
         try:
             async with (
-                asyncio.timeout(self._timeout_seconds),
+                asyncio.timeout(self._answer_timeout_seconds),
                 self._session.get(f"{get_client_url(replica)}/version") as reply,
             ):
                 await reply.read()
@@ -99,7 +102,7 @@ class LeaderFailover:
 
     async def _wait_for_leader(self, replicas: list[ReplicaEndpoint]) -> _Statuses:
         loop = asyncio.get_running_loop()
-        deadline = loop.time() + self._timeout_seconds / 2
+        deadline = loop.time() + self._campaign_timeout_seconds
         while not _find_leader(statuses := await self._read_statuses(replicas)) and loop.time() < deadline:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
         return statuses
