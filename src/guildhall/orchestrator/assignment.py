@@ -84,11 +84,11 @@ def _estimate_rule_cost(control: ControlState, member: Member) -> float:
 def list_candidates(
     routes: Mapping[str, Route],
     readiness: Readiness,
-    warming_names: Set[str],
+    avoided_names: Set[str],
     member_regions: Mapping[str, str] = {},
     worker_regions: Mapping[str, str] = {},
 ) -> dict[str, Sequence[str]]:
-    """Return the workers that may serve each member. One in warming_names does so only if no other can.
+    """Return the workers that may serve each member. One in avoided_names does so only if no other can.
 
     The same holds for a worker outside the member's region, which takes precedence.
     A member that is ready nowhere has a candidate all the same, because it needs an entry.
@@ -98,7 +98,7 @@ def list_candidates(
         names = [name for name in route if member_id in readiness[name]] or route
         if region := member_regions.get(member_id):
             names = [name for name in names if worker_regions[name] == region] or names
-        candidates[member_id] = [name for name in names if name not in warming_names] or names
+        candidates[member_id] = [name for name in names if name not in avoided_names] or names
     return candidates
 
 

@@ -5,6 +5,10 @@ from collections.abc import Iterable, Mapping
 from guildhall.config import Endpoint
 from guildhall.formats.wire.step_messages import HostLayout
 
+# With this many workers on a host, its coordinator visits only members that no other worker can. Its own
+# visits would delay every probe and model that the others wait for.
+MIN_WORKERS_FOR_DEDICATED_COORDINATOR = 4
+
 
 def group_workers(workers: Iterable[Endpoint], sharing_domains: Mapping[str, str]) -> tuple[HostLayout, ...]:
     """Return the hosts of the workers in sharing_domains.
@@ -18,3 +22,7 @@ def group_workers(workers: Iterable[Endpoint], sharing_domains: Mapping[str, str
                 worker.name
             )
     return tuple(HostLayout(tuple(names), region) for (region, _, _), names in hosts.items())
+
+
+def list_dedicated_coordinators(hosts: Iterable[HostLayout]) -> set[str]:
+    return {host.worker_names[0] for host in hosts if len(host.worker_names) >= MIN_WORKERS_FOR_DEDICATED_COORDINATOR}

@@ -1,7 +1,7 @@
 """The workers of one epoch, with their control state, routes and members. No I/O."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from guildhall.accounting.control import ControlState, apply_events
 from guildhall.accounting.events import Event
@@ -15,7 +15,7 @@ from guildhall.formats.wire.step_messages import (
     UpdateRoutes,
 )
 from guildhall.orchestrator.assignment import Shards, assign_members, is_worth_adopting, list_candidates
-from guildhall.orchestrator.layout import group_workers
+from guildhall.orchestrator.layout import group_workers, list_dedicated_coordinators
 from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.workers import WorkerPool
 from guildhall.transport.routes import Readiness, Route, Router
@@ -53,8 +53,7 @@ class Membership:
 
     def start_training(self, head: Head, head_epoch: int) -> Send:
         """Fix the workers of the epoch as those of shards."""
-        domains = {name: self.pool.statuses[name].sharing_domain for name in self.shards}
-        self.hosts = group_workers(self._router.workers.values(), domains)
+        self.hosts = self._group_workers(self.shards)
         self.worker_names = frozenset(self.shards)
         return Send(tuple(self.shards), StartTraining(self.hosts, head, head_epoch))
 
@@ -110,16 +109,22 @@ class Membership:
         names = (name for host in ordered_hosts for name in reversed(host.worker_names))
         return [name for name in names if name in self.pool.statuses and name not in self.failed_names]
 
+    def _group_workers(self, names: Iterable[str]) -> tuple[HostLayout, ...]:
+        domains = {name: self.pool.statuses[name].sharing_domain for name in names}
+        return group_workers(self._router.workers.values(), domains)
+
     def _assign_shards(self, now: float) -> None:
         self._rebalance_time = now + REBALANCE_INTERVAL_SECONDS
         load_model = self.pool.load_model
         costs = load_model.estimate_costs(self.control)
         slowdowns = load_model.estimate_slowdowns()
         warming_names = self.pool.list_warming_workers(now)
+        hosts = self.hosts or self._group_workers(self._readiness.keys() - warming_names)
+        avoided_names = warming_names | list_dedicated_coordinators(hosts)
         candidates = list_candidates(
             self._routes,
             self._readiness,
-            warming_names,
+            avoided_names,
             self.pool.member_regions,
             self._router.worker_regions,
         )

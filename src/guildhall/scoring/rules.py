@@ -26,7 +26,10 @@ class _DirectionalCheck:
 
 
 class RuleEvaluator:
-    """Gives the verdicts of evaluate_rules at parent. Call verify_inputs before publishing them."""
+    """Evaluates rules at parent. Call verify_inputs before publishing the verdicts.
+
+    If several rules reject an update, the verdict names one that needs no pass, which may not be the first.
+    """
 
     def __init__(
         self, scoring: ScoringService, parent: Shared[ModelState], probes: Mapping[str, SharedProbe]
@@ -47,18 +50,17 @@ class RuleEvaluator:
         skill_totals: MemberTotals,
     ) -> Verdict:
         context = RuleContext(self._checks.__getitem__, task_counts, skill_totals)
-        passes = []
-        rejection = PASSED
+        undecided = []
         for index, rule in enumerate(rules):
             probe = self._probes.get(rule.skill) if isinstance(rule, SkillRule) else None
             if not (probe and isinstance(rule, MaxTotalSkillGain)):
-                rejection = evaluate_rule(update.value, rule, index, context)
-                if rejection.status != Status.APPLIED:
-                    break
+                verdict = evaluate_rule(update.value, rule, index, context)
+                if verdict.status != Status.APPLIED:
+                    return verdict
             if probe:
-                arguments = self._parent, probe, update, rule, index, skill_totals
-                passes.append(self._queue.run_job(Priority.URGENT, evaluate_skill_rule, *arguments))
-        return combine_verdicts([*await asyncio.gather(*passes), rejection])
+                undecided.append((self._parent, probe, update, rule, index, skill_totals))
+        passes = [self._queue.run_job(Priority.URGENT, evaluate_skill_rule, *each) for each in undecided]
+        return combine_verdicts(await asyncio.gather(*passes))
 
     def verify_inputs(self) -> None:
         """Raises ExpiredHandleError if a verdict may have been computed from a reused slot."""
