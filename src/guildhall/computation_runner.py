@@ -43,8 +43,9 @@ class ComputationRunner:
 
     def run_inline(self, kind: Hashable, compute: Callable[[], T]) -> T:
         """Return compute() from the calling thread. An event loop must check can_run_inline first."""
-        start_time = time.monotonic()
+        # Elapsed time would make every computation look long on a busy machine.
+        start_time = time.thread_time()
         result = compute()
         decayed_seconds = PEAK_DECAY * self._peak_seconds.get(kind, 0.0)
-        self._peak_seconds[kind] = max(time.monotonic() - start_time, decayed_seconds)
+        self._peak_seconds[kind] = max(time.thread_time() - start_time, decayed_seconds)
         return result

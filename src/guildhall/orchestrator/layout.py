@@ -25,4 +25,8 @@ def group_workers(workers: Iterable[Endpoint], sharing_domains: Mapping[str, str
 
 
 def list_dedicated_coordinators(hosts: Iterable[HostLayout]) -> set[str]:
-    return {host.worker_names[0] for host in hosts if len(host.worker_names) >= MIN_WORKERS_FOR_DEDICATED_COORDINATOR}
+    return {
+        host.worker_names[0]
+        for host in hosts
+        if len(host.worker_names) >= MIN_WORKERS_FOR_DEDICATED_COORDINATOR
+    }

@@ -11,7 +11,7 @@ from guildhall.dataplane.models import ModelState
 from guildhall.formats.weights import Vector
 from guildhall.learning.filter import RuleContext, combine_verdicts, evaluate_rule
 from guildhall.learning.skill_baseline import SkillBaseline
-from guildhall.learning.verdict import PASSED, Verdict
+from guildhall.learning.verdict import Verdict
 from guildhall.scoring.jobs import SharedProbe, create_skill_baseline, evaluate_skill_rule
 from guildhall.scoring.pipes import Priority
 from guildhall.scoring.service import ScoringService

@@ -16,7 +16,6 @@ JOB_SIZE_FACTOR = 4
 # Keeps a reply within one atomic write.
 MAX_UPDATES_PER_JOB = 32
 
-SAMPLED = Priority.BACKGROUND
 
 async def score_updates(
     scoring: ScoringService,
@@ -29,7 +28,7 @@ async def score_updates(
     sample_count = len(subset.indexes if subset else shared.samples.value)
     job_size = min(MAX_UPDATES_PER_JOB, max(1, JOB_SIZE_FACTOR * scoring.samples_per_job // sample_count))
     # Direct scoring would occupy every core. Sampled scoring in the background would make commits irregular.
-    priority = SAMPLED if subset else Priority.BACKGROUND
+    priority = Priority.NORMAL if subset else Priority.BACKGROUND
     results = await asyncio.gather(
         *(
             scoring.queue.run_job(

@@ -5,7 +5,9 @@ A frame with an empty body is a heartbeat.
 """
 
 import asyncio
+import contextlib
 import logging
+import socket
 import ssl
 import struct
 from collections import deque
@@ -26,6 +28,7 @@ HEARTBEATS_PER_TIMEOUT = 4
 # Reading from the socket pauses while this many messages wait for receive_message.
 MAX_QUEUED_MESSAGES = 64
 LISTEN_BACKLOG = 4096
+INITIAL_RECEIVE_BUFFER_BYTES = 1 << 20
 
 logger = logging.getLogger(__name__)
 _encoder = msgspec.msgpack.Encoder()
@@ -137,6 +140,8 @@ class Connection(asyncio.Protocol):
             self.close(f"role={self.peer.role!r} is not one of {sorted(self._channels)}", ProtocolError)
             return
         self._channel = self._channels[self.peer.role]
+        if tcp_socket := transport.get_extra_info("socket"):
+            _tune_socket(tcp_socket)
         # The first heartbeat lets a peer with another protocol version name the mismatch.
         self._send_heartbeat()
         if self._on_open:
@@ -200,6 +205,17 @@ class Connection(asyncio.Protocol):
             self.close(self.peer.describe_expiry())
         else:
             self._send_heartbeat()
+
+
+def _tune_socket(tcp_socket: socket.socket) -> None:
+    """Let a tensor arrive in one burst, so that its receiver wakes once."""
+    with contextlib.suppress(OSError):
+        # Unlike SO_RCVBUF, a low watermark enlarges the receive buffer and still lets it grow further.
+        tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, INITIAL_RECEIVE_BUFFER_BYTES)
+        tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
+        if tcp_socket.getsockname()[0] == tcp_socket.getpeername()[0]:
+            # BBR would pace the packets, although there is no network to congest.
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
 
 
 async def open_connection(
