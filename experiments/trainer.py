@@ -15,7 +15,6 @@ from guildhall.accounting.control import Member, apply_events
 from guildhall.accounting.discounts import compute_discounts
 from guildhall.accounting.entries import Entries, Reason, Status, create_entries
 from guildhall.accounting.events import Change, Event
-from guildhall.accounting.harm import get_harm_ratios
 from guildhall.accounting.profile_cost import is_throttled
 from guildhall.accounting.profiles import get_skill_names
 from guildhall.accounting.quotas import allocate_batch
@@ -34,7 +33,7 @@ from guildhall.learning.planner import derive_visit_seed, get_sample_indexes
 from guildhall.learning.sketches import measure_trunk_norm, sketch_visit
 from guildhall.learning.skill_baseline import ProbeResult, SkillBaseline, evaluate_probe
 from guildhall.learning.traversal import EncoderPass, run_trunk, run_visit, sketch_validation_samples
-from guildhall.learning.update import add_scores, advance_checkpoint, compute_scale, get_learning_rate
+from guildhall.learning.update import advance_checkpoint, compute_scale, get_learning_rate
 from guildhall.learning.verdict import Verdict
 
 # Shape [member_count, len(subset_sizes)].
@@ -125,19 +124,14 @@ class Trainer:
             plan.batch_size,
         )
         self.skill_totals = advance_skill_totals(plan.skill_totals, plan.control, entries)
-        self.checkpoint = add_scores(self.checkpoint, plan.checkpoint, step, entries)
+
         scores = np.concatenate([shard.scores for shard in shards])[order]
         return StepResult(float(plan.scoring.sample_losses.mean()), entries, scores)
 
     def _plan_step(self, step: int) -> StepPlan:
         allocation = allocate_batch(self.control)
         quotas = allocation.quotas
-        discounts = compute_discounts(
-            self.control.pay_rules,
-            allocation,
-            self.checkpoint.standings,
-            get_harm_ratios(self.checkpoint.harm, step, step),
-        )
+        discounts = compute_discounts(self.control.pay_rules, allocation, self.checkpoint.standings)
         rules = (rule for member in self.control.list_enrolled_members() for rule in member.profile.rules)
         return StepPlan(
             control=self.control,

@@ -10,7 +10,6 @@ _FINDING_TEMPLATES = {
     "small_dataset": "too little data for the minimum quota",
     "large_updates": "gradients have {0.norm_ratio:.1f} times the expected norm",
     "wrong_labels": "labels reach {0.agreement_ratio:.0%} of the expected agreement",
-    "harmful_updates": "updates raise the validation loss",
     "repeats": "{0.repeat_share:.0%} of samples are repeats",
     "copies": "{0.copy_share:.0%} of samples were last sent by others",
     "validation_overlap": "{0.validation_share:.0%} of samples are in the validation pool",
@@ -29,11 +28,11 @@ class Standing(Struct, frozen=True, kw_only=True):
     """What limits a member's next update.
 
     discount is in thousandths of the update. norm_ratio and novelty_ratio are relative to the median member,
-    agreement_ratio to the validation pool, and harm_ratio to the magnitude of a score.
+    and agreement_ratio to the validation pool.
     The shares are of the member's recently compared samples, and tell where each was last seen: from the
     member itself, from another member, or in the validation pool. copied_member_id is the latest such other
     member, and is null for a member's token. findings names what deserves the operator's attention:
-    unverified_size, duplicate_dataset, small_dataset, large_updates, wrong_labels, harmful_updates, repeats,
+    unverified_size, duplicate_dataset, small_dataset, large_updates, wrong_labels, repeats,
     copies or validation_overlap.
     """
 
@@ -43,7 +42,6 @@ class Standing(Struct, frozen=True, kw_only=True):
     norm_ratio: float
     novelty_ratio: float
     agreement_ratio: float
-    harm_ratio: float
     repeat_share: float
     copy_share: float
     validation_share: float

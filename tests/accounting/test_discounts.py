@@ -3,7 +3,6 @@ import pytest
 
 from guildhall.accounting.discounts import MAX_DISCOUNT, compute_discounts
 from guildhall.accounting.entries import Status, create_entries
-from guildhall.accounting.harm import HARM_WINDOW_STEPS, advance_harm, get_harm_ratios
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.quotas import Allocation
 from guildhall.accounting.standings import AGREEMENT_SCALE, RECENCY_SCALE, advance_standings
@@ -15,7 +14,6 @@ HONEST_COLUMNS = {
     "member_index": np.arange(MEMBER_COUNT),
     "status": Status.APPLIED,
     "sample_count": 10,
-    "score": 1000,
     "update_norm": 0.01,
     "compared_count": 10,
     "agreement_count": 10,
@@ -25,17 +23,15 @@ DEVIATIONS = {
     "norm": ({"update_norm": 0.06}, 750),
     "repeats": ({"recency": 9 * RECENCY_SCALE}, 894),
     "labels": ({"agreement_count": 5}, MAX_DISCOUNT),
-    "harm": ({"score": -12000}, 937),
 }
 
 
 class History:
-    """Both lists are indexed by model version."""
+    """standings is indexed by model version."""
 
     def __init__(self, **columns):
         self._columns = HONEST_COLUMNS | columns
         self.standings = [np.zeros(0)]
-        self.harm = [np.zeros(0)]
 
     def add_steps(self, step_count, **first_member_columns):
         for _ in range(step_count):
@@ -44,16 +40,12 @@ class History:
                 entries[name] = values
             for name, value in first_member_columns.items():
                 entries[name][0] = value
-            entries["discount"] = self.plan_discounts()
-            entries["score"] = entries["score"] * (1 - entries["discount"] / 1000)
-            self.harm.append(advance_harm(self.harm[-1], len(self.harm) - 1, entries))
             self.standings.append(advance_standings(self.standings[-1], entries))
 
-    def plan_discounts(self, unreduced_count=0, unscored_count=0):
-        step = len(self.harm) - 1
-        harm_ratios = get_harm_ratios(self.harm[step - unscored_count], step - unscored_count, step)
-        standings = self.standings[step - unreduced_count]
-        return compute_discounts(PayRules(), ALLOCATION, standings, harm_ratios, unreduced_count).tolist()
+    def plan_discounts(self, steps_ahead=0):
+        return compute_discounts(
+            PayRules(), ALLOCATION, self.standings[-1 - steps_ahead], steps_ahead
+        ).tolist()
 
 
 @pytest.mark.parametrize(("columns", "expected"), DEVIATIONS.values(), ids=DEVIATIONS)
@@ -76,18 +68,19 @@ def test_norm_limit_spares_a_member_whose_trunk_gradient_grows_too():
 def test_vetoed_steps_do_not_clear_a_discount():
     history = History()
     history.add_steps(50, agreement_count=5)
-    history.add_steps(300, status=Status.VETOED, update_norm=0, score=0)
+    history.add_steps(300, status=Status.VETOED, update_norm=0)
     assert history.plan_discounts()[0] == MAX_DISCOUNT
 
 
 def test_discounts_do_not_depend_on_the_pipeline_depth():
     history = History()
-    history.add_steps(HARM_WINDOW_STEPS, score=-4000)
+    history.add_steps(STANDING_LAG_STEPS)
     observed = set()
-    for index in range(2 * HARM_WINDOW_STEPS + 5):
-        history.add_steps(1, update_norm=0.02 + index / 1000, score=-4000 - 10 * index)
+    for index in range(50):
+        history.add_steps(1, update_norm=0.02 + index / 1000)
         expected = history.plan_discounts()
         observed.add(expected[0])
-        assert history.plan_discounts(1, 7) == expected
-        assert history.plan_discounts(STANDING_LAG_STEPS - 1, HARM_WINDOW_STEPS) == expected
+        assert all(
+            history.plan_discounts(steps_ahead) == expected for steps_ahead in range(STANDING_LAG_STEPS)
+        )
     assert len(observed) > 30

@@ -7,18 +7,14 @@ from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.quotas import Allocation
 from guildhall.accounting.standings import Floats
 from guildhall.formats.entries import DISCOUNT_SCALE
-from guildhall.formats.standings import STANDING_DTYPE, FlatRows, copy_rows
+from guildhall.formats.standings import FlatRows, copy_rows
 
-# The rest of the update still has a score, from which a member can recover.
+# No update is zero, so an applied entry always stands for a change of the model.
 MAX_DISCOUNT = 990
 
 
 def compute_discounts(
-    rules: PayRules | None,
-    allocation: Allocation,
-    standings: FlatRows,
-    harm_ratios: Floats,
-    steps_ahead: int = 0,
+    rules: PayRules | None, allocation: Allocation, standings: FlatRows, steps_ahead: int = 0
 ) -> NDArray[np.int64]:
     """Return the discount of each enrolled member in a step, in index order.
 
@@ -27,35 +23,18 @@ def compute_discounts(
     """
     if rules is None:
         return allocation.size_discounts
-    norm, novelty, agreement, harm = compute_factors(rules, allocation, standings, harm_ratios, steps_ahead)
-    discounts = np.floor(DISCOUNT_SCALE * (1 - norm * novelty * agreement * harm)).astype(np.int64)
-    # A small dataset also has little novelty, and is discounted only once for it.
-    return np.minimum(np.maximum(discounts, allocation.size_discounts), MAX_DISCOUNT)
-
-
-def compute_factors(
-    rules: PayRules, allocation: Allocation, standings: FlatRows, harm_ratios: Floats, steps_ahead: int = 0
-) -> tuple[Floats, Floats, Floats, Floats]:
-    """Return the factors for the norm, the novelty, the label agreement and the harm. Each is from 0 to 1."""
     indexes = allocation.member_indexes
-    member_count = int(indexes.max(initial=-1)) + 1
-    rows = copy_rows(standings, STANDING_DTYPE, member_count)
-    harm_ratios = np.concatenate([harm_ratios, np.zeros(member_count)])[indexes]
-    agreement = _apply_minimum(
-        1 - rows["agreement_deficits"][indexes, steps_ahead], rules.min_agreement_percent
+    rows = copy_rows(standings, int(indexes.max(initial=-1)) + 1)
+    norm_ratios, novelty_deficits, agreement_deficits = (
+        rows[name][indexes, steps_ahead] for name in ("norm_ratios", "novelty_deficits", "agreement_deficits")
     )
-    return (
-        _apply_maximum(rows["norm_ratios"][indexes, steps_ahead], rules.max_norm_percent),
-        _apply_minimum(1 - rows["novelty_deficits"][indexes, steps_ahead], rules.min_novelty_percent),
-        # Random labels have a positive ratio, because of its margin.
-        np.maximum(2 * agreement - 1, 0),
-        # Squared, so that a more harmful gradient does less harm.
-        np.square(_apply_maximum(harm_ratios, rules.max_harm_percent)),
-    )
-
-
-def _apply_maximum(ratios: Floats, max_percent: int) -> Floats:
-    return max_percent / np.maximum(100 * ratios, max_percent)
+    factors = rules.max_norm_percent / np.maximum(100 * norm_ratios, rules.max_norm_percent)
+    factors *= _apply_minimum(1 - novelty_deficits, rules.min_novelty_percent)
+    # This factor reaches 0 at half the limit, because the ratio of random labels includes a positive margin.
+    factors *= np.maximum(2 * _apply_minimum(1 - agreement_deficits, rules.min_agreement_percent) - 1, 0)
+    discounts = np.floor(DISCOUNT_SCALE * (1 - factors)).astype(np.int64)
+    # A small dataset also has little novelty, and is discounted only once for it.
+    return np.asarray(np.maximum(discounts, allocation.size_discounts).clip(max=MAX_DISCOUNT))
 
 
 def _apply_minimum(ratios: Floats, min_percent: int) -> Floats:

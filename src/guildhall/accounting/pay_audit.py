@@ -8,7 +8,6 @@ from guildhall.accounting.control import ControlState
 from guildhall.accounting.discounts import compute_discounts
 from guildhall.accounting.entries import Entries
 from guildhall.accounting.events import PayRulesAdopted
-from guildhall.accounting.harm import advance_harm, get_harm_ratios
 from guildhall.accounting.months import Month, get_month_of_step
 from guildhall.accounting.quotas import QUOTA_CHANGES, allocate_batch
 from guildhall.accounting.records import GENESIS_STEP, StepRecord
@@ -23,7 +22,6 @@ class PayAuditor:
     def __init__(self, genesis: ControlState) -> None:
         self._allocation = allocate_batch(genesis)
         self._standings = np.zeros(0)
-        self._harm = np.zeros(0)
         # Both by the first step that pinned the adoption.
         self._rules = {GENESIS_STEP: genesis.pay_rules}
         self._first_months: dict[int, str] = {}
@@ -39,15 +37,13 @@ class PayAuditor:
                 self._first_months[record.step] = change.first_month
         if control.pay_rules:
             self._verify_quotas(record, entries)
-        harm_ratios = get_harm_ratios(self._harm, record.step, record.step)
-        discounts = compute_discounts(control.pay_rules, self._allocation, self._standings, harm_ratios)
+        discounts = compute_discounts(control.pay_rules, self._allocation, self._standings)
         for row in np.flatnonzero(entries["discount"] != discounts):
             raise IntegrityError(
                 f"step={record.step}: entry of member_id={list(self._allocation.quotas)[row]!r} has "
                 f"discount={entries['discount'][row]}; expected {discounts[row]}"
             )
         self._standings = advance_standings(self._standings, entries)
-        self._harm = advance_harm(self._harm, record.step, entries)
 
     def verify_months(self, months: Sequence[Month], settlements: Iterable[Settlement]) -> None:
         for step, first_month in self._first_months.items():

@@ -15,7 +15,5 @@ class PayRules(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # A member whose labels agree with the model less often, beyond chance, is discounted. This limit is
     # relative to the validation samples of the same tasks.
     min_agreement_percent: Annotated[int, Meta(ge=0, le=100)] = 60
-    # A member whose mean score is further below zero, relative to the magnitude of a score, is discounted.
-    max_harm_percent: Annotated[int, Meta(ge=1, le=10**9)] = 300
     # A month's settlement pays at most this net score per sample. A discounted sample counts less.
     max_rate_percent: Annotated[int, Meta(ge=100, le=10**9)] = 120

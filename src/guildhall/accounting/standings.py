@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from guildhall.accounting.entries import Entries
 from guildhall.formats.entries import count_used_samples
-from guildhall.formats.standings import STANDING_DTYPE, FlatRows, copy_rows
+from guildhall.formats.standings import FlatRows, copy_rows
 
 Floats = NDArray[np.float64]
 
@@ -39,7 +39,7 @@ def advance_standings(standings: FlatRows, entries: Entries) -> FlatRows:
     """Return the standings after the step that has entries."""
     # Entries from version 0.1 have no norm, as its checkpoints have no standings.
     applied = entries.compress(entries["update_norm"] > 0)
-    rows = copy_rows(standings, STANDING_DTYPE, int(applied["member_index"][-1]) + 1 if len(applied) else 0)
+    rows = copy_rows(standings, int(applied["member_index"][-1]) + 1 if len(applied) else 0)
     if len(applied):
         _add_entries(rows, applied)
     enrolled_indexes = entries["member_index"][entries["member_index"] < len(rows)]

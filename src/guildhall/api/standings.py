@@ -4,11 +4,9 @@ import numpy as np
 
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.discounts import compute_discounts
-from guildhall.accounting.harm import get_harm_ratios
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.quotas import allocate_batch, count_distinct_samples
-from guildhall.formats.standings import STANDING_DTYPE, copy_rows
-from guildhall.formats.weights import Checkpoint
+from guildhall.formats.standings import FlatRows, copy_rows
 from guildhall.pay_schemas import Standing
 
 # Independently written texts with one label are sometimes nearly equal, so smaller shares are no finding.
@@ -16,30 +14,27 @@ MIN_REPORTED_SHARE = 0.3
 MIN_COMPARED_COUNT = 30
 
 
-def describe_standings(control: ControlState, checkpoint: Checkpoint, model_version: int) -> list[Standing]:
+def describe_standings(control: ControlState, standings: FlatRows) -> list[Standing]:
     """Return one element per enrolled member. Findings do not require adopted pay rules."""
     members = control.list_enrolled_members()
     member_ids = list(control.members)
     rules = control.pay_rules or PayRules()
     allocation = allocate_batch(control)
     distinct_counts = count_distinct_samples(members)
-    harm_ratios = get_harm_ratios(checkpoint.harm, model_version, model_version)
-    discounts = compute_discounts(control.pay_rules, allocation, checkpoint.standings, harm_ratios).tolist()
-    rows = copy_rows(checkpoint.standings, STANDING_DTYPE, len(member_ids))
+    discounts = compute_discounts(control.pay_rules, allocation, standings).tolist()
+    rows = copy_rows(standings, len(member_ids))
     described = []
     for position, member in enumerate(members):
         row = rows[member.index]
         norm_ratio = float(row["norm_ratios"][0])
         novelty_ratio = 1 - float(row["novelty_deficits"][0])
         agreement_ratio = 1 - float(row["agreement_deficits"][0])
-        harm_ratio = float(harm_ratios[member.index]) if member.index < len(harm_ratios) else 0.0
         conditions = {
             "unverified_size": member.max_sample_count is None,
             "duplicate_dataset": distinct_counts[position] < member.sample_count,
             "small_dataset": allocation.size_discounts[position] > 0,
             "large_updates": 100 * norm_ratio > rules.max_norm_percent,
             "wrong_labels": 100 * agreement_ratio < rules.min_agreement_percent,
-            "harmful_updates": 100 * harm_ratio > rules.max_harm_percent,
             "repeats": _is_reported(row, "repeat_count") and 100 * novelty_ratio < rules.min_novelty_percent,
             "copies": _is_reported(row, "copy_count"),
             "validation_overlap": _is_reported(row, "validation_count"),
@@ -51,7 +46,6 @@ def describe_standings(control: ControlState, checkpoint: Checkpoint, model_vers
             norm_ratio=norm_ratio,
             novelty_ratio=novelty_ratio,
             agreement_ratio=agreement_ratio,
-            harm_ratio=harm_ratio,
             repeat_share=_compute_share(row, "repeat_count"),
             copy_share=_compute_share(row, "copy_count"),
             validation_share=_compute_share(row, "validation_count"),

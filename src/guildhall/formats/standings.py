@@ -26,14 +26,12 @@ STANDING_DTYPE = np.dtype(
         ("agreement_deficits", "<f8", (STANDING_LAG_STEPS,)),
     ]
 )
-# Two decaying sums, and the ratios that apply in the current window and the next.
-HARM_DTYPE = np.dtype([("sample_count", "<f8"), ("score", "<f8"), ("harm_ratios", "<f8", (2,))])
 
 # Rows are stored flattened, because safetensors has no structured types.
 FlatRows = NDArray[np.float64]
 
 
-def copy_rows(values: FlatRows, dtype: np.dtype[np.void], min_row_count: int) -> NDArray[np.void]:
-    result = np.zeros(max(len(values), min_row_count * dtype.itemsize // values.itemsize))
+def copy_rows(values: FlatRows, min_row_count: int) -> NDArray[np.void]:
+    result = np.zeros(max(len(values), min_row_count * STANDING_DTYPE.itemsize // values.itemsize))
     result[: len(values)] = values
-    return result.view(dtype)
+    return result.view(STANDING_DTYPE)

@@ -24,7 +24,6 @@ class Checkpoint:
     cursors: NDArray[np.int64]
     # The rows of formats.standings, flattened.
     standings: NDArray[np.float64] = field(default_factory=lambda: np.zeros(0))
-    harm: NDArray[np.float64] = field(default_factory=lambda: np.zeros(0))
 
 
 def encode_weights(weights: Vector, parameter_shapes: Mapping[str, tuple[int, ...]]) -> bytes:

@@ -6,7 +6,6 @@ import math
 import numpy as np
 
 from guildhall.accounting.entries import Entries, Status
-from guildhall.accounting.harm import advance_harm
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.standings import advance_standings
 from guildhall.errors import InvalidInputError
@@ -87,7 +86,7 @@ def advance_checkpoint(
     learning_rate: float,
     batch_size: int,
 ) -> Checkpoint:
-    """Return the checkpoint after the step that turned weights into next_weights. See add_scores."""
+    """Return the checkpoint after the step that turned weights into next_weights."""
     transition = MomentTransition(policy, learning_rate, count_applied_samples(entries), batch_size)
     second_moment = advance_second_moment(checkpoint.second_moment, weights, next_weights, transition)
     return dataclasses.replace(advance_planner_state(checkpoint, entries), second_moment=second_moment)
@@ -100,11 +99,6 @@ def advance_planner_state(checkpoint: Checkpoint, entries: Entries) -> Checkpoin
         cursors=advance_cursors(checkpoint.cursors, entries),
         standings=advance_standings(checkpoint.standings, entries),
     )
-
-
-def add_scores(checkpoint: Checkpoint, scored_parent: Checkpoint, step: int, entries: Entries) -> Checkpoint:
-    """Complete the result of advance_checkpoint once entries have their scores, and before it is stored."""
-    return dataclasses.replace(checkpoint, harm=advance_harm(scored_parent.harm, step, entries))
 
 
 def count_applied_samples(entries: Entries) -> int:

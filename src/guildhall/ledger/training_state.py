@@ -9,7 +9,7 @@ from guildhall.accounting.entries import decode_entries
 from guildhall.accounting.events import PolicyChanged
 from guildhall.accounting.records import Head, decode_record
 from guildhall.formats.weights import Checkpoint, Vector, decode_checkpoint, decode_weights
-from guildhall.learning.update import add_scores, advance_checkpoint, advance_planner_state
+from guildhall.learning.update import advance_checkpoint, advance_planner_state
 from guildhall.ledger.replica_client import ReplicaClient
 from guildhall.ledger.store.retention import get_checkpoint_version
 
@@ -39,7 +39,7 @@ async def load_training_state(replicas: ReplicaClient, head: Head, version: int)
                     policy = event.change.policy
             next_weights = decode_weights(data)
             entries = decode_entries(record.entries)
-            reduced = advance_checkpoint(
+            checkpoint = advance_checkpoint(
                 checkpoint,
                 policy,
                 weights,
@@ -48,7 +48,6 @@ async def load_training_state(replicas: ReplicaClient, head: Head, version: int)
                 record.learning_rate,
                 record.batch_size,
             )
-            checkpoint = add_scores(reduced, checkpoint, record.step, entries)
             weights = next_weights
         return weights, checkpoint
 
@@ -66,6 +65,5 @@ async def load_planner_state(replicas: ReplicaClient, head: Head) -> Checkpoint:
         decode_checkpoint(encoded_checkpoint), second_moment=np.zeros(0, np.float32)
     )
     for record in map(decode_record, records):
-        entries = decode_entries(record.entries)
-        checkpoint = add_scores(advance_planner_state(checkpoint, entries), checkpoint, record.step, entries)
+        checkpoint = advance_planner_state(checkpoint, decode_entries(record.entries))
     return checkpoint

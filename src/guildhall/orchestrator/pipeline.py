@@ -6,7 +6,6 @@ at most once, so when a step cannot be completed, it and all later steps are dro
 committed, and the driver continues in a new epoch.
 """
 
-import dataclasses
 import logging
 import random
 from collections import deque
@@ -19,7 +18,6 @@ from guildhall.accounting.records import Head
 from guildhall.errors import IntegrityError
 from guildhall.formats.wire import step_messages as messages
 from guildhall.learning.inspection import SampleInspector
-from guildhall.learning.update import add_scores
 from guildhall.orchestrator.assignment import Shards
 from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.pacing import Pacer
@@ -234,7 +232,6 @@ class Pipeline:
             membership,
             self.next_step,
             committed_version=self.committed.head.model_version,
-            scored=self._get_scored_state(),
             reduced=self._get_reduced_state(),
             step_seconds=self._pacer.get_step_seconds(),
             draw_generator=self._draw_generator,
@@ -260,14 +257,11 @@ class Pipeline:
         self._inspector.add_sketches(step.get_sketches())
 
     def _collect_scored_steps(self, now: float) -> None:
-        """Draft records in step order, since the harm estimates accumulate the scores."""
+        """Draft records in step order, since each contains its parent's hash."""
         while self._pending and (state := self._pending[0].result) and self._pending[0].is_scored:
-            _, parent = self._get_scored_state()
             step = self._pending.popleft()
             step.write_scores()
-            checkpoint = add_scores(state.checkpoint, parent.checkpoint, step.key.step, step.entries)
-            scored_state = dataclasses.replace(state, checkpoint=checkpoint)
-            self._scored.append(ScoredStep(step.create_draft(checkpoint), scored_state))
+            self._scored.append(ScoredStep(step.create_draft(state.checkpoint), state))
             self._inspector.add_validation_sketches(step.get_validation_sketches())
             self._pacer.record_completion(now)
             self._pool.load_model.record_entries(step.entries)

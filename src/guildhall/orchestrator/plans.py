@@ -6,7 +6,6 @@ from collections.abc import Iterator
 import numpy as np
 
 from guildhall.accounting.discounts import compute_discounts
-from guildhall.accounting.harm import get_harm_ratios
 from guildhall.accounting.validation_draw import create_draw
 from guildhall.formats.wire.step_messages import AssignMembers, MemberState, StartStep, StepKey
 from guildhall.learning.update import get_learning_rate
@@ -23,21 +22,18 @@ def build_plan(
     step: int,
     *,
     committed_version: int,
-    scored: tuple[int, PlannerState],
     reduced: tuple[int, PlannerState],
     step_seconds: float | None,
     draw_generator: random.Random,
 ) -> StartStep:
-    """scored and reduced are the latest model versions with all scores and all entries, with their states."""
+    """reduced is the latest model version whose entries are known, with its state."""
     control = membership.control
     allocation = membership.allocation
-    scored_version, scored_state = scored
     reduced_version, reduced_state = reduced
-    harm_ratios = get_harm_ratios(scored_state.checkpoint.harm, scored_version, step)
     quotas, discounts = np.zeros((2, len(control.members)), np.int64)
     quotas[allocation.member_indexes] = list(allocation.quotas.values())
     discounts[allocation.member_indexes] = compute_discounts(
-        control.pay_rules, allocation, reduced_state.checkpoint.standings, harm_ratios, step - reduced_version
+        control.pay_rules, allocation, reduced_state.checkpoint.standings, step - reduced_version
     )
     lags, spare_stale_share = membership.pool.lag_planner.plan_lags(quotas, control.policy, step_seconds)
     return StartStep(

@@ -14,7 +14,7 @@ from guildhall.api.explanations import explain_earnings
 from guildhall.api.operations import OperationGroup
 from guildhall.api.routes.credit import get_entries
 from guildhall.api.standings import describe_standings
-from guildhall.ledger.training_state import load_training_state
+from guildhall.ledger.training_state import load_planner_state
 from guildhall.pay_schemas import Explanation, PayRulesInfo, Standing
 
 group = OperationGroup("pay")
@@ -46,8 +46,8 @@ async def schedule_pay_rules(context: RequestContext, body: PayRules) -> PayRule
 async def list_standings(context: RequestContext) -> list[Standing]:
     """Report each enrolled member's quota, discount and duplicate samples. A member receives only its own."""
     view = context.view
-    _, checkpoint = await load_training_state(context.ledger.replicas, view.head, view.head.model_version)
-    standings = await asyncio.to_thread(describe_standings, view.control, checkpoint, view.head.model_version)
+    checkpoint = await load_planner_state(context.ledger.replicas, view.head)
+    standings = await asyncio.to_thread(describe_standings, view.control, checkpoint.standings)
     if (member_id := context.caller.member_id) is None:
         return standings
     return [replace(each, copied_member_id=None) for each in standings if each.member_id == member_id]

@@ -30,7 +30,7 @@ SAMPLES_PER_NODE = 1000
 TASKS = (Task("common", ("low", "high")), Task("rare", ("low", "high")))
 SPEC = ModelSpec(tasks=TASKS, vocabulary_size=256, sequence_length=FEATURE_COUNT)
 # Stricter than the defaults, so that honest members are discounted within a short run.
-PAY_RULES = PayRules(max_norm_percent=100, max_harm_percent=1)
+PAY_RULES = PayRules(max_norm_percent=100)
 
 
 @functools.cache
