@@ -154,6 +154,9 @@ class SafetyChecker:
             return sum(counts[each] if rates[each] <= rate else -counts[each] for each in rates) >= 0
 
         max_rate = min(filter(is_at_least_median, rates.values()), default=0) * Fraction(max_percent, 100)
+        counts = sum(
+            self._reference.vetoed_sample_counts[settlement.start_step : settlement.end_step], counts
+        )
         return {each: min(weight, int(max_rate * counts[each])) for each, weight in weights.items()}
 
     def _check_discounts(self, record: StepRecord) -> None:

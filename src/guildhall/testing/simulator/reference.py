@@ -69,8 +69,9 @@ class ReferenceModel:
         self.changes: list[events.Change] = []
         # For each committed step, the scores by member_id.
         self.scores: list[dict[str, int]] = []
-        # The same for the applied samples, in thousandths and after the discount.
+        # The same for the applied and the vetoed samples, in thousandths and after the discount.
         self.paid_sample_counts: list[Counter[str]] = []
+        self.vetoed_sample_counts: list[Counter[str]] = []
         self.occurrences: Occurrences = Counter()
         self.members: dict[str, _Member] = {}
         self._policy = TrainingPolicy()
@@ -104,8 +105,13 @@ class ReferenceModel:
             _check_close(f"the validation loss of step={record.step}", record.validation_loss, loss, 1e-9)
         sample_counts = (applied["sample_count"] - applied["excluded_count"]).astype(int)
         self._advance_optimizer(weights, sample_counts.sum() / record.batch_size)
-        paid_counts = (sample_counts * (1000 - applied["discount"])).tolist()
-        self.paid_sample_counts.append(Counter(dict(zip(applied_updates, paid_counts, strict=True))))
+        used_counts = (entries["sample_count"] - entries["excluded_count"]).astype(int)
+        for status, steps in (
+            (Status.APPLIED, self.paid_sample_counts),
+            (Status.VETOED, self.vetoed_sample_counts),
+        ):
+            counts = used_counts * (1000 - entries["discount"]) * (entries["status"] == status)
+            steps.append(Counter(dict(zip(enrolled, counts.tolist(), strict=True))))
         self.scores.append(dict(zip(enrolled, entries["score"].tolist(), strict=True)))
         if payload.checkpoint:
             self._check_checkpoint(record.step, payload.checkpoint)
