@@ -10,6 +10,8 @@ from guildhall.orchestrator.lags import LagPlanner
 
 # After its n-th consecutive failure, a worker must stay connected this long before it receives work again.
 BACKOFF_SECONDS = (0.0, 2.0, 4.0, 8.0, 16.0, 32.0, 60.0)
+# Detecting a partition takes several seconds per attempt, so its backoff starts at this failure count.
+PARTITION_FAILURE_COUNT = 5
 # Failures that are further apart are not consecutive.
 FAILURE_WINDOW_SECONDS = 120.0
 # A restarted host is overloaded while its agents start. A worker that reconnects is therefore avoided until
@@ -84,10 +86,12 @@ class WorkerPool:
         self._status_deadline = now + self._failure_timeout_seconds / 2
 
     def record_failure(self, name: str, now: float) -> None:
-        """Note that the worker caused steps to be aborted."""
+        """Note that the worker caused steps to be aborted. Call this before extending failure_reasons."""
         history = self._histories[name]
         history.count = history.count + 1 if now - history.last_failure_time < FAILURE_WINDOW_SECONDS else 1
         history.last_failure_time = now
+        if self.failure_reasons and name in self.statuses:
+            self._extend_backoff_to_machine(name)
 
     def find_failed_worker(self, reporter_name: str, peer_name: str | None) -> str:
         """Return the worker that caused a failure. Of a connection's ends, that has more failures."""
@@ -125,3 +129,17 @@ class WorkerPool:
         """Estimate the number of connected agents, each of which keeps a connection to two workers."""
         counts = [status.agent_count for status in self.statuses.values()]
         return max([math.ceil(sum(counts) / 2), *counts])
+
+    def _extend_backoff_to_machine(self, name: str) -> None:
+        """If a machine's network causes the aborts, each of its workers would otherwise fail in turn."""
+        domain = self.statuses[name].sharing_domain
+        local_names = {each for each, status in self.statuses.items() if status.sharing_domain == domain}
+        remote_names = self.statuses.keys() - local_names
+        if not remote_names:
+            return
+        failed = self._histories[name]
+        if self._unreachable_peers[name] & remote_names:
+            failed.count = max(failed.count, PARTITION_FAILURE_COUNT)
+        for history in map(self._histories.__getitem__, local_names):
+            history.count = failed.count
+            history.last_failure_time = failed.last_failure_time
