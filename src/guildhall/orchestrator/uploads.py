@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from collections import Counter
 from collections.abc import Sequence
 
 from guildhall.accounting.records import Head
@@ -14,13 +15,14 @@ from guildhall.transport.rpc import create_named_error
 
 
 class Uploader:
-    """Makes one request at a time. After a failure, it uses the next worker."""
+    """Makes one request at a time. After a failure, it uses another worker, on another host if possible."""
 
     def __init__(self, membership: Membership, connections: WorkerConnections) -> None:
         self._membership = membership
         self._connections = connections
         self._request_ids = itertools.count()
-        self._failure_count = 0
+        # By worker name.
+        self._failure_counts: Counter[str] = Counter()
         # The worker and request_id of the latest request. Its result is None if that worker disconnects.
         self._request = ("", -1)
         self._result: asyncio.Future[StoreResult | None] = asyncio.get_running_loop().create_future()
@@ -28,7 +30,7 @@ class Uploader:
     async def store_steps(self, head: Head, drafts: Sequence[StepDraft]) -> StoreResult:
         """Raises as ReplicaClient.store_payloads does, and IntegrityError if no worker has the models."""
         while names := self._membership.list_uploaders():
-            name = names[self._failure_count % len(names)]
+            name = min(names, key=self._count_failures)
             request = StoreSteps(self._membership.epoch, next(self._request_ids), head, tuple(drafts))
             self._request = (name, request.request_id)
             self._result = asyncio.get_running_loop().create_future()
@@ -36,7 +38,7 @@ class Uploader:
             if result := await self._result:
                 if result.error_name is None:
                     return result
-                self._failure_count += 1
+                self._failure_counts[name] += 1
                 raise create_named_error(result.error_name, f"worker={name}: {result.error_message}")
         raise IntegrityError(f"no worker has the models after model_version={head.model_version}")
 
@@ -48,3 +50,8 @@ class Uploader:
     def handle_disconnect(self, name: str) -> None:
         if name == self._request[0] and not self._result.done():
             self._result.set_result(None)
+
+    def _count_failures(self, name: str) -> tuple[int, int]:
+        """Return the failures of the worker's whole host, and its own."""
+        host = next(host for host in self._membership.hosts if name in host.worker_names)
+        return sum(self._failure_counts[each] for each in host.worker_names), self._failure_counts[name]
