@@ -13,7 +13,9 @@ acknowledgement and the commit, and cannot be replayed.
    `create_server` and `run_in_executor`. The orchestrator and the replica server then run unchanged, down to frames
    and files. A seed costs about 0.5 s of CPU time for 25 committed steps.
 
-Option 2 was chosen. Workers and agents keep a small driver of their own, because their servers need PyTorch.
+Option 2 was chosen. Workers at first kept a driver of their own. The collective and the uploads live in coroutines,
+so the whole worker server now runs too, on a NumPy backend. The arena needed no substitute, because its segments
+also work within one process. A seed now costs 1.9 s of CPU time for 33 committed steps, on an overloaded machine.
 
 ## What determinism needed
 
@@ -21,6 +23,8 @@ Option 2 was chosen. Workers and agents keep a small driver of their own, becaus
 - The agent's connector iterated over a set of endpoints; it now sorts them.
 - Dropping a killed process's coroutines would run their `finally` blocks whenever the garbage collector chose.
   Instead the process loses all I/O and is unwound at once.
+- A finalizer releases an arena slot, so the garbage collector runs only at fixed virtual times, and log records
+  drop their arguments, which can refer to a slot through a traceback.
 
 ## Wrong guesses
 
@@ -35,14 +39,23 @@ Option 2 was chosen. Workers and agents keep a small driver of their own, becaus
 - A commit without the epoch condition was expected to show as a lost step. The first symptom was a broken
   `effective_step`: the new epoch lowered the begun step, an edit was promised for that step, and then the old
   epoch's version of it committed.
+- With 358 pairs of phase and fault, random seeds reach a particular defect slowly: 20 seeds for an ignored broken
+  link, 22 for a gradient of an aborted model, 42 for the missing epoch condition, and 45 for totals lost when a member
+  moves. The defect tests therefore fix the cluster and the pairs, and need at most 5 seeds each.
 
 ## Defects found
 
-Both came from scripted scenarios, which assert on epochs and on virtual time; random seeds tolerate slow recovery.
+All came from scripted scenarios, which assert on epochs and on virtual time; random seeds tolerate slow recovery.
 
 - A worker that joined within a second of an epoch's start, during a begin transaction, aborted that step.
 - A worker that completed its handshake and then froze delayed a new leader's first step by a whole failure timeout.
   The wait for workers' statuses is now half of it.
+- A lasting broken link between two machines with two workers each stopped commits for 29.5 s, because only the
+  coordinator was blamed, and the machine's next worker took its role. A repeated abort now excludes the whole
+  machine. The longest gap is 7 s, and 90 s commit 206 steps instead of 100; without the fault they commit 296.
+- A machine that could not reach the replicas cost one upload timeout per worker. The next attempt now uses another.
+- The orchestrator and the uploader each encode the records. Had the encodings differed, as between two releases,
+  the committed hash would have been on no replica. The uploader now returns its hash.
 
 ## Runs
 

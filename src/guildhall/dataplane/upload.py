@@ -23,7 +23,8 @@ async def store_steps(
         return StoreResult(
             request.epoch, request.request_id, error_name=get_error_name(error), error_message=str(error)
         )
-    return StoreResult(request.epoch, request.request_id, incarnations, checkpoint_digests)
+    head_hash = compute_sha256(payloads[-1].record)
+    return StoreResult(request.epoch, request.request_id, incarnations, checkpoint_digests, head_hash)
 
 
 def _build_payloads(

@@ -8,7 +8,7 @@ from typing import TypeVar
 
 from guildhall.accounting.records import Head, chain_records, create_head, decode_record
 from guildhall.config import Topology
-from guildhall.errors import ConflictError, UnavailableError
+from guildhall.errors import ConflictError, IntegrityError, UnavailableError
 from guildhall.ledger.leadership import Leadership
 from guildhall.ledger.replica_client import ReplicaClient
 from guildhall.ledger.training_state import load_planner_state
@@ -55,7 +55,6 @@ class LedgerWriter:
         drafts = [step.draft for step in group]
         store = partial(uploader.store_steps, previous_head, drafts)
         stored = await self._call_replicas(store)
-        incarnations = stored.incarnations
         records = chain_records(
             [draft.record for draft in drafts], previous_head.hash, stored.checkpoint_digests
         )
@@ -65,8 +64,11 @@ class LedgerWriter:
             timer.end_stage(step, "store")
         # The group must not change between attempts: any of them can still take effect.
         while True:
+            # A worker of another release may encode a record differently, and no replica would have head.
+            if stored.head_hash != head.hash:
+                raise IntegrityError(f"the worker stored head_hash={stored.head_hash}; expected {head.hash}")
             try:
-                await self._leadership.commit_steps(epoch, previous_head, head, incarnations)
+                await self._leadership.commit_steps(epoch, previous_head, head, stored.incarnations)
                 break
             except UnavailableError:
                 await asyncio.sleep(RETRY_DELAY_SECONDS)
@@ -75,7 +77,7 @@ class LedgerWriter:
                     "storing the steps below model_version=%d again: %s", head.model_version, error
                 )
                 await asyncio.sleep(RETRY_DELAY_SECONDS)
-                incarnations = (await self._call_replicas(store)).incarnations
+                stored = await self._call_replicas(store)
         self._committed = Snapshot(head, epoch, group[-1].state)
         for step in steps:
             timer.end_stage(step, "commit")

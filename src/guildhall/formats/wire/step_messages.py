@@ -188,6 +188,8 @@ class StoreResult(Message, frozen=True):
     incarnations: dict[str, int] = {}
     # For each draft.
     checkpoint_digests: tuple[str | None, ...] = ()
+    # Of the last stored record.
+    head_hash: str = ""
     # See rpc.get_error_name. None on success.
     error_name: str | None = None
     error_message: str = ""
