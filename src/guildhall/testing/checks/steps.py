@@ -59,17 +59,19 @@ def check_samples_are_used_once(evidence: Evidence) -> Iterator[str]:
     cursors = [0] * len(ledger.nodes)
     previous_versions = [0] * len(ledger.nodes)
     reservable_counts = [_count_reservable_samples(policy) for policy in ledger.policies]
-    for step, (entries, epoch_start) in enumerate(
-        zip(ledger.entries, _list_epoch_starts(ledger), strict=True)
-    ):
+    epoch_starts = _list_epoch_starts(ledger)
+    preloaded_count = evidence.workload.preloaded_step_count
+    # All preloaded steps visit the same nodes, so the last one supplies their cursors.
+    for step in range(max(0, preloaded_count - 1), ledger.step_count):
+        entries = ledger.entries[step]
         paths = entries[entries["sample_count"] > 0][
             ["member_index", "node_index", "sample_start", "sample_count", "lag"]
         ]
         for member_index, node_index, start, count, lag in paths.tolist():
             if ledger.nodes[node_index][0] != ledger.member_ids[member_index]:
                 yield f"{ledger.describe_entry(step, member_index)} uses another member's {node_index=}"
-            if gap := start - cursors[node_index]:
-                first_step = max(epoch_start, previous_versions[node_index])
+            if step >= preloaded_count and (gap := start - cursors[node_index]):
+                first_step = max(epoch_starts[step], previous_versions[node_index])
                 max_gap = sum(reservable_counts[first_step : step + 1]) if reservable_counts[step] else 0
                 if not 0 < gap <= max_gap:
                     yield (

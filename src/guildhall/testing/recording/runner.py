@@ -13,6 +13,7 @@ from guildhall.cluster.admin import AdminDirectory
 from guildhall.cluster.local import LocalCluster
 from guildhall.config import write_config
 from guildhall.exception_groups import raise_first_error
+from guildhall.ledger.store.retention import get_checkpoint_version
 from guildhall.schemas import BalanceTable
 from guildhall.testing.faults.injector import FaultInjector
 from guildhall.testing.faults.network import ProxyNetwork, move_listeners
@@ -51,6 +52,7 @@ def record_local_run(workload: Workload, output: RunDirectory, scenario: Scenari
     ):
         write_config(cluster.directory / WORKLOAD_FILE, workload)
         if workload.preloaded_step_count:
+            logger.info("Preloading %d steps", workload.preloaded_step_count)
             directories = [cluster.get_data_directory(name) for name in cluster.list_names("ledger")]
             preload_history(directories, workload.preloaded_step_count, workload.seed)
         try:
@@ -70,7 +72,7 @@ def record_deployment_run(workload: Workload, admin: AdminDirectory, output: Run
 
     output.faults_file.touch()
     uvloop.run(drive_deployment())
-    _download_export(admin, output)
+    _download_export(workload, admin, output)
 
 
 async def _drive_local_cluster(
@@ -92,7 +94,7 @@ async def _drive_local_cluster(
     await injector.kill_processes(cluster.list_names())
     await injector.start_processes(cluster.list_names("ledger") + cluster.list_names("api"))
     await driver.session.fetch_response(Request("balances", "auditor"), BalanceTable)
-    await asyncio.to_thread(_download_export, cluster.admin, output)
+    await asyncio.to_thread(_download_export, driver.workload, cluster.admin, output)
 
 
 async def _record_scenario(driver: Driver, output: RunDirectory, scenario: Scenario) -> None:
@@ -100,7 +102,9 @@ async def _record_scenario(driver: Driver, output: RunDirectory, scenario: Scena
     write_config(output.interval_file, await driver.run_scenario(scenario))
 
 
-def _download_export(admin: AdminDirectory, output: RunDirectory) -> None:
+def _download_export(workload: Workload, admin: AdminDirectory, output: RunDirectory) -> None:
     logger.info("Exporting the ledger")
+    # Each earlier version would cost a request for weights that were never stored.
+    first_version = get_checkpoint_version(workload.preloaded_step_count)
     with admin.create_client("auditor") as client:
-        client.download_export(output.export_file, weights_from=0, include_assets=True)
+        client.download_export(output.export_file, weights_from=first_version, include_assets=True)
