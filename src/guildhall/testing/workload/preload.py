@@ -22,6 +22,7 @@ from guildhall.accounting.entries import (
     Reason,
     Status,
     create_entries,
+    decode_entries,
     encode_entries,
 )
 from guildhall.accounting.events import (
@@ -37,7 +38,13 @@ from guildhall.accounting.events import (
 from guildhall.accounting.manifest import RetentionPolicy
 from guildhall.accounting.profiles import DenyAll
 from guildhall.accounting.quotas import allocate_batch
-from guildhall.accounting.records import CHECKPOINT_INTERVAL, Head, compute_sha256, encode_record
+from guildhall.accounting.records import (
+    CHECKPOINT_INTERVAL,
+    Head,
+    compute_sha256,
+    decode_record,
+    encode_record,
+)
 from guildhall.accounting.validation_draw import create_draw
 from guildhall.errors import ConflictError, InvalidInputError
 from guildhall.formats.weights import Checkpoint, decode_checkpoint, encode_checkpoint
@@ -47,6 +54,7 @@ from guildhall.ledger import keys
 from guildhall.ledger.control_log import add_initial_changes
 from guildhall.ledger.etcd.bootstrap import write_bootstrap
 from guildhall.ledger.store.layout import STEPS_PER_SEGMENT, get_segment_index
+from guildhall.ledger.store.member_index import MemberIndex, TransposedSegment
 from guildhall.ledger.store.retention import get_checkpoint_version
 from guildhall.ledger.store.state import LedgerState, advance_state
 from guildhall.ledger.store.step_store import StepStore
@@ -92,6 +100,7 @@ class _HistoryGenerator:
         if not (genesis and weights and checkpoint) or store.read_segment(1):
             raise ConflictError(f"{store.directory} must hold a genesis and no steps")
         self._store = store
+        self._index = MemberIndex(store.directory)
         self._step_count = step_count
         self._seed = seed
         self._draw_generator = random.Random(seed)
@@ -112,8 +121,19 @@ class _HistoryGenerator:
                 self._store.replace_segment(get_segment_index(state.model_version), records)
             if len(records) == STEPS_PER_SEGMENT:
                 self._store.write_snapshot(state)
+                self._write_index(state, records)
                 records = []
         return state
+
+    def _write_index(self, state: LedgerState, records: Sequence[bytes]) -> None:
+        """Otherwise every replica would build the indexes during the timed interval."""
+        steps = ((record, decode_entries(record.entries)) for record in map(decode_record, records))
+        members = state.control.members.values()
+        segment = TransposedSegment(steps, len(members))
+        blocks = (segment.create_block(member.index, member.member_id) for member in members)
+        self._index.write_segment(
+            get_segment_index(state.model_version), state.head.hash, segment.workers_by_step, blocks
+        )
 
     def _generate_entries(self) -> Iterator[bytes]:
         # Compression dominates, and it releases the interpreter lock.
