@@ -32,5 +32,6 @@ The options were compared by calculation from the table, as mean CPU time per st
 - Rules are counted instead of distinct skills, because each makes its own pass, and a probe counts as at least 64 samples.
 - Measured evaluation time would fit every model, but no audit could reproduce it.
 
-The step rate itself was not measured for this entry: with the machine at a load of 200, `workloads/expensive-profile.toml`'s
-cooperative committed 26 steps, fewer than one period.
+**Result.** In one `guildhall bench` run of 40 members, on 32 cores at a load of 80, the member contributed in 1 of 346 steps.
+That step took 1.04 s and the mean 0.22 s, which is 1.5% of a period. `workloads/expensive-profile.toml`, with 400 members,
+and a profile just within the budget were not timed.

@@ -36,3 +36,19 @@ task appears to exceed what its member has banked. With those samples omitted, n
 A total limit of 0 on a skill with the name of a task therefore omits that task's samples too. Deriving the task from the
 probe's samples was rejected: in a cooperative with one task, any narrow probe would omit all data. So the stall remains
 possible if all members limit a differently named skill and keep training on its task.
+
+## What still misses its target
+
+With the omission, seeds 1, 2 and 3:
+
+| Figure | Target | Result |
+| --- | --- | --- |
+| Other tasks when all hold the total, step 200 | within 3 points of 95.0% | 94.3%, **47.0%**, 93.7% |
+| The same at step 600 | within 3 points of 97.5% | 96.9%, **92.2%**, 97.1% |
+| Pay under the total without data of the task, steps 0 to 200 | 50% | **32%, 39%, 31%** |
+| Steps 200 to 400 | 50% | 68%, **46%**, 52% |
+| Steps 400 to 600 | 50% | 61%, 51%, 114% |
+
+Most pay is earned in the first steps, when nearly every useful update raises every skill, which the rule must refuse.
+Later windows are noisy with 6 members per group: the groups without a rule and with `exclude_task` behave identically, yet
+ranged from 61 to 161%.
