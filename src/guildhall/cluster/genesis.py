@@ -6,7 +6,6 @@ from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
 from guildhall.accounting import events
-from guildhall.accounting.genesis import create_genesis_payload
 from guildhall.accounting.manifest import Manifest, ModelSpec, RetentionPolicy
 from guildhall.accounting.money import get_minor_digits
 from guildhall.accounting.months import get_calendar_month
@@ -25,6 +24,7 @@ from guildhall.errors import InvalidInputError
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.step_scoring import choose_held_out_interval
 from guildhall.learning.update import create_second_moment
+from guildhall.ledger.genesis import create_genesis_payload
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
 

@@ -11,11 +11,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.accounting import events
-from guildhall.accounting.genesis import create_genesis_payload
 from guildhall.accounting.manifest import Manifest, ModelSpec, ScoringMethod, Task, TrainingPolicy
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.records import StepPayload, compute_sha256
 from guildhall.data.batch import Batch, encode_batch
+from guildhall.ledger.genesis import create_genesis_payload
 
 Floats = NDArray[np.float64]
 
