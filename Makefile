@@ -4,7 +4,7 @@ BIN := $(VENV)/bin
 PIP_INSTALL := $(BIN)/python -m pip install --disable-pip-version-check --constraint constraints.txt --editable
 # Many tests start a cluster, so each pytest worker gets about three cores.
 TEST_WORKERS ?= $(shell $(PYTHON) -c "import os; print(max(1, len(os.sched_getaffinity(0)) // 3))")
-SINGLE_CORE_TESTS := $(addprefix tests/,accounting backends data learning ledger models orchestrator transport worker testing/simulator)
+SINGLE_CORE_TESTS := $(addprefix tests/,accounting backends data dataplane learning ledger models orchestrator scoring transport worker testing/simulator)
 PYTEST := $(BIN)/pytest --dist loadfile $(PYTEST_ARGS)
 
 .PHONY: install demo lint format test

@@ -1,7 +1,13 @@
 import pytest
 
 from guildhall.formats.wire.step_messages import WorkerStatus
-from guildhall.orchestrator.assignment import LoadModel, assign_members, list_candidates
+from guildhall.orchestrator.assignment import (
+    SHARD_COST,
+    LoadModel,
+    assign_members,
+    is_worth_adopting,
+    list_candidates,
+)
 from guildhall.orchestrator.workers import MAX_WARM_UP_SECONDS, WARM_UP_SECONDS, WorkerPool
 
 NAMES = ("first", "second")
@@ -30,25 +36,43 @@ def test_balanced_shards_are_retained():
     assert assign_members(dict.fromkeys(costs, NAMES), costs, {"first": 1.1}, previous) == previous
 
 
-def test_slower_of_traversal_and_scoring_determines_the_slowdown():
-    model, end_times = LoadModel(), {"first": (1, 2), "second": (1.5, 2), "third": (0.25, 1)}
-    model.start_shards(0, dict.fromkeys(end_times, 1), now=0)
-    for name, (traversal_end_time, scoring_end_time) in end_times.items():
-        model.finish_traversal(name, 0, traversal_end_time)
-        model.finish_scoring(name, 0, scoring_end_time)
-
-    assert model.estimate_slowdowns() == {"first": 1, "second": 1.5, "third": 0.75}
-
-
-def test_time_spent_on_earlier_shards_does_not_count_as_slowness():
+def test_slowdown_is_the_relative_cpu_time_of_equal_shards_within_bounds():
     model = LoadModel()
-    for step in range(3):
-        model.start_shards(step, {"first": 10, "second": 10, "third": 5}, now=0)
-    for step in range(3):
-        for name, seconds in {"first": 1, "second": 1.5, "third": 0.5}.items():
-            model.finish_scoring(name, step, now=(step + 1) * seconds)
+    for name, cpu_seconds in {"a": 0.01, "b": 1.5, "c": 2, "d": 3, "e": 100}.items():
+        model.record_shard(name, 10, cpu_seconds)
 
-    assert model.estimate_slowdowns() == pytest.approx({"first": 1, "second": 1.5, "third": 1})
+    assert model.estimate_slowdowns() == pytest.approx({"a": 0.5, "b": 0.75, "c": 1, "d": 1.5, "e": 2})
+
+
+def test_larger_shard_does_not_count_as_slowness():
+    model = LoadModel()
+    for name, cost in zip(NAMES, (5, 50), strict=True):
+        model.record_shard(name, cost, SHARD_COST + cost)
+
+    assert model.estimate_slowdowns() == dict.fromkeys(NAMES, 1)
+
+
+def test_late_member_moves_only_if_its_worker_is_no_candidate():
+    costs = dict.fromkeys("abcd", 1)
+    candidates = dict.fromkeys("abc", NAMES) | {"d": ["second"]}
+
+    shards = assign_members(candidates, costs, {}, {"first": list(costs)}, set(costs))
+
+    assert shards == {"first": list("abc"), "second": ["d"]}
+
+
+@pytest.mark.parametrize(
+    ("first_count", "assigned_count", "is_expected"), [(51, 100, False), (60, 100, True), (50, 99, True)]
+)
+def test_assignment_changes_only_for_a_clear_gain_or_a_new_member(first_count, assigned_count, is_expected):
+    member_ids = [f"member-{index}" for index in range(100)]
+    candidates = dict.fromkeys(member_ids, NAMES)
+    costs = dict.fromkeys(member_ids, 1)
+    previous = {"first": member_ids[:first_count], "second": member_ids[first_count:assigned_count]}
+
+    shards = assign_members(candidates, costs, {}, previous)
+
+    assert is_worth_adopting(shards, previous, candidates, costs, {}) == is_expected
 
 
 def test_warming_worker_serves_only_members_that_are_ready_nowhere_else():

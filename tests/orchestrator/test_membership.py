@@ -14,7 +14,7 @@ def test_quotas_follow_the_smaller_of_the_reported_count_and_the_sample_limit():
     genesis = create_genesis({"limited": ["node"], "other": ["node"]}, 0)
     control = apply_events(None, decode_record(genesis.record).events)
     control = replace(control, policy=TrainingPolicy(target_batch_size=40))
-    membership = Membership(1, control, WorkerPool(1), Router([]), {})
+    membership = Membership(1, control, WorkerPool(1), Router([]))
 
     def set_limit(max_sample_count):
         change = SampleLimitChanged("limited", max_sample_count)

@@ -1,3 +1,4 @@
+import dataclasses
 import itertools
 import random
 
@@ -10,40 +11,43 @@ from guildhall.accounting.entries import Status, create_entries, decode_entries
 from guildhall.accounting.events import Event, MemberRemoved, PauseChanged, ProfileEdited
 from guildhall.accounting.records import Head, compute_sha256, decode_record
 from guildhall.config import Endpoint, OrchestratorConfig, Topology
-from guildhall.formats.weights import decode_checkpoint, decode_weights
+from guildhall.formats.weights import decode_checkpoint
 from guildhall.formats.wire import step_messages as messages
 from guildhall.orchestrator import pipeline as pipeline_module
 from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.pacing import Pacer
 from guildhall.orchestrator.pipeline import Pipeline, Snapshot
-from guildhall.orchestrator.step import TrainingState
+from guildhall.orchestrator.step import PlannerState
 from guildhall.orchestrator.workers import WorkerPool
-from guildhall.testing.simulator.model import PARAMETER_COUNT, create_genesis
+from guildhall.testing.simulator.model import create_genesis
 from guildhall.transport.routes import Router
 
 EPOCH = 3
-# Worker i serves member i. The float32 sum of the updates depends on their order.
-UPDATES = {"worker-0": 1e8, "worker-1": -1e8, "worker-2": 1e-3}
-WORKER_NAMES = list(UPDATES)
+# Worker i serves member i.
+WORKER_NAMES = ["worker-0", "worker-1", "worker-2"]
+HOST_RESULT = messages.HostResult("weights", None)
 
 
 class Driver:
     """Answers a Pipeline in place of its workers."""
 
-    def __init__(self, round_trip_seconds=0.0, max_staleness=0, **settings):
-        genesis = create_genesis({f"member-{index}": ["node"] for index in range(3)}, max_staleness)
+    def __init__(self, round_trip_seconds=0.0, **settings):
+        genesis = create_genesis({f"member-{index}": ["node"] for index in range(3)})
         control = apply_events(None, decode_record(genesis.record).events)
-        state = TrainingState(
-            decode_weights(genesis.weights), decode_checkpoint(genesis.checkpoint), control, {}
+        checkpoint = dataclasses.replace(
+            decode_checkpoint(genesis.checkpoint), second_moment=np.empty(0, np.float32)
         )
-        snapshot = Snapshot(Head(0, compute_sha256(genesis.record), control.sequence), state)
-        pool, router = WorkerPool(1), Router(Endpoint(name=name, host=name, port=1) for name in WORKER_NAMES)
+        head = Head(0, compute_sha256(genesis.record), control.sequence)
+        snapshot = Snapshot(head, 0, PlannerState(checkpoint, control, {}))
+        pool = WorkerPool(1)
+        router = Router(Endpoint(name=name, host=name, port=1) for name in WORKER_NAMES)
         topology = Topology(replicas=(), workers=(), round_trip_seconds=round_trip_seconds)
-        self.pacer = pacer = Pacer(OrchestratorConfig(name="leader", tls=None, topology=topology, **settings))
+        self.pacer = Pacer(OrchestratorConfig(name="leader", tls=None, topology=topology, **settings))
         self.pipeline = Pipeline(
-            snapshot, Membership(EPOCH, control, pool, router, {}), pacer, lambda *_: None, random.Random(0)
+            snapshot, Membership(EPOCH, control, pool, router), self.pacer, lambda *_: None, random.Random(0)
         )
-        self.now, self.sent_messages = 10.0, []
+        self.now = 10.0
+        self.sent_messages = []
         for index, name in enumerate(WORKER_NAMES):
             pool.add_connection(name, 0)
             self.send_message(name, messages.WorkerStatus(EPOCH, 1, frozenset([f"member-{index}"]), ()))
@@ -65,16 +69,18 @@ class Driver:
 
     def send_updates(self, key, names=WORKER_NAMES, status=Status.APPLIED):
         for name in names:
-            update_sum = np.full(PARAMETER_COUNT, UPDATES[name], np.float32)
-            self.send_message(name, messages.SumChunk(key, 0, update_sum.data))
-            for send in self.send_message(name, create_update(key, name, status))[-1:]:
-                self.send_message(*send.worker_names, messages.ModelLoss(key, 0.5))
+            self.send_message(name, create_update(key, name, status))
         return key
 
     def send_scores(self, key, names=WORKER_NAMES):
         for name in names:
-            index = WORKER_NAMES.index(name)
-            self.send_message(name, messages.ShardScores(key, {index: 100 + index}))
+            self.send_message(name, create_scores(key, name))
+
+    def commit_group(self):
+        group = self.pipeline.get_commit_group()
+        record = group[-1].draft.record
+        head = Head(record.model_version, "hash", record.control_sequence)
+        self.pipeline.record_commit(group, Snapshot(head, EPOCH, group[-1].state))
 
     def fill_pipeline(self):
         keys = []
@@ -86,47 +92,71 @@ class Driver:
         for _ in range(step_count):
             self.now += step_seconds
             self.send_scores(self.send_updates(self.start_step()))
-            self.pipeline.record_commit(self.pipeline.get_commit_group())
+            self.commit_group()
 
     def get_last_message(self, message_type):
         return [message for message in self.sent_messages if isinstance(message, message_type)][-1]
 
     def get_records(self):
-        return [decode_record(step.payload.record) for step in self.pipeline.get_commit_group()]
+        return [step.draft.record for step in self.pipeline.get_commit_group()]
 
 
 def create_update(key, name, status=Status.APPLIED):
     entries = create_entries(1)
     entries["member_index"] = entries["node_index"] = WORKER_NAMES.index(name)
-    entries["status"], entries["sample_count"] = status, 4
-    return messages.ShardUpdate(key, entries.tobytes())
+    entries["status"] = status
+    entries["sample_count"] = 4
+    return messages.ShardUpdate(key, entries.tobytes(), b"", (0.01,), 0.01)
 
 
-def test_payload_is_independent_of_arrival_order_and_duplicates():
-    payloads = set()
+def create_scores(key, name, host_result=HOST_RESULT):
+    index = WORKER_NAMES.index(name)
+    return messages.ShardScores(key, {index: 100 + index}, {index: 0.0}, host_result)
+
+
+def test_record_is_independent_of_arrival_order_and_duplicates():
+    records = []
     for names in itertools.permutations(WORKER_NAMES):
         driver = Driver()
         driver.send_scores(driver.send_updates(driver.start_step(), (names[0], *names, *names)), 2 * names)
-        payloads.add(driver.pipeline.get_commit_group()[0].payload)
+        records += driver.get_records()
 
-    (payload,) = payloads
-    entries = decode_entries(decode_record(payload.record).entries)
+    assert records == [records[0]] * 6
+    entries = decode_entries(records[0].entries)
     assert (entries["score"].tolist(), entries["worker_index"].tolist()) == ([100, 101, 102], [0, 1, 2])
 
 
-def test_stale_step_receives_its_parent_after_the_reduction_and_is_aborted_with_it():
-    driver = Driver(max_staleness=1)
-    first, second = driver.start_step(), driver.start_step()
-    assert (second.staleness, second.traversed_sha256) == (1, first.traversed_sha256)
-    assert driver.get_last_message(messages.StartStep).plans[0].cursors == (4,)
-    assert driver.get_last_message(messages.StartBroadcast).key == first
+def test_plan_is_sent_one_step_ahead_and_is_aborted_with_its_parent():
+    driver = Driver()
+    first = driver.start_step()
+    assert driver.start_step().step == 1
     assert driver.start_step() is None
 
     driver.send_updates(first)
-    assert driver.get_last_message(messages.StartBroadcast).key == second
-    assert driver.pipeline.steps_in_flight == 3
-    driver.send_message("worker-0", messages.ShardFailed(first, "scorer failure"))
+    assert driver.get_last_message(messages.StartStep).key.step == 2
+    driver.send_message("worker-0", messages.EpochFailed(EPOCH, "scorer failure"))
     assert driver.pipeline.is_finished
+
+
+def test_member_moves_only_after_the_parent_is_reduced_and_takes_its_cursor_along():
+    driver = Driver()
+    first = driver.start_step()
+    driver.send_message("worker-2", messages.WorkerStatus(EPOCH, 2, frozenset(["member-0", "member-2"]), ()))
+    driver.send_message("worker-0", messages.WorkerStatus(EPOCH, 0, frozenset(), ()))
+    assert driver.start_step() is None
+
+    driver.send_updates(first)
+
+    assignment = driver.get_last_message(messages.AssignMembers)
+    assert (assignment.first_step, [state.cursors for state in assignment.members]) == (1, [{0: 4}, {2: 4}])
+
+
+def test_deferrals_are_granted_once_per_worker_and_within_the_allowance(monkeypatch):
+    monkeypatch.setattr("guildhall.orchestrator.step.MAX_DEFERRED_FRACTION", 0.7)
+    driver = Driver()
+    request = messages.RequestDeferral(driver.start_step(), 1)
+
+    assert [len(driver.send_message(name, request)) for name in ["worker-0", *WORKER_NAMES]] == [1, 0, 1, 0]
 
 
 def test_steps_commit_in_order_and_in_groups_of_bounded_size(monkeypatch):
@@ -137,7 +167,7 @@ def test_steps_commit_in_order_and_in_groups_of_bounded_size(monkeypatch):
 
     driver.send_scores(first)
     assert [record.step for record in driver.get_records()] == [0, 1]
-    monkeypatch.setattr(pipeline_module, "MAX_GROUP_BYTES", 1)
+    monkeypatch.setattr(pipeline_module, "MAX_GROUP_PARAMETERS", 1)
     assert [record.step for record in driver.get_records()] == [0]
 
 
@@ -146,7 +176,6 @@ def test_steps_commit_in_order_and_in_groups_of_bounded_size(monkeypatch):
     [
         ({}, 5, 2),
         ({"round_trip_seconds": 0.08}, 5, 3),
-        ({"max_staleness": 2}, 5, 4),
         ({}, 0.25, 6),
         ({}, 0.001, 50),
         ({"min_steps_in_flight": 50}, 5, 50),
@@ -174,34 +203,25 @@ def test_depth_returns_to_its_minimum_after_an_abort():
     driver = Driver()
     driver.commit_steps(0.1)
 
-    driver.send_message("worker-0", messages.ShardFailed(driver.start_step(), "scorer failure"))
+    driver.start_step()
+    driver.send_message("worker-0", messages.EpochFailed(EPOCH, "scorer failure"))
 
-    assert driver.pacer.get_depth_limit(scored_count=0, max_staleness=0) == 2
+    assert [driver.pacer.has_capacity(0, unscored_count, 0) for unscored_count in (1, 2)] == [True, False]
 
 
-def test_step_that_began_early_starts_with_its_own_pin_when_its_parent_is_reduced():
+def test_step_that_began_early_starts_with_its_own_pin():
     driver = Driver()
-    driver.commit_steps(0.1)
-    parent_key, events = driver.start_step(), driver.create_events(ProfileEdited("member-0", 1, ()))
+    keys = [driver.start_step(), driver.start_step()]
+    events = driver.create_events(ProfileEdited("member-0", 1, ()))
     assert driver.start_step(events) is None
     assert not driver.pipeline.can_begin_step(driver.now)
     assert not driver.pipeline.can_add_events
 
-    driver.send_scores(driver.send_updates(parent_key))
+    for key in keys:
+        driver.send_scores(driver.send_updates(key))
     driver.send_scores(driver.send_updates(driver.get_last_message(messages.StartStep).key))
 
-    assert [record.events for record in driver.get_records()] == [(), events]
-
-
-def test_second_moment_is_broadcast_only_if_a_worker_may_lack_the_previous_one():
-    driver, has_transitions = Driver(), []
-    for is_reconnected in (False, False, True, False):
-        if is_reconnected:
-            driver.pipeline.fail_worker("worker-0", "disconnected", driver.now)
-        driver.commit_steps(1, step_count=1)
-        has_transitions.append(driver.get_last_message(messages.StartBroadcast).transition is not None)
-
-    assert has_transitions == [False, True, False, True]
+    assert [record.events for record in driver.get_records()] == [(), (), events]
 
 
 def test_step_without_an_applied_update_delays_the_next_one():
@@ -212,10 +232,10 @@ def test_step_without_an_applied_update_delays_the_next_one():
     assert driver.pipeline.can_begin_step(driver.now + 0.21)
 
 
-def test_lost_worker_aborts_only_from_the_first_step_that_needs_it():
+def test_lost_worker_aborts_only_the_unscored_steps():
     driver = Driver(min_steps_in_flight=3)
     keys = driver.fill_pipeline()
-    driver.send_scores(keys[0], ["worker-0"])
+    driver.send_scores(keys[0])
 
     driver.pipeline.fail_worker("worker-0", "disconnected", driver.now)
     for key in keys:
@@ -223,21 +243,21 @@ def test_lost_worker_aborts_only_from_the_first_step_that_needs_it():
 
     assert [record.step for record in driver.get_records()] == [0]
     assert not driver.pipeline.is_finished
-    driver.pipeline.record_commit(driver.pipeline.get_commit_group())
+    driver.commit_group()
     assert driver.pipeline.is_finished
     assert not driver.pipeline.can_begin_step(driver.now + 10)
 
 
-def test_lost_worker_without_outstanding_results_aborts_nothing():
+def test_lost_worker_that_does_not_train_aborts_nothing():
     driver = Driver()
-    driver.send_scores(driver.send_updates(driver.start_step()), ["worker-0"])
+    driver.start_step()
 
-    driver.pipeline.fail_worker("worker-0", "disconnected", driver.now)
+    driver.pipeline.fail_worker("worker-3", "disconnected", driver.now)
 
     assert driver.pipeline.abort_reason is None
 
 
-@pytest.mark.parametrize("change", [{"epoch": EPOCH - 1}, {"step": 1}, {"traversed_sha256": "other"}])
+@pytest.mark.parametrize("change", [{"epoch": EPOCH - 1}, {"step": 1}])
 def test_results_of_another_attempt_are_discarded(change):
     driver = Driver()
 
@@ -249,11 +269,10 @@ def test_results_of_another_attempt_are_discarded(change):
 @pytest.mark.parametrize(
     ("name", "create_message", "expected_reason"),
     [
-        ("worker-0", lambda key: messages.ShardFailed(key, "out of memory"), "out of memory"),
-        ("worker-0", lambda key: messages.ShardFailed(key, "lost", "worker-2"), "worker=worker-2 failed"),
-        ("worker-1", lambda key: messages.SumChunk(key, 0, memoryview(b"")), "a chunk has 0 bytes"),
-        ("worker-0", lambda key: messages.ShardScores(key, {1: 5}), "scores cover the members [1]"),
-        ("worker-1", lambda key: messages.ShardScores(key, {1: 5}), "before ShardUpdate"),
+        ("worker-0", lambda key: messages.EpochFailed(EPOCH, "out of memory"), "out of memory"),
+        ("worker-0", lambda key: messages.EpochFailed(EPOCH, "lost", "worker-2"), "worker=worker-2 failed"),
+        ("worker-0", lambda key: create_scores(key, "worker-1"), "scores cover the members [1]"),
+        ("worker-1", lambda key: create_scores(key, "worker-1"), "before ShardUpdate"),
         ("worker-1", lambda key: replace(create_update(key, "worker-1"), entries=b""), "bytes; expected"),
     ],
 )
@@ -266,15 +285,30 @@ def test_failed_or_inconsistent_result_aborts_the_step(name, create_message, exp
     assert expected_reason in driver.pipeline.abort_reason
 
 
+def test_step_whose_hosts_computed_different_models_is_aborted():
+    driver = Driver()
+    key = driver.send_updates(driver.start_step())
+    driver.send_scores(key, WORKER_NAMES[:2])
+
+    driver.send_message("worker-2", create_scores(key, "worker-2", messages.HostResult("other", None)))
+
+    assert driver.pipeline.is_finished
+    assert "differs from another host's" in driver.pipeline.abort_reason
+
+
 def test_step_embeds_and_applies_events_that_were_read_before_it_began():
     driver = Driver()
     driver.pipeline.add_events(earlier := driver.create_events(MemberRemoved("member-2")))
-    pinned, names = driver.create_events(ProfileEdited("member-0", 1, ())), WORKER_NAMES[:2]
+    pinned = driver.create_events(ProfileEdited("member-0", 1, ()))
 
-    driver.send_scores(driver.send_updates(driver.start_step(pinned), names), names)
+    key = driver.start_step(pinned)
+    driver.send_scores(driver.send_updates(key, WORKER_NAMES[:2]), WORKER_NAMES[:2])
+    driver.send_message("worker-2", messages.ShardUpdate(key, b"", b"", (), 0.0))
+    driver.send_message("worker-2", messages.ShardScores(key, {}))
 
     (record,) = driver.get_records()
-    assert (record.events, record.workers) == (earlier + pinned, tuple(names))
+    assert record.events == earlier + pinned
+    assert decode_entries(record.entries)["member_index"].tolist() == [0, 1]
 
 
 def test_step_that_pins_a_pause_is_not_started():

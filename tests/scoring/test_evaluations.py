@@ -1,0 +1,177 @@
+"""Probes, rules and scores as a host computes them, compared with plain float64 evaluations."""
+
+import asyncio
+import pickle
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from guildhall.accounting.control import apply_events
+from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS, Reason, Status
+from guildhall.accounting.profiles import MaxSkillGain, MaxSkillLoss, MaxTotalSkillGain
+from guildhall.accounting.records import decode_record
+from guildhall.accounting.validation_draw import ValidationDraw
+from guildhall.backends.selection import BACKEND_VARIABLE, BACKENDS
+from guildhall.data.batch import encode_batch
+from guildhall.dataplane.arena import Arena, ExpiredHandleError, Shared
+from guildhall.dataplane.collective import Collective
+from guildhall.dataplane.models import ModelState
+from guildhall.errors import UnavailableError
+from guildhall.formats.wire.step_messages import HostLayout
+from guildhall.learning.validation_pool import select_samples
+from guildhall.scoring.assets import create_asset_loader
+from guildhall.scoring.evaluations import HostEvaluations
+from guildhall.scoring.rules import RuleEvaluator
+from guildhall.scoring.scores import score_updates
+from guildhall.scoring.service import ScoringService
+from guildhall.testing.simulator.backend import SimulatedBackend, get_flat_model
+from guildhall.testing.simulator.model import compute_gradients, compute_losses, create_genesis, get_samples
+from tests.support.coroutines import run_async
+from tests.support.peers import MemoryNetwork
+
+WEIGHTS = np.array([0.5, -0.4, 0.3, 0.6], np.float32)
+UPDATES = np.random.default_rng(0).normal(0, 0.002, (5, len(WEIGHTS))).astype(np.float32)
+SAMPLE_COUNT = 48
+
+
+@pytest.fixture(autouse=True)
+def use_small_jobs(monkeypatch):
+    monkeypatch.setitem(BACKENDS, "simulated", SimulatedBackend)
+    monkeypatch.setenv(BACKEND_VARIABLE, "simulated")
+    monkeypatch.setattr(ScoringService, "samples_per_job", 4)
+
+
+class InlineQueue:
+    """Runs all jobs in this process, and therefore with the caches of one scorer."""
+
+    def __init__(self):
+        self._arena = Arena()
+
+    def run_job(self, priority, function, *arguments):
+        result = asyncio.get_running_loop().create_future()
+        result.set_result(function(get_flat_model(), *pickle.loads(pickle.dumps(arguments))))
+        return result
+
+    def run_shared_job(self, priority, function, *arguments):
+        return self.run_job(priority, lambda *values: self._arena.share_value(function(*values)), *arguments)
+
+
+class Host:
+    """The digest of an asset is the seed of its samples."""
+
+    def __init__(self, collective):
+        self.has_replicas = True
+        self.arena = Arena()
+        self.parent = self.share_model(WEIGHTS)
+        self.scoring = ScoringService(
+            get_flat_model(), self.arena, InlineQueue(), create_asset_loader(self._get_asset, self.arena)
+        )
+        self.evaluations = HostEvaluations(self.scoring, collective)
+
+    def share_model(self, weights):
+        return self.arena.share_value(ModelState(weights, np.ones_like(weights)))
+
+    async def compute_scores(self, control, draw=None):
+        baseline = await self.evaluations.create_baseline(control, 0, self.parent, draw)
+        updates = list(map(self.arena.share_value, UPDATES))
+        results = await score_updates(self.scoring, self.parent, baseline, updates)
+        return [result.score / SCORE_UNITS_PER_LOSS for result in results]
+
+    async def evaluate_rule(self, control, rule, update):
+        probes = await self.evaluations.evaluate_probes(control, self.parent, ["first"])
+        evaluator = RuleEvaluator(self.scoring, self.parent, probes)
+        return await evaluator.evaluate_rules(self.arena.share_value(update), [rule], {}, {})
+
+    async def _get_asset(self, sha256):
+        if not self.has_replicas:
+            raise UnavailableError("no replica is reachable")
+        return encode_batch(get_samples(int(sha256), SAMPLE_COUNT))
+
+
+def create_hosts(host_count=1):
+    layout = [HostLayout((f"worker-{index}",)) for index in range(host_count)]
+    return [Host(Collective(1, layout, peer)) for peer in MemoryNetwork(layout).peers.values()]
+
+
+def create_control(seed, scoring="direct"):
+    """Return a state whose probe, pool and held-out set are the samples of seed."""
+    control = apply_events(None, decode_record(create_genesis({}, scoring=scoring).record).events)
+    skills = {"first": replace(control.skills["first"], probe=str(seed))}
+    return replace(control, skills=skills, validation_set=str(seed), held_out_set=str(seed))
+
+
+def compute_gains(samples):
+    loss = compute_losses(WEIGHTS.astype(np.float64), samples).mean()
+    return [loss - compute_losses((WEIGHTS + each).astype(np.float64), samples).mean() for each in UPDATES]
+
+
+@run_async
+async def test_changed_probe_or_model_is_not_answered_from_a_cache():
+    (host,) = create_hosts()
+    for seed, weights in [(1, WEIGHTS), (2, WEIGHTS), (2, -2 * WEIGHTS), (1, WEIGHTS)]:
+        control = create_control(seed)
+        samples = get_samples(seed, SAMPLE_COUNT)
+
+        probes = await host.evaluations.evaluate_probes(control, host.share_model(weights), ["first"])
+        held_out_loss = await host.evaluations.compute_held_out_loss(control, 0, host.share_model(weights))
+
+        result = probes["first"].result.value
+        assert result.sample_losses == pytest.approx(compute_losses(weights, samples))
+        assert result.gradient == pytest.approx(compute_gradients(weights, samples).mean(axis=0))
+        assert held_out_loss == pytest.approx(compute_losses(weights, samples).mean())
+
+
+@pytest.mark.parametrize("host_count", [1, 4])
+@pytest.mark.parametrize(("scoring", "tolerance"), [("direct", 1e-8), ("sampled", 1e-5)])
+@run_async
+async def test_repeated_step_is_scored_on_its_own_pool_and_draw(scoring, tolerance, host_count):
+    hosts = create_hosts(host_count)
+    for seed, draw in [(1, None), (2, None), (2, ValidationDraw(1, 32)), (2, ValidationDraw(2, 32))]:
+        control = create_control(seed, scoring)
+
+        scores = await asyncio.gather(*(host.compute_scores(control, draw) for host in hosts))
+
+        expected = compute_gains(select_samples(get_samples(seed, SAMPLE_COUNT), draw))
+        assert scores[0] == pytest.approx(expected, abs=tolerance)
+        assert scores == [scores[0]] * host_count
+
+
+@pytest.mark.parametrize(
+    ("rule_type", "sign"), [(MaxSkillGain, 1), (MaxTotalSkillGain, 1), (MaxSkillLoss, -1)]
+)
+@run_async
+async def test_rule_vetoes_exactly_the_updates_that_exceed_its_limit(rule_type, sign):
+    (host,) = create_hosts()
+
+    verdicts = [await host.evaluate_rule(create_control(1), rule_type("first"), each) for each in UPDATES]
+
+    gains = compute_gains(get_samples(1, SAMPLE_COUNT))
+    expected = [Status.VETOED if sign * gain > 0 else Status.APPLIED for gain in gains]
+    assert [verdict.status for verdict in verdicts] == expected
+    assert len(set(expected)) == 2
+
+
+@pytest.mark.parametrize("rule", [MaxSkillGain("first", 100), MaxTotalSkillGain("first", 100)])
+@run_async
+async def test_update_is_blocked_only_while_its_probe_is_unavailable(rule):
+    (host,) = create_hosts()
+    for host.has_replicas, expected_reason in [(False, Reason.RULE_ERROR), (True, Reason.NONE)]:
+        assert (await host.evaluate_rule(create_control(1), rule, UPDATES[0])).reason == expected_reason
+
+
+@run_async
+async def test_no_score_or_verdict_is_published_after_the_parent_was_released():
+    (host,) = create_hosts()
+    parent = Shared(host.parent.handle)
+    baseline = await host.evaluations.create_baseline(create_control(1), 0, parent, None)
+    updates = [host.arena.share_value(UPDATES[0])]
+    await score_updates(host.scoring, parent, baseline, updates)
+    evaluator = RuleEvaluator(host.scoring, parent, {})
+
+    host.parent = None
+
+    with pytest.raises(ExpiredHandleError):
+        await score_updates(host.scoring, parent, baseline, updates)
+    with pytest.raises(ExpiredHandleError):
+        evaluator.verify_inputs()
