@@ -175,7 +175,7 @@ def test_steps_commit_in_order_and_in_groups_of_bounded_size(monkeypatch):
     ("settings", "step_seconds", "expected_depth"),
     [
         ({}, 5, 2),
-        ({"round_trip_seconds": 0.08}, 5, 3),
+        ({"round_trip_seconds": 0.08}, 5, 4),
         ({}, 0.25, 6),
         ({}, 0.001, 50),
         ({"min_steps_in_flight": 50}, 5, 50),

@@ -11,7 +11,6 @@ from guildhall.accounting.entries import Status, decode_entries
 from guildhall.accounting.events import NodeDataChanged, PauseChanged
 from guildhall.ledger import keys
 from guildhall.ledger.store.step_store import StepStore
-from guildhall.testing.simulator import model
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.etcd import ETCD_HOST
 from guildhall.testing.simulator.loop import Scheduler
@@ -70,17 +69,23 @@ def test_former_leader_stands_by_after_it_resumes(cluster):
     assert wait_for_new_step(cluster, 2).epoch == epoch
 
 
-@pytest.mark.parametrize("role", ["worker", "ledger"])
-def test_leader_that_reaches_etcd_but_not_a_dependency_yields(cluster, role):
+def test_leader_commits_without_reaching_the_replicas_because_workers_upload(cluster):
+    partition_hosts(cluster, [cluster.get_leader().name], cluster.list_hosts("ledger"))
+
+    for _ in range(5):
+        wait_for_new_step(cluster, 2)
+
+
+def test_leader_that_reaches_etcd_but_no_worker_yields(cluster):
     leader = cluster.get_leader()
 
-    partition_hosts(cluster, [leader.name], cluster.list_hosts(role))
+    partition_hosts(cluster, [leader.name], cluster.list_hosts("worker"))
 
     wait_for_new_step(cluster, 5)
     assert cluster.get_leader().name != leader.name
 
 
-def test_worker_rejoins_without_a_new_epoch(cluster):
+def test_worker_rejoins_with_one_new_epoch(cluster):
     cluster.processes["worker-1"].kill_process()
     record = wait_for_new_step(cluster, 2)
     assert "worker-1" not in record.workers
@@ -88,7 +93,7 @@ def test_worker_rejoins_without_a_new_epoch(cluster):
     cluster.start_process("worker-1")
 
     assert cluster.scheduler.run_until(lambda: "worker-1" in cluster.checker.records[-1].workers, 10)
-    assert cluster.get_leader().epoch == record.epoch
+    assert cluster.get_leader().epoch == record.epoch + 1
 
 
 def test_etcd_election_does_not_depose_the_leader(cluster):
@@ -114,7 +119,7 @@ def test_workers_that_cannot_reach_each_other_all_continue(cluster):
 
 def test_status_gives_the_reason_for_repeated_aborts(cluster):
     with (
-        patch.object(model, "compute_validation_loss", return_value=math.nan),
+        patch("guildhall.scoring.jobs.compute_loss_sum", return_value=math.nan),
         patch.object(cluster.checker, "_check_commit"),
     ):
         cluster.scheduler.advance_time(4)

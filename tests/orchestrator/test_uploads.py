@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from guildhall.accounting.records import Head
 from guildhall.errors import IntegrityError, UnavailableError
-from guildhall.formats.wire.step_messages import StoreResult
+from guildhall.formats.wire.step_messages import HostLayout, StoreResult
 from guildhall.orchestrator.uploads import Uploader
 from guildhall.transport.rpc import get_error_name
 from tests.support.coroutines import run_async
@@ -16,7 +16,8 @@ class UploadDriver:
     def __init__(self):
         self.names = ["near", "far"]
         self.sends = []
-        membership = SimpleNamespace(epoch=3, list_uploaders=lambda: self.names)
+        hosts = [HostLayout((name,)) for name in self.names]
+        membership = SimpleNamespace(epoch=3, hosts=hosts, list_uploaders=lambda: self.names)
         self.uploader = Uploader(membership, SimpleNamespace(send_messages=self.sends.extend))
 
     async def start_upload(self):

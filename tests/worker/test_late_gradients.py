@@ -34,10 +34,11 @@ def defer_archive(worker):
 @pytest.mark.parametrize("lag", [1, 2])
 def test_lagged_member_joins_every_step_with_consecutive_samples(worker, lag):
     use_one_node(worker)
+    first_sample = worker.run_step()["archive"].attempt.sample_start + QUOTA
     for index in range(6):
         decisions = worker.run_step(lags=bytes([lag, 0]))
         assert [get_lag(worker, each) for each in decisions.values()] == [min(index, lag), 0]
-        assert decisions["archive"].attempt.sample_start == 10 + index * QUOTA
+        assert decisions["archive"].attempt.sample_start == first_sample + index * QUOTA
 
 
 def test_step_waits_only_for_the_oldest_visit_of_a_lagged_member(worker):

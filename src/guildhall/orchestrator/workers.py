@@ -12,6 +12,8 @@ from guildhall.orchestrator.lags import LagPlanner
 BACKOFF_SECONDS = (0.0, 2.0, 4.0, 8.0, 16.0, 32.0, 60.0)
 # Detecting a partition takes several seconds per attempt, so its backoff starts at this failure count.
 PARTITION_FAILURE_COUNT = 5
+# After a connection between two machines fails, one is left out this long, unless a worker turns out dead.
+LINK_BACKOFF_SECONDS = 4.0
 # Failures that are further apart are not consecutive.
 FAILURE_WINDOW_SECONDS = 120.0
 # A restarted host is overloaded while its agents start. A worker that reconnects is therefore avoided until
@@ -52,6 +54,7 @@ class WorkerPool:
         self.failure_reasons: deque[str] = deque(maxlen=2)
         # For each worker, the peers with which a connection has failed since a step was committed.
         self._unreachable_peers: defaultdict[str, set[str]] = defaultdict(set)
+        self._link_backoff_end_times: dict[str, float] = {}
         self._failure_timeout_seconds = failure_timeout_seconds
         self._histories: defaultdict[str, _FailureHistory] = defaultdict(_FailureHistory)
         self._reconnect_deadline = -math.inf
@@ -77,6 +80,8 @@ class WorkerPool:
         self.statuses.pop(name, None)
         self._initial_names.discard(name)
         self._histories[name].is_reconnected = True
+        if self._unreachable_peers[name]:
+            self._link_backoff_end_times.clear()
 
     def start_epoch(self, now: float) -> None:
         self.statuses.clear()
@@ -90,8 +95,8 @@ class WorkerPool:
         history = self._histories[name]
         history.count = history.count + 1 if now - history.last_failure_time < FAILURE_WINDOW_SECONDS else 1
         history.last_failure_time = now
-        if self.failure_reasons and name in self.statuses:
-            self._extend_backoff_to_machine(name)
+        if name in self.statuses:
+            self._extend_backoff_to_machine(name, now)
 
     def find_failed_worker(self, reporter_name: str, peer_name: str | None) -> str:
         """Return the worker that caused a failure. Of a connection's ends, that has more failures."""
@@ -116,7 +121,12 @@ class WorkerPool:
 
     def get_readiness(self, now: float) -> dict[str, frozenset[str]]:
         """Return the ready members of the live workers that are not in backoff, or of all if all are."""
-        names = [name for name in self.statuses if not self._histories[name].is_in_backoff(now)]
+        names = [
+            name
+            for name in self.statuses
+            if not self._histories[name].is_in_backoff(now)
+            and now >= self._link_backoff_end_times.get(name, now)
+        ]
         return {name: self.statuses[name].ready_member_ids for name in names or self.statuses}
 
     def list_warming_workers(self, now: float) -> set[str]:
@@ -130,15 +140,18 @@ class WorkerPool:
         counts = [status.agent_count for status in self.statuses.values()]
         return max([math.ceil(sum(counts) / 2), *counts])
 
-    def _extend_backoff_to_machine(self, name: str) -> None:
+    def _extend_backoff_to_machine(self, name: str, now: float) -> None:
         """If a machine's network causes the aborts, each of its workers would otherwise fail in turn."""
         domain = self.statuses[name].sharing_domain
         local_names = {each for each, status in self.statuses.items() if status.sharing_domain == domain}
         remote_names = self.statuses.keys() - local_names
-        if not remote_names:
+        has_failed_link = bool(self._unreachable_peers[name] & remote_names)
+        if has_failed_link:
+            self._link_backoff_end_times |= dict.fromkeys(local_names, now + LINK_BACKOFF_SECONDS)
+        if not remote_names or not self.failure_reasons:
             return
         failed = self._histories[name]
-        if self._unreachable_peers[name] & remote_names:
+        if has_failed_link:
             failed.count = max(failed.count, PARTITION_FAILURE_COUNT)
         for history in map(self._histories.__getitem__, local_names):
             history.count = failed.count

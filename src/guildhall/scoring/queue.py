@@ -2,12 +2,13 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 import pickle
 import select
 from collections import deque
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 import psutil
@@ -17,6 +18,7 @@ from guildhall.dataplane.arena import Arena, Shared
 from guildhall.dataplane.descriptors import share_descriptor
 from guildhall.errors import GuildhallError
 from guildhall.scoring.pipes import REPLY_HEADER, Job, Priority, Reply, encode_job_record
+from guildhall.scoring.supervisor import list_background_pids
 
 T = TypeVar("T")
 
@@ -43,8 +45,8 @@ class _PendingJob:
     submission_count: int = 0
     check_count: int = 0
     missed_check_count: int = 0
-    # The CPU time of the job's scorer at the latest starvation check.
-    scorer_cpu_seconds: float | None = None
+    # The CPU time at the latest starvation check, by the pid of the job's scorer (None while it waits).
+    scorer_cpu_seconds: dict[int | None, float] = field(default_factory=dict)
 
 
 class ScoringQueue:
@@ -141,6 +143,7 @@ class ScoringQueue:
         for pipe in self._job_pipes.values():
             poller.register(pipe, select.POLLIN)
         nonempty_pipes = dict(poller.poll(0))
+        read_own_cpu_seconds = functools.cache(_read_background_cpu_seconds)
         is_starved = False
         for pending in self._pending.values():
             pending.check_count += 1
@@ -152,6 +155,9 @@ class ScoringQueue:
                 is_starved |= _check_starvation(pending, cpu_seconds)
             elif self._job_pipes[pending.priority] not in nonempty_pipes:
                 self._record_missed_check(pending)
+            elif _is_starvation_check_due(pending):
+                # The job waits for the host's background scorers, of which this worker's are a sample.
+                is_starved |= _check_starvation(pending, read_own_cpu_seconds())
         if is_starved:
             self._promote_background_jobs()
 
@@ -176,13 +182,22 @@ class ScoringQueue:
                 self._submit_job(pending)
 
 
+def _is_starvation_check_due(pending: _PendingJob) -> bool:
+    return pending.priority == Priority.BACKGROUND and pending.check_count % STARVATION_CHECKS == 2
+
+
 def _check_starvation(pending: _PendingJob, cpu_seconds: float) -> bool:
-    if pending.priority != Priority.BACKGROUND or pending.check_count % STARVATION_CHECKS != 2:
+    if not _is_starvation_check_due(pending):
         return False
-    previous_seconds = pending.scorer_cpu_seconds
-    pending.scorer_cpu_seconds = cpu_seconds
+    reader_pid = pending.job.get_reader_pid()
+    previous_seconds = pending.scorer_cpu_seconds.get(reader_pid)
+    pending.scorer_cpu_seconds = {reader_pid: cpu_seconds}
     min_cpu_seconds = MIN_CORE_SHARE * STARVATION_CHECKS * CHECK_INTERVAL_SECONDS
     return previous_seconds is not None and cpu_seconds - previous_seconds < min_cpu_seconds
+
+
+def _read_background_cpu_seconds() -> float:
+    return sum(_read_cpu_seconds(pid) or 0.0 for pid in list_background_pids())
 
 
 def _read_cpu_seconds(pid: int | None) -> float | None:

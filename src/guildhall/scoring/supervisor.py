@@ -1,17 +1,22 @@
 """Keeps a worker's share of its host's scorer processes running."""
 
 import asyncio
+import contextlib
 import logging
 import math
 import multiprocessing
 import os
 from collections.abc import Mapping
 
+import psutil
+
 from guildhall.models.flat import FlatModel
 from guildhall.scoring.pipes import Priority
 from guildhall.scoring.scorer import run_scorer
 
 RESTART_DELAY_SECONDS = 0.2
+STOP_CHECK_INTERVAL_SECONDS = 0.5
+_BACKGROUND_NAME = "background scorer"
 
 logger = logging.getLogger(__name__)
 
@@ -25,19 +30,36 @@ async def supervise_scorers(model: FlatModel, job_pipes: Mapping[Priority, int],
     await asyncio.gather(*(_supervise_scorer(model, job_pipes, is_background) for is_background in kinds))
 
 
+def list_background_pids() -> list[int | None]:
+    return [child.pid for child in multiprocessing.active_children() if child.name == _BACKGROUND_NAME]
+
+
 async def _supervise_scorer(model: FlatModel, job_pipes: Mapping[Priority, int], is_background: bool) -> None:
     loop = asyncio.get_running_loop()
     priorities = [Priority.BACKGROUND] if is_background else [Priority.URGENT, Priority.NORMAL]
     arguments = model, [job_pipes[priority] for priority in priorities], is_background, os.getpid()
     while True:
         process = multiprocessing.get_context("fork").Process(target=run_scorer, args=arguments, daemon=True)
+        process.name = _BACKGROUND_NAME if is_background else "scorer"
         process.start()
         has_exited = asyncio.Event()
         loop.add_reader(process.sentinel, has_exited.set)
         try:
-            await has_exited.wait()
+            await _wait_for_failure(process.pid, has_exited)
         finally:
             loop.remove_reader(process.sentinel)
             process.kill()
-        logger.warning("replacing scorer pid=%s, which exited", process.pid)
+        logger.warning("replacing scorer pid=%s, which exited or was stopped", process.pid)
         await asyncio.sleep(RESTART_DELAY_SECONDS)
+
+
+async def _wait_for_failure(pid: int | None, has_exited: asyncio.Event) -> None:
+    """A stop counts at its second check, because a host's processes are resumed one after another."""
+    stopped_check_count = 0
+    while not has_exited.is_set() and stopped_check_count < 2:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(STOP_CHECK_INTERVAL_SECONDS):
+                await has_exited.wait()
+        with contextlib.suppress(psutil.Error):
+            is_stopped = psutil.Process(pid).status() == psutil.STATUS_STOPPED
+            stopped_check_count = stopped_check_count + 1 if is_stopped else 0

@@ -108,8 +108,8 @@ class Shard:
         spare_count = self._admit_stale_visits(plan)
         members = [plan.control.members[member_id] for member_id in self.members]
         # The fractional parts of the multiples of the golden ratio are evenly spread in every window.
-        members.sort(key=lambda member: (plan.step + member.index) * (1 + math.sqrt(5)) / 2 % 1)
-        for member in members:
+        first_index = int(plan.step * (1 + math.sqrt(5)) / 2 % 1 * len(members))
+        for member in members[first_index:] + members[:first_index]:
             member_visits = self.members[member.member_id]
             quota = plan.message.quotas[member.index]
             if (
