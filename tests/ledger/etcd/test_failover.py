@@ -1,3 +1,5 @@
+import asyncio
+
 from msgspec.structs import replace
 
 from guildhall.ledger.etcd.failover import LeaderFailover
@@ -13,7 +15,9 @@ async def replace_leader(cluster, *unreachable_indexes):
         replicas[index] = create_replica_endpoint(replicas[index].name)
     topology = replace(cluster.topology, replicas=tuple(replicas))
     async with create_session(create_tls_context(cluster.tls, is_server=False)) as session:
-        leader = await LeaderFailover(session, topology, latency_seconds=2).replace_leader()
+        leader = await LeaderFailover(
+            session, topology, latency_seconds=2, start_task=asyncio.create_task
+        ).replace_leader()
     return leader and replicas.index(leader)
 
 

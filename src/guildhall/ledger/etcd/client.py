@@ -137,7 +137,9 @@ class EtcdClient:
     def _start_failover(self) -> None:
         """At most one runs per stall, so clients cannot keep interrupting an election on slow disks."""
         if self._failover is None and self._session:
-            self._failover = LeaderFailover(self._session, self._topology, self._recent_latency_seconds)
+            self._failover = LeaderFailover(
+                self._session, self._topology, self._recent_latency_seconds, self._start_task
+            )
             self._start_task(self._run_failover(self._failover))
 
     async def _run_failover(self, failover: LeaderFailover) -> None:

@@ -8,7 +8,8 @@ whenever a member campaigns, and no read relies on a lease. See journal/etcd-fai
 import asyncio
 import contextlib
 import logging
-from collections.abc import Mapping
+from collections.abc import Callable, Coroutine, Mapping
+from typing import Any
 
 import aiohttp
 
@@ -28,17 +29,28 @@ _TIMEOUT_NOW = 14
 
 logger = logging.getLogger(__name__)
 
+_ProbeStarter = Callable[[Coroutine[Any, Any, bool]], asyncio.Task[bool]]
 _Statuses = Mapping[ReplicaEndpoint, MemberStatus]
 
 
 class LeaderFailover:
-    """One attempt, for one stall. latency_seconds is the usual duration of a transaction."""
+    """One attempt, for one stall. latency_seconds is the usual duration of a transaction.
 
-    def __init__(self, session: aiohttp.ClientSession, topology: Topology, latency_seconds: float) -> None:
+    start_task runs the probes, which can outlast replace_leader: cancellation aborts a TLS handshake.
+    """
+
+    def __init__(
+        self,
+        session: aiohttp.ClientSession,
+        topology: Topology,
+        latency_seconds: float,
+        start_task: _ProbeStarter,
+    ) -> None:
         # The caller sets this when a transaction succeeds, which proves that a leader works. Cancellation
         # would instead close the connections of the running requests.
         self.is_obsolete = False
         self._session = session
+        self._start_task = start_task
         self._topology = topology
         self._answer_timeout_seconds = MIN_ANSWER_TIMEOUT_SECONDS + max(
             ANSWER_ROUND_TRIP_COUNT * topology.round_trip_seconds, latency_seconds
@@ -52,6 +64,10 @@ class LeaderFailover:
         timeout then applies.
         """
         replicas = await self._list_reachable_replicas()
+        if len(replicas) == len(self._topology.replicas):
+            # The leader may have failed just after it answered.
+            await asyncio.sleep(self._campaign_timeout_seconds)
+            replicas = replicas if self.is_obsolete else await self._list_reachable_replicas()
         if self.is_obsolete or not self._topology.quorum_size <= len(replicas) < len(self._topology.replicas):
             return None
         with contextlib.suppress(GuildhallError, aiohttp.ClientError, OSError):
@@ -65,15 +81,26 @@ class LeaderFailover:
         return None
 
     async def _list_reachable_replicas(self) -> list[ReplicaEndpoint]:
-        replicas = self._topology.replicas
-        answers = await asyncio.gather(*map(self._is_reachable, replicas))
-        return [replica for replica, is_reachable in zip(replicas, answers, strict=True) if is_reachable]
+        """A majority that answers slowly, as on an overloaded client, extends the others' timeout."""
+        loop = asyncio.get_running_loop()
+        start_time = loop.time()
+        probes = {self._start_task(self._is_reachable(each)): each for each in self._topology.replicas}
+        pending = set(probes)
+        while (
+            pending and sum(probe.done() and probe.result() for probe in probes) < self._topology.quorum_size
+        ):
+            _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+        elapsed_seconds = loop.time() - start_time
+        await asyncio.wait(
+            probes, timeout=max(self._answer_timeout_seconds - elapsed_seconds, elapsed_seconds / 2)
+        )
+        return [replica for probe, replica in probes.items() if probe.done() and probe.result()]
 
     async def _is_reachable(self, replica: ReplicaEndpoint) -> bool:
         """Unlike a status request, /version never waits for the member's disk."""
         try:
             async with (
-                asyncio.timeout(self._answer_timeout_seconds),
+                asyncio.timeout(self._topology.failure_timeout_seconds),
                 self._session.get(f"{get_client_url(replica)}/version") as reply,
             ):
                 await reply.read()
