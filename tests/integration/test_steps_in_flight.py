@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import psutil
 
+from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxUpdateNorm
 from guildhall.schemas import ClusterStatus, ProfileReceipt
 from tests.support.cluster import run_cluster, wait_for_status
@@ -52,7 +53,11 @@ def edit_profiles_while_the_pipeline_fills(cluster):
 
 
 def test_profile_edits_are_honored_with_fifty_steps_in_flight(tmp_path):
-    spec = create_training_spec(4, orchestrator={"min_steps_in_flight": 50, "min_step_interval_seconds": 0.1})
+    spec = create_training_spec(
+        4,
+        policy=TrainingPolicy(target_batch_size=48, scoring="direct"),
+        orchestrator={"min_steps_in_flight": 50, "min_step_interval_seconds": 0.1},
+    )
     with run_cluster(tmp_path, spec) as cluster:
         wait_for_members(cluster)
         with pause_scorers(cluster):

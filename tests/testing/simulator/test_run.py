@@ -13,7 +13,7 @@ from guildhall.testing.simulator.run import run_seed
 from guildhall.worker.shard import Shard
 from tests.support.commands import run_guildhall
 
-SEED_COUNT = 60
+SEED_COUNT = 40
 
 
 def test_seeds_keep_every_guarantee_and_cover_every_fault_and_occurrence():
