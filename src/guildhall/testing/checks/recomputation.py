@@ -31,11 +31,12 @@ from guildhall.testing.checks.profiles import replay_skill_totals
 from guildhall.testing.checks.reference_entries import (
     ChunkResult,
     LossBaseline,
+    MapFunction,
     RecordedEntry,
     StepInputs,
     recompute_entries,
 )
-from guildhall.testing.checks.reference_model import Vector64, get_reference_model
+from guildhall.testing.checks.reference_model import Vector64
 from guildhall.testing.checks.validation import list_half_weights, read_drawn_samples, read_held_out_samples
 from guildhall.testing.workload.cooperative import create_members
 
@@ -82,7 +83,9 @@ class Recomputation:
         self.result = RecomputationResult()
         self._ledger = evidence.ledger
         self._executor = executor
-        self._model = get_reference_model(self._ledger.creation.manifest.model)
+        self._create_baseline = functools.partial(
+            LossBaseline, self._ledger.creation.manifest.model, map_chunks=executor.map
+        )
         self._evidence = evidence
 
     def replay_frames(self, frames: Iterable[Frame], steps: Collection[int]) -> None:
@@ -98,7 +101,8 @@ class Recomputation:
             next_weights = _load_weights(frame)
             if step in steps:
                 self._recompute_step(
-                    create_step_inputs(self._ledger, step, models, second_moment), next_weights
+                    create_step_inputs(self._ledger, step, models, second_moment, self._executor.map),
+                    next_weights,
                 )
             second_moment = self._advance_second_moment(step, second_moment, next_weights - weights)
             second_moment, weights = self._compare_checkpoint(frame, step + 1, second_moment), next_weights
@@ -111,7 +115,7 @@ class Recomputation:
 
     def _create_second_moment(self, weights: Vector64) -> Vector64:
         batch = read_held_out_samples(self._ledger, model_version=0)
-        squares = self._model.compute_gradient(weights, batch, 1 / len(batch)) ** 2
+        squares = self._create_baseline(weights, batch).gradient ** 2
         return np.asarray(squares + squares.mean())
 
     def _advance_second_moment(self, step: int, second_moment: Vector64, change: Vector64) -> Vector64:
@@ -152,7 +156,7 @@ class Recomputation:
         actual = self._ledger.records[version].validation_loss
         if actual is None:
             return
-        expected = self._model.compute_losses(weights, read_held_out_samples(self._ledger, version)).mean()
+        expected = self._create_baseline(weights, read_held_out_samples(self._ledger, version)).loss
         if not abs(actual - expected) <= LOSS_TOLERANCE:
             self.result.violations.append(
                 f"{version=} has validation_loss={actual}; float64 gives {expected}"
@@ -176,12 +180,16 @@ class Recomputation:
 
 
 def create_step_inputs(
-    ledger: ExportedLedger, step: int, models: Sequence[Vector64], second_moment: Vector64
+    ledger: ExportedLedger,
+    step: int,
+    models: Sequence[Vector64],
+    second_moment: Vector64,
+    map_chunks: MapFunction = map,
 ) -> StepInputs:
     """models holds consecutive model versions, the last of which is the parent of step."""
     manifest, record, weights = ledger.creation.manifest, ledger.steps[step], models[-1]
     subset = record.scoring_subset
-    create_baseline = functools.partial(LossBaseline, manifest.model, weights)
+    create_baseline = functools.partial(LossBaseline, manifest.model, weights, map_chunks=map_chunks)
     validation_set = read_drawn_samples(ledger, record)
     skills = (skill for _, skill in ledger.select_changes(events.SkillRegistered))
     return StepInputs(

@@ -2,7 +2,7 @@
 
 import functools
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -22,7 +22,7 @@ from guildhall.config import SyntheticSource
 from guildhall.data.batch import Batch
 from guildhall.data.synthetic import SyntheticDataset
 from guildhall.learning.planner import derive_visit_seed, get_sample_indexes
-from guildhall.testing.checks.reference_model import Vector64, get_reference_model
+from guildhall.testing.checks.reference_model import Vector64, get_reference_model, list_chunks
 
 SCORE_TOLERANCE = 2e-7
 # The float32 update that the system evaluated differs from the float64 one. Either verdict is accepted if
@@ -30,25 +30,36 @@ SCORE_TOLERANCE = 2e-7
 VERDICT_RELATIVE_TOLERANCE = 1e-5
 # Covers the rounding of float64 loss differences for updates near zero.
 VERDICT_ABSOLUTE_TOLERANCE = 1e-12
+MapFunction = Callable[..., Iterable[tuple[float, Vector64]]]
 
 
 class LossBaseline:
-    """The weighted loss of batch, and its gradient, at the parent weights. The default is the mean loss."""
+    """The weighted loss of batch, and its gradient, at the parent weights. The default is the mean loss.
+
+    map_chunks is map, or that of an executor which then evaluates the chunks of batch in parallel.
+    """
 
     def __init__(
-        self, spec: ModelSpec, weights: Vector64, batch: Batch, sample_weights: Sequence[float] = ()
+        self,
+        spec: ModelSpec,
+        weights: Vector64,
+        batch: Batch,
+        sample_weights: Sequence[float] = (),
+        map_chunks: MapFunction = map,
     ) -> None:
         self._spec = spec
-        self._weights = weights
         self._batch = batch
-        self._sample_weights = np.array(sample_weights or 1 / len(batch))
-        self.loss = self._compute_loss(weights)
-
-    @functools.cached_property
-    def gradient(self) -> Vector64:
-        return get_reference_model(self._spec).compute_gradient(
-            self._weights, self._batch, self._sample_weights
-        )
+        self._sample_weights = np.full(len(batch), sample_weights or 1 / len(batch))
+        self.loss = 0.0
+        self.gradient = np.zeros_like(weights)
+        chunks = list_chunks(batch)
+        for loss, gradient in map_chunks(
+            functools.partial(_evaluate_chunk, spec, weights),
+            [batch[rows] for rows in chunks],
+            [self._sample_weights[rows] for rows in chunks],
+        ):
+            self.loss += loss
+            self.gradient += gradient
 
     def measure_gain(self, updated_weights: Vector64) -> float:
         return self.loss - self._compute_loss(updated_weights)
@@ -56,6 +67,14 @@ class LossBaseline:
     def _compute_loss(self, weights: Vector64) -> float:
         losses = get_reference_model(self._spec).compute_losses(weights, self._batch)
         return float((losses * self._sample_weights).sum())
+
+
+def _evaluate_chunk(
+    spec: ModelSpec, weights: Vector64, batch: Batch, sample_weights: Vector64
+) -> tuple[float, Vector64]:
+    model = get_reference_model(spec)
+    loss = float(model.compute_losses(weights, batch) @ sample_weights)
+    return loss, model.compute_gradient(weights, batch, sample_weights)
 
 
 @dataclass(frozen=True)

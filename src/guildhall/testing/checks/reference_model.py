@@ -37,13 +37,13 @@ class ReferenceModel:
         """Return each sample's loss in evaluation mode."""
         self._load_weights(weights)
         with torch.no_grad():
-            return torch.cat([self._run_forward(batch[rows], None) for rows in _list_chunks(batch)]).numpy()
+            return torch.cat([self._run_forward(batch[rows], None) for rows in list_chunks(batch)]).numpy()
 
     def compute_gradient(self, weights: Vector64, batch: Batch, sample_weights: Vector64 | float) -> Vector64:
         """Return the gradient of the sum of compute_losses times sample_weights."""
         self._load_weights(weights)
         factors, gradient = torch.tensor(np.full(len(batch), sample_weights)), np.zeros_like(weights)
-        for rows in _list_chunks(batch):
+        for rows in list_chunks(batch):
             gradient += self._run_backward(self._run_forward(batch[rows], None) @ factors[rows])
         return gradient
 
@@ -76,7 +76,7 @@ class ReferenceModel:
         return -log_probabilities[torch.arange(len(batch)), self._first_columns[tasks] + labels]
 
 
-def _list_chunks(batch: Batch) -> list[slice]:
+def list_chunks(batch: Batch) -> list[slice]:
     return [
         slice(start, start + EVALUATION_CHUNK_SIZE) for start in range(0, len(batch), EVALUATION_CHUNK_SIZE)
     ]
