@@ -45,7 +45,9 @@ also work within one process. A seed now costs 1.9 s of CPU time for 33 committe
 
 ## Defects found
 
-All came from scripted scenarios, which assert on epochs and on virtual time; random seeds tolerate slow recovery.
+The reference settlement disagreed in 23 of 400 seeds: the rate limit ignored vetoed samples in a step that applied
+no update. The other defects came from scripted scenarios, which assert on epochs and on virtual time;
+random seeds tolerate slow recovery.
 
 - A worker that joined within a second of an epoch's start, during a begin transaction, aborted that step.
 - A worker that completed its handshake and then froze delayed a new leader's first step by a whole failure timeout.

@@ -3,7 +3,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from guildhall.accounting.balances import Balances, decode_balances, encode_balances
-from guildhall.accounting.entries import create_entries
+from guildhall.accounting.entries import Status, create_entries
 from guildhall.errors import IntegrityError
 
 
@@ -11,6 +11,13 @@ def add_scores(balances, scores):
     entries = create_entries(len(scores))
     entries["member_index"], entries["score"] = list(scores), list(scores.values())
     return balances.add_entries(entries)
+
+
+def test_vetoed_samples_count_in_a_step_that_applies_no_update():
+    entries = create_entries(1)
+    entries["status"] = Status.VETOED
+    entries["sample_count"] = 3
+    assert Balances.create_empty().add_entries(entries).get_sample_counts(0).tolist() == [0, 3000]
 
 
 @given(st.lists(st.dictionaries(st.integers(0, 5), st.integers(-(2**56), 2**56)), max_size=20))

@@ -36,6 +36,7 @@ def test_entry_columns_are_unchanged():
         ("excluded_count", "<u2"),
         ("exclusion_version", "<u4"),
         ("skill_gains", "<i8", (4,)),
+        ("is_migrated", "|u1"),
     ]
 
 

@@ -53,11 +53,11 @@ class Balances:
         totals[:, : len(self.credit)] = self.credit, self.penalty, self.sample_count, self.vetoed_sample_count
         totals[0, indexes] += np.maximum(scores, 0)
         totals[1, indexes] -= np.minimum(scores, 0)
-        # Snapshots from version 0.1 lack the sample counts, so its steps, which lack norms, add none.
-        if entries["update_norm"].any():
-            counts = count_used_samples(entries) * (DISCOUNT_SCALE - entries["discount"].astype(np.int64))
-            totals[2, indexes] += counts * (entries["status"] == Status.APPLIED)
-            totals[3, indexes] += counts * (entries["status"] == Status.VETOED)
+        counts = count_used_samples(entries) * (DISCOUNT_SCALE - entries["discount"].astype(np.int64))
+        # Snapshots from version 0.1 lack the sample counts, so its entries must add none.
+        counts[entries["is_migrated"] > 0] = 0
+        totals[2, indexes] += counts * (entries["status"] == Status.APPLIED)
+        totals[3, indexes] += counts * (entries["status"] == Status.VETOED)
         if totals.min() < 0:
             raise IntegrityError(f"the balance of member_index={totals.min(axis=0).argmin()} overflows int64")
         return Balances(*totals)

@@ -65,6 +65,8 @@ def verify_entries(record: StepRecord, entries: Entries, control: ControlState) 
                 f"step={record.step}: entry of member_id={members[row].member_id!r} is skipped for "
                 "profile_cost in a step in which its profile contributes"
             )
+    if record.format_version > 1 and entries["is_migrated"].any():
+        raise IntegrityError(f"step={record.step} has is_migrated in format_version={record.format_version}")
     _verify_exclusions(record.step, entries, members)
     _verify_lags(record, entries, control.policy)
 

@@ -61,6 +61,8 @@ ENTRY_DTYPE = np.dtype(
         ("exclusion_version", "<u4"),
         # For an applied entry: its gain under each max_total_skill_gain rule, in profile order.
         ("skill_gains", "<i8", (MAX_TOTAL_RULE_COUNT,)),
+        # 1 if the entry was stored in version 1.
+        ("is_migrated", "u1"),
     ]
 )
 _VERSION_1_DTYPE = np.dtype(
@@ -81,7 +83,7 @@ _VERSION_1_DTYPE = np.dtype(
     ]
 )
 # The value of a later column in version 1 entries, if it is not zero.
-_VERSION_1_VALUES: dict[str, float] = {}
+_VERSION_1_VALUES: dict[str, float] = {"is_migrated": 1}
 _MAGIC = b"GHE"
 _HEADER = _MAGIC + bytes([ENTRIES_FORMAT.version])
 

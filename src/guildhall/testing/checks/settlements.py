@@ -151,7 +151,7 @@ def _limit_rates(ledger: ExportedLedger, settlement: Settlement, weights: dict[s
         return weights
     entries = ledger.entries[settlement.start_step : settlement.end_step]
     used_counts = entries["sample_count"].astype(int) - entries["excluded_count"]
-    used_counts *= (1000 - entries["discount"]) * entries["update_norm"].any(axis=1, keepdims=True)
+    used_counts *= 1000 - entries["discount"]
     applied, vetoed = (
         dict(zip(ledger.member_ids, used_counts.sum(axis=0, where=is_counted).tolist(), strict=True))
         for is_counted in (entries["status"] == Status.APPLIED, entries["status"] == Status.VETOED)
