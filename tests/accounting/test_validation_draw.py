@@ -25,7 +25,7 @@ def test_steps_draw_only_under_the_new_pay_rules():
 def test_progress_is_measured_on_fixed_samples_even_without_a_held_out_set():
     adopted = replace(CONTROL, held_out_set=None)
     assert get_held_out_samples(CONTROL) == (CONTROL.held_out_set, None)
-    assert get_held_out_samples(adopted) == (CONTROL.validation_set, ValidationDraw(0, 8))
+    assert get_held_out_samples(adopted) == (CONTROL.validation_set, ValidationDraw(0, 12))
     assert get_held_out_samples(replace(adopted, pay_rules=None)) == (CONTROL.validation_set, None)
 
 
