@@ -11,6 +11,7 @@ from guildhall.api.server import serve_https
 from guildhall.config import ApiConfig
 from guildhall.ledger.certificate_reports import run_with_certificate_reports
 from guildhall.ledger.client import LedgerClient
+from guildhall.ledger.etcd.local_reads import LocalReadClient
 from guildhall.ledger.request_cost import MeteredExecutor
 from guildhall.metrics import start_metrics_server
 from guildhall.runtime import configure_process, run_until_signal, unmap_freed_buffers
@@ -35,7 +36,10 @@ def run_api(config: ApiConfig) -> None:
 async def serve_api(config: ApiConfig) -> None:
     asyncio.get_running_loop().set_default_executor(MeteredExecutor())
     agent_authority = Authority.load(config.agent_ca_file, config.agent_ca_key_file)
-    async with LedgerClient(config.topology, config.tls) as ledger, asyncio.TaskGroup() as tasks:
+    async with (
+        LedgerClient(config.topology, config.tls, LocalReadClient) as ledger,
+        asyncio.TaskGroup() as tasks,
+    ):
         services = Services(ledger, config.topology, agent_authority)
         tasks.create_task(services.monitor.poll_replicas())
         tasks.create_task(services.monitor.poll_leader())

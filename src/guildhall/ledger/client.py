@@ -15,8 +15,8 @@ REGIONAL_STEP_SLACK = 2
 class LedgerClient:
     """An async context manager. Connections open on first use and close on exit."""
 
-    def __init__(self, topology: Topology, tls: TlsConfig) -> None:
-        self.store = EtcdClient(topology, tls)
+    def __init__(self, topology: Topology, tls: TlsConfig, store_type: type[EtcdClient] = EtcdClient) -> None:
+        self.store = store_type(topology, tls)
         self.replicas = ReplicaClient(topology, tls)
         step_slack = REGIONAL_STEP_SLACK if topology.spans_regions else 0
         self.metadata = MetadataStore(self.store, self.replicas.get_control_state, step_slack)

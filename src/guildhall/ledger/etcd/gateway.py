@@ -131,14 +131,30 @@ class Gateway:
         """Run a transaction through the Raft log. Raises IntegrityError if a returned value is corrupt."""
         if all(isinstance(operation, Get) for operation in (*success, *failure)):
             failure = (*failure, LOG_BARRIER)
+        _, result = await self._post_transaction(conditions, success, failure, is_local=False)
+        return result
+
+    async def read_locally(
+        self, conditions: Sequence[Condition], success: Sequence[Operation], failure: Sequence[Operation]
+    ) -> tuple[int, TransactionResult]:
+        """Run Get operations on the member's own, possibly outdated state. Also returns its cluster_id."""
+        return await self._post_transaction(conditions, success, failure, is_local=True)
+
+    async def _post_transaction(
+        self,
+        conditions: Sequence[Condition],
+        success: Sequence[Operation],
+        failure: Sequence[Operation],
+        is_local: bool,
+    ) -> tuple[int, TransactionResult]:
         body = {
             "compare": [_encode_condition(condition) for condition in conditions],
-            "success": [_encode_operation(operation) for operation in success],
-            "failure": [_encode_operation(operation) for operation in failure],
+            "success": [_encode_operation(operation, is_local) for operation in success],
+            "failure": [_encode_operation(operation, is_local) for operation in failure],
         }
         response = await self.post_request("kv/txn", body, _TransactionResponse)
         values = [_decode_value(stored) for item in response.responses for stored in item.response_range.kvs]
-        return TransactionResult(
+        return response.header.cluster_id, TransactionResult(
             response.succeeded, response.header.revision, {value.key: value for value in values}
         )
 
@@ -172,11 +188,11 @@ def _encode_condition(condition: Condition) -> dict[str, Any]:
     return {"key": key, "target": "VALUE", "result": condition.operator, "value": value}
 
 
-def _encode_operation(operation: Operation) -> dict[str, Any]:
+def _encode_operation(operation: Operation, is_local: bool) -> dict[str, Any]:
     key = operation.key.encode()
     if isinstance(operation, Put):
         return {"request_put": {"key": key, "value": append_checksum(operation.key, operation.value)}}
     key_range = {"key": key, "range_end": (operation.range_end or "").encode()}
     if isinstance(operation, Get):
-        return {"request_range": {**key_range, "limit": operation.limit}}
+        return {"request_range": {**key_range, "limit": operation.limit, "serializable": is_local}}
     return {"request_delete_range": key_range}

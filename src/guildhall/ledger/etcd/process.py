@@ -19,6 +19,9 @@ from guildhall.runtime import exit_with_parent
 HISTORY_RETENTION_SECONDS = 10
 # A new member replays every membership change since the last snapshot, and each one is expensive.
 SNAPSHOT_ENTRY_COUNT = 500
+# No transaction is applied during the two fsync calls of a database commit. With the default of 0.1 s, a slow
+# disk is nearly always in one. Durability depends only on the write-ahead log.
+BACKEND_BATCH_INTERVAL_SECONDS = 10
 RETAINED_OUTPUT_BYTES = 4096
 # With the default of one thread per core, idle Go schedulers take processor time from training.
 MAX_THREAD_COUNT = 1
@@ -57,6 +60,7 @@ def create_member_options(config: LedgerConfig, replica: ReplicaEndpoint) -> dic
         # The check refuses any change for 5 s after a member connects; membership.py has the needed rule.
         "strict-reconfig-check": "false",
         "snapshot-count": SNAPSHOT_ENTRY_COUNT,
+        "backend-batch-interval": f"{BACKEND_BATCH_INTERVAL_SECONDS}s",
         "max-snapshots": 3,
         "max-wals": 1,
         "auto-compaction-retention": f"{HISTORY_RETENTION_SECONDS}s",
