@@ -53,6 +53,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Gradient passes](gradient-passes.md) | Compiling the encoder, trunk and probe gradients |
 | [Checking the compiler](compiler-checks.md) | Differential tests, and comparisons on real samples and weights |
 | [The compiled passes on AVX2](avx2-kernels.md) | Kernel profile, SMT tuning and agent read-ahead |
+| [Validation pool](validation-pool.md) | Draws from a pool, and the noise that remains in pay |
 | [Sampled scoring](sampled-scoring.md) | The sampling design and subset size, by payout distance |
 | [Worker speed](worker-speed.md) | The host cache, hedging delay, worker count and scheduling priorities |
 | [Service overhead](service-overhead.md) | The CPU time and latency of requests and commits |

@@ -62,12 +62,11 @@ records the indexes and weights, because float32 losses, and so the draw, differ
 - 16 samples meet the target on the reference workload. 48 is the most that the budget allows, and other workloads need it.
 
 **The target is missed when net scores are small**, as in the last two rows, where clean members earn a tenth as much per
-sample. 64 samples still give 0.36 to 0.39%. That is one reason why `direct` is the default.
+sample. 64 samples still give 0.36 to 0.39%. That is one reason why `direct` was the default.
 
 ## Measurement on 1,000 directly scored steps
 
-Compiled passes made it affordable to score every update both ways. [The manual](../docs/sampled-scoring.md#accuracy) has the
-results for the current defaults. The reference workload under the policy of the tables above (`final_learning_rate_ratio`
+Compiled passes made it affordable to score every update both ways. The reference workload under the policy of the tables above (`final_learning_rate_ratio`
 0.4), as the mean and the worst of four draws:
 
 | Subset size | 16 | 32 | 48 |
@@ -99,7 +98,7 @@ None was adopted. The parent's losses would put a validation pass before every s
 Both gain little on the reference workload, and neither gives the factor of 5 that little noise needs at this size. A larger
 subset does: few samples are uncertain there, and 128 reduced the error to 0.16.
 
-## Current choice
+## Choice for version 0.1
 
 32 samples: the smallest measured size that meets the target in every draw, under both policies. The float32 error of such a
 score against float64 was largest at step 50, with an RMS of 2.7e-8 and a maximum of 8.4e-8 (200 scores at each of six steps
@@ -107,3 +106,26 @@ from 0 to 1,000). The benchmark allows 2e-7. Little noise was not scored directl
 
 A wider search found less margin. Over six seeds and steps 12 to 45, with 1.44 million pairs of an update and a subset,
 the largest error was 1.8e-7 for 32 samples and 1.4e-7 for 48 (AVX-512). A smaller subset would probably exceed 2e-7.
+
+## The default, with a pool
+
+Each step now has a [new draw](validation-pool.md), whose gradient pass also yields the parent model's losses. Most of the pay, and
+of the error, arises in the first 100 steps. The RMS error at size 64, relative to the earlier design, from all remainders of
+twelve steps between 4 and 92 with little label noise:
+
+| Design | Error |
+| --- | --- |
+| Ordered by loss within each task | 0.96 |
+| Strata of task and label | 0.92 |
+| Both | 0.92 |
+| Both, with importance `1 - p` | 1.00 |
+| Both, with `(p + 0.6) (1 - p)` | 0.87 |
+| Both, with an offset of 10% | **0.86** |
+| Strata of task and label, and each sample's true RMS remainder | 0.57 |
+
+The product uses the marked row, but orders by importance instead of loss. 64 is the smallest measured size within 0.1% over
+[steps 0 to 1,000](../docs/sampled-scoring.md#accuracy), narrowly; 48 gave 0.14%. After convergence it gives 0.36% over 1,000 steps.
+The square-root law would make that 0.04% over 100,000, but the distance hardly fell from 250 steps (0.45%) to 1,000, so the law
+is not established. The draws move 50 times as much there, so a larger subset would gain nothing.
+
+Against float64, 2,000 scores at five models between steps 0 and 350 had a largest error of 3.7e-8.
