@@ -5,7 +5,13 @@ import pytest
 from msgspec.structs import replace
 
 from guildhall.accounting.entries import Reason, Status
-from guildhall.accounting.events import Event, PolicyChanged, ProfileEdited, SampleLimitChanged
+from guildhall.accounting.events import (
+    Event,
+    HeldOutSetReplaced,
+    PolicyChanged,
+    ProfileEdited,
+    SampleLimitChanged,
+)
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.months import Month, get_next_month
 from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxSkillGain, MaxTotalSkillGain, MaxUpdateNorm
@@ -269,6 +275,16 @@ def fork_the_chain(run):
 @expect_detection("audit", "check_each_enrolled_member_has_one_entry")
 def omit_an_entry(run):
     run.entries = run.entries[1:]
+
+
+@expect_detection("audit", "check_sample_counts_follow_the_pinned_policy")
+def omit_the_draw(run):
+    run.record = replace(run.record, validation_draw=None)
+
+
+@expect_detection("check_held_out_samples_are_never_scored")
+def use_the_pool_as_held_out_set(run):
+    pin_change(run, HeldOutSetReplaced(run.record.validation_set))
 
 
 @expect_detection("audit", "check_steps_use_the_pinned_validation_set")

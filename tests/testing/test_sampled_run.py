@@ -3,11 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.events import HeldOutSetReplaced
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.validation_draw import ValidationDraw
-from guildhall.testing.checks.evidence import Evidence
-from guildhall.testing.checks.validation import check_held_out_samples_are_never_scored
 from guildhall.testing.recording.run_directory import RunDirectory
 from guildhall.testing.workload.spec import RuleMix
 from tests.support.scenarios import create_test_workload, run_verified_scenario
@@ -44,7 +41,6 @@ def test_sampled_scores_match_float64_on_the_recorded_subset(run_directory):
     ("changes", "expected_checks"),
     [
         ({"validation_draw": ValidationDraw(1, 32)}, {"recomputation"}),
-        ({"validation_draw": None}, {"audit", "check_sample_counts_follow_the_pinned_policy"}),
         ({"validation_loss": None}, {"audit"}),
         ({"half_differences": bytes(400)}, {"audit"}),
     ],
@@ -59,15 +55,6 @@ def test_wrong_half_difference_is_detected(run_directory):
     run = TamperedRun(run_directory)
     run.record = replace(run.record, half_differences=bytes(len(run.record.half_differences)))
     assert "half_difference" in run.find_violations()["recomputation"][0]
-
-
-def test_held_out_set_that_overlaps_the_pool_is_detected(run_directory):
-    evidence = Evidence.load(run_directory)
-    [(_, change)] = evidence.ledger.select_changes(HeldOutSetReplaced)
-    evidence.ledger.assets[change.held_out_set] = evidence.ledger.assets[
-        evidence.ledger.creation.validation_set
-    ]
-    assert "shared_count=64" in next(check_held_out_samples_are_never_scored(evidence))
 
 
 @pytest.mark.parametrize("defect_name", SUBSET_DEFECTS)
