@@ -21,7 +21,7 @@ from guildhall.ledger.etcd.protobuf import encode_fields
 # A member counts as unreachable after this time, plus the round trips of a new TLS connection and a request.
 MIN_ANSWER_TIMEOUT_SECONDS = 0.04
 ANSWER_ROUND_TRIP_COUNT = 4
-# The next candidate starts after this time plus two transactions. Starting too early splits the vote.
+# A candidate has lost if it does not lead this long, plus two transactions, after all members saw its term.
 MIN_CAMPAIGN_TIMEOUT_SECONDS = 0.08
 POLL_INTERVAL_SECONDS = 0.005
 # raftpb.MessageType
@@ -76,7 +76,7 @@ class LeaderFailover:
             for candidate in sorted(replicas, key=lambda replica: -statuses[replica].commit_index):
                 if not (self.is_obsolete or _find_leader(statuses)):
                     await self._start_campaign(candidate, statuses[candidate])
-                    statuses = await self._wait_for_leader(replicas)
+                    statuses = await self._wait_for_leader(replicas, statuses[candidate].term)
             return _find_leader(statuses)
         return None
 
@@ -127,10 +127,13 @@ class LeaderFailover:
         ):
             pass
 
-    async def _wait_for_leader(self, replicas: list[ReplicaEndpoint]) -> _Statuses:
+    async def _wait_for_leader(self, replicas: list[ReplicaEndpoint], previous_term: int) -> _Statuses:
+        """A second candidate that has not seen the new term yet would split the vote, so wait for that."""
         loop = asyncio.get_running_loop()
-        deadline = loop.time() + self._campaign_timeout_seconds
+        deadline = loop.time() + self._topology.failure_timeout_seconds
         while not _find_leader(statuses := await self._read_statuses(replicas)) and loop.time() < deadline:
+            if all(status.term > previous_term for status in statuses.values()):
+                deadline = min(deadline, loop.time() + self._campaign_timeout_seconds)
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
         return statuses
 
