@@ -103,6 +103,14 @@ class PauseState(RequestBody, frozen=True):
     is_paused: bool
 
 
+class WarmUp(Struct, frozen=True):
+    """What the first commit waits for: loaded workers, connected members, or the workers' results."""
+
+    stage: Literal["workers", "members", "first_step"]
+    completed_count: int
+    total_count: int
+
+
 class ClusterStatus(Struct, frozen=True, kw_only=True):
     """leader is the process name of the leading orchestrator, or null before the first election."""
 
@@ -113,6 +121,7 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     epoch: int
     is_paused: bool
     pause_reason: str | None
+    warm_up: WarmUp | None = None
 
 
 class Cooperative(Struct, frozen=True, kw_only=True):

@@ -1,6 +1,5 @@
 import pytest
 
-from guildhall.formats.wire.step_messages import WorkerStatus
 from guildhall.orchestrator.assignment import (
     SHARD_COST,
     LoadModel,
@@ -8,7 +7,6 @@ from guildhall.orchestrator.assignment import (
     is_worth_adopting,
     list_candidates,
 )
-from guildhall.orchestrator.workers import MAX_WARM_UP_SECONDS, WARM_UP_SECONDS, WorkerPool
 
 NAMES = ("first", "second")
 
@@ -75,28 +73,13 @@ def test_assignment_changes_only_for_a_clear_gain_or_a_new_member(first_count, a
     assert is_worth_adopting(shards, previous, candidates, costs, {}) == is_expected
 
 
-def test_warming_worker_serves_only_members_that_are_ready_nowhere_else():
+def test_avoided_worker_serves_only_members_that_are_ready_nowhere_else():
     readiness = {"first": {"a"}, "second": {"a", "b"}}
 
     assert list_candidates(dict.fromkeys("ab", NAMES), readiness, {"second"}) == {
         "a": ["first"],
         "b": ["second"],
     }
-
-
-@pytest.mark.parametrize(
-    ("growth_seconds", "expected_end"), [(3, 3 + WARM_UP_SECONDS), (99, MAX_WARM_UP_SECONDS)]
-)
-def test_reconnected_worker_warms_up_until_its_agents_have_connected(growth_seconds, expected_end):
-    pool = WorkerPool(1)
-    for name in NAMES:
-        pool.add_connection(name, 0)
-    pool.remove_connection("second")
-    pool.add_connection("second", 0)
-
-    for now in range(100):
-        pool.record_status("second", WorkerStatus(1, min(now, growth_seconds), frozenset(), ()), now)
-        assert pool.list_warming_workers(now) == ({"second"} if now < expected_end else set())
 
 
 def test_member_is_served_in_its_region_while_it_is_ready_there():

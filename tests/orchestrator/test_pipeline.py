@@ -51,6 +51,7 @@ class Driver:
         for index, name in enumerate(WORKER_NAMES):
             pool.add_connection(name, 0)
             self.send_message(name, messages.WorkerStatus(EPOCH, 1, frozenset([f"member-{index}"]), ()))
+        self.pipeline.membership.update_routes(self.now)
 
     def send_message(self, name, message):
         sends = list(self.pipeline.handle_message(name, message, self.now))
@@ -106,7 +107,7 @@ def create_update(key, name, status=Status.APPLIED):
     entries["member_index"] = entries["node_index"] = WORKER_NAMES.index(name)
     entries["status"] = status
     entries["sample_count"] = 4
-    return messages.ShardUpdate(key, entries.tobytes(), b"", (0.01,), 0.01)
+    return messages.ShardUpdate(key, entries.tobytes(), b"", (0.01,), (0.01,), 0.01)
 
 
 def create_scores(key, name, host_result=HOST_RESULT):
@@ -303,7 +304,7 @@ def test_step_embeds_and_applies_events_that_were_read_before_it_began():
 
     key = driver.start_step(pinned)
     driver.send_scores(driver.send_updates(key, WORKER_NAMES[:2]), WORKER_NAMES[:2])
-    driver.send_message("worker-2", messages.ShardUpdate(key, b"", b"", (), 0.0))
+    driver.send_message("worker-2", messages.ShardUpdate(key, b"", b"", (), (), 0.0))
     driver.send_message("worker-2", messages.ShardScores(key, {}))
 
     (record,) = driver.get_records()
@@ -318,9 +319,18 @@ def test_step_that_pins_a_pause_is_not_started():
     assert driver.pipeline.is_finished
 
 
-def test_worker_stalls_only_when_its_result_is_overdue():
+@pytest.mark.parametrize(("step_seconds", "timeout_seconds"), [([], 300), ([0.1], 60), ([20], 200)])
+def test_stall_timeout_follows_the_steps_and_doubles_only_until_one_completes(step_seconds, timeout_seconds):
     driver = Driver()
-    driver.send_scores(driver.send_updates(driver.start_step()), WORKER_NAMES[1:])
+    for seconds in step_seconds:
+        key = driver.start_step()
+        driver.now += seconds
+        driver.send_scores(driver.send_updates(key))
+    key = driver.send_updates(driver.start_step())
+    driver.send_scores(key, WORKER_NAMES[1:])
 
-    assert driver.pipeline.find_stalled_workers(driver.now + 59) == []
-    assert driver.pipeline.find_stalled_workers(driver.now + 61) == ["worker-0"]
+    assert driver.pipeline.find_stalled_workers(driver.now + timeout_seconds - 1) == []
+    assert driver.pipeline.find_stalled_workers(driver.now + timeout_seconds + 1) == ["worker-0"]
+    assert driver.pacer.stall_timeout_seconds == 2 * timeout_seconds
+    driver.send_scores(key)
+    assert driver.pacer.stall_timeout_seconds <= timeout_seconds

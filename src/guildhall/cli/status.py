@@ -63,6 +63,13 @@ def _describe_training(health: ClusterHealth) -> str:
         return "paused by the operator"
     if status.pause_reason is not None:
         return f"paused: {status.pause_reason}"
+    if warm_up := status.warm_up:
+        units = {
+            "workers": "workers loaded",
+            "members": "members connected",
+            "first_step": "results of the first step",
+        }
+        return f"warming up: {warm_up.completed_count} of {warm_up.total_count} {units[warm_up.stage]}"
     return f"running, steps in flight: {status.steps_in_flight}"
 
 

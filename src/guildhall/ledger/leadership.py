@@ -12,6 +12,7 @@ from guildhall.errors import ConflictError, FencedError
 from guildhall.formats.heads import encode_stored_head
 from guildhall.ledger import control_log, keys
 from guildhall.ledger.transactions import Get, Put, TransactionResult, TransactionStore, ValueCondition
+from guildhall.schemas import WarmUp
 
 
 class LeaderStatus(Struct, frozen=True):
@@ -20,6 +21,7 @@ class LeaderStatus(Struct, frozen=True):
     live_workers: tuple[str, ...] = ()
     agent_count: int = 0
     pause_reason: str | None = None
+    warm_up: WarmUp | None = None
 
 
 class Leader(Struct, frozen=True):

@@ -20,6 +20,7 @@ from guildhall.orchestrator.pacing import Pacer
 from guildhall.orchestrator.pipeline import Pipeline, Snapshot
 from guildhall.orchestrator.storage import RETRY_DELAY_SECONDS, LedgerWriter
 from guildhall.orchestrator.uploads import Uploader
+from guildhall.schemas import WarmUp
 from guildhall.transport.routes import Router
 
 TICK_SECONDS = 0.05
@@ -79,6 +80,9 @@ class EpochRunner:
         finally:
             self._connections.listener = None
             STEPS_IN_FLIGHT.set(0)
+
+    def get_warm_up(self) -> WarmUp | None:
+        return self._pipeline.get_warm_up()
 
     def handle_connect(self, name: str) -> None:
         self._connections.send_messages(self.membership.initialize_workers([name]))

@@ -3,6 +3,7 @@
 See journal/late-members.md.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -45,12 +46,19 @@ class LagPlanner:
         self._visit_counts[indexes] += 1
 
     def plan_lags(
-        self, quotas: NDArray[np.int64], policy: TrainingPolicy, step_seconds: float | None
+        self,
+        quotas: NDArray[np.int64],
+        policy: TrainingPolicy,
+        step_seconds: float | None,
+        erratic_indexes: Sequence[int] = (),
     ) -> LagPlan:
-        """Give the policy's stale share to the slowest members. step_seconds is None if it is unknown."""
+        """Give the policy's stale share to the slowest members. step_seconds is None if it is unknown.
+
+        The members in erratic_indexes count with their longest recent visit.
+        """
         if not policy.max_staleness:
             return LagPlan(bytes(len(quotas)), 0.0)
-        durations = np.where(quotas > 0, self._estimate_durations(len(quotas)), 0.0)
+        durations = np.where(quotas > 0, self._estimate_durations(len(quotas), erratic_indexes), 0.0)
         stale_limit = int(policy.max_stale_share * quotas.sum())
         order = np.argsort(-durations, kind="stable")
         fresh_indexes = order[np.cumsum(quotas[order]) > stale_limit]
@@ -62,10 +70,12 @@ class LagPlanner:
         spare_share = (stale_limit - stale_count) / max(1, int(quotas.sum()) - stale_count)
         return LagPlan(lags.astype(np.uint8).tobytes(), spare_share)
 
-    def _estimate_durations(self, member_count: int) -> NDArray[np.float64]:
+    def _estimate_durations(self, member_count: int, erratic_indexes: Sequence[int]) -> NDArray[np.float64]:
         self._add_members(member_count)
         counts = self._visit_counts[:member_count].clip(max=HISTORY_LENGTH)
         ranks = (DURATION_QUANTILE * counts).astype(np.intp)
+        for index in erratic_indexes:
+            ranks[index] = counts[index] - 1
         return np.where(counts, np.sort(self._durations)[np.arange(member_count), ranks], 0.0)
 
     def _add_members(self, member_count: int) -> None:

@@ -43,8 +43,11 @@ class Membership:
         self._rebalance_time = -math.inf
         self._router = router
         self._routes: dict[str, Route] = {}
-        # The input from which _routes was computed.
+        # Without the workers that are warming up.
+        self._warm_routes: dict[str, Route] = {}
+        # The inputs from which the routes were computed.
         self._readiness: Readiness = {}
+        self._warm_names: set[str] = set()
 
     def initialize_workers(self, names: Sequence[str]) -> list[Send]:
         """Return the first messages of this epoch for the connections to names."""
@@ -72,19 +75,20 @@ class Membership:
         if not self._readiness:
             return []
         previous_routes = self._routes
-        if self._readiness != previous_readiness:
-            self._routes = self._router.compute_routes(
-                self.allocation.quotas, self._readiness, self.pool.member_regions
-            )
+        warm_names = self._list_warm_workers(now)
+        if self._readiness != previous_readiness or warm_names != self._warm_names:
+            self._warm_names = warm_names
+            self._compute_routes()
             self._rebalance_time = now
-        if now >= self._rebalance_time:
+        if warm_names and now >= self._rebalance_time:
             self._assign_shards(now)
         if self._routes is previous_routes or self._routes == previous_routes:
             return []
         return [Send(tuple(self.pool.connected_names), UpdateRoutes(self._routes))]
 
     def can_start_step(self, now: float) -> bool:
-        return not self.pool.is_discovering(now) and self.get_pause_reason(now) is None
+        has_warm_worker = bool(self._readiness and self._warm_names)
+        return has_warm_worker and not self.pool.is_discovering(now) and self.get_pause_reason(now) is None
 
     def get_pause_reason(self, now: float) -> str | None:
         if reason := self.control.pause_reason:
@@ -109,6 +113,30 @@ class Membership:
         names = (name for host in ordered_hosts for name in reversed(host.worker_names))
         return [name for name in names if name in self.pool.statuses and name not in self.failed_names]
 
+    def _list_warm_workers(self, now: float) -> set[str]:
+        warm_up = self.pool.warm_up
+        expected_ids = (
+            member_id
+            for member_id, quota in self.allocation.quotas.items()
+            if quota and self.control.members[member_id].index not in warm_up.absent_member_indexes
+        )
+        statuses = {name: self.pool.statuses[name] for name in self._readiness}
+        warm_up.update_workers(statuses, self._router.workers.keys(), expected_ids, now)
+        return self._readiness.keys() - warm_up.warming_names
+
+    def _compute_routes(self) -> None:
+        """Agents connect to a warming worker in advance, and keep their warm workers until it trains."""
+        member_ids = self.allocation.quotas
+        regions = self.pool.member_regions
+        self._routes = self._warm_routes = self._router.compute_routes(member_ids, self._readiness, regions)
+        if 0 < len(self._warm_names) < len(self._readiness):
+            readiness = {name: self._readiness[name] for name in self._warm_names}
+            self._warm_routes = self._router.compute_routes(member_ids, readiness, regions)
+            self._routes = {
+                member_id: tuple(dict.fromkeys(route + self._routes[member_id]))
+                for member_id, route in self._warm_routes.items()
+            }
+
     def _group_workers(self, names: Iterable[str]) -> tuple[HostLayout, ...]:
         domains = {name: self.pool.statuses[name].sharing_domain for name in names}
         return group_workers(self._router.workers.values(), domains)
@@ -118,13 +146,11 @@ class Membership:
         load_model = self.pool.load_model
         costs = load_model.estimate_costs(self.control)
         slowdowns = load_model.estimate_slowdowns()
-        warming_names = self.pool.list_warming_workers(now)
-        hosts = self.hosts or self._group_workers(self._readiness.keys() - warming_names)
-        avoided_names = warming_names | list_dedicated_coordinators(hosts)
+        hosts = self.hosts or self._group_workers(self._warm_names)
         candidates = list_candidates(
-            self._routes,
+            self._warm_routes,
             self._readiness,
-            avoided_names,
+            list_dedicated_coordinators(hosts),
             self.pool.member_regions,
             self._router.worker_regions,
         )
@@ -132,7 +158,7 @@ class Membership:
             candidates, costs, slowdowns, self.shards, load_model.list_late_members(self.control)
         )
         # A warm worker without members is included too, so that giving it some later needs no new epoch.
-        names = shards.keys() | (self._readiness.keys() - warming_names)
+        names = self._warm_names
         self.needs_other_workers = bool(self.hosts) and not names <= self.worker_names
         if self.needs_other_workers:
             return

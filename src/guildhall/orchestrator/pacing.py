@@ -15,15 +15,16 @@ MAX_COMMITTING_STEPS = 2
 # Limits the rate of steps that are aborted or apply no update.
 UNPRODUCTIVE_INTERVAL_SECONDS = 0.2
 RATE_WINDOW_SIZE = 12
-INITIAL_STALL_TIMEOUT_SECONDS = 60.0
+# The stall timeout is a multiple of the longest recent interval between two results of any workers.
+STALL_FACTOR = 10.0
+MIN_STALL_TIMEOUT_SECONDS = 60.0
+UNMEASURED_STALL_TIMEOUT_SECONDS = 300.0
 
 
 class Pacer:
     """Outlives epochs, so that repeated aborts obey the rate limit too."""
 
     def __init__(self, config: OrchestratorConfig) -> None:
-        # A connected worker with outstanding results has failed if it sends none for this long.
-        self.stall_timeout_seconds = INITIAL_STALL_TIMEOUT_SECONDS
         # A plan is sent while at most this many earlier steps are unreduced. It covers the plan's transit.
         self.max_steps_ahead = 2 if config.topology.spans_regions else 1
         self._config = config
@@ -32,6 +33,20 @@ class Pacer:
         self._begin_time = -math.inf
         self._is_productive = False
         self._completion_times: deque[float] = deque(maxlen=RATE_WINDOW_SIZE)
+        # The longest interval between results before each recent completion, and since the last one.
+        self._result_intervals = deque([0.0], maxlen=RATE_WINDOW_SIZE)
+        self._consecutive_stall_count = 0
+
+    @property
+    def stall_timeout_seconds(self) -> float:
+        """A connected worker with outstanding results has failed if no result arrives for this long."""
+        is_measured = len(self._result_intervals) > 1
+        min_seconds = MIN_STALL_TIMEOUT_SECONDS if is_measured else UNMEASURED_STALL_TIMEOUT_SECONDS
+        timeout_seconds = max(min_seconds, STALL_FACTOR * max(self._result_intervals))
+        return timeout_seconds * (1 << self._consecutive_stall_count)
+
+    def record_result_interval(self, interval_seconds: float) -> None:
+        self._result_intervals[-1] = max(self._result_intervals[-1], interval_seconds)
 
     def record_begin(self, now: float) -> None:
         self._begin_time = now
@@ -55,10 +70,12 @@ class Pacer:
 
     def record_completion(self, now: float) -> None:
         self._completion_times.append(now)
+        self._result_intervals.append(0.0)
+        self._consecutive_stall_count = 0
 
     def record_stall(self) -> None:
         """Double the timeout, so that a model whose steps take longer than it still trains."""
-        self.stall_timeout_seconds *= 2
+        self._consecutive_stall_count += 1
 
     def get_next_begin_time(self) -> float:
         interval_seconds = 0.0 if self._is_productive else UNPRODUCTIVE_INTERVAL_SECONDS

@@ -12,7 +12,7 @@ from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 
-from guildhall.accounting.entries import Status
+from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.events import Event
 from guildhall.accounting.records import Head
 from guildhall.errors import IntegrityError
@@ -24,6 +24,7 @@ from guildhall.orchestrator.pacing import Pacer
 from guildhall.orchestrator.plans import build_assignments, build_plan
 from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.step import PendingStep, Pin, PlannerState
+from guildhall.schemas import WarmUp
 
 # The weights of a commit group exceed this count only if it consists of one step.
 MAX_GROUP_PARAMETERS = 4 << 20
@@ -106,6 +107,17 @@ class Pipeline:
             and self.membership.can_start_step(now)
         )
 
+    def get_warm_up(self) -> WarmUp | None:
+        """Return the progress toward the first commit of workers that have all just started."""
+        has_trained = any(status.trained_epoch for status in self._pool.statuses.values())
+        if has_trained or self.committed.epoch == self.membership.epoch:
+            return None
+        result_count = 2 * len(self.membership.worker_names or self._pool.connected_names)
+        completed_count = self._pending[0].count_results() if self._pending else 0
+        return self._pool.warm_up.progress or WarmUp(
+            "first_step", result_count if self._scored else completed_count, result_count
+        )
+
     def add_events(self, events: tuple[Event, ...]) -> list[Send]:
         """Follow the control log. The next step to start embeds the events."""
         self._unpinned_events += events
@@ -125,7 +137,7 @@ class Pipeline:
         is_training = name in self.membership.worker_names
         match message:
             case messages.WorkerStatus() if message.epoch == self.membership.epoch:
-                self._pool.record_status(name, message, now)
+                self._pool.record_status(name, message, self.committed.epoch, now)
             case messages.EpochFailed() if message.epoch == self.membership.epoch and is_training:
                 self.fail_worker(self._pool.find_failed_worker(name, message.peer_name), message.reason, now)
             case messages.ShardUpdate() | messages.ShardScores() | messages.RequestDeferral() if is_training:
@@ -176,6 +188,7 @@ class Pipeline:
         message: messages.ShardUpdate | messages.ShardScores | messages.RequestDeferral,
         now: float,
     ) -> Iterator[Send]:
+        self._pacer.record_result_interval(now - self._progress_time)
         self._progress_time = now
         try:
             match message:
@@ -247,8 +260,12 @@ class Pipeline:
     def _reduce_step(self, step: PendingStep, now: float) -> Iterator[Send]:
         """Each worker sends its entries in step order, so the parent is already reduced."""
         self._on_stage_end(step.key.step, "traversal")
-        visit_seconds = step.reduce_shards(self._get_reduced_state()[1], self._inspector)
-        self._pool.lag_planner.record_visits(step.entries["member_index"], visit_seconds)
+        visit_seconds, wait_seconds = step.reduce_shards(self._get_reduced_state()[1], self._inspector)
+        member_indexes = step.entries["member_index"]
+        self._pool.lag_planner.record_visits(member_indexes, visit_seconds)
+        self._pool.delay_budget.record_step(member_indexes, visit_seconds, wait_seconds, now)
+        is_absent = step.entries["reason"] == Reason.ABSENT
+        self._pool.warm_up.absent_member_indexes = set(member_indexes[is_absent].tolist())
         self._pacer.record_reduction(
             now, is_productive=bool((step.entries["status"] == Status.APPLIED).any())
         )

@@ -35,7 +35,10 @@ def build_plan(
     discounts[allocation.member_indexes] = compute_discounts(
         control.pay_rules, allocation, reduced_state.checkpoint.standings, step - reduced_version
     )
-    lags, spare_stale_share = membership.pool.lag_planner.plan_lags(quotas, control.policy, step_seconds)
+    delay_budget = membership.pool.delay_budget
+    lags, spare_stale_share = membership.pool.lag_planner.plan_lags(
+        quotas, control.policy, step_seconds, delay_budget.list_erratic_members()
+    )
     return StartStep(
         key=StepKey(membership.epoch, step),
         control_sequence=control.sequence,
@@ -47,6 +50,8 @@ def build_plan(
         lags=lags,
         spare_stale_share=spare_stale_share,
         allows_early_visits=spare_stale_share > 0 and len(allocation.quotas) >= MIN_MEMBERS_FOR_EARLY_VISITS,
+        typical_visit_seconds=delay_budget.typical_visit_seconds,
+        suspended_indexes=delay_budget.list_suspended_members(),
     )
 
 

@@ -18,6 +18,7 @@ from guildhall.orchestrator.epoch import Components, EpochRunner
 from guildhall.orchestrator.metrics import EPOCHS, IS_LEADER
 from guildhall.orchestrator.pacing import Pacer
 from guildhall.orchestrator.storage import LedgerWriter
+from guildhall.schemas import WarmUp
 from guildhall.transport.routes import Router
 
 HEARTBEATS_PER_TIMEOUT = 5
@@ -116,6 +117,9 @@ class Orchestrator:
             outage.observe_reachability(bool(self._pool.connected_names), loop.time())
             await asyncio.sleep(self._timeout_seconds / HEARTBEATS_PER_TIMEOUT)
 
+    def _get_initial_warm_up(self) -> WarmUp | None:
+        return None if self._pool.statuses else WarmUp("workers", 0, len(self._topology.workers))
+
     def _get_status(self, now: float) -> LeaderStatus:
         pause_reason = self._runner.membership.get_pause_reason(now) if self._runner else None
         return LeaderStatus(
@@ -124,4 +128,5 @@ class Orchestrator:
             pause_reason=self._components.writer.pause_reason
             or pause_reason
             or self._pool.get_repeated_failure(),
+            warm_up=self._runner.get_warm_up() if self._runner else self._get_initial_warm_up(),
         )

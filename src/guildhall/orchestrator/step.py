@@ -81,6 +81,10 @@ class PendingStep:
         """The workers whose results the step needs next."""
         return self._shards.keys() - (self._scores if self.has_all_entries else self._updates)
 
+    def count_results(self) -> int:
+        """Each worker sends two."""
+        return len(self._updates) + len(self._scores)
+
     def grant_deferral(self, name: str, member_count: int) -> bool:
         if name in self._deferring_workers or member_count > self._deferral_allowance:
             return False
@@ -112,8 +116,10 @@ class PendingStep:
             self._host_results.append(result)
         self._scores[name] = message
 
-    def reduce_shards(self, parent: PlannerState, inspector: SampleInspector) -> NDArray[np.float64]:
-        """Set entries and result, and return the duration of each entry's visit."""
+    def reduce_shards(
+        self, parent: PlannerState, inspector: SampleInspector
+    ) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+        """Set entries and result, and return each entry's visit_seconds and wait_seconds."""
         updates = [self._updates[name] for name in self._shards]
         # np.concatenate compares the fields of every pair of arrays, which takes longer than the copy.
         entries = np.frombuffer(bytearray().join(update.entries for update in updates), ENTRY_DTYPE)
@@ -127,7 +133,9 @@ class PendingStep:
             control,
             advance_skill_totals(parent.skill_totals, control, self.entries),
         )
-        return np.array([seconds for update in updates for seconds in update.visit_seconds])[order]
+        visit_seconds = np.array([seconds for update in updates for seconds in update.visit_seconds])
+        wait_seconds = np.array([seconds for update in updates for seconds in update.wait_seconds])
+        return visit_seconds[order], wait_seconds[order]
 
     def get_sketches(self) -> bytes:
         return b"".join(self._updates[name].sketches for name in self._shards)

@@ -6,7 +6,9 @@ from dataclasses import dataclass
 
 from guildhall.formats.wire.step_messages import WorkerStatus
 from guildhall.orchestrator.assignment import LoadModel
+from guildhall.orchestrator.delays import DelayBudget
 from guildhall.orchestrator.lags import LagPlanner
+from guildhall.orchestrator.warm_up import WarmUpTracker
 
 # After its n-th consecutive failure, a worker must stay connected this long before it receives work again.
 BACKOFF_SECONDS = (0.0, 2.0, 4.0, 8.0, 16.0, 32.0, 60.0)
@@ -16,10 +18,6 @@ PARTITION_FAILURE_COUNT = 5
 LINK_BACKOFF_SECONDS = 4.0
 # Failures that are further apart are not consecutive.
 FAILURE_WINDOW_SECONDS = 120.0
-# A restarted host is overloaded while its agents start. A worker that reconnects is therefore avoided until
-# no additional agent has connected to it for WARM_UP_SECONDS, but for at most MAX_WARM_UP_SECONDS.
-WARM_UP_SECONDS = 5.0
-MAX_WARM_UP_SECONDS = 60.0
 
 
 @dataclass
@@ -27,14 +25,6 @@ class _FailureHistory:
     count: int = 0
     last_failure_time: float = -math.inf
     connect_time: float = -math.inf
-    is_reconnected: bool = False
-    # The largest agent count since connect_time, and when it was first reported.
-    peak_agent_count: int = 0
-    peak_time: float = -math.inf
-
-    def is_warming_up(self, now: float) -> bool:
-        end_time = min(self.peak_time + WARM_UP_SECONDS, self.connect_time + MAX_WARM_UP_SECONDS)
-        return self.is_reconnected and now < end_time
 
     def is_in_backoff(self, now: float) -> bool:
         index = min(self.count, len(BACKOFF_SECONDS)) - 1
@@ -50,6 +40,8 @@ class WorkerPool:
         self.member_regions: dict[str, str] = {}
         self.load_model = LoadModel()
         self.lag_planner = LagPlanner()
+        self.delay_budget = DelayBudget()
+        self.warm_up = WarmUpTracker()
         # The reasons of the last two aborts since a step was committed.
         self.failure_reasons: deque[str] = deque(maxlen=2)
         # For each worker, the peers with which a connection has failed since a step was committed.
@@ -66,26 +58,24 @@ class WorkerPool:
         if not self.connected_names:
             self._reconnect_deadline = now + self._failure_timeout_seconds / 4
         self.connected_names.append(name)
-        history = self._histories[name]
-        history.connect_time, history.peak_time, history.peak_agent_count = now, now, 0
+        self._histories[name].connect_time = now
 
-    def record_status(self, name: str, status: WorkerStatus, now: float) -> None:
-        self.statuses[name], history = status, self._histories[name]
+    def record_status(self, name: str, status: WorkerStatus, head_epoch: int, now: float) -> None:
+        self.statuses[name] = status
         self.member_regions |= status.member_regions
-        if status.agent_count > history.peak_agent_count:
-            history.peak_agent_count, history.peak_time = status.agent_count, now
+        self.warm_up.record_status(name, status, head_epoch, now)
 
     def remove_connection(self, name: str) -> None:
         self.connected_names.remove(name)
         self.statuses.pop(name, None)
         self._initial_names.discard(name)
-        self._histories[name].is_reconnected = True
+        self.warm_up.remove_worker(name)
         if self._unreachable_peers[name]:
             self._link_backoff_end_times.clear()
 
     def start_epoch(self, now: float) -> None:
         self.statuses.clear()
-        self._initial_names = set(self.connected_names) - self.list_warming_workers(now) or set(
+        self._initial_names = set(self.connected_names) - self.warm_up.warming_names or set(
             self.connected_names
         )
         self._status_deadline = now + self._failure_timeout_seconds / 2
@@ -128,9 +118,6 @@ class WorkerPool:
             and now >= self._link_backoff_end_times.get(name, now)
         ]
         return {name: self.statuses[name].ready_member_ids for name in names or self.statuses}
-
-    def list_warming_workers(self, now: float) -> set[str]:
-        return {name for name in self.connected_names if self._histories[name].is_warming_up(now)}
 
     def get_repeated_failure(self) -> str | None:
         return self.failure_reasons[-1] if len(self.failure_reasons) > 1 else None

@@ -1,13 +1,17 @@
 """A bounded cache of validation pools, held-out sets and probes, loaded from the ledger replicas."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
 
 from async_lru import alru_cache
 
+from guildhall.accounting.control import ControlState
+from guildhall.accounting.profiles import get_skill_names
 from guildhall.data.batch import Batch, decode_batch
 from guildhall.dataplane.arena import Arena, Shared
 
 MAX_CACHED_ASSETS = 1024
+MAX_PRELOADED_PROBES = 64
 
 # Takes the asset's SHA-256 digest.
 AssetLoader = Callable[[str], Awaitable[Shared[Batch]]]
@@ -19,3 +23,11 @@ def create_asset_loader(get_asset: Callable[[str], Awaitable[bytes]], arena: Are
         return arena.share_value(decode_batch(await get_asset(sha256)))
 
     return load_asset
+
+
+async def preload_assets(load_asset: AssetLoader, control: ControlState) -> None:
+    """Load what a step that pins control will need. That step repeats and reports any failed load."""
+    skills = {name for member in control.members.values() for name in get_skill_names(member.profile.rules)}
+    probes = [skill.probe for name, skill in control.skills.items() if name in skills]
+    digests = [control.validation_set, control.held_out_set, *probes[:MAX_PRELOADED_PROBES]]
+    await asyncio.gather(*(load_asset(digest) for digest in digests if digest), return_exceptions=True)

@@ -24,6 +24,10 @@ class WorkerCore:
         self.leader_link: Link | None = None
         self.epoch = 0
         self.control: ControlState | None = None
+        # See WorkerStatus. The driver sets it at StartTraining.
+        self.trained_epoch = 0
+        self._earlier_trained_epoch = 0
+        self._is_loading = True
         self._sessions = sessions
         self._admission = admission
         self._backend = backend
@@ -41,8 +45,13 @@ class WorkerCore:
         self.leader_link = link
         self.epoch = message.epoch
         self.control = message.control
+        self._earlier_trained_epoch = self.trained_epoch
         self._sent_status = None
         return [*self._reject_unauthorized_agents(message.control, set()), *self._send_status()]
+
+    def finish_loading(self) -> None:
+        self._is_loading = False
+        self._sessions.invalidate_status()
 
     def update_control(self, events: tuple[Event, ...], planned_member_ids: Set[str]) -> list[Reject]:
         self.control = apply_events(self.control, events)
@@ -67,7 +76,13 @@ class WorkerCore:
     def _send_status(self) -> Iterator[Send]:
         if self.leader_link is not None and self.control and self._sessions.is_status_stale:
             status = self._sessions.build_status(self.epoch, self.control)
-            status = replace(status, backend=self._backend, sharing_domain=self._sharing_domain)
+            status = replace(
+                status,
+                backend=self._backend,
+                sharing_domain=self._sharing_domain,
+                trained_epoch=self._earlier_trained_epoch,
+                is_loading=self._is_loading,
+            )
             if status != self._sent_status:
                 self._sent_status = status
                 yield Send(self.leader_link, status)

@@ -16,17 +16,23 @@ INITIAL_HEDGE_QUANTILE_SECONDS = 0.1
 MAX_QUANTILE_RATIO = 6.0
 DEADLINE_FACTOR = 4.0
 # A member's history counts up to this much above the typical member's, which bounds how far one member can
-# delay the others.
+# delay the others. The ratio matters for large models, whose latency is proportional to the quota.
 MAX_EXCESS_LATENCY_SECONDS = 0.5
-# A node that is merely computing answers a ping within this time.
+MAX_EXCESS_RATIO = 2.0
+# A node that is merely computing answers a ping within this time, or within this share of a typical visit.
 PING_TIMEOUT_SECONDS = 0.4
+PING_TIMEOUT_RATIO = 0.4
+# Stands in for the typical visit in a cluster's first step, until half of the worker's members have answered.
+UNMEASURED_VISIT_SECONDS = 30.0
+# Until a worker has its own history, it hedges after this many typical visits.
+INITIAL_HEDGE_FACTOR = 3.0
 
 
 class LatencyTracker:
     """All durations cover one request and its reply; a visit consists of two such exchanges."""
 
     def __init__(self, min_deadline_seconds: float, max_deadline_seconds: float) -> None:
-        self.min_deadline_seconds = min_deadline_seconds
+        self._min_deadline_seconds = min_deadline_seconds
         self._max_deadline_seconds = max_deadline_seconds
         self._histories: defaultdict[str, deque[float]] = defaultdict(lambda: deque(maxlen=HISTORY_LENGTH))
         self._medians: dict[str, float] = {}
@@ -35,6 +41,26 @@ class LatencyTracker:
         self._typical_seconds: float | None = None
         self._recent_latencies: deque[float] = deque(maxlen=RECENT_EXCHANGE_COUNT)
         self._quantile_seconds = INITIAL_HEDGE_QUANTILE_SECONDS
+        # The cluster's typical visit, or 0 if it is unknown. Unlike _typical_seconds, no shard can skew it.
+        self._visit_seconds = 0.0
+        self._awaited_count = 0
+
+    @property
+    def is_measured(self) -> bool:
+        return self._typical_seconds is not None
+
+    @property
+    def min_deadline_seconds(self) -> float:
+        return max(self._min_deadline_seconds, self._visit_seconds)
+
+    @property
+    def ping_timeout_seconds(self) -> float:
+        return max(PING_TIMEOUT_SECONDS, PING_TIMEOUT_RATIO * self._visit_seconds)
+
+    def start_step(self, typical_visit_seconds: float, awaited_count: int) -> None:
+        """A new leader sends typical_visit_seconds=0, which keeps its predecessor's value."""
+        self._visit_seconds = typical_visit_seconds or self._visit_seconds
+        self._awaited_count = awaited_count
 
     def record_latency(self, member_id: str, latency_seconds: float) -> None:
         history = self._histories[member_id]
@@ -63,6 +89,8 @@ class LatencyTracker:
 
     def get_hedge_delay(self, member_id: str) -> float:
         """Return the seconds after which an unanswered request is repeated on a sibling node."""
+        if self._typical_seconds is None:
+            return max(INITIAL_HEDGE_QUANTILE_SECONDS, INITIAL_HEDGE_FACTOR * self._estimate_visit_seconds())
         queued_seconds = self.get_round_trip(member_id) + self._quantile_seconds
         expected_seconds = max(self._medians.get(member_id, 0.0), queued_seconds)
         return min(HEDGE_FACTOR * expected_seconds + HEDGE_MARGIN_SECONDS, self.get_deadline(member_id))
@@ -70,11 +98,19 @@ class LatencyTracker:
     def get_deadline(self, member_id: str) -> float:
         """Return the seconds after which an unanswered request fails."""
         if self._typical_seconds is None:
-            return self._max_deadline_seconds
+            return max(self._max_deadline_seconds, DEADLINE_FACTOR * self._estimate_visit_seconds())
         excess_seconds = max(0.0, self._medians.get(member_id, float("inf")) - self._typical_seconds)
-        deadline = DEADLINE_FACTOR * (self._typical_seconds + min(excess_seconds, MAX_EXCESS_LATENCY_SECONDS))
-        return min(max(deadline, self.min_deadline_seconds), self._max_deadline_seconds)
+        max_excess_seconds = max(MAX_EXCESS_LATENCY_SECONDS, MAX_EXCESS_RATIO * self._visit_seconds)
+        deadline = DEADLINE_FACTOR * (self._typical_seconds + min(excess_seconds, max_excess_seconds))
+        max_seconds = max(self._max_deadline_seconds, DEADLINE_FACTOR * self._visit_seconds)
+        return min(max(deadline, self.min_deadline_seconds), max_seconds)
 
     def get_silence_timeout(self) -> float:
         """Return the seconds after which a request fails if its node does not answer a ping either."""
-        return self._max_deadline_seconds if self._typical_seconds is None else self.min_deadline_seconds
+        return max(self.min_deadline_seconds, 0.0 if self.is_measured else self._max_deadline_seconds)
+
+    def _estimate_visit_seconds(self) -> float:
+        if self._visit_seconds:
+            return self._visit_seconds
+        rank = max(0, self._awaited_count - 1) // 2
+        return sorted(self._medians.values())[rank] if rank < len(self._medians) else UNMEASURED_VISIT_SECONDS

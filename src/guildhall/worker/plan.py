@@ -37,10 +37,14 @@ class StepPlan:
             return Verdict(Status.SKIPPED, Reason.NO_DATA)
         if rules and is_throttled(self.control, member, self.step):
             return Verdict(Status.SKIPPED, Reason.PROFILE_COST)
+        if member.index in self.message.suspended_indexes:
+            return Verdict(Status.SKIPPED, Reason.LATE)
         return None
 
     def count_needed_visits(self, member: Member, *, is_awaited: bool) -> int:
         """Return how many gradients this step and those within the member's lag are expected to use."""
+        if member.index in self.message.suspended_indexes:
+            return 0
         later_steps = range(self.step + 1, self.step + 1 + self.message.lags[member.index])
         if not later_steps or member.withholding_reason or DenyAll() in member.profile.rules:
             return is_awaited

@@ -9,6 +9,7 @@ from typing import cast
 
 import msgspec
 
+from guildhall.accounting.control import ControlState
 from guildhall.accounting.manifest import MAX_STALENESS, Manifest
 from guildhall.computation_runner import ComputationRunner
 from guildhall.config import WorkerConfig
@@ -18,6 +19,7 @@ from guildhall.dataplane.upload import store_steps
 from guildhall.formats.wire import agent_messages, step_messages
 from guildhall.formats.wire.protocols import AGENT_PROTOCOL, ORCHESTRATOR_PROTOCOL
 from guildhall.ledger.replica_client import ReplicaClient
+from guildhall.scoring.assets import preload_assets
 from guildhall.scoring.service import ScoringService
 from guildhall.transport.connection import Channel, Connection, ProtocolError, serve_connections
 from guildhall.transport.tls import create_tls_context
@@ -34,6 +36,8 @@ TICK_SECONDS = 0.01
 HELLO_TIMEOUT_SECONDS = 30.0
 FRAME_OVERHEAD_BYTES = 1 << 16
 FLOAT32_BYTES = 4
+# Only a coordinator reads assets, so the first worker of a host loads them in advance, as does its successor.
+PRELOADING_WORKERS_PER_HOST = 2
 
 logger = logging.getLogger(__name__)
 
@@ -70,6 +74,7 @@ class WorkerServer:
             runner=ComputationRunner(),
         )
         self._trainer: EpochTrainer | None = None
+        self._loading: asyncio.Task[None] | None = None
         self._uploads: set[asyncio.Task[None]] = set()
         self._certificates = CertificateGuard(config, self._handle_connection)
         self._get_time = asyncio.get_running_loop().time
@@ -184,6 +189,7 @@ class WorkerServer:
             case step_messages.UpdateRoutes(routes):
                 self._perform_actions(self._admission.update_routes(routes))
             case step_messages.StartTraining():
+                core.trained_epoch = core.epoch
                 self._trainer = self._trainer or EpochTrainer(
                     core.epoch, message, self._components, connection.send_message
                 )
@@ -206,6 +212,14 @@ class WorkerServer:
         if previous_link not in (None, connection):
             cast(Connection, previous_link).close("superseded by another connection")
         self._perform_actions(actions)
+        self._loading = self._loading or asyncio.create_task(self._load_assets(message.control))
+
+    async def _load_assets(self, control: ControlState) -> None:
+        endpoint = self._config.endpoint
+        host_workers = [each for each in self._config.topology.workers if each.host == endpoint.host]
+        if endpoint in host_workers[:PRELOADING_WORKERS_PER_HOST]:
+            await preload_assets(self._components.scoring.load_asset, control)
+        self._core.finish_loading()
 
     async def _store_steps(
         self, connection: Connection, request: step_messages.StoreSteps, manifest: Manifest

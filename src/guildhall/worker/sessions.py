@@ -12,7 +12,7 @@ from guildhall.formats.wire.agent_messages import Hello, Ping, VisitFailed, Visi
 from guildhall.formats.wire.step_messages import WorkerStatus
 from guildhall.transport.tls import PeerIdentity
 from guildhall.worker.actions import Link, Reject, Send
-from guildhall.worker.latency import PING_TIMEOUT_SECONDS, LatencyTracker
+from guildhall.worker.latency import LatencyTracker
 from guildhall.worker.paths import PathChooser
 
 PING_INTERVAL_SECONDS = 1.0
@@ -127,10 +127,17 @@ class SessionRegistry:
             self._measured_sessions.append(session)
         return True
 
+    def is_overdue(self, session: AgentSession, waiting_seconds: float, now: float) -> bool:
+        """Return whether to hedge a request. Before any measurement, only a ping reveals a stopped node."""
+        latency = self.latency
+        if not latency.is_measured and now - session.ping_time > latency.min_deadline_seconds:
+            return True
+        return waiting_seconds > latency.get_hedge_delay(session.peer.member_id)
+
     def is_timed_out(self, session: AgentSession, waiting_seconds: float, now: float) -> bool:
         """Return whether a request has failed. An unanswered ping shortens the deadline."""
         timeout_seconds = self.latency.get_deadline(session.peer.member_id)
-        if now - session.ping_time > PING_TIMEOUT_SECONDS:
+        if now - session.ping_time > self.latency.ping_timeout_seconds:
             timeout_seconds = min(timeout_seconds, self.latency.get_silence_timeout())
         return waiting_seconds > timeout_seconds
 

@@ -29,6 +29,8 @@ class Decision:
     # The path, if a visit reached a node's samples.
     attempt: Attempt | None = None
     verdict: Verdict | None = None
+    # From the start of the step until it had the result of a visit.
+    wait_seconds: float = 0.0
 
 
 @dataclass(slots=True)
@@ -54,6 +56,7 @@ class Shard:
         # The members for which the collecting step has no gradient yet.
         self._awaited: dict[str, MemberVisits] = {}
         self._undecided_count = 0
+        self._start_time = 0.0
         self._has_requested_deferral = False
 
     @property
@@ -74,6 +77,7 @@ class Shard:
     def start_step(self, plan: StepPlan, now: float) -> Iterator[ShardAction]:
         """Call this once the step's parent model is available."""
         self._plan = plan
+        self._start_time = now
         self._has_requested_deferral = False
         self._decisions = {member_id: Decision(plan.control.members[member_id]) for member_id in self.members}
         self._undecided_count = len(self._decisions)
@@ -82,6 +86,7 @@ class Shard:
                 self.record_verdict(member_id, verdict)
             else:
                 self._awaited[member_id] = self.members[member_id]
+        self._sessions.latency.start_step(plan.message.typical_visit_seconds, len(self._awaited))
         self._admit_stale_visits(plan)
         for member_id, member_visits in self.members.items():
             member = self._decisions[member_id].member
@@ -202,6 +207,7 @@ class Shard:
                 yield from self._collect_gradient(member_id, now)
             return
         del self._awaited[member_id]
+        decision.wait_seconds = now - self._start_time
         decision.attempt = visit.completed_attempt
         if visit.skip_reason is not None:
             self.record_verdict(member_id, Verdict(Status.SKIPPED, visit.skip_reason))

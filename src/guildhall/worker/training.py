@@ -196,6 +196,7 @@ class EpochTrainer:
             entries=updates.create_entries(decisions).tobytes(),
             sketches=updates.sketch_applied_samples(decisions),
             visit_seconds=tuple(each.attempt.duration_seconds if each.attempt else 0.0 for each in decisions),
+            wait_seconds=tuple(each.wait_seconds for each in decisions),
             cpu_seconds=self._reported_cpu_seconds - previous_cpu_seconds,
         )
         self._send_to_leader(message)

@@ -183,9 +183,7 @@ class Visit:
             elif sessions.is_timed_out(session, elapsed_seconds, now):
                 sessions.record_timeout(session, now)
                 yield from self._replace_attempt(attempt, Reason.LATE, now)
-            elif not attempt.is_hedged and elapsed_seconds > sessions.latency.get_hedge_delay(
-                self._member_id
-            ):
+            elif not attempt.is_hedged and sessions.is_overdue(session, elapsed_seconds, now):
                 attempt.is_hedged = self.is_overdue = True
                 sessions.record_delay(session, elapsed_seconds)
                 yield from self._start_attempt(Reason.LATE, now)
@@ -226,6 +224,8 @@ class Visit:
         )
         self._attempts[attempt.key] = attempt
         session.expect_reply(attempt.key, ForwardReply, now)
+        if not self._sessions.latency.is_measured:
+            yield session.send_ping(now)
         yield RequestForward(attempt)
 
     def _choose_node(self) -> tuple[Node, AgentSession] | None:

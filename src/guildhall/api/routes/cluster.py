@@ -24,6 +24,7 @@ async def get_status(context: RequestContext) -> schemas.ClusterStatus:
         epoch=view.epoch,
         is_paused=view.control.is_paused,
         pause_reason=view.leader_status.pause_reason,
+        warm_up=view.leader_status.warm_up,
     )
 
 

@@ -102,6 +102,10 @@ class StartStep(Message, frozen=True):
     spare_stale_share: float
     # Whether a worker uses that fraction to start visits while it waits for the parent model.
     allows_early_visits: bool
+    # The median over all members, from which deadlines derive. 0 if it is unknown.
+    typical_visit_seconds: float = 0.0
+    # The indexes of the members that are skipped as late, because they have delayed too many steps.
+    suspended_indexes: frozenset[int] = frozenset()
 
 
 class GrantDeferral(Message, frozen=True):
@@ -117,7 +121,7 @@ class StoreSteps(Message, frozen=True):
 
 
 class WorkerStatus(Message, frozen=True):
-    """Sent after StartEpoch, once the worker is warm, and whenever a field changes."""
+    """Sent after StartEpoch, and whenever a field changes."""
 
     epoch: int
     agent_count: int
@@ -131,6 +135,10 @@ class WorkerStatus(Message, frozen=True):
     backend: str = ""
     # See get_sharing_domain.
     sharing_domain: str = ""
+    # The latest earlier epoch in which this process trained, or 0.
+    trained_epoch: int = 0
+    # Whether it is still loading the assets that its first step needs.
+    is_loading: bool = False
 
 
 class RequestDeferral(Message, frozen=True):
@@ -148,6 +156,8 @@ class ShardUpdate(Message, frozen=True):
     sketches: bytes
     # For each entry, the duration of its visit; 0 without one.
     visit_seconds: tuple[float, ...]
+    # For each entry, how long the step waited for its visit.
+    wait_seconds: tuple[float, ...]
     # The worker's CPU time since its previous ShardUpdate.
     cpu_seconds: float
 

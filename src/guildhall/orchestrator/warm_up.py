@@ -1,0 +1,111 @@
+"""When a worker that has started or returned may train. No I/O. See journal/warm-up-and-deadlines.md."""
+
+import math
+from collections.abc import Iterable, Mapping, Set
+from dataclasses import dataclass
+
+from guildhall.formats.wire.step_messages import WorkerStatus
+from guildhall.schemas import WarmUp
+
+# A host is overloaded while its agents start, so warm-up lasts until no further agent has connected for this
+# long. That exceeds an agent's longest delay between connection attempts.
+WARM_UP_SECONDS = 5.0
+MAX_WARM_UP_SECONDS = 60.0
+
+
+@dataclass
+class _Growth:
+    """The number of connected agents and loaded workers, which rises during warm-up."""
+
+    start_time: float
+    peak_time: float = -math.inf
+    peak_count: int = -1
+
+    def record_count(self, count: int, now: float) -> None:
+        if count > self.peak_count:
+            self.peak_count = count
+            self.peak_time = now
+
+    def get_end_time(self, *, is_loading: bool) -> float:
+        settled_time = math.inf if is_loading else self.peak_time + WARM_UP_SECONDS
+        return min(settled_time, self.start_time + MAX_WARM_UP_SECONDS)
+
+
+class WarmUpTracker:
+    """Outlives epochs. A worker warms up unless it took part in the latest committed step."""
+
+    def __init__(self) -> None:
+        # Set while training waits, because every worker has only just started.
+        self.progress: WarmUp | None = None
+        # Those of the latest step that this orchestrator planned. Start-up does not wait for them.
+        self.absent_member_indexes: Set[int] = frozenset()
+        self._growths: dict[str, _Growth] = {}
+        self._warm_names: set[str] = set()
+        self._known_names: set[str] = set()
+        self._start_up: _Growth | None = None
+
+    @property
+    def warming_names(self) -> Set[str]:
+        return self._growths.keys()
+
+    def record_status(self, name: str, status: WorkerStatus, head_epoch: int, now: float) -> None:
+        """head_epoch is the epoch of the latest committed step."""
+        self._known_names.add(name)
+        if name in self._warm_names or status.trained_epoch >= max(1, head_epoch):
+            self._admit_workers([name])
+        else:
+            count = status.agent_count + (not status.is_loading)
+            self._growths.setdefault(name, _Growth(now)).record_count(count, now)
+
+    def remove_worker(self, name: str) -> None:
+        self._warm_names.discard(name)
+        self._growths.pop(name, None)
+
+    def update_workers(
+        self, statuses: Mapping[str, WorkerStatus], all_names: Set[str], member_ids: Iterable[str], now: float
+    ) -> None:
+        """End the warm-up of those in statuses that are due. A start-up waits for member_ids."""
+        self.progress = None
+        warming = {name: status for name, status in statuses.items() if name in self._growths}
+        if not warming:
+            return
+        if any(status.ready_member_ids for name, status in statuses.items() if name not in warming):
+            self._admit_joining_workers(warming, now)
+            return
+        if not any(status.trained_epoch for status in statuses.values()):
+            self.progress = self._measure_start_up(statuses, all_names, set(member_ids), now)
+        if not self.progress:
+            self._admit_workers(warming)
+
+    def _admit_joining_workers(self, warming: Mapping[str, WorkerStatus], now: float) -> None:
+        """Every admission costs an epoch, so workers that are ready wait briefly for the others."""
+        end_times = {
+            name: self._growths[name].get_end_time(is_loading=status.is_loading)
+            for name, status in warming.items()
+        }
+        if now >= min(max(end_times.values()), min(end_times.values()) + WARM_UP_SECONDS):
+            self._admit_workers(name for name, end_time in end_times.items() if end_time <= now)
+
+    def _measure_start_up(
+        self, statuses: Mapping[str, WorkerStatus], all_names: Set[str], member_ids: Set[str], now: float
+    ) -> WarmUp | None:
+        """Return what the first step still waits for."""
+        ready_ids = set[str]().union(*(status.ready_member_ids for status in statuses.values()))
+        loaded_count = sum(not status.is_loading for status in statuses.values())
+        self._start_up = (self._start_up or _Growth(now)) if ready_ids else None
+        if self._start_up:
+            agent_count = sum(status.agent_count for status in statuses.values())
+            self._start_up.record_count(loaded_count + agent_count, now)
+            if now >= self._start_up.get_end_time(is_loading=loaded_count < len(statuses)):
+                return None
+        if loaded_count < (worker_count := len(statuses) + len(all_names - self._known_names)):
+            return WarmUp("workers", loaded_count, worker_count)
+        if not member_ids <= ready_ids:
+            return WarmUp("members", len(member_ids & ready_ids), len(member_ids))
+        return None
+
+    def _admit_workers(self, names: Iterable[str]) -> None:
+        for name in names:
+            self._warm_names.add(name)
+            if self._growths.pop(name, None):
+                self._start_up = None

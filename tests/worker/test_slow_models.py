@@ -1,0 +1,62 @@
+"""Deadlines and hedging when an exchange takes seconds, because many agents share few cores."""
+
+import pytest
+
+from guildhall.accounting.entries import Reason
+from guildhall.formats.wire.agent_messages import Pong
+from guildhall.learning.verdict import PASSED
+from guildhall.worker.visits import RequestForward
+from tests.support.worker import TICK_SECONDS, WorkerHarness
+
+MEMBER_IDS = [f"member-{index}" for index in range(4)]
+
+
+class SlowAgentHarness(WorkerHarness):
+    """exchange_seconds has one value per member."""
+
+    def __init__(self, exchange_seconds, ping_seconds=0.1):
+        super().__init__(MEMBER_IDS)
+        self.ping_seconds = ping_seconds
+        self._exchange_seconds = dict(zip(MEMBER_IDS, exchange_seconds, strict=True))
+        self._scheduled_replies = []
+
+    def send_reply(self, link, reply):
+        if link not in self.silent_links:
+            delay_seconds = self.ping_seconds if isinstance(reply, Pong) else self._exchange_seconds[link[0]]
+            self._scheduled_replies.append((self.now + delay_seconds, link, reply))
+            self._scheduled_replies.sort(key=lambda scheduled: scheduled[0])
+
+    def run_step(self, **fields):
+        self.start_step(**fields)
+        while not self.shard.is_complete:
+            self.advance_time(TICK_SECONDS)
+            while self._scheduled_replies and self._scheduled_replies[0][0] <= self.now:
+                self.deliver_reply(*self._scheduled_replies.pop(0)[1:])
+        return list(self.finish_step().values())
+
+
+@pytest.mark.parametrize("seconds", [0.5, 3, 15])
+def test_no_healthy_visit_is_hedged_or_skipped(seconds):
+    worker = SlowAgentHarness([ratio * seconds for ratio in (0.4, 1, 1.3, 2)])
+    # The first step has no measurement, and the third is that of a new leader.
+    for typical_visit_seconds in (0, 2 * seconds, 0):
+        decisions = worker.run_step(typical_visit_seconds=typical_visit_seconds)
+
+        assert [decision.verdict for decision in decisions] == [PASSED] * 4
+        assert len(worker.list_actions(RequestForward)) == 4
+        worker.ping_seconds = seconds / 2
+
+
+def test_stopped_node_is_hedged_within_the_minimum_deadline_in_the_first_step():
+    worker = SlowAgentHarness([0.01] * 4)
+    worker.silent_links = {(member_id, "first") for member_id in MEMBER_IDS}
+
+    assert [decision.verdict for decision in worker.run_step()] == [PASSED] * 4
+    assert worker.now < 1.2
+
+
+def test_member_that_answers_only_pings_delays_the_first_step_by_one_deadline():
+    worker = SlowAgentHarness([0.01, 0.01, 0.01, 1000])
+
+    assert [decision.verdict.reason for decision in worker.run_step()] == [Reason.NONE] * 3 + [Reason.LATE]
+    assert worker.now < 10.5
