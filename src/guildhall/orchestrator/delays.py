@@ -9,9 +9,9 @@ from numpy.typing import NDArray
 MAX_DELAY_SHARE = 0.03
 # A delay below this, or below a typical visit, is scheduling noise.
 MIN_DELAY_SECONDS = 0.05
-# A visit is slow if it exceeds this many typical visits by an intercontinental member's network time.
+# A visit is slow if it exceeds this many typical visits, and one by two intercontinental round trips.
 SLOW_VISIT_FACTOR = 4.0
-NETWORK_ALLOWANCE_SECONDS = 0.5
+NETWORK_ALLOWANCE_SECONDS = 0.7
 # A member with a larger debt is suspended. This covers the timeouts of an occasional outage.
 MAX_DEBT_SECONDS = 4.0
 
@@ -68,4 +68,5 @@ class DelayBudget:
             self.typical_visit_seconds = float(measured[(len(measured) - 1) // 2])
 
     def _get_slow_visit_seconds(self) -> float:
-        return SLOW_VISIT_FACTOR * self.typical_visit_seconds + NETWORK_ALLOWANCE_SECONDS
+        typical_seconds = self.typical_visit_seconds
+        return max(SLOW_VISIT_FACTOR * typical_seconds, typical_seconds + NETWORK_ALLOWANCE_SECONDS)

@@ -8,7 +8,7 @@ from guildhall.formats.wire.step_messages import WorkerStatus
 from guildhall.orchestrator.assignment import LoadModel
 from guildhall.orchestrator.delays import DelayBudget
 from guildhall.orchestrator.lags import LagPlanner
-from guildhall.orchestrator.warm_up import WarmUpTracker
+from guildhall.orchestrator.warm_up import WARM_UP_SECONDS, WarmUpTracker
 
 # After its n-th consecutive failure, a worker must stay connected this long before it receives work again.
 BACKOFF_SECONDS = (0.0, 2.0, 4.0, 8.0, 16.0, 32.0, 60.0)
@@ -25,6 +25,10 @@ class _FailureHistory:
     count: int = 0
     last_failure_time: float = -math.inf
     connect_time: float = -math.inf
+    is_reconnected: bool = False
+
+    def has_just_reconnected(self, now: float) -> bool:
+        return self.is_reconnected and now < self.connect_time + WARM_UP_SECONDS
 
     def is_in_backoff(self, now: float) -> bool:
         index = min(self.count, len(BACKOFF_SECONDS)) - 1
@@ -69,15 +73,15 @@ class WorkerPool:
         self.connected_names.remove(name)
         self.statuses.pop(name, None)
         self._initial_names.discard(name)
+        self._histories[name].is_reconnected = True
         self.warm_up.remove_worker(name)
         if self._unreachable_peers[name]:
             self._link_backoff_end_times.clear()
 
     def start_epoch(self, now: float) -> None:
         self.statuses.clear()
-        self._initial_names = set(self.connected_names) - self.warm_up.warming_names or set(
-            self.connected_names
-        )
+        names = {name for name in self.connected_names if not self._histories[name].has_just_reconnected(now)}
+        self._initial_names = names - self.warm_up.warming_names or set(self.connected_names)
         self._status_deadline = now + self._failure_timeout_seconds / 2
 
     def record_failure(self, name: str, now: float) -> None:
