@@ -1,7 +1,7 @@
 """When a worker that has started or returned may train. No I/O. See journal/warm-up-and-deadlines.md."""
 
 import math
-from collections.abc import Iterable, Mapping, Set
+from collections.abc import Collection, Iterable, Mapping, Set
 from dataclasses import dataclass
 
 from guildhall.formats.wire.step_messages import WorkerStatus
@@ -15,19 +15,22 @@ MAX_WARM_UP_SECONDS = 60.0
 
 @dataclass
 class _Growth:
-    """The number of connected agents and loaded workers, which rises during warm-up."""
+    """When some workers last gained an agent or finished loading."""
 
     start_time: float
     peak_time: float = -math.inf
     peak_count: int = -1
+    is_loading: bool = False
 
-    def record_count(self, count: int, now: float) -> None:
-        if count > self.peak_count:
-            self.peak_count = count
+    def record_statuses(self, statuses: Collection[WorkerStatus], now: float) -> None:
+        agent_count = sum(status.agent_count for status in statuses)
+        if agent_count > self.peak_count or self.is_loading:
+            self.peak_count = agent_count
             self.peak_time = now
+        self.is_loading = any(status.is_loading for status in statuses)
 
-    def get_end_time(self, *, is_loading: bool) -> float:
-        settled_time = math.inf if is_loading else self.peak_time + WARM_UP_SECONDS
+    def get_end_time(self) -> float:
+        settled_time = math.inf if self.is_loading else self.peak_time + WARM_UP_SECONDS
         return min(settled_time, self.start_time + MAX_WARM_UP_SECONDS)
 
 
@@ -54,8 +57,7 @@ class WarmUpTracker:
         if name in self._warm_names or status.trained_epoch >= max(1, head_epoch):
             self._admit_workers([name])
         else:
-            count = status.agent_count + (not status.is_loading)
-            self._growths.setdefault(name, _Growth(now)).record_count(count, now)
+            self._growths.setdefault(name, _Growth(now)).record_statuses([status], now)
 
     def remove_worker(self, name: str) -> None:
         self._warm_names.discard(name)
@@ -80,7 +82,7 @@ class WarmUpTracker:
     def _admit_joining_workers(self, warming: Mapping[str, WorkerStatus], now: float) -> None:
         """Every admission costs an epoch, so workers that are ready wait briefly for the others."""
         end_times = {
-            name: self._growths[name].get_end_time(is_loading=status.is_loading)
+            name: self._growths[name].get_end_time()
             for name, status in warming.items()
         }
         if now >= min(max(end_times.values()), min(end_times.values()) + WARM_UP_SECONDS):
@@ -94,9 +96,8 @@ class WarmUpTracker:
         loaded_count = sum(not status.is_loading for status in statuses.values())
         self._start_up = (self._start_up or _Growth(now)) if ready_ids else None
         if self._start_up:
-            agent_count = sum(status.agent_count for status in statuses.values())
-            self._start_up.record_count(loaded_count + agent_count, now)
-            if now >= self._start_up.get_end_time(is_loading=loaded_count < len(statuses)):
+            self._start_up.record_statuses(statuses.values(), now)
+            if now >= self._start_up.get_end_time():
                 return None
         if loaded_count < (worker_count := len(statuses) + len(all_names - self._known_names)):
             return WarmUp("workers", loaded_count, worker_count)
