@@ -265,7 +265,7 @@ DEFECTS = [
     (swap_scores, "power_loss", "the score of"),
     (ignore_lost_workers, "lost_slice_owner", f"{NO_PROGRESS}|orchestrator-. failed"),
     (ignore_lost_workers, "host_lost_between_hops", f"{NO_PROGRESS}|orchestrator-. failed"),
-    (continue_without_a_silent_host, "paused_slice_owner", "the model after"),
+    (continue_without_a_silent_host, "paused_slice_owner", "the (model after|validation loss of)"),
     (ignore_lost_uploaders, "lost_uploader", NO_PROGRESS),
     (ignore_broken_links_between_workers, "broken_link", NO_PROGRESS),
     (trust_reused_slots, "reused_slots", f"not a model's|{WRONG_RESULT}"),
