@@ -36,10 +36,13 @@ class ComputationRunner:
                 self._yield_time = time.monotonic()
             return self.run_inline(kind, compute)
 
+    @property
+    def is_thread_idle(self) -> bool:
+        return self._thread_result is None or self._thread_result.done()
+
     def can_run_inline(self, kind: Hashable) -> bool:
-        is_thread_idle = self._thread_result is None or self._thread_result.done()
         is_short = kind is not None and self._peak_seconds.get(kind, math.inf) <= MAX_INLINE_SECONDS
-        return is_thread_idle and is_short
+        return self.is_thread_idle and is_short
 
     def run_inline(self, kind: Hashable, compute: Callable[[], T]) -> T:
         """Return compute() from the calling thread. An event loop must check can_run_inline first."""

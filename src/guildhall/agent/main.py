@@ -7,12 +7,11 @@ from guildhall.agent.datasets import serve_datasets
 from guildhall.agent.renewal import run_until_renewal
 from guildhall.agent.service import AgentService, ReplyInterceptor
 from guildhall.agent.visits import VisitRunner, prepare_passes
+from guildhall.agent.warm_up import warm_up_agent
 from guildhall.computation_runner import ComputationRunner
 from guildhall.config import AgentConfig
 from guildhall.data.consent import NO_CONSENT_REASON, get_disclosure
 from guildhall.data.sources import Dataset
-from guildhall.data.synthetic import create_validation_set
-from guildhall.learning.traversal import EncoderPass
 from guildhall.models.disclosure import check_disclosure
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
@@ -27,9 +26,7 @@ def preload_agent(config: AgentConfig) -> None:
     """Build, compile and run the model, so that agents forked later share that work and memory."""
     model = build_model(config.model)
     prepare_passes(model)
-    encoder_weights = model.initial_weights[: model.encoder_parameter_count]
-    forward_pass = EncoderPass(model, encoder_weights, create_validation_set(config.model, 0, 2), seed=0)
-    forward_pass.run_backward(forward_pass.activations)
+    warm_up_agent(model)
 
 
 def run_agent(config: AgentConfig, intercept_reply: ReplyInterceptor | None = None) -> None:
@@ -59,11 +56,12 @@ async def _serve_agent(
     config: AgentConfig, model: FlatModel, intercept_reply: ReplyInterceptor | None
 ) -> None:
     computations = ComputationRunner()
+    sample_seconds = warm_up_agent(model)
 
     async def serve_dataset(dataset: Dataset) -> None:
         while True:
             logger.info("serving sample_count=%d, dataset_digest=%s", dataset.sample_count, dataset.digest)
-            runner = VisitRunner(model, dataset, config.region)
+            runner = VisitRunner(model, dataset, config.region, sample_seconds)
             await run_until_renewal(config, AgentService(config, runner, computations, intercept_reply).run())
 
     await serve_datasets(config, serve_dataset)

@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Callable, Sequence
 
 from guildhall.agent.connector import Connector
 from guildhall.agent.visits import VisitRunner
-from guildhall.computation_runner import ComputationRunner
+from guildhall.computation_runner import MAX_INLINE_SECONDS, ComputationRunner
 from guildhall.config import AgentConfig, Endpoint
 from guildhall.data.sources import DatasetChangedError
 from guildhall.errors import GuildhallError
@@ -81,11 +81,13 @@ class AgentService:
             if request.is_excluded:
                 self._log_exclusion()
             return Pong(request.send_time)
-        size = request.sample_count if isinstance(request, ForwardRequest) else request.cut_gradient.nbytes
-        # Requests of one kind differ in cost by less than a factor of 2.
-        kind = type(request), size.bit_length()
         try:
-            return await self._computations.run_computation(kind, lambda: self._runner.run_request(request))
+            if (
+                self._runner.estimate_seconds(request) <= MAX_INLINE_SECONDS
+                and self._computations.is_thread_idle
+            ):
+                return self._runner.run_request(request)
+            return await self._computations.run_computation(None, lambda: self._runner.run_request(request))
         except DatasetChangedError:
             raise
         except GuildhallError as error:

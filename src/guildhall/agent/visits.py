@@ -1,5 +1,7 @@
 """The agent's side of a visit: the encoder's forward and backward pass on private samples."""
 
+import math
+
 import numpy as np
 
 from guildhall.agent.samples import SampleReader
@@ -15,7 +17,7 @@ from guildhall.formats.wire.agent_messages import (
     VisitKey,
 )
 from guildhall.learning.exclusion import omit_tasks
-from guildhall.learning.traversal import EncoderPass, run_trunk
+from guildhall.learning.traversal import EncoderPass, run_local_visit
 from guildhall.models.flat import FlatModel
 from guildhall.transport.tensors import decode_tensor, view_tensor
 
@@ -31,13 +33,17 @@ def prepare_passes(model: FlatModel) -> None:
     """Compile now, so that no visit has to."""
     get_backend(model).prepare_encoder()
     if can_run_trunk(model):
-        get_backend(model).prepare_trunk()
+        get_backend(model).prepare_visit()
 
 
 class VisitRunner:
     """A node is visited once per step, so a forward pass supersedes all but those of overlapping steps."""
 
-    def __init__(self, model: FlatModel, dataset: Dataset, region: str) -> None:
+    def __init__(
+        self, model: FlatModel, dataset: Dataset, region: str, sample_seconds: float = math.inf
+    ) -> None:
+        """sample_seconds is the result of warm_up_agent."""
+        self._sample_seconds = sample_seconds
         self.hello = Hello(
             model.digest,
             dataset.sample_count,
@@ -49,6 +55,12 @@ class VisitRunner:
         self._model = model
         self._samples = SampleReader(dataset)
         self._forward_passes: dict[VisitKey, EncoderPass] = {}
+
+    def estimate_seconds(self, request: ForwardRequest | BackwardRequest) -> float:
+        if isinstance(request, ForwardRequest):
+            return request.sample_count * self._sample_seconds
+        forward_pass = self._forward_passes.get(request.visit)
+        return len(forward_pass.activations) * self._sample_seconds if forward_pass else 0.0
 
     def run_request(self, request: ForwardRequest | BackwardRequest) -> ForwardReply | BackwardReply:
         """Raises DatasetChangedError, or another GuildhallError if the request cannot be answered."""
@@ -66,28 +78,21 @@ class VisitRunner:
         if not len(batch):
             empty = memoryview(b"")
             return ForwardReply(request.visit, empty, empty, empty)
-        forward_pass = EncoderPass(self._model, weights, batch, request.dropout_seed)
-        samples = forward_pass.activations.data, batch.tasks.data, batch.labels.data
+        targets = batch.tasks.data, batch.labels.data
         if request.trunk_weights is not None:
             shape = (self._model.parameter_count - len(weights),)
-            weights = np.concatenate(
-                [weights, view_tensor("trunk_weights", request.trunk_weights, np.float32, shape)]
-            )
-            cut_gradient, _ = run_trunk(
-                self._model,
-                weights,
-                forward_pass.activations,
-                batch.tasks,
-                batch.labels,
-                request.dropout_seed,
-            )
-            return ForwardReply(request.visit, *samples, forward_pass.run_backward(cut_gradient).data)
+            trunk_weights = view_tensor("trunk_weights", request.trunk_weights, np.float32, shape)
+            weights = np.concatenate([weights, trunk_weights])
+            activations, gradient = run_local_visit(self._model, weights, batch, request.dropout_seed)
+            encoder_gradient = gradient[: self._model.encoder_parameter_count]
+            return ForwardReply(request.visit, activations.data, *targets, encoder_gradient.data)
+        forward_pass = EncoderPass(self._model, weights, batch, request.dropout_seed)
         self._forward_passes = {
             visit: other_pass
             for visit, other_pass in self._forward_passes.items()
             if visit.identity.overlaps_visit(request.visit.identity)
         } | {request.visit: forward_pass}
-        return ForwardReply(request.visit, *samples)
+        return ForwardReply(request.visit, forward_pass.activations.data, *targets)
 
     def _run_backward(self, request: BackwardRequest) -> BackwardReply:
         forward_pass = self._forward_passes.pop(request.visit, None)

@@ -85,8 +85,13 @@ class VisitPasses:
         gradient: Shared[Vector] = attempt.trunk_result.gradient
         size = self._model.encoder_parameter_count
         data = attempt.encoder_gradient or memoryview(b"")
-        with np.errstate(all="ignore"):
-            gradient.value[:size] += view_tensor("encoder_gradient", data, np.float32, (size,))
+        encoder_gradient = view_tensor("encoder_gradient", data, np.float32, (size,))
+        if attempt.is_local:
+            # The node has already added the trunk's term for the parameters that are tied across the cut.
+            gradient.value[:size] = encoder_gradient
+        else:
+            with np.errstate(all="ignore"):
+                gradient.value[:size] += encoder_gradient
         return gradient
 
     def sketch_samples(self, attempt: Attempt, batch_size: int) -> bytes:

@@ -1,0 +1,50 @@
+"""Runs visits on synthetic samples before an agent connects, so that its first real visit is not slow."""
+
+import time
+
+from guildhall.agent.visits import VisitRunner
+from guildhall.config import SyntheticSource
+from guildhall.data.synthetic import SyntheticDataset
+from guildhall.formats.wire.agent_messages import (
+    BackwardRequest,
+    ForwardReply,
+    ForwardRequest,
+    VisitIdentity,
+    VisitKey,
+)
+from guildhall.formats.wire.protocols import AGENT_PROTOCOL
+from guildhall.models.flat import FlatModel
+from guildhall.transport.connection import encode_frame
+
+SAMPLE_COUNT = 2
+# A visit passes through about this many buffers of the size of its weights.
+BUFFER_COUNT = 8
+
+
+def warm_up_agent(model: FlatModel) -> float:
+    """Return the CPU seconds that a visit takes per sample.
+
+    A forked agent copies each page that it first writes, which takes several times as long as a visit.
+    """
+    dataset = SyntheticDataset(SyntheticSource(seed=0, sample_count=1 << 20), model.spec)
+    runner = VisitRunner(model, dataset, region="")
+    request = ForwardRequest(
+        visit=VisitKey(VisitIdentity(epoch=0, step=0, serial=""), attempt=0),
+        permutation_seed=0,
+        dropout_seed=0,
+        node_index=0,
+        sample_start=0,
+        sample_count=SAMPLE_COUNT,
+        encoder_weights=model.initial_weights[: model.encoder_parameter_count].data,
+    )
+    frames = [encode_frame(request, AGENT_PROTOCOL) for _ in range(BUFFER_COUNT)]
+    _measure_visit(runner, request)
+    frames.clear()
+    return _measure_visit(runner, request) / SAMPLE_COUNT
+
+
+def _measure_visit(runner: VisitRunner, request: ForwardRequest) -> float:
+    start_time = time.thread_time()
+    if isinstance(reply := runner.run_request(request), ForwardReply):
+        runner.run_request(BackwardRequest(request.visit, reply.activations))
+    return time.thread_time() - start_time
