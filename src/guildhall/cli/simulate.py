@@ -12,10 +12,8 @@ import typer
 
 from guildhall.accounting.manifest import MAX_STALENESS
 from guildhall.runtime import exit_with_parent
-from guildhall.testing.simulator.faults import PAIRS, Coverage
 from guildhall.testing.simulator.loop import add_process_name
 from guildhall.testing.simulator.occurrences import Occurrence, Occurrences
-from guildhall.testing.simulator.run import run_seed
 
 app = typer.Typer(add_completion=False)
 
@@ -32,6 +30,10 @@ def run_simulations(
     verbose: Annotated[bool, typer.Option("--verbose", help="Log faults and the roles' messages.")] = False,
 ) -> None:
     """Run seeded fault simulations of a cluster. Prints a JSON summary; exits with 1 after a violation."""
+    # The simulator imports PyTorch, which would delay every other command.
+    from guildhall.testing.simulator.faults import PAIRS, Coverage
+    from guildhall.testing.simulator.run import run_seed
+
     coverage: Coverage = Counter()
     occurrences: Occurrences = Counter()
     failed_seeds = []
