@@ -8,7 +8,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | Entry | Subject |
 | --- | --- |
 | [Flat parameters](flat-parameters.md) | Running an ordinary `nn.Module` from one weight vector |
-| [Veto precision](veto-precision.md) | Verdicts in float32, repeated in float64 near a rule's limit |
+| [Veto precision](veto-precision.md) | Float64 probe gradients, and float32 passes with a measured margin |
 | [Incentives](incentives.md) | Why random labels were paid after convergence, and the learning-rate decay against it |
 | [Task rules](task-rules.md) | Omitting a task, exact totals, and why a total alone stalled training |
 | [Profile cost](profile-cost.md) | Fewer contributions for a member with many probe samples |
@@ -51,6 +51,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Baseline](baseline.md) | The unoptimized system's rate and CPU profile, beside Flower |
 | [Scoring compiler](scoring-compiler.md) | Compiling the validation loss, one sample per SIMD lane |
 | [Gradient passes](gradient-passes.md) | Compiling the encoder, trunk and probe gradients |
+| [Pretrained encoders](pretrained-encoders.md) | Packing, cached layers and adapter placement; why bfloat16 and curvature terms lost |
 | [Checking the compiler](compiler-checks.md) | Differential tests, and comparisons on real samples and weights |
 | [The compiled passes on AVX2](avx2-kernels.md) | Kernel profile, SMT tuning and agent read-ahead |
 | [Validation pool](validation-pool.md) | Draws from a pool, and the noise that remains in pay |

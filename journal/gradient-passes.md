@@ -65,3 +65,18 @@ its own weight gradient, and all 400 passes now take 0.1 CPU seconds.
 - PyTorch's decomposition of `stack` imports SymPy, which nearly doubled the compilation time. A test now detects that import.
 - The check against eager execution rejects `nn.TransformerEncoder` in training mode. The likely cause is dropout on
   sequence-first tensors, whose masks cannot be drawn per sample. Such an encoder runs eagerly on agents.
+
+## Overhead per call
+
+Medians of 60 alternating calls on 10 samples, in CPU ms, after overwriting 96 MB to empty the caches.
+
+| Change | Pass | Before | After |
+| --- | --- | --- | --- |
+| `run_once`: no bound program, interleaving or aligned copies | Encoder forward | 0.63 | 0.56 |
+| | Encoder backward | 1.25 | 1.16 |
+| The same, with the caller's gradient buffer | Trunk | 0.59 | 0.52 |
+| One program, which runs the encoder's forward pass once | Local visit | 1.89 | 1.42 |
+
+Not copying the weights again gained nothing measurable. Storing the forward pass was again not built: merely writing and reading
+its 1.3 MB with cold caches takes 0.23 ms, and repeating it about 0.3 ms. An evaluator for 32 new samples costs 0.2 ms more than a reused one, or 0.5 ms with
+cold caches; it was left alone.

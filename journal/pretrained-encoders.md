@@ -1,0 +1,68 @@
+# A step on a pretrained encoder
+
+## Problem
+
+A step of `workloads/minilm.toml` should take 6 s on 32 cores. MiniLM-L6 needs 3.54 MFLOP per token and layer. With padding and
+adapters in all layers, a sampled step has about 38,000 passes of one sample, or 26 TFLOP. Each worker also compiled the model for 12 s.
+
+All CPU times below come from a shared AMD Zen 4 machine, where equal runs differ by up to 1.8x. Compare only within a column.
+
+## Each change by itself
+
+CPU ms, medians of seven alternating runs. Each row includes those above it. The texts have 6 to 32 tokens.
+
+| Change | Loss of 64 samples | Visit of 10 samples |
+| --- | --- | --- |
+| Before: compiled loss (eager: 812), eager visit | 533 | 224 |
+| Eager, on one sequence of all unpadded tokens | 540 | 155 |
+| Frozen products on oneDNN, with weights reordered once | 443 | 151 |
+| No dropout in the pretrained layers | | 121 |
+| Adapters in the last three layers, and the layers below cached | 207 | 90 |
+
+- **Packing** reuses the model's own layers through Transformers' attention interface. Attention and dropout still see padded
+  tensors, so old entries reproduce with their dropout masks. The compiler was as fast, but its fixed shapes cannot skip padding.
+- **oneDNN** gained 17 to 23% on visits in another run, and NumPy's OpenBLAS at most 11%. By default, every new token count kept 3 MiB of kernels, 280 MiB
+  after 90 visits. With caches of 8 entries, memory stayed constant and 90 visits took 9.8 instead of 9.5 s.
+- **Forked agents** share the frozen and reordered weights. After 20 visits an agent has 54 MiB of its own. Trimming the heap after each visit left 20 MiB,
+  but cost 15% more time, and was dropped.
+
+## Adapter placement
+
+The product's optimizer in one process, with 15 visits of 32 samples per step. Cells give the held-out loss and the CPU seconds of the visits, before
+oneDNN. CLINC150 (Larson et al., 2019) has 10 tasks of 15 intents; one seed. The synthetic tasks have two.
+
+| Adapted layers | CLINC150, step 20 | Step 30 | Synthetic, step 10 | Step 20 |
+| --- | --- | --- | --- | --- |
+| 6, with dropout | 0.42, 149 s | | 0.32 and 0.32, 99 s | 0.14 and 0.14, 203 s |
+| 6 | 0.41, 118 s | 0.22, 182 s | 0.66 and 0.32, 79 s | 0.16 and 0.14, 163 s |
+| **3** | 0.44, 85 s | 0.25, 124 s | 0.40 and 0.45, 60 s | 0.14 and 0.16, 125 s |
+| 2 | 0.52, 71 s | 0.27, 101 s | 0.69 and 0.63, 51 s | 0.16 and 0.17, 108 s |
+| 1 | 0.54, 64 s | 0.30, 93 s | 0.96, 41 s | 0.33, 82 s |
+
+On CLINC150, six, three and two layers all passed 94% accuracy at step 30. Two layers reach it soonest, but start more slowly on the synthetic tasks, which
+pretraining has not prepared; three is the default for that reason. No run exceeded 60 steps, so final accuracy and overfitting without dropout are unmeasured.
+
+## Float32 scores
+
+On CLINC150 and 32 samples, a float32 loss had a deviation of 4.6e-8, so the accuracy check chose float64, which takes 2.5 times as long. We guessed that the
+trunk caused the error, but a float64 trunk removed only a quarter of it. It stays because it is nearly free. The check also ignored that the
+errors of cached layers cancel in a score. Measuring that with a trial update raised the share of subsets that keep float32 from 33 to 80%; the largest
+error of 40 scores was 1.1e-7. All subsets of the synthetic tasks keep float32.
+
+## What did not help
+
+CLINC150 with two adapted layers, at steps 2 and 30. Root mean square errors over eight updates, whose scores were 8e-4 and 4e-4.
+
+| Estimate of a score | Step 2 | Step 30 | Further passes of one sample per step |
+| --- | --- | --- | --- |
+| Subset of 32 | 1.1e-6 | 3.9e-5 | |
+| Subset of 64 | 0.8e-6 | 2.5e-5 | 7,000 |
+| 32, with 8 sampled curvature terms as a control variate | 2.5e-6 | 3.6e-5 | 8,000 |
+| 32, with 32 such terms | 1.8e-6 | 1.9e-5 | 33,000 |
+
+- **Curvature terms**, emulated from the logits' changes, are too noisy: a larger subset gains more for the same arithmetic.
+- **bfloat16** doubles the rate of the products, from 100 to 200 GFLOP/s. Its scores erred by 6e-5 and 1.7e-4, against a tolerance of 2e-7. That is also the size of
+  a typical measured gain, so it cannot screen rules either.
+- **A bound for measured rules.** The only exact and cheap one that we found is that a loss cannot fall below 0, so samples whose losses sum to less than the distance
+  to the limit need no pass. With the stand-in and 3% wrong labels, that skips 7, 6 and 0.2 of 64 samples at steps 30, 150 and 600. With MiniLM, the measured gain was below
+  the directional one for all 80 updates, but nothing guarantees that.
