@@ -160,6 +160,8 @@ class ClusterHealth(Struct, frozen=True, kw_only=True):
     workers: list[WorkerHealth]
     connected_agent_count: int
     enrolled_node_count: int
+    # The running orchestrators other than the leader.
+    standbys: list[str] = []
 
 
 class ServerHealth(Struct, frozen=True):

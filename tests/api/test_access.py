@@ -62,7 +62,7 @@ ALLOWED_CALLERS = {
     "DELETE /v1/tokens/{token_sha256}": {"operator", "member"},
     "GET /v1/months": READERS,
     "POST /v1/months/{month}/end": {"treasurer"},
-    "GET /v1/months/{month}/settlement/preview": STAFF,
+    "GET /v1/months/{month}/settlement/preview": READERS,
     "POST /v1/months/{month}/settlement": {"treasurer"},
     "GET /v1/months/{month}/settlement": READERS,
     "GET /v1/months/{month}/payouts": READERS,

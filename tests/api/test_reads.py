@@ -117,6 +117,7 @@ def test_month_is_settled_and_paid_once(clients):
 
     visible = member.get_settlement(month)
     assert list(visible.amounts) == list(visible.weights) == ["member-000"]
+    assert member.preview_settlement(month, revenue_cents) == visible
     receipt = member.request_payout(month, "member-000")
     assert receipt.amount_cents == settlement.amounts["member-000"]
     for member_id in ("member-000", "member-001"):

@@ -7,6 +7,7 @@ import time
 from guildhall.config import Topology
 from guildhall.errors import RateLimitError, UnavailableError
 from guildhall.ledger.client import LedgerClient
+from guildhall.ledger.presence import PresenceTracker, read_presence_revisions
 from guildhall.ledger.replica_messages import ReplicaStatus
 
 POLL_INTERVAL_SECONDS = 0.5
@@ -21,6 +22,7 @@ class ClusterMonitor:
         # None for a replica that did not answer the last poll.
         self.replica_statuses: dict[str, ReplicaStatus | None] = {}
         self.is_heartbeat_overdue = False
+        self._orchestrators = PresenceTracker(self._leader_timeout_seconds)
 
     async def poll_replicas(self) -> None:
         """Run until cancelled. Independent of etcd, so that it can explain an outage."""
@@ -37,7 +39,12 @@ class ClusterMonitor:
                 if revision != last_revision:
                     last_revision, change_time = revision, time.monotonic()
                 self.is_heartbeat_overdue = time.monotonic() - change_time > self._leader_timeout_seconds
+                revisions = await read_presence_revisions(self._ledger.store)
+                self._orchestrators.observe_revisions(revisions, time.monotonic())
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    def list_standbys(self, leader: str | None) -> list[str]:
+        return [name for name in self._orchestrators.list_running_names(time.monotonic()) if name != leader]
 
     def list_pause_reasons(self) -> list[str]:
         statuses = self.replica_statuses.items()

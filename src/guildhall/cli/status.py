@@ -33,6 +33,7 @@ def show_status(client: Client, as_json: JsonOption = False) -> None:
     if history.steps_per_second is not None:
         print(f"Rate of the latest steps: {history.steps_per_second:.2f} per second")
     print(f"Leader: {status.leader or 'none'}, epoch {status.epoch}")
+    print(f"Standby: {', '.join(health.standbys) or 'none; training stops if the leader fails'}")
     print(f"Open month: {status.open_month}")
     print(f"Agents: {health.connected_agent_count} of {health.enrolled_node_count} connected")
     _print_expiry_times(client.list_certificates())

@@ -1,8 +1,11 @@
 """Entry point of the orchestrator role."""
 
+import asyncio
+
 from guildhall.config import OrchestratorConfig
 from guildhall.ledger.certificate_reports import run_with_certificate_reports
 from guildhall.ledger.client import LedgerClient
+from guildhall.ledger.presence import report_presence
 from guildhall.metrics import start_metrics_server
 from guildhall.orchestrator.server import Orchestrator
 from guildhall.runtime import configure_process, run_until_signal
@@ -16,5 +19,6 @@ def run_orchestrator(config: OrchestratorConfig) -> None:
 
 
 async def _serve_orchestrator(config: OrchestratorConfig) -> None:
-    async with LedgerClient(config.topology, config.tls) as ledger:
+    async with LedgerClient(config.topology, config.tls) as ledger, asyncio.TaskGroup() as tasks:
+        tasks.create_task(report_presence(ledger.store, config.name, config.topology.failure_timeout_seconds))
         await Orchestrator(config, ledger.store, ledger.metadata, ledger.replicas).run()

@@ -35,6 +35,7 @@ async def get_health(context: RequestContext) -> schemas.ClusterHealth:
     return schemas.ClusterHealth(
         status=await get_status(context),
         is_leader_alive=context.view.leader is not None and not services.monitor.is_heartbeat_overdue,
+        standbys=services.monitor.list_standbys(context.view.leader),
         replicas=[
             _describe_replica(replica.name, services.monitor.replica_statuses.get(replica.name))
             for replica in services.topology.replicas

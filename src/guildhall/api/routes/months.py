@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from guildhall import schemas
 from guildhall.accounting.months import Month, parse_month
 from guildhall.accounting.settlement import Payout, Settlement
-from guildhall.api.access import READERS, STAFF, can_access_member
+from guildhall.api.access import READERS, can_access_member
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import ETCD_SCAN_COST_SECONDS, OperationGroup
 
@@ -24,10 +24,14 @@ async def end_month(context: RequestContext, month: str) -> Month:
     return await context.ledger.treasury.end_month(month)
 
 
-@group.add_operation("GET", "/v1/months/{month}/settlement/preview", STAFF, is_bulk=True)
+@group.add_operation("GET", "/v1/months/{month}/settlement/preview", READERS, is_bulk=True)
 async def preview_settlement(context: RequestContext, month: str, revenue_cents: int) -> Settlement:
-    """Compute a settlement without storing it. An open month covers the steps committed so far."""
-    return await context.ledger.treasury.preview_settlement(month, revenue_cents)
+    """Compute a settlement without storing it. An open month covers the steps committed so far.
+
+    A member receives only its own amount.
+    """
+    settlement = await context.ledger.treasury.preview_settlement(month, revenue_cents)
+    return _select_visible_amounts(context, settlement)
 
 
 @group.add_operation("POST", "/v1/months/{month}/settlement", ("treasurer",), is_bulk=True)
@@ -44,18 +48,7 @@ async def settle_month(context: RequestContext, month: str, body: schemas.Settle
 )
 async def get_settlement(context: RequestContext, month: str) -> Settlement:
     """Return a month's settlement, or 404 until it is settled. A member receives only its own amount."""
-    settlement = await context.ledger.treasury.get_settlement(month)
-    member_ids = [
-        member_id for member_id in settlement.amounts if can_access_member(context.caller, member_id)
-    ]
-    return replace(
-        settlement,
-        amounts={member_id: settlement.amounts[member_id] for member_id in member_ids},
-        weights={member_id: settlement.weights[member_id] for member_id in member_ids},
-        excess_scores={
-            each: settlement.excess_scores[each] for each in member_ids if each in settlement.excess_scores
-        },
-    )
+    return _select_visible_amounts(context, await context.ledger.treasury.get_settlement(month))
 
 
 @group.add_operation("GET", "/v1/months/{month}/payouts", READERS, base_cost_seconds=ETCD_SCAN_COST_SECONDS)
@@ -85,3 +78,17 @@ async def mark_paid(
 ) -> Payout:
     """Record the transfer of a payout. Idempotent; another payment_reference gets 409."""
     return await context.ledger.treasury.mark_paid(month, member_id, body.payment_reference)
+
+
+def _select_visible_amounts(context: RequestContext, settlement: Settlement) -> Settlement:
+    member_ids = [
+        member_id for member_id in settlement.amounts if can_access_member(context.caller, member_id)
+    ]
+    return replace(
+        settlement,
+        amounts={member_id: settlement.amounts[member_id] for member_id in member_ids},
+        weights={member_id: settlement.weights[member_id] for member_id in member_ids},
+        excess_scores={
+            each: settlement.excess_scores[each] for each in member_ids if each in settlement.excess_scores
+        },
+    )
