@@ -147,6 +147,9 @@ def test_regeneration_keeps_the_model_defaults_of_the_first_deployment(
         if not expected_options:
             # Release 0.1.0 stored no defaults.
             patch.setattr("guildhall.cluster.generation.complete_options", lambda model: model)
+            patch.setattr("guildhall.cluster.generation.pin_revision", lambda model: model)
         generate_deployment(tmp_path / "first", spec, INVENTORY)
     host = Host(regenerate_deployment(tmp_path / "second", spec, INVENTORY, tmp_path / "first")["compute-b"])
-    assert load_config(host.get_config_path("worker-2"), WorkerConfig).model.options == expected_options
+    regenerated = load_config(host.get_config_path("worker-2"), WorkerConfig).model
+    assert regenerated.options == expected_options
+    assert len(regenerated.revision or "") == (40 if expected_options else 0)

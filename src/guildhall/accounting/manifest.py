@@ -4,7 +4,7 @@ import math
 from typing import Annotated, Literal
 
 import numpy as np
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 Identifier = Annotated[str, Meta(pattern=r"^[a-z0-9][a-z0-9._-]{0,62}$(?!\n)")]
 Sha256 = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}$", max_length=64)]
@@ -37,6 +37,8 @@ class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     tasks: Annotated[tuple[Task, ...], Meta(min_length=1)]
     # "hashing", or the name or directory of a Hugging Face tokenizer.
     tokenizer: str = "hashing"
+    # The commit of that Hugging Face repository. UNSET is not encoded, so older specs keep their bytes.
+    revision: str | UnsetType = UNSET
     vocabulary_size: Annotated[int, Meta(ge=2)] = 8192
     sequence_length: Annotated[int, Meta(ge=1)] = 32
     seed: int = 0

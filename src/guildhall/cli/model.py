@@ -22,7 +22,10 @@ def export_model(
     output_directory: Annotated[Path, typer.Argument(help="Receives model.toml and weights.safetensors.")],
     version: Annotated[int | None, typer.Option(min=0, help="Model version.", show_default="latest")] = None,
 ) -> None:
-    """Download a committed model version and verify its SHA-256."""
+    """Download a committed model version and verify its SHA-256.
+
+    The export of a Hugging Face model also loads in transformers and PEFT.
+    """
     manifest = client.get_cooperative().manifest
     model = client.get_latest_model() if version is None else client.get_model(version)
     metadata = ExportMetadata(

@@ -20,6 +20,7 @@ from guildhall.cluster.placement import Placement, place_processes
 from guildhall.cluster.seeding import Genesis
 from guildhall.cluster.spec import CooperativeSpec
 from guildhall.config import ServiceConfig, TlsConfig, WorkerConfig, load_config, write_config
+from guildhall.data.tokenizer import pin_revision
 from guildhall.errors import InvalidInputError, UnavailableError
 from guildhall.formats.versions import ADMIN_DIRECTORY_FORMAT
 from guildhall.ledger.client import LedgerClient
@@ -53,8 +54,10 @@ def regenerate_deployment(
         raise InvalidInputError(
             f"member_id={placement.agents[0].member_id!r} has nodes, which only a new deployment can generate"
         )
-    existing_options = _load_worker_models(previous_directory)[0].options
-    spec = replace(spec, model=complete_options(spec.model, existing_options))
+    previous_model = _load_previous_model(previous_directory)
+    model = complete_options(spec.model, previous_model.options)
+    model = pin_revision(model) if model.revision else replace(model, revision=previous_model.revision)
+    spec = replace(spec, model=model)
     credentials = DeploymentCredentials(
         service_authority=Authority.load(previous.ca_file, previous.directory / admin.SERVICE_CA_KEY_FILE),
         agent_authority=Authority.load(
@@ -69,7 +72,7 @@ def regenerate_deployment(
         admin_directory = shutil.copytree(previous.directory, output_directory / admin.ADMIN_DIRECTORY)
         _write_addresses(admin_directory, placement, credentials, previous.member_ids)
         _write_hosts(host_directories, spec, placement, credentials, genesis=None)
-        _check_same_model(previous_directory, output_directory)
+        _check_same_model(previous_model, previous_directory, output_directory)
     return host_directories
 
 
@@ -77,7 +80,7 @@ def write_directories(
     spec: CooperativeSpec, placement: Placement, admin_directory: Path, host_directories: Mapping[str, Path]
 ) -> None:
     """Create new credentials and a new ledger, and write them with the configuration of placement."""
-    spec = replace(spec, model=complete_options(spec.model))
+    spec = replace(spec, model=pin_revision(complete_options(spec.model)))
     credentials = create_credentials(spec)
     serials = {node_id: agent.serial for node_id, agent in credentials.agents.items()}
     genesis = create_genesis(spec, serials, credentials.token_changes)
@@ -88,10 +91,13 @@ def write_directories(
     _write_hosts(host_directories, spec, placement, credentials, genesis)
 
 
-def _check_same_model(previous_directory: Path, output_directory: Path) -> None:
+def _load_previous_model(previous_directory: Path) -> ModelSpec:
+    models = _load_worker_models(previous_directory)
+    return models[0] if models else asyncio.run(_fetch_model(previous_directory))
+
+
+def _check_same_model(previous: ModelSpec, previous_directory: Path, output_directory: Path) -> None:
     """Compare the written configurations, because overrides can change the model too."""
-    previous_models = _load_worker_models(previous_directory)
-    previous = previous_models[0] if previous_models else asyncio.run(_fetch_model(previous_directory))
     for model in _load_worker_models(output_directory):
         for name in ModelSpec.__struct_fields__:
             if getattr(model, name) != getattr(previous, name):

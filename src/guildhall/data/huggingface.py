@@ -13,10 +13,12 @@ TOKENIZER_FILE_NAME = "tokenizer.json"
 
 
 class HuggingFaceTokenizer:
-    def __init__(self, name: str, vocabulary_size: int, sequence_length: int) -> None:
-        definition = _read_definition(name)
+    def __init__(
+        self, name: str, vocabulary_size: int, sequence_length: int, revision: str | None = None
+    ) -> None:
+        definition = read_definition(name, revision)
         self.digest = compute_sha256(definition)
-        self._tokenizer = tokenizers.Tokenizer.from_buffer(definition)
+        self._tokenizer = parse_definition(definition)
         if (token_count := self._tokenizer.get_vocab_size()) > vocabulary_size:
             raise InvalidInputError(
                 f"tokenizer={name!r} has more tokens than vocabulary_size={vocabulary_size}; "
@@ -27,8 +29,6 @@ class HuggingFaceTokenizer:
             raise InvalidInputError(
                 f"sequence_length={sequence_length} holds only the special tokens of tokenizer={name!r}"
             )
-        self._tokenizer.no_padding()
-        self._tokenizer.no_truncation()
 
     def encode_text(self, text: str) -> list[int]:
         prefix, tokens, suffix = self._tokenize_text(text)
@@ -51,23 +51,43 @@ class HuggingFaceTokenizer:
         return tokens[:start], tokens[start:end], tokens[end:]
 
 
-def find_local_file(name: str, file_name: str) -> Path | None:
+def find_local_file(name: str, file_name: str, revision: str | None = None) -> Path | None:
     """Prefer the hub's cache, so that a restart depends on neither the hub nor its latest revision."""
     if Path(name).is_dir():
         return Path(name, file_name)
-    path = huggingface_hub.try_to_load_from_cache(name, file_name)
+    path = huggingface_hub.try_to_load_from_cache(name, file_name, revision=revision)
     return Path(path) if isinstance(path, str) else None
 
 
-def fetch_file(name: str, file_name: str) -> Path:
-    return find_local_file(name, file_name) or Path(huggingface_hub.hf_hub_download(name, file_name))
+def fetch_file(name: str, file_name: str, revision: str | None = None) -> Path:
+    local_file = find_local_file(name, file_name, revision)
+    return local_file or Path(huggingface_hub.hf_hub_download(name, file_name, revision=revision))
 
 
-def _read_definition(name: str) -> bytes:
+def resolve_commit(name: str, revision: str | None) -> str:
+    """Return the commit hash from which this machine loads a branch, tag or commit of a repository."""
+    # The hub's cache has one directory per commit, named by its hash.
+    return _fetch_definition_file(name, revision).parent.name
+
+
+def read_definition(name: str, revision: str | None) -> bytes:
+    return _fetch_definition_file(name, revision).read_bytes()
+
+
+def parse_definition(definition: bytes) -> tokenizers.Tokenizer:
+    tokenizer: tokenizers.Tokenizer = tokenizers.Tokenizer.from_buffer(definition)
+    tokenizer.no_padding()
+    tokenizer.no_truncation()
+    return tokenizer
+
+
+def _fetch_definition_file(name: str, revision: str | None) -> Path:
     try:
-        return fetch_file(name, TOKENIZER_FILE_NAME).read_bytes()
+        path = fetch_file(name, TOKENIZER_FILE_NAME, revision)
+        path.open("rb").close()
     except (OSError, ValueError) as error:
         raise InvalidInputError(
             f"tokenizer={name!r} is not 'hashing', or a directory or Hugging Face model that has "
-            f"{TOKENIZER_FILE_NAME}: {error}"
+            f"{TOKENIZER_FILE_NAME} at revision={revision or 'main'!r}: {error}"
         ) from error
+    return path

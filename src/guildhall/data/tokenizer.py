@@ -1,11 +1,16 @@
 """Conversion of text to token indexes."""
 
 import functools
+import importlib
 import itertools
 import re
 import unicodedata
 import zlib
+from pathlib import Path
+from types import ModuleType
 from typing import Protocol
+
+from msgspec.structs import replace
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.errors import InvalidInputError
@@ -77,17 +82,37 @@ class HashingTokenizer:
 
 
 def load_tokenizer(spec: ModelSpec) -> Tokenizer:
-    return _load_cached_tokenizer(spec.tokenizer, spec.vocabulary_size, spec.sequence_length)
+    revision = spec.revision or None
+    return _load_cached_tokenizer(spec.tokenizer, spec.vocabulary_size, spec.sequence_length, revision)
+
+
+def pin_revision(spec: ModelSpec) -> ModelSpec:
+    """Return spec with a commit hash as its revision, if its tokenizer names a Hugging Face repository."""
+    name = spec.tokenizer
+    if name != "hashing" and not Path(name).is_dir():
+        return replace(spec, revision=_import_huggingface(name).resolve_commit(name, spec.revision or None))
+    if spec.revision:
+        raise InvalidInputError(
+            f"revision={spec.revision!r} requires a Hugging Face repository; received tokenizer={name!r}"
+        )
+    return spec
 
 
 @functools.lru_cache(maxsize=4)
-def _load_cached_tokenizer(name: str, vocabulary_size: int, sequence_length: int) -> Tokenizer:
+def _load_cached_tokenizer(
+    name: str, vocabulary_size: int, sequence_length: int, revision: str | None
+) -> Tokenizer:
     if name == "hashing":
         return HashingTokenizer(vocabulary_size, sequence_length)
+    module = _import_huggingface(name)
+    tokenizer: Tokenizer = module.HuggingFaceTokenizer(name, vocabulary_size, sequence_length, revision)
+    return tokenizer
+
+
+def _import_huggingface(name: str) -> ModuleType:
     try:
-        from guildhall.data.huggingface import HuggingFaceTokenizer
+        return importlib.import_module("guildhall.data.huggingface")
     except ImportError as error:
         raise InvalidInputError(
             f"tokenizer={name!r} requires the huggingface extra: pip install 'guildhall[huggingface]'"
         ) from error
-    return HuggingFaceTokenizer(name, vocabulary_size, sequence_length)

@@ -1,5 +1,6 @@
 """A committed model version as a directory that can be used without the cluster."""
 
+import tempfile
 from pathlib import Path
 
 import msgspec
@@ -23,18 +24,31 @@ class ExportMetadata(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
 
 
 def write_model_export(directory: Path, metadata: ExportMetadata, weights: bytes) -> None:
-    """Write the two files of an export. Raises ConflictError instead of replacing either."""
+    """Write the files of an export. Raises ConflictError, and writes none, if any of them exists."""
     _verify_weights(directory, metadata, weights)
-    files = {
-        directory / WEIGHTS_FILE_NAME: weights,
-        directory / METADATA_FILE_NAME: encode_config(metadata, MODEL_EXPORT_FORMAT),
-    }
-    for path in files:
-        if path.exists():
-            raise ConflictError(f"{path} already exists; choose another output directory")
     directory.mkdir(parents=True, exist_ok=True)
-    for path, data in files.items():
-        path.write_bytes(data)
+    with tempfile.TemporaryDirectory(dir=directory) as staging_directory:
+        _write_files(Path(staging_directory), metadata, weights)
+        destinations = {path: directory / path.name for path in Path(staging_directory).iterdir()}
+        for destination in destinations.values():
+            if destination.exists():
+                raise ConflictError(f"{destination} already exists; choose another output directory")
+        for path, destination in destinations.items():
+            path.rename(destination)
+
+
+def _write_files(directory: Path, metadata: ExportMetadata, weights: bytes) -> None:
+    (directory / WEIGHTS_FILE_NAME).write_bytes(weights)
+    (directory / METADATA_FILE_NAME).write_bytes(encode_config(metadata, MODEL_EXPORT_FORMAT))
+    if metadata.model.factory == "huggingface":
+        # Imported here, so that other exports need neither PyTorch nor the huggingface extra.
+        from guildhall.models.factory import build_exported_model
+
+        # This reports a missing extra, so it precedes the next import.
+        model = build_exported_model(metadata.model, metadata.model_digest)
+        from guildhall.models.transformers_export import write_transformers_files
+
+        write_transformers_files(directory, model, decode_weights(weights))
 
 
 def read_model_export(directory: Path) -> tuple[ExportMetadata, Vector]:

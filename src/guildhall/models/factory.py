@@ -8,7 +8,7 @@ import torch
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.data.hashing import derive_seed
-from guildhall.errors import InvalidInputError
+from guildhall.errors import IntegrityError, InvalidInputError
 from guildhall.models.flat import FlatModel
 from guildhall.models.split import ModelFactory, SplitModel
 from guildhall.models.validation import validate_module
@@ -25,6 +25,17 @@ def build_model(spec: ModelSpec) -> FlatModel:
     This imports the module that spec.factory names, so spec must come from a source that the caller trusts.
     """
     return _build_cached_model(msgspec.json.encode(spec, order="sorted"))
+
+
+def build_exported_model(spec: ModelSpec, model_digest: str) -> FlatModel:
+    """Like build_model, but raises IntegrityError unless the result has model_digest."""
+    model = build_model(spec)
+    if model.digest != model_digest:
+        raise IntegrityError(
+            f"the locally built model has digest={model.digest}, but the export requires "
+            f"model_digest={model_digest}; its code, frozen weights or tokenizer differ"
+        )
+    return model
 
 
 @functools.lru_cache(maxsize=4)

@@ -19,6 +19,7 @@ try:
     import transformers
 
     from guildhall.data.huggingface import find_local_file
+    from guildhall.models.modeling_guildhall import create_trunk
     from guildhall.models.packing import Packing, run_packed_layers
 except ImportError as error:
     raise ImportError(f"{error}; run pip install 'guildhall[huggingface]'") from error
@@ -76,21 +77,27 @@ class PackedEncoder(PretrainedEncoder, CachingEncoder):
         return pool_tokens(packing.pad_tokens(states), mask)
 
 
-def create_lora_model(spec: ModelSpec) -> SplitModel:
+def load_backbone(spec: ModelSpec) -> transformers.PreTrainedModel:
     """Load the weights from the model or directory that spec.tokenizer names, so that the two match."""
-    options = parse_options(spec, LoraOptions)
     if spec.tokenizer == "hashing":
         raise InvalidInputError("factory='huggingface' requires tokenizer to name a pretrained model")
     # Progress bars would interleave with the process's JSON logs.
     transformers.logging.disable_progress_bar()
+    revision = spec.revision or None
+    weights_file = find_local_file(spec.tokenizer, transformers.utils.SAFE_WEIGHTS_NAME, revision)
+    source = weights_file.parent if weights_file else spec.tokenizer
+    backbone = transformers.AutoModel.from_pretrained(
+        source, revision=revision, dtype=torch.float32, use_safetensors=True, trust_remote_code=False
+    )
+    # The pooler is unused, and where a checkpoint omits it, its random weights would enter the digest.
+    backbone.pooler = None
+    return backbone
+
+
+def create_lora_model(spec: ModelSpec) -> SplitModel:
+    options = parse_options(spec, LoraOptions)
     try:
-        weights_file = find_local_file(spec.tokenizer, transformers.utils.SAFE_WEIGHTS_NAME)
-        source = weights_file.parent if weights_file else spec.tokenizer
-        backbone = transformers.AutoModel.from_pretrained(
-            source, dtype=torch.float32, use_safetensors=True, trust_remote_code=False
-        )
-        # The pooler is unused, and where a checkpoint omits it, its random weights would enter the digest.
-        backbone.pooler = None
+        backbone = load_backbone(spec)
         _add_adapters(backbone, options)
     except (OSError, ValueError) as error:
         raise InvalidInputError(f"pretrained model {spec.tokenizer!r} cannot be loaded: {error}") from error
@@ -100,12 +107,7 @@ def create_lora_model(spec: ModelSpec) -> SplitModel:
             f"vocabulary_size={spec.vocabulary_size} and sequence_length={spec.sequence_length} must be at "
             f"most {backbone.config.vocab_size} and {max_length} for {spec.tokenizer!r}"
         )
-    trunk = nn.Sequential(
-        nn.LayerNorm(backbone.config.hidden_size),
-        nn.Linear(backbone.config.hidden_size, options.trunk_width),
-        nn.GELU(),
-        nn.Linear(options.trunk_width, int(count_labels(spec).sum())),
-    )
+    trunk = create_trunk(backbone.config.hidden_size, options.trunk_width, int(count_labels(spec).sum()))
     return SplitModel(_create_encoder(backbone), trunk)
 
 
@@ -113,18 +115,21 @@ def _add_adapters(backbone: transformers.PreTrainedModel, options: LoraOptions) 
     for module in backbone.modules():
         if isinstance(module, nn.Dropout) and not options.pretrained_dropout:
             module.p = 0.0
+    peft.inject_adapter_in_model(create_adapter_config(backbone, options), backbone)
+
+
+def create_adapter_config(backbone: transformers.PreTrainedModel, options: LoraOptions) -> peft.LoraConfig:
     default_targets = peft.utils.TRANSFORMERS_MODELS_TO_LORA_TARGET_MODULES_MAPPING.get(
         backbone.config.model_type, QUERY_AND_VALUE_NAMES
     )
     layer_count = options.adapted_layer_count
-    adapter_config = peft.LoraConfig(
+    return peft.LoraConfig(
         r=options.lora_rank,
         lora_alpha=options.lora_alpha,
         lora_dropout=options.lora_dropout,
         target_modules=options.target_modules.replace(",", " ").split() or default_targets,
         layers_to_transform=layer_count and list(range(backbone.config.num_hidden_layers))[-layer_count:],
     )
-    peft.inject_adapter_in_model(adapter_config, backbone)
 
 
 def _create_encoder(backbone: nn.Module) -> PretrainedEncoder:

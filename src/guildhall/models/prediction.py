@@ -7,9 +7,9 @@ import msgspec
 import torch
 
 from guildhall.data.examples import Example, NameIndex, encode_examples, stream_examples
-from guildhall.errors import IntegrityError, InvalidInputError
+from guildhall.errors import InvalidInputError
 from guildhall.models.export import read_model_export
-from guildhall.models.factory import build_model
+from guildhall.models.factory import build_exported_model
 
 
 class Prediction(msgspec.Struct, frozen=True):
@@ -27,12 +27,7 @@ class Predictor:
 
     def __init__(self, directory: Path) -> None:
         metadata, weights = read_model_export(directory)
-        self._model = build_model(metadata.model)
-        if self._model.digest != metadata.model_digest:
-            raise IntegrityError(
-                f"the locally built model has digest={self._model.digest}, but {directory} requires "
-                f"model_digest={metadata.model_digest}; its code, frozen weights or tokenizer differ"
-            )
+        self._model = build_exported_model(metadata.model, metadata.model_digest)
         self._weights = torch.tensor(weights)
         self._tasks = NameIndex("task", [task.name for task in metadata.model.tasks])
 

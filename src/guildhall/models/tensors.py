@@ -35,7 +35,10 @@ def hash_tensor(tensor: Tensor) -> str:
 
 def compute_model_digest(module: SplitModel, spec: ModelSpec) -> str:
     # The tokenizer's content replaces its name, which may be a different directory on each machine.
-    portable_spec = msgspec.structs.replace(spec, tokenizer=load_tokenizer(spec).digest)
+    # The revision adds nothing to that content and the frozen weights.
+    portable_spec = msgspec.structs.replace(
+        spec, tokenizer=load_tokenizer(spec).digest, revision=msgspec.UNSET
+    )
     tensors = {
         name: (tuple(tensor.shape), None if tensor.requires_grad else hash_tensor(tensor))
         for name, tensor in list_tensors(module).items()
