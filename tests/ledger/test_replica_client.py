@@ -72,6 +72,31 @@ def test_unresponsive_replica_blocks_neither_writes_nor_reads(tmp_path, monkeypa
     run_with_replicas(tmp_path, run_scenario)
 
 
+def test_failed_write_discards_the_backlog_of_its_replica(tmp_path, monkeypatch):
+    call_replica = replica_group.ReplicaGroup._call_replica
+    has_timed_out = asyncio.Event()
+    failed_requests = []
+
+    async def fail_first_replica(group, name, request, *arguments):
+        if name != "ledger-0" or b"asset-" not in request:
+            return await call_replica(group, name, request, *arguments)
+        await has_timed_out.wait()
+        failed_requests.append(request)
+        raise UnavailableError("the connection timed out")
+
+    async def run_scenario(replicas):
+        for index in range(replica_group.MAX_BACKLOG_LENGTH):
+            await replicas.client.put_asset(b"asset-%d" % index)
+        await replicas.stop_replicas("ledger-1")
+        has_timed_out.set()
+        with pytest.raises(UnavailableError):
+            await replicas.client.put_asset(b"asset-last")
+        assert len(failed_requests) == 2
+
+    monkeypatch.setattr(replica_group.ReplicaGroup, "_call_replica", fail_first_replica)
+    run_with_replicas(tmp_path, run_scenario)
+
+
 def test_large_model_is_sent_in_bounded_frames(tmp_path, monkeypatch):
     frame_sizes = []
     send_frame = connection.Connection.send_frame

@@ -172,10 +172,17 @@ class ReplicaGroup:
 
     async def _write_to_replica(self, name: str, requests: Sequence[bytes], response_type: type[T]) -> T:
         async with self._write_locks[name]:
-            responses = [
-                await self._call_replica(name, request, response_type, FRAGMENT_TIMEOUT_SECONDS)
-                for request in requests
-            ]
+            try:
+                responses = [
+                    await self._call_replica(name, request, response_type, FRAGMENT_TIMEOUT_SECONDS)
+                    for request in requests
+                ]
+            except UnavailableError:
+                # Each would otherwise time out in turn, ahead of a write that needs this replica's outcome.
+                for task in self._backlogs[name]:
+                    if task is not asyncio.current_task():
+                        task.cancel()
+                raise
         return responses[0]
 
     async def _call_replica(
