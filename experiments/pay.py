@@ -11,7 +11,8 @@ import typer
 from experiments.datasets import ClincSupply, DataSupply, ModelOptions, SyntheticSupply
 from experiments.population import create_population, list_members
 from experiments.scoring import Scorer
-from experiments.strategies import STRATEGIES, predict_labels
+from experiments.strategic_agents import predict_labels
+from experiments.strategies import STRATEGIES
 from experiments.trainer import Trainer
 from guildhall.accounting.entries import create_entries
 from guildhall.accounting.manifest import TrainingPolicy
@@ -29,6 +30,7 @@ def run_experiment(
     strategies: Annotated[list[str] | None, typer.Argument(help="Default: all except rare.")] = None,
     clinc_directory: Annotated[Path | None, typer.Option(help="Train on this real text.")] = None,
     pay_rules: Annotated[str, typer.Option(help="JSON; null selects the rules of version 0.1.")] = "{}",
+    failover_interval: Annotated[int | None, typer.Option(min=1, help="In steps.")] = None,
     seed: int = 1,
     step_count: int = 1500,
     join_step: int = 1000,
@@ -73,6 +75,8 @@ def run_experiment(
     for step in range(step_count):
         for change in population.late_changes if step == join_step else ():
             trainer.apply_change(change, step)
+        if failover_interval and step % failover_interval == 0:
+            trainer.reset_inspector()
         step_entries = trainer.run_step(step).entries
         entries[step, : len(step_entries)] = step_entries
         if (step + 1) % SAVE_INTERVAL == 0 or step + 1 == step_count:

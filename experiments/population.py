@@ -9,7 +9,8 @@ from msgspec.structs import replace
 from experiments.agents import Agent
 from experiments.cooperative import Cooperative
 from experiments.datasets import DataSupply
-from experiments.strategies import STRATEGIES, AlteredData, Strategy
+from experiments.strategic_agents import AlteredData
+from experiments.strategies import STRATEGIES, Strategy
 from guildhall.accounting import events
 from guildhall.accounting.control import apply_events
 from guildhall.accounting.manifest import Manifest, TrainingPolicy

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from experiments.cooperative import Cooperative, create_cooperative
 from experiments.scoring import Scorer
-from experiments.strategies import predict_labels
+from experiments.strategic_agents import predict_labels
 from experiments.trainer import Trainer
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profiles import ExcludeTask, MaxSkillGain, MaxTotalSkillGain, Rules

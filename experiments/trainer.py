@@ -100,6 +100,10 @@ class Trainer:
         """Append change to the control log. step is the next to run."""
         self.control = apply_events(self.control, [Event(self.control.sequence + 1, change, step)])
 
+    def reset_inspector(self) -> None:
+        """Lose the state that a failover of the orchestrator loses."""
+        self._inspector = SampleInspector()
+
     def run_step(self, step: int) -> StepResult:
         plan = self._plan_step(step)
         futures = [each.submit(_run_shard, index, plan) for index, each in enumerate(self._executors, 1)]
@@ -214,11 +218,10 @@ class ShardRunner:
             entry["exclusion_version"] = member.profile.version
         if not len(batch):
             return FilterResult(Verdict(Status.SKIPPED, Reason.ALL_EXCLUDED))
-        encoder_pass = EncoderPass(model, plan.weights[: model.encoder_parameter_count], batch, visit_seed)
+        weights = agent.choose_weights(context)
+        encoder_pass = EncoderPass(model, weights[: model.encoder_parameter_count], batch, visit_seed)
         activations = agent.send_activations(context, encoder_pass.activations)
-        cut_gradient, gradient = run_trunk(
-            model, plan.weights, activations, batch.tasks, batch.labels, visit_seed
-        )
+        cut_gradient, gradient = run_trunk(model, weights, activations, batch.tasks, batch.labels, visit_seed)
         encoder_gradient = agent.send_gradient(context, encoder_pass.run_backward(cut_gradient))
         gradient[: model.encoder_parameter_count] += encoder_gradient
         skill_totals = plan.skill_totals.get(member.index, {})
