@@ -3,10 +3,12 @@ from types import SimpleNamespace
 from hypothesis import given
 from hypothesis import strategies as st
 
-from guildhall.accounting.control import Member, Node
+from guildhall.accounting.control import Member, Node, apply_events
+from guildhall.accounting.events import Event, NodeDataChanged, PayRulesAdopted, PayRulesScheduled
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.quotas import allocate_batch, count_distinct_samples
+from tests.support.memory_ledger import FIRST_MONTH, MEMBER_IDS, MemoryLedger
 
 DEFAULT_RULES = PayRules()
 
@@ -53,6 +55,20 @@ def test_dataset_counts_once_for_the_first_node_that_reports_it():
     members = [create_member(index, 1000, digests=digests) for index, digests in enumerate(digest_lists)]
     assert count_distinct_samples(members) == [2000, 1, 1000]
     assert allocate_samples(members) == ([32, 2, 32], [0, 968, 0])
+
+
+def test_older_node_cannot_take_over_a_dataset_by_reporting_its_digest():
+    oldest_id, _, newest_id = MEMBER_IDS
+    control = MemoryLedger().control
+    for change in (
+        PayRulesScheduled(DEFAULT_RULES, FIRST_MONTH),
+        PayRulesAdopted(FIRST_MONTH),
+        *(NodeDataChanged(member_id, "node", 1000, member_id) for member_id in MEMBER_IDS),
+        NodeDataChanged(oldest_id, "node", 1000, newest_id),
+        NodeDataChanged(newest_id, "node", 999, newest_id),
+    ):
+        control = apply_events(control, [Event(control.sequence + 1, change)])
+    assert count_distinct_samples(control.list_enrolled_members()) == [1, 1000, 999]
 
 
 @given(st.lists(st.tuples(st.integers(0, 1 << 40), st.booleans()), max_size=20), st.integers(1, 1000))

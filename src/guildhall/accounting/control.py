@@ -41,6 +41,8 @@ class Node(Struct, frozen=True, array_like=True):
     certificate_serials: tuple[str, ...]
     sample_count: int = 0
     dataset_digest: str = ""
+    # The sequence of the event that set dataset_digest; 0 without pay rules, as in snapshots of version 0.1.
+    digest_sequence: int = 0
 
 
 class Member(Struct, frozen=True, array_like=True):
@@ -191,7 +193,10 @@ def _apply_change(state: ControlState, event: events.Event) -> ControlState:
             return _enroll_node(state, change)
         case events.NodeDataChanged(member_id, node_id, sample_count, dataset_digest):
             member = state.get_member(member_id)
-            node = replace(member.get_node(node_id), sample_count=sample_count, dataset_digest=dataset_digest)
+            node = member.get_node(node_id)
+            if state.pay_rules and dataset_digest != node.dataset_digest:
+                node = replace(node, digest_sequence=event.sequence)
+            node = replace(node, sample_count=sample_count, dataset_digest=dataset_digest)
             return _replace_node(state, member, node)
         case events.ProfileEdited(member_id, version, rules):
             member = state.get_enrolled_member(member_id)

@@ -64,13 +64,16 @@ def allocate_batch(control: ControlState) -> Allocation:
 
 
 def count_distinct_samples(members: list[Member]) -> list[int]:
-    """Return each member's size. Of the nodes that report one dataset_digest, the first enrolled counts.
+    """Return each member's size. Of the nodes with one dataset_digest, the first to report it counts.
 
+    Digests are unverified, so by enrollment order an older node could void any dataset whose digest it knows.
     A member that has only copies gets size 1, so that it keeps the minimum quota.
     """
     node_lists = [[node for node in each.nodes.values() if node.certificate_serials] for each in members]
-    holders = sorted((node.index, node.dataset_digest) for nodes in node_lists for node in nodes)
-    first_indexes = {digest: index for index, digest in reversed(holders)}
+    holders = sorted(
+        (node.digest_sequence, node.index, node.dataset_digest) for nodes in node_lists for node in nodes
+    )
+    first_indexes = {digest: index for _, index, digest in reversed(holders)}
     return [
         min(
             member.sample_count,
