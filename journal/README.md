@@ -12,6 +12,8 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Incentives](incentives.md) | Why random labels were paid after convergence, and the learning-rate decay against it |
 | [Task rules](task-rules.md) | Omitting a task, exact totals, and why a total alone stalled training |
 | [Profile cost](profile-cost.md) | Fewer contributions for a member with many probe samples |
+| [Pay limits](pay-limits.md) | Discounts and the rate limit, their ablation, and what they cost honest members |
+| [Sample inspection](sample-inspection.md) | Finding repeats and wrong labels from activations |
 | [Fingerprints](fingerprints.md) | Detecting a dropped or doubled update without storing updates |
 | [Member recomputation](member-recomputation.md) | Previews and entry verification from a member's own data |
 | [Dataset index](dataset-index.md) | Random access to large JSON Lines, CSV and Parquet files |

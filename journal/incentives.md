@@ -118,7 +118,7 @@ The second row shows that what matters is the norm limit relative to the learnin
 ## Current choice: ratio 0.1
 
 The rate now falls until step 1,200; steps before 300 are unchanged. Ratio 0.2 is marginal, and `clip_factor` 1.5 would triple
-how far one member can move the model. [The manual](../docs/credit-and-settlement.md#what-data-earns) has the results.
+how far one member can move the model.
 
 - The reference workload's loss in steps 900 to 1,000 rises from 0.100 to 0.156. In branches from step 850, ratios 0.2 and 0.1
   both gave 0.152. Held-out accuracy was 98.6% at both 0.4 and 0.1, and mean confidence fell from 94% to 88%.

@@ -1,0 +1,53 @@
+# Pay limits
+
+## Problem
+
+Scores were exact, but paid for the wrong things. With 100 members and a narrow stand-in, in steps 1,000 to 1,500, 61 repeated rows
+earned 99% of a clean member's pay, an overstated size 344% and the negated previous step 2,204%. The crafted updates held accuracy at 92.4% instead of 96.5%.
+
+All runs use `experiments.pay`, and crafted updates are applied. Figures are percent of a clean member's pay, on seed 1 unless stated.
+[The manual](../docs/pay-limits.md#what-strategies-earn) has the final table.
+
+## Shape
+
+- **History changes a discount, never a quota.** Quotas remain a function of the control state, every member is visited in every step,
+  and a discounted member is measured at the full rate, so it recovers quickly. The minimum quota alone would also leave it 20%.
+- **The bound for unknown strategies is in the settlement.** A limit computed from scores acts at least 50 steps late. The rate limit has no lag, and leaves useful updates whole.
+
+## Ablation
+
+Steps 0 to 500. Each row removes one mechanism.
+
+| Without | What changes | With all | Without it |
+| --- | --- | --- | --- |
+| Label agreement | Random labels with `max_skill_loss`; flipped ones | 5; 0 | 22; 14 |
+| Novelty | 61 repeated rows | 8 | 111 |
+| Norm limit | Negated step at 1,000 times the norm; accuracy | 5; 94.6% | 116; 92.0% |
+| Rate limit (the same scores) | Negated step at 1.4 times the norm | 113 | 398 |
+| All, including the quota rules | Overstated size; identical datasets together | 90; 86 | 311; 175 |
+| Discount for negative scores | Nothing | | |
+
+## What failed
+
+- **A limit on the whole update's norm.** Early on it did nothing, because honest updates are also at the clipping norm. Later it hit honest members:
+  the only holders of a task lost 39% of their updates and the model 0.5 points, and on text, where the others have memorized their rows, a late joiner lost 55%
+  (71% with inverse-variance weights). A node cannot scale the trunk's gradient, and hard data enlarges both parts, so the limit is now on their ratio.
+  None of those members is discounted under it.
+- **Expecting norms to expose random labels.** They still earned 17% on text, and 34% with a rule. Label agreement was added for this.
+- **A discount for negative scores** (last in commit 05b29f5). At 0.5 times the median score magnitude it stopped a harmful crafted gradient and gained 0.1 to 0.5 points,
+  before the norm ratio existed. But harm of that size is also what 40% label noise does, and most of an honest member's late score is for offsetting that noise.
+  With that noise suppressed, the limits lowered the loss from 0.137 to 0.091 at the same accuracy, and raised the coefficient of variation of clean members' late scores from 0.10 to 2.8.
+  At 3 times the magnitude it hardly touched any strategy that was not already discounted, and still raised the standard deviation of late clean pay from 14-29 to 26-45. It was removed.
+- **A rate limit per applied sample** left a clean holder of `max_skill_loss` 75 to 79. Counting its vetoed samples gives 86 to 111.
+- **A rate limit that ignores discounts.** On overfitted text, where half of the clean members have a negative net score, random labels at a 99% discount still earned 421.
+- **A novelty tolerance of 85%** gave hidden copies of text 148 together; 95% gives 131.
+
+## Costs and misses
+
+- Honest hard data earned 124 to 148 early, and now 117 to 126. On text it fell from 138-151 to 92-102: that member picks the harder of two rows, so it also repeats rows sooner.
+  In 500 late steps it got less than 100 in three of six runs, since the rate limit removes its lucky windows only.
+- Late pay is noisier, because random labels no longer supply an error that everybody is paid to offset: a standard deviation of 14 to 29 instead of 8 to 16 over 500 steps.
+- Accuracy without dishonest members, with and without limits: 96.38, 96.32, 96.77 against 96.42, 96.47, 96.72 (narrow model); 97.42 against 97.62 (full model, 100 members);
+  84.88, 85.15, 84.79 against 84.58, 84.94, 84.39 (text). At step 100 on text it is 0.3 to 0.8 points lower.
+- At 400 members only an eighth of the samples is inspected, and the first steps, which pay most, pass before a discount sets in. Random labels with a rule earn 22 in steps 0 to 500.
+- Text is memorized after 300 steps. From then on the mean clean score is near zero under any rules, and ratios to it mean little.
