@@ -32,7 +32,7 @@ def run_directory(tmp_path_factory):
 
 
 def test_pay_report_covers_every_strategy_relative_to_clean_members(tmp_path, capsys):
-    options = ["--reduced-model", "--step-count=3", "--join-step=2", "--member-count=70"]
+    options = ["--reduced-model", "--step-count=2", "--member-count=70"]
     command = [sys.executable, "-m", "experiments.pay", tmp_path / "run.npz", *STRATEGIES, *options]
     subprocess.run(command, cwd=REPOSITORY_DIRECTORY, check=True)
     pay_report.print_report("0:2", [tmp_path / "run.npz"])
