@@ -60,3 +60,11 @@ def test_member_that_answers_only_pings_delays_the_first_step_by_one_deadline():
 
     assert [decision.verdict.reason for decision in worker.run_step()] == [Reason.NONE] * 3 + [Reason.LATE]
     assert worker.now < 10.5
+
+
+@pytest.mark.parametrize(("ping_seconds", "max_step_seconds"), [(4, 1.3), (0.01, 2.5)])
+def test_first_step_of_a_joining_worker_has_the_deadlines_of_the_cluster(ping_seconds, max_step_seconds):
+    worker = SlowAgentHarness([0.01, 0.01, 0.01, 4], ping_seconds)
+
+    assert worker.run_step(typical_visit_seconds=0.03)[-1].verdict.reason == Reason.LATE
+    assert worker.now < max_step_seconds

@@ -97,17 +97,21 @@ class LatencyTracker:
 
     def get_deadline(self, member_id: str) -> float:
         """Return the seconds after which an unanswered request fails."""
-        if self._typical_seconds is None:
+        if self._is_first_step_of_cluster():
             return max(self._max_deadline_seconds, DEADLINE_FACTOR * self._estimate_visit_seconds())
-        excess_seconds = max(0.0, self._medians.get(member_id, float("inf")) - self._typical_seconds)
+        typical_seconds = self._typical_seconds or self._visit_seconds
+        excess_seconds = max(0.0, self._medians.get(member_id, float("inf")) - typical_seconds)
         max_excess_seconds = max(MAX_EXCESS_LATENCY_SECONDS, MAX_EXCESS_RATIO * self._visit_seconds)
-        deadline = DEADLINE_FACTOR * (self._typical_seconds + min(excess_seconds, max_excess_seconds))
+        deadline = DEADLINE_FACTOR * (typical_seconds + min(excess_seconds, max_excess_seconds))
         max_seconds = max(self._max_deadline_seconds, DEADLINE_FACTOR * self._visit_seconds)
         return min(max(deadline, self.min_deadline_seconds), max_seconds)
 
     def get_silence_timeout(self) -> float:
         """Return the seconds after which a request fails if its node does not answer a ping either."""
-        return max(self.min_deadline_seconds, 0.0 if self.is_measured else self._max_deadline_seconds)
+        return self._max_deadline_seconds if self._is_first_step_of_cluster() else self.min_deadline_seconds
+
+    def _is_first_step_of_cluster(self) -> bool:
+        return not self.is_measured and not self._visit_seconds
 
     def _estimate_visit_seconds(self) -> float:
         if self._visit_seconds:
