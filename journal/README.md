@@ -68,3 +68,4 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Step rate](step-rate.md) | The remaining distance from the roofline, with AVX-512 and with AVX2 |
 | [Large models](large-models.md) | A calculation of what 100 million parameters would need |
 | [Dataset index](dataset-index.md) | Positions instead of tokens, duplicates, appends, and why compressed files are copied |
+| [Exports and the dashboard](exports-and-dashboard.md) | A model class for transformers, pinned revisions, and the URL as the only selection |

@@ -1,16 +1,33 @@
-"""The dashboard in Chromium, against a running cluster."""
+"""The dashboard in Chromium at desktop and phone width, against a running cluster."""
 
+import contextlib
 import os
+import re
 import shutil
+from datetime import datetime, timedelta
+from zoneinfo import ZoneInfo
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from guildhall.accounting.profiles import DenyAll
-from tests.support.cluster import create_test_spec
+from guildhall.accounting.entries import SKIP_REASONS
+from guildhall.accounting.profiles import (
+    VETO_REASONS,
+    DenyAll,
+    ExcludeTask,
+    MaxSkillGain,
+    MaxTotalSkillGain,
+    MaxUpdateNorm,
+)
+from tests.support.cluster import create_test_spec, wait_for_status
+from tests.support.waiting import wait_until
 
 CHROMIUM_PATH = os.environ.get("GUILDHALL_CHROMIUM") or shutil.which("chromium")
 COOPERATIVE_NAME = '<img src="x" onerror="alert(1)"> & Co'
+LONG_MEMBER_ID = "northwesternagriculturalproducersalliance"
+REVENUE_CENTS = 2**53 + 1
+REVENUE_TEXT = "9,007,199,254,740.993 KWD"
+TIME_ZONE = "Asia/Kuwait"
 TIMEOUT_MS = 120_000
 
 pytestmark = pytest.mark.skipif(CHROMIUM_PATH is None, reason="needs chromium on PATH, or GUILDHALL_CHROMIUM")
@@ -18,7 +35,9 @@ pytestmark = pytest.mark.skipif(CHROMIUM_PATH is None, reason="needs chromium on
 
 @pytest.fixture(scope="module")
 def cluster_spec():
-    return create_test_spec(4, 1, name=COOPERATIVE_NAME, currency="KWD", orchestrator_count=1, worker_count=1)
+    return create_test_spec(
+        4, 1, name=COOPERATIVE_NAME, currency="KWD", time_zone=TIME_ZONE, orchestrator_count=2, worker_count=1
+    )
 
 
 @pytest.fixture(scope="module")
@@ -35,12 +54,28 @@ def browser():
         browser.close()
 
 
-@pytest.fixture
-def page(cluster, browser):
-    """An open dashboard. Fails on a script error, a policy violation or a request to another origin."""
+@pytest.fixture(scope="module", autouse=True)
+def settlement(cluster, clients):
+    """The first month's settlement, with eight members, of which four have data and one has departed."""
+    for member_id in ("constructor", "newcomer", LONG_MEMBER_ID, "west-harbor-clinic"):
+        clients["operator"].admit_member(member_id)
+    wait_for_entry(clients, "west-harbor-clinic", 0)
+    clients["operator"].remove_member("west-harbor-clinic")
+    treasurer = clients["treasurer"]
+    settlement = treasurer.settle_month(treasurer.get_status().open_month, REVENUE_CENTS, end_early=True)
+    treasurer.mark_paid(settlement.month, "member-000", "transfer-1")
+    return settlement
+
+
+@pytest.fixture(params=[1280, 390])
+def page(request, cluster, browser):
+    """Fails on a script error, a policy violation, a request to another origin or horizontal overflow."""
     origin, errors, messages, urls = cluster.admin.api_urls[0], [], [], []
+    viewport = {"width": request.param, "height": 800}
     # The cluster's own authority is not in the browser's trust store.
-    with browser.new_context(ignore_https_errors=True) as context:
+    with browser.new_context(
+        ignore_https_errors=True, viewport=viewport, timezone_id="America/Lima"
+    ) as context:
         context.set_default_timeout(TIMEOUT_MS)
         page = context.new_page()
         page.on("pageerror", lambda error: errors.append(error))
@@ -48,6 +83,8 @@ def page(cluster, browser):
         page.on("request", lambda request: urls.append(request.url))
         assert "default-src 'none'" in page.goto(origin).headers["content-security-policy"]
         yield page
+        page.unroute_all(behavior="ignoreErrors")
+        assert page.evaluate("document.documentElement.scrollWidth") <= request.param
     assert errors == []
     assert [message for message in messages if "Content Security Policy" in message] == []
     assert [url for url in urls if not url.startswith(f"{origin}/")] == []
@@ -56,6 +93,62 @@ def page(cluster, browser):
 def submit_token(page, token):
     page.get_by_label("API token").fill(token)
     page.get_by_role("button", name="Sign in").click()
+
+
+@contextlib.contextmanager
+def pause_training(cluster, clients):
+    clients["operator"].set_paused(True)
+    try:
+        wait_for_status(cluster, lambda status: status.pause_reason and status.steps_in_flight == 0)
+        yield
+    finally:
+        clients["operator"].set_paused(False)
+
+
+def edit_profile(clients, member_id, rules):
+    client = clients[member_id]
+    return client.edit_profile(member_id, client.get_profile(member_id).version, rules)
+
+
+def wait_for_entry(clients, member_id, start_step, predicate=lambda entry: True):
+    def find_entry():
+        return next(filter(predicate, clients["auditor"].iterate_entries(member_id, start_step)), None)
+
+    return wait_until(find_entry, TIMEOUT_MS / 1000)
+
+
+def select_member(page, member_id):
+    page.locator("#members").get_by_role("link", name=member_id).click()
+
+
+def select_step(page, step):
+    expect(page.locator("#step table")).to_be_visible()
+    page.get_by_label("Step number").fill(str(step))
+    page.get_by_role("button", name="Show").click()
+
+
+def patch_response(page, url_pattern, update_body):
+    """Modify the server's responses, for states that this cluster cannot reach quickly."""
+
+    def fulfill_request(route):
+        body = route.fetch().json()
+        update_body(body)
+        route.fulfill(json=body)
+
+    page.route(url_pattern, fulfill_request)
+
+
+def assert_not_clipped(locator):
+    """Assert that each element is within the bounds of all its ancestors."""
+    is_contained = locator.evaluate_all("""elements => elements.map(element => {
+        const inner = element.getBoundingClientRect();
+        for (let parent = element.parentElement; parent; parent = parent.parentElement) {
+            const outer = parent.getBoundingClientRect();
+            if (inner.right > outer.right + 1 || inner.bottom > outer.bottom + 1) return false;
+        }
+        return element.scrollWidth <= element.clientWidth + 1;
+    })""")
+    assert set(is_contained) == {True}
 
 
 def get_row(page, panel_id, text):
@@ -67,49 +160,255 @@ def test_auditor_sees_training_health_and_every_member(cluster, clients, page):
     expect(page.get_by_role("heading", level=1)).to_have_text(COOPERATIVE_NAME)
     expect(page.get_by_role("img", name="Validation loss by model version")).to_be_visible()
     expect(get_row(page, "health", "ledger-2").locator(".badge")).to_have_text("up")
-    expect(page.locator("#balances tbody tr")).to_have_count(4)
+    expect(page.locator("#members tbody tr")).to_have_count(8)
     version = page.locator("#metrics .metric-value").first
     expect(version).not_to_have_text(version.inner_text())
 
     entry = next(entry for entry in clients["auditor"].iterate_entries("member-002") if entry.score)
-    page.get_by_label("Step number").fill(str(entry.step))
-    page.get_by_role("button", name="Show").click()
+    select_step(page, entry.step)
     expect(get_row(page, "step", "member-002")).to_contain_text(f"{entry.score:,}")
     expect(get_row(page, "step", "member-002")).to_contain_text(entry.path[0].node_id)
 
 
+def test_lost_connection_shows_no_figures_under_another_name(cluster, clients, page):
+    submit_token(page, cluster.admin.read_token("auditor"))
+    member_panels = ("member", "balance", "share", "entries", "explanation", "profile")
+    for panel_id in (*member_panels, "settlement", "step"):
+        expect(page.locator(f"#{panel_id}")).to_contain_text(re.compile(r"\d"))
+    page.context.set_offline(True)
+    expect(page.get_by_role("alert")).to_contain_text("No current data")
+    expect(page.locator("#settlement.stale")).to_contain_text(REVENUE_TEXT)
+
+    select_member(page, "member-002")
+    page.get_by_label("Selected month").select_option(clients["auditor"].get_status().open_month)
+    select_step(page, 3)
+
+    expect(page.locator("#member-name")).to_have_text("member-002")
+    for panel_id in (*member_panels, "settlement", "step"):
+        assert page.locator(f"#{panel_id}").inner_text() == "Not loaded yet."
+    page.context.set_offline(False)
+    expect(page.locator("#step")).to_contain_text("Step 3 ")
+    expect(page.get_by_role("alert")).to_be_hidden()
+
+
+def test_delayed_response_is_not_shown_under_another_name(cluster, page):
+    def has_delayed_route():
+        # Playwright runs route handlers only during one of its calls.
+        page.title()
+        return bool(delayed_routes)
+
+    delayed_routes = []
+    page.route("**/member-000/balance?*", lambda route: delayed_routes.append(route))
+    submit_token(page, cluster.admin.read_token("auditor"))
+    wait_until(has_delayed_route)
+    select_member(page, "newcomer")
+    expect(page.locator("#balance .metric-value")).to_have_text("0")
+    with page.expect_request_finished(lambda request: "/member-000/balance" in request.url):
+        delayed_routes[-1].continue_()
+    page.evaluate("new Promise(requestAnimationFrame)")
+    assert page.locator("#balance .metric-value").inner_text() == "0"
+
+
+def test_url_restores_the_view_after_a_reload_and_going_back(cluster, clients, page, settlement):
+    def expect_view(member_id, month, step):
+        expect(page.locator("#member-name")).to_have_text(member_id)
+        expect(page.locator("#members [aria-current=true]")).to_have_text(member_id)
+        expect(page.get_by_label("Selected month")).to_have_value(month)
+        expect(page.locator("#settlement")).to_contain_text(month)
+        expect(page.get_by_label("Step number")).to_have_value(str(step))
+        expect(page.locator("#step")).to_contain_text(f"Step {step} ")
+
+    open_month = clients["auditor"].get_status().open_month
+    submit_token(page, cluster.admin.read_token("auditor"))
+    select_step(page, 2)
+    select_member(page, "member-002")
+    page.get_by_label("Selected month").select_option(open_month)
+    select_step(page, 5)
+    shared_url = page.evaluate("location.href")
+    page.reload()
+    expect_view("member-002", open_month, 5)
+    page.go_back()
+    expect_view("member-002", open_month, 2)
+    page.go_back()
+    page.go_back()
+    expect_view("member-000", settlement.month, 2)
+
+    page.evaluate("sessionStorage.clear()")
+    page.goto("about:blank")
+    page.goto(shared_url)
+    submit_token(page, cluster.admin.read_token("treasurer"))
+    expect_view("member-002", open_month, 5)
+
+
+def test_unknown_selection_is_reported_in_its_panel(cluster, page):
+    page.goto(f"{page.url}#member=nobody&month=1999-01&step=first")
+    submit_token(page, cluster.admin.read_token("auditor"))
+    expect(page.locator("#member")).to_contain_text(re.compile("Not available.*nobody"))
+    expect(page.locator("#settlement")).to_have_text("The ledger has no month 1999-01.")
+    expect(page.locator("#step table")).to_be_visible()
+    expect(page.get_by_role("alert")).to_be_hidden()
+
+
 def test_member_sees_only_itself_and_its_vetoes(cluster, clients, page):
+    receipt = edit_profile(clients, "member-001", [DenyAll()])
+    wait_for_entry(clients, "member-001", receipt.effective_step)
+    page.goto(f"{page.url}#member=member-000")
     submit_token(page, cluster.admin.read_token("member-001"))
-    clients["member-001"].edit_profile("member-001", 0, [DenyAll()])
-    expect(get_row(page, "member", "deny_all")).to_contain_text("vetoed")
-    expect(page.locator("#member")).to_contain_text("Profile version 1")
+    expect(page.locator("#explanation")).to_contain_text("vetoed by rule 0 (deny_all)")
+    expect(page.locator("#profile")).to_contain_text("Rule 0: deny_all")
     expect(page.locator("#step tbody tr")).to_have_count(1)
-    expect(page.get_by_role("region", name="Balances")).to_be_hidden()
+    expect(page.get_by_role("region", name="Members")).to_be_hidden()
     assert "member-000" not in page.content()
-    page.locator(".timeline .vetoed").first.click()
+    page.locator(".timeline .vetoed").last.click()
     expect(page.get_by_label("Step number")).not_to_have_value("")
 
 
-def test_operator_sees_skip_reasons_and_a_pause(cluster, clients, page):
-    submit_token(page, cluster.admin.read_token("operator"))
-    clients["operator"].admit_member("newcomer")
-    page.get_by_label("Selected member").select_option("newcomer")
-    expect(get_row(page, "member", "no_data")).to_contain_text("skipped")
-    clients["operator"].set_paused(True)
-    expect(page.locator("#training-state")).to_have_text("Paused")
-    clients["operator"].set_paused(False)
+def test_veto_names_the_rule_of_the_version_that_decided(cluster, clients, page):
+    rules = [MaxSkillGain("sentiment", 1000), MaxSkillGain("insurance-risk", 1e-6)]
+    receipt = edit_profile(clients, "member-002", rules)
+    entry = wait_for_entry(clients, "member-002", receipt.effective_step, lambda each: each.rule_index == 1)
+    successor = edit_profile(clients, "member-002", [MaxTotalSkillGain("crop-advice", 500)])
+    submit_token(page, cluster.admin.read_token("member-002"))
+    expect(page.locator("#profile")).to_contain_text("together may improve crop-advice by at most 500")
+    select_step(page, entry.step)
+
+    cause = page.locator("#step .cause")
+    expect(cause).to_contain_text("Rule 1: max_skill_gain skill=insurance-risk limit=0.000001.")
+    measurement = re.search(r"improved the skill by (\S+),", cause.inner_text())[1]
+    assert float(measurement) == pytest.approx(entry.measurement, rel=1e-3)
+    page.get_by_role("link", name=f"Profile version {receipt.version}").click()
+    expect(page.locator("#profile")).to_contain_text("Rule 0: max_skill_gain skill=sentiment limit=1000")
+    expect(page.locator("#profile")).to_contain_text(f"Replaced by version {successor.version}")
+
+
+def test_profile_edit_is_pending_and_then_in_force(cluster, clients, page):
+    with pause_training(cluster, clients):
+        receipt = edit_profile(clients, "member-003", [MaxUpdateNorm(1000)])
+        submit_token(page, cluster.admin.read_token("member-003"))
+        expect(page.locator("#training-state")).to_have_text("Paused")
+        expect(page.locator("#profile .badge")).to_have_text("Pending")
+    expect(page.locator("#profile")).to_contain_text(f"In force from step {receipt.effective_step:,}")
     expect(page.locator("#training-state")).to_have_text("Training")
 
 
-def test_treasurer_sees_exact_amounts_and_no_profiles(cluster, clients, page):
-    treasurer = clients["treasurer"]
-    month = treasurer.get_status().open_month
-    treasurer.settle_month(month, 2**53 + 1, end_early=True)
-    treasurer.mark_paid(month, "member-000", "transfer-1")
+def test_member_sees_its_share_after_the_settlement_limit(cluster, clients, page):
+    def preview_open_month():
+        return clients["treasurer"].preview_settlement(clients["treasurer"].get_status().open_month, 0)
+
+    wait_until(lambda: any(preview_open_month().weights.values()))
+    with pause_training(cluster, clients):
+        weights = preview_open_month().weights
+        member_id = max(weights, key=weights.get)
+        excess_scores = {member_id: 3 * weights[member_id]}
+        patch_response(page, "**/preview?*", lambda body: body.update(excess_scores=excess_scores))
+        submit_token(page, cluster.admin.read_token(member_id))
+        share = page.locator("#share .metric-value").inner_text()
+    expected_percent = 100 * weights[member_id] / sum(weights.values())
+    assert float(share.removesuffix("%")) == pytest.approx(expected_percent, abs=0.051)
+    expect(page.locator("#share")).to_contain_text("The limit on credit per sample removes 75%")
+
+
+def test_entry_explains_exclusions_discounts_and_lag_with_a_time_zone(cluster, clients, page):
+    receipt = edit_profile(clients, "member-003", [ExcludeTask("sentiment")])
+    entry = wait_for_entry(clients, "member-003", receipt.effective_step, lambda each: each.score)
+
+    def update_step(step):
+        step["entries"][0]["discount"] = 125
+        step["entries"][0]["path"][0].update(model_version=entry.step - 2, excluded_count=7)
+
+    patch_response(page, f"**/steps/{entry.step}", update_step)
+    submit_token(page, cluster.admin.read_token("member-003"))
+    select_step(page, entry.step)
+    time = datetime.fromtimestamp(clients["auditor"].get_step(entry.step).timestamp, ZoneInfo(TIME_ZONE))
+    for text in ("shrank it by 12.5%", "7 samples of excluded tasks omitted", "used 2 steps later"):
+        expect(page.locator("#step")).to_contain_text(text)
+    expect(page.locator("#step")).to_contain_text(f"{time:%H:%M:%S} ({TIME_ZONE})")
+    expect(page.locator("#profile")).to_contain_text("Examples of the task sentiment are not used.")
+
+
+def test_every_status_and_reason_is_explained(cluster, page):
+    submit_token(page, cluster.admin.read_token("operator"))
+    select_member(page, "newcomer")
+    expect(get_row(page, "step", "newcomer")).to_contain_text("No node had usable data.")
+    expect(page.locator("#explanation")).to_contain_text("The member has no node with a certificate.")
+    page.get_by_text("What the terms mean").click()
+    expect(page.get_by_text("One of the member's own rules rejected the update.")).to_be_visible()
+    for name, reasons in ("SKIP_CAUSES", SKIP_REASONS), ("RULE_TEXTS", VETO_REASONS.values()):
+        keys = page.evaluate("async name => Object.keys((await import('./wording.js'))[name])", name)
+        assert set(keys) == {reason.name.lower() for reason in reasons}
+
+
+def test_treasurer_sees_every_exact_amount_a_total_and_no_profiles(cluster, page, settlement):
     submit_token(page, cluster.admin.read_token("treasurer"))
-    expect(page.locator("#settlement")).to_contain_text("9,007,199,254,740.993 KWD")
+    expected_amounts = [f"{cents // 1000:,}.{cents % 1000:03} KWD" for cents in settlement.amounts.values()]
+    assert len(expected_amounts) == 8
+    expect(page.locator("#settlement tbody .number")).to_have_text(expected_amounts)
+    expect(get_row(page, "settlement", "Total")).to_contain_text(REVENUE_TEXT)
     expect(get_row(page, "settlement", "member-000").locator(".badge")).to_have_text("paid")
-    expect(page.locator("#member")).not_to_contain_text("Profile")
+    assert_not_clipped(page.locator("#settlement td"))
+    expect(page.locator("#step table")).to_be_visible()
+    expect(page.locator("#dashboard")).not_to_contain_text("Profile version")
+
+
+def test_search_finds_part_of_a_long_name(cluster, page):
+    submit_token(page, cluster.admin.read_token("auditor"))
+    page.get_by_label("Search members").fill(" Producers")
+    expect(page.locator("#members a")).to_have_text([LONG_MEMBER_ID])
+    page.keyboard.press("Tab")
+    page.keyboard.press("Enter")
+    expect(page.locator("#member-name")).to_have_text(LONG_MEMBER_ID)
+    expect(page.locator("#step tbody tr").first).to_contain_text(LONG_MEMBER_ID)
+    assert_not_clipped(page.locator("#members td, #member-name, #step tbody tr:first-child td"))
+
+
+def test_entries_are_reachable_by_touch_and_keyboard(cluster, page):
+    submit_token(page, cluster.admin.read_token("member-000"))
+    entry_link = page.locator(".timeline a").nth(1)
+    expect(entry_link).to_be_visible()
+    page.get_by_role("button", name="Sign out").focus()
+    page.keyboard.press("Tab")
+    page.keyboard.press("Tab")
+    bounds = entry_link.bounding_box()
+    assert min(bounds["width"], bounds["height"]) >= 24
+    step = re.match(r"Step (\d+)", entry_link.get_attribute("aria-label"))[1]
+    version = page.locator("#metrics .metric-value").first
+    expect(version).not_to_have_text(version.inner_text())
+    page.keyboard.press("Enter")
+    expect(page.get_by_label("Step number")).to_have_value(step)
+    expect(page.locator("#step .cause")).to_be_in_viewport()
+
+
+def test_departed_member_keeps_its_status_and_history(cluster, clients, page):
+    last_step = list(clients["auditor"].iterate_entries("west-harbor-clinic"))[-1].step
+    wait_for_status(cluster, lambda status: status.model_version > last_step + 100)
+    submit_token(page, cluster.admin.read_token("operator"))
+    expect(get_row(page, "members", "west-harbor-clinic")).to_contain_text("departed")
+    select_member(page, "west-harbor-clinic")
+    expect(page.locator("#member .badge")).to_have_text("departed")
+    page.get_by_role("link", name=f"Step {last_step}: skipped").click()
+    expect(get_row(page, "step", "west-harbor-clinic")).to_contain_text("skipped")
+
+
+def test_expiring_certificates_are_a_warning(cluster, clients, page):
+    earliest = clients["operator"].list_certificates()[0]
+    submit_token(page, cluster.admin.read_token("operator"))
+    expect(page.locator("#certificates .badge")).to_have_text("valid")
+    for day_count, expected_text in (-10, "expiring within 60 days"), (1, "expired"):
+        page.clock.set_fixed_time(earliest.expiry_time + timedelta(days=day_count))
+        page.reload()
+        expect(page.locator("#certificates .badge")).to_contain_text(expected_text)
+
+
+def test_restore_suspensions_are_shown(cluster, page):
+    restore = {"step": 7, "unreviewed_member_ids": ["member-000"], "needs_reconciliation": True}
+    patch_response(page, "**/v1/restore", lambda body: body.update(restore))
+    patch_response(page, "**/v1/members", lambda members: members[0].update(needs_review=True))
+    page.route("**/payouts", lambda route: route.fulfill(status=409, json={"detail": "not reconciled"}))
+    submit_token(page, cluster.admin.read_token("operator"))
+    expect(page.locator("#restore")).to_contain_text("restored from a backup at step 7")
+    expect(page.locator("#restore li")).to_contain_text(["1 member suspended", "reconciliation"])
+    expect(get_row(page, "members", "member-000")).to_contain_text("suspended")
+    expect(get_row(page, "settlement", "member-000")).to_contain_text("unreconciled")
 
 
 def test_revocation_and_sign_out_remove_all_data(cluster, clients, page):
@@ -125,13 +424,7 @@ def test_revocation_and_sign_out_remove_all_data(cluster, clients, page):
     assert "member-000" not in page.content()
 
 
-def test_page_fits_a_narrow_viewport(cluster, page):
-    page.set_viewport_size({"width": 390, "height": 800})
-    submit_token(page, cluster.admin.read_token("auditor"))
-    expect(page.locator("#dashboard")).to_be_visible()
-    assert page.evaluate("document.documentElement.scrollWidth") <= 390
-
-
+@pytest.mark.parametrize("page", [390], indirect=True)
 def test_outage_is_shown_until_the_cluster_recovers(cluster, page):
     submit_token(page, cluster.admin.read_token("operator"))
     cluster.kill_process("ledger-0")
@@ -142,10 +435,14 @@ def test_outage_is_shown_until_the_cluster_recovers(cluster, page):
     expect(page.get_by_role("alert")).to_be_hidden()
 
 
-def test_failed_leader_without_a_standby_is_shown(cluster, page):
+def test_stopped_standby_and_failed_leader_are_shown(cluster, clients, page):
+    health = wait_until(lambda: (health := clients["operator"].get_health()).standbys and health)
     submit_token(page, cluster.admin.read_token("operator"))
+    expect(get_row(page, "health", "standby").locator(".badge")).to_have_text("up")
+    cluster.kill_process(health.standbys[0])
+    expect(get_row(page, "health", "standby")).to_contain_text("training stops if the leader fails")
     expect(page.locator("#training-state")).to_have_text("Training")
-    cluster.kill_process("orchestrator-0")
+    cluster.kill_process(health.status.leader)
     expect(page.locator("#training-state")).to_have_text("No leader")
-    cluster.start(["orchestrator-0"])
+    cluster.start(["orchestrator-0", "orchestrator-1"])
     expect(page.locator("#training-state")).to_have_text("Training")

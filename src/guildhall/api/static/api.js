@@ -2,6 +2,9 @@
 
 const TOKEN_KEY = "guildhall-token";
 const REQUEST_TIMEOUT_MS = 10000;
+const CACHE_LIFETIME_MS = 30000;
+
+const cachedResponses = new Map();
 
 export class ApiError extends Error {
   constructor(status, detail) {
@@ -22,6 +25,17 @@ export async function fetchJson(path) {
   const body = JSON.parse(await response.text(), reviveInteger);
   if (!response.ok) throw new ApiError(response.status, body.detail);
   return body;
+}
+
+// For responses that are expensive or that rarely change. A failure is not cached.
+export function fetchCachedJson(path) {
+  if (!cachedResponses.has(path)) {
+    const evictResponse = () => cachedResponses.delete(path);
+    const response = fetchJson(path);
+    cachedResponses.set(path, response);
+    response.then(() => setTimeout(evictResponse, CACHE_LIFETIME_MS), evictResponse);
+  }
+  return cachedResponses.get(path);
 }
 
 // Cents and totals can exceed 2^53, where a Number loses digits.

@@ -5,29 +5,29 @@ import { formatInteger } from "./format.js";
 
 export const STATUSES = ["applied", "vetoed", "skipped"];
 
-const WIDTH = 840;
 const HEIGHT = 280;
 const LEFT = 40;
-const RIGHT = WIDTH - 16;
+const RIGHT_MARGIN = 16;
 const LOSS_TOP = 10;
 const LOSS_BOTTOM = 208;
 const SHARES_BOTTOM = 256;
 const SHARES_HEIGHT = 34;
 
-// points has at least two items, in version order.
-export function createTrainingChart(points) {
+// points has at least two items, in version order. width is in pixels.
+export function createTrainingChart(points, width) {
+  const right = width - RIGHT_MARGIN;
   const latestVersion = points.at(-1).version;
   const maxLoss = 1.05 * Math.max(1e-6, ...points.map((point) => point.validation_loss));
-  const getX = (version) => LEFT + ((RIGHT - LEFT) * version) / latestVersion;
+  const getX = (version) => LEFT + ((right - LEFT) * version) / latestVersion;
   const getY = (loss) => LOSS_BOTTOM - ((LOSS_BOTTOM - LOSS_TOP) * loss) / maxLoss;
   const line = points.map((point) => `${getX(point.version)},${getY(point.validation_loss)}`).join(" ");
-  const area = `${LEFT},${LOSS_BOTTOM} ${line} ${RIGHT},${LOSS_BOTTOM}`;
+  const area = `${LEFT},${LOSS_BOTTOM} ${line} ${right},${LOSS_BOTTOM}`;
   const versionTicks = listTicks(latestVersion).filter(Number.isInteger);
   return createSvgElement(
     "svg",
-    { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": "Validation loss by model version" },
+    { viewBox: `0 0 ${width} ${HEIGHT}`, role: "img", "aria-label": "Validation loss by model version" },
     listTicks(maxLoss).flatMap((loss) => [
-      createSvgElement("line", { x1: LEFT, x2: RIGHT, y1: getY(loss), y2: getY(loss) }),
+      createSvgElement("line", { x1: LEFT, x2: right, y1: getY(loss), y2: getY(loss) }),
       createLabel(LEFT - 8, getY(loss) + 4, "end", loss),
     ]),
     versionTicks.map((version) => createLabel(getX(version), HEIGHT - 8, "middle", formatInteger(version))),

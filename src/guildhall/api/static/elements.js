@@ -16,24 +16,29 @@ export function createSvgElement(tag, attributes, ...children) {
   return fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 }
 
-// Leaves equal content untouched, which preserves the focus, the text selection and an open menu.
+// Updates the existing nodes, which preserves the focus, a click in progress and an open menu.
 export function setContent(id, ...children) {
-  const element = getElement(id);
-  const updated = fillElement(element.cloneNode(), {}, children);
-  if (!element.isEqualNode(updated)) element.replaceChildren(...updated.childNodes);
+  updateChildren(getElement(id), createElement("div", {}, ...children));
 }
 
-// options is a list of [value, label]. Returns the selected value, or "" if there is no option.
-export function setOptions(id, options) {
-  const select = getElement(id);
-  const selectedValue = select.value;
-  setContent(id, options.map(([value, label]) => createElement("option", { value }, label)));
-  select.selectedIndex = Math.max(0, options.findIndex(([value]) => value === selectedValue));
-  return select.value;
+function updateChildren(element, template) {
+  const children = [...template.childNodes];
+  while (element.childNodes.length > children.length) element.lastChild.remove();
+  for (const [index, child] of children.entries()) {
+    const existing = element.childNodes[index];
+    if (existing === undefined) element.append(child);
+    else if (existing.cloneNode().isEqualNode(child.cloneNode())) updateChildren(existing, child);
+    else existing.replaceWith(child);
+  }
 }
 
 export const createBadge = (style, text) => createElement("span", { class: `badge ${style}` }, text);
-export const createNote = (text) => createElement("p", { class: "muted" }, text);
+export const createNote = (...children) => createElement("p", { class: "muted" }, ...children);
+export const createHeading = (text) => createElement("h3", {}, text);
+
+export function createList(items) {
+  return createElement("ul", {}, items.map((item) => createElement("li", {}, item)));
+}
 
 export function createMetric(label, value, detail) {
   return createElement(
@@ -46,7 +51,7 @@ export function createMetric(label, value, detail) {
 }
 
 // columns maps each heading to the class of its cells.
-export function createTable(columns, rows) {
+export function createTable(columns, rows, footerRows = []) {
   const classes = Object.values(columns);
   const createRow = (tag, cells) =>
     createElement("tr", {}, cells.map((cell, index) => createElement(tag, { class: classes[index] }, cell)));
@@ -55,5 +60,6 @@ export function createTable(columns, rows) {
     {},
     createElement("thead", {}, createRow("th", Object.keys(columns))),
     createElement("tbody", {}, rows.map((cells) => createRow("td", cells))),
+    createElement("tfoot", {}, footerRows.map((cells) => createRow("td", cells))),
   );
 }

@@ -1,9 +1,23 @@
-// Text forms of numbers.
+// Text forms of numbers and times.
 
 const LOCALE = "en-US";
 
 export const formatInteger = (value) => value.toLocaleString(LOCALE);
-export const formatPercent = (count, total) => `${Math.round((100 * count) / total)}%`;
+
+export function formatPercent(count, total) {
+  return (count / total).toLocaleString(LOCALE, { style: "percent", maximumSignificantDigits: 3 });
+}
+
+export function formatCount(count, noun) {
+  return `${formatInteger(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+// Uses the cooperative's time zone, in which its months end, whatever the browser's is.
+export function formatTime(date, cooperative) {
+  const timeZone = cooperative.manifest.time_zone;
+  const options = { dateStyle: "medium", timeStyle: "medium", hourCycle: "h23", timeZone };
+  return `${date.toLocaleString(LOCALE, options)} (${timeZone})`;
+}
 
 export function formatAmount(cents, cooperative) {
   const decimalCount = cooperative.currency_decimal_count;

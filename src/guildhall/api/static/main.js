@@ -2,59 +2,92 @@
 
 import { ApiError, fetchJson, getToken, removeToken, storeToken } from "./api.js";
 import { createBadge, getElement, setContent } from "./elements.js";
-import { loadMembers } from "./members.js";
-import { loadOverview } from "./overview.js";
-import { loadSettlement } from "./settlement.js";
-import { loadStep } from "./step.js";
+import { createMemberTable } from "./members.js";
+import { createTrainingBadge } from "./overview.js";
+import { PANELS } from "./panels.js";
+import { createFragment, getSelection, updateLinks } from "./selection.js";
+import { showMonthOptions } from "./settlement.js";
 
 const REFRESH_INTERVAL_MS = 2000;
 const MESSAGE_KEY = "guildhall-sign-in-message";
-// Each returns the new content of its panels by element ID.
-const PANEL_LOADERS = [loadOverview, loadMembers, loadStep, loadSettlement];
 
-// null follows the latest step.
-let selectedStep = null;
-let latestRefreshId = 0;
+let refreshController = new AbortController();
 let refreshTimer;
-
-async function loadPanels() {
-  const [identity, cooperative, health] = await Promise.all(
-    ["/identity", "/cooperative", "/health"].map(fetchJson),
-  );
-  const inputs = { identity, cooperative, health, selectedStep };
-  const contents = await Promise.all(PANEL_LOADERS.map((loadPanel) => loadPanel(inputs)));
-  return { identity, contentById: Object.assign({}, ...contents) };
-}
 
 async function refreshDashboard() {
   clearTimeout(refreshTimer);
-  if (getToken() === null || document.hidden) return;
-  const refreshId = ++latestRefreshId;
-  const [outcome] = await Promise.allSettled([loadPanels()]);
   // Showing a superseded refresh would move the versions on the page backward.
-  if (refreshId !== latestRefreshId) return;
-  if (outcome.status === "fulfilled") showPanels(outcome.value);
+  refreshController.abort();
+  if (getToken() === null || document.hidden) return;
+  refreshController = new AbortController();
+  const { signal } = refreshController;
+  const [outcome] = await Promise.allSettled([refreshPanels(signal)]);
+  if (signal.aborted) return;
+  if (outcome.status === "fulfilled") showAlert("");
   else showFailure(outcome.reason);
   refreshTimer = setTimeout(refreshDashboard, REFRESH_INTERVAL_MS);
 }
 
-function showPanels({ identity, contentById }) {
-  for (const [id, content] of Object.entries(contentById)) setContent(id, content);
+async function refreshPanels(signal) {
+  const inputs = await loadSharedInputs().catch((error) => {
+    if (!signal.aborted) showOutage();
+    throw error;
+  });
+  await completeSelection(inputs);
+  if (signal.aborted) return;
+  showHeaders(inputs);
+  const selection = getSelection();
+  const refreshes = PANELS.map((panel) => panel.refreshContent({ ...inputs, selection }, signal));
+  // A failure is reported only after the other panels have finished, so the retry does not abort them.
+  await Promise.allSettled(refreshes);
+  await Promise.all(refreshes);
+}
+
+async function loadSharedInputs() {
+  const names = ["identity", "cooperative", "health", "history", "months"];
+  return Object.fromEntries(await Promise.all(names.map(async (name) => [name, await fetchJson(`/${name}`)])));
+}
+
+// Writes the defaults into the URL, so that it names the whole view. A member can select only itself.
+async function completeSelection({ identity, months }) {
+  const needsDefaultMember = (identity.member_id ?? getSelection().member) === null;
+  const members = needsDefaultMember ? await fetchJson("/members") : [];
+  const fragment = createFragment({
+    member: identity.member_id ?? getSelection().member ?? members[0]?.member_id ?? null,
+    month: getSelection().month ?? (months.findLast((month) => month.is_settled) ?? months.at(-1)).month,
+  });
+  if (fragment === location.hash) return;
+  history.replaceState(null, "", fragment);
+  showSelection();
+}
+
+function showSelection() {
+  const { member, month, step } = getSelection();
+  for (const panel of PANELS) panel.clearOutdatedContent();
+  setContent("member-name", member ?? "No member");
+  getElement("month-select").value = month ?? "";
+  getElement("step-number").value = step ?? "";
+  updateLinks();
+}
+
+function showHeaders({ identity, cooperative, health, months }) {
+  setContent("cooperative-name", cooperative.manifest.name);
+  setContent("training-state", createTrainingBadge(health));
   setContent("identity", `Signed in as ${identity.member_id ?? identity.role}`);
-  getElement("balances-card").hidden = identity.member_id !== null;
+  showMonthOptions(months, getSelection().month);
+  getElement("members-card").hidden = identity.member_id !== null;
   getElement("dashboard").hidden = false;
-  getElement("dashboard").classList.remove("stale");
-  showAlert("");
+}
+
+function showOutage() {
+  for (const panel of PANELS) panel.markStale();
+  setContent("training-state", createBadge("error", "Unavailable"));
 }
 
 function showFailure(error) {
-  if (error instanceof ApiError && [401, 403].includes(error.status)) {
-    endSession(`The token was refused: ${error.message}`);
-    return;
-  }
-  getElement("dashboard").classList.add("stale");
-  setContent("training-state", createBadge("error", "Unavailable"));
-  showAlert(`No current data, retrying: ${error.message}`);
+  const isRefused = error instanceof ApiError && [401, 403].includes(error.status);
+  if (isRefused) endSession(`The token was refused: ${error.message}`);
+  else showAlert(`No current data, retrying: ${error.message}`);
 }
 
 function showAlert(message) {
@@ -68,6 +101,8 @@ function startSession() {
   getElement("sign-out").hidden = !isSignedIn;
   showAlert(sessionStorage.getItem(MESSAGE_KEY) ?? "");
   sessionStorage.removeItem(MESSAGE_KEY);
+  if (!isSignedIn) return;
+  showSelection();
   refreshDashboard();
 }
 
@@ -78,10 +113,10 @@ function endSession(message) {
   location.reload();
 }
 
-function selectStep(text) {
-  selectedStep = text === "" ? null : Number(text);
-  getElement("step-number").value = text;
-  refreshDashboard();
+function changeSelection(changes) {
+  location.hash = createFragment(changes);
+  // The hashchange event is asynchronous, and the control already shows the new value.
+  showSelection();
 }
 
 getElement("sign-in").addEventListener("submit", (event) => {
@@ -90,17 +125,27 @@ getElement("sign-in").addEventListener("submit", (event) => {
   event.target.reset();
   startSession();
 });
-getElement("sign-out").addEventListener("click", () => endSession(""));
+getElement("sign-out").addEventListener("click", () => {
+  history.replaceState(null, "", location.pathname);
+  endSession("");
+});
 getElement("step-form").addEventListener("submit", (event) => {
   event.preventDefault();
-  selectStep(getElement("step-number").value);
+  const input = getElement("step-number");
+  changeSelection({ step: input.value === "" ? null : input.valueAsNumber });
 });
-getElement("step-form").addEventListener("reset", () => selectStep(""));
-// A refresh can replace the button between pointerdown and click.
-getElement("member").addEventListener("pointerdown", ({ target }) => {
-  if (target.dataset.step !== undefined) selectStep(target.dataset.step);
+getElement("step-form").addEventListener("reset", () => changeSelection({ step: null }));
+getElement("month-select").addEventListener("change", ({ target }) => changeSelection({ month: target.value }));
+getElement("member-search").addEventListener("input", () => setContent("members", createMemberTable()));
+getElement("dashboard").addEventListener("click", ({ target }) => {
+  if (target.dataset.target === undefined) return;
+  const element = getElement(target.dataset.target);
+  element.focus({ preventScroll: true });
+  element.scrollIntoView({ block: "nearest" });
 });
-getElement("member-select").addEventListener("change", refreshDashboard);
-getElement("month-select").addEventListener("change", refreshDashboard);
+window.addEventListener("hashchange", () => {
+  showSelection();
+  refreshDashboard();
+});
 document.addEventListener("visibilitychange", refreshDashboard);
 startSession();

@@ -1,88 +1,47 @@
-// One member's balance, recent entries and profile, and the table of all balances.
+// The searchable table of all members, which only staff can read.
 
 import { fetchJson } from "./api.js";
-import {
-  createBadge,
-  createElement,
-  createMetric,
-  createNote,
-  createSvgElement,
-  createTable,
-  setOptions,
-} from "./elements.js";
-import { formatInteger, formatPercent } from "./format.js";
+import { createBadge, createTable, getElement, setContent } from "./elements.js";
+import { formatCount, formatInteger } from "./format.js";
+import { createLink, getSelection } from "./selection.js";
 
-const RECENT_STEP_COUNT = 100;
+// The latest response, so that a search needs no request.
+let loadedMembers = [];
+
+export const getNetCredit = ({ credit, penalty }) => BigInt(credit) - BigInt(penalty);
 
 export async function loadMembers({ identity, health }) {
-  const isStaff = identity.member_id === null;
-  const balances = isStaff ? (await fetchJson("/balances")).balances : {};
-  const memberIds = isStaff ? Object.keys(balances).sort() : [identity.member_id];
-  const memberId = setOptions("member-select", memberIds.map((id) => [id, id]));
-  if (memberId === "") return { member: createNote("The cooperative has no members yet.") };
-  return {
-    member: await loadMember(memberId, identity.role, health.status.model_version),
-    balances: createBalanceTable(balances),
-  };
+  if (identity.member_id !== null) return [];
+  // In this order, every listed member has a balance.
+  const members = await fetchJson("/members");
+  const { balances } = await fetchJson(`/balances?model_version=${health.status.model_version}`);
+  loadedMembers = members.map((member) => ({ ...member, ...balances[member.member_id] }));
+  loadedMembers.sort((first, second) => first.member_id.localeCompare(second.member_id));
+  return createMemberTable();
 }
 
-const getNetCredit = ({ credit, penalty }) => BigInt(credit) - BigInt(penalty);
-
-async function loadMember(memberId, role, modelVersion) {
-  const startStep = Math.max(0, modelVersion - RECENT_STEP_COUNT);
-  const [balance, { entries }, profile] = await Promise.all([
-    fetchJson(`/members/${memberId}/balance`),
-    fetchJson(`/members/${memberId}/entries?start_step=${startStep}&limit=${RECENT_STEP_COUNT}`),
-    role === "treasurer" ? null : fetchJson(`/members/${memberId}/profile`),
-  ]);
-  const metrics = [
-    createMetric("Credit", formatInteger(balance.credit), "sum of positive scores"),
-    createMetric("Penalty", formatInteger(balance.penalty), "sum of negative scores"),
-    createMetric("Net", formatInteger(getNetCredit(balance)), `at model version ${balance.model_version}`),
-  ];
-  const columns = [createReasonList(entries), ...(profile === null ? [] : [createProfile(profile)])];
-  return [
-    createElement("dl", { class: "metrics" }, metrics),
-    createElement("h3", {}, `Latest ${entries.length} entries; select one to see its step`),
-    createElement("div", { class: "timeline" }, entries.map(createTimelineButton)),
-    createElement("div", { class: "columns" }, columns),
-  ];
+export function createMemberTable() {
+  const words = getElement("member-search").value.toLowerCase().split(/\s+/);
+  const matches = loadedMembers.filter((member) => words.every((word) => member.member_id.includes(word)));
+  setContent("member-count", `${matches.length} of ${formatCount(loadedMembers.length, "member")}`);
+  return createTable({ Member: "name", "Net credit": "number" }, matches.map(createCells));
 }
 
-function createTimelineButton({ step, status, reason }) {
-  const title = `Step ${step}: ${status}${reason === null ? "" : ` (${reason})`}`;
-  // Keyboard users reach the same steps through the step form.
-  return createElement("button", { class: status, title, tabindex: -1, "data-step": step });
+function createCells(member) {
+  const badges = createStatusBadges(member).flatMap((badge) => [" ", badge]);
+  return [[createMemberLink(member.member_id), ...badges], formatInteger(getNetCredit(member))];
 }
 
-function createReasonList(entries) {
-  const groups = [...Map.groupBy(entries, (entry) => entry.reason).values()];
-  groups.sort((first, second) => second.length - first.length);
-  const rows = groups.map((group) => [
-    createBadge(group[0].status, group[0].status),
-    group[0].reason ?? "",
-    formatPercent(group.length, entries.length),
-  ]);
-  const table = createTable({ Result: "", Reason: "detail", Share: "number" }, rows);
-  return createElement("div", {}, createElement("h3", {}, "Vetoes and skips in these entries"), table);
+export function createMemberLink(memberId) {
+  const attributes = { "data-target": "member-card", "aria-current": memberId === getSelection().member };
+  return createLink({ member: memberId, entries: null, profile: null }, memberId, attributes);
 }
 
-function createProfile({ version, rules }) {
-  const items = rules.map(({ type, ...parameters }) => {
-    const assignments = Object.entries(parameters).map(([name, value]) => ` ${name}=${value}`);
-    return createElement("li", {}, type, createElement("span", { class: "muted" }, assignments));
-  });
-  const list = rules.length ? createElement("ol", {}, items) : createNote("No rules.");
-  return createElement("div", {}, createElement("h3", {}, `Profile version ${version}`), list);
-}
-
-function createBalanceTable(balances) {
-  const members = Object.entries(balances).map(([id, totals]) => ({ id, net: getNetCredit(totals) }));
-  members.sort((first, second) => Number(second.net - first.net));
-  const rows = members.map(({ id, net }) => {
-    const width = net > 0 ? formatPercent(Number(net), Number(members[0].net)) : 0;
-    const bar = createSvgElement("rect", { width, height: "100%", rx: 3 });
-    return [id, createSvgElement("svg", { class: "bar", "aria-hidden": true }, bar), formatInteger(net)];
-  });
-  return createTable({ Member: "", "": "", Net: "number" }, rows);
+// Returns no badge for a member that takes part in steps.
+export function createStatusBadges(member) {
+  if (!member.is_enrolled) return [createBadge("skipped", "departed")];
+  const badges = [];
+  if (member.needs_review) badges.push(createBadge("warning", "suspended"));
+  if (member.needs_confirmation) badges.push(createBadge("warning", "profile unconfirmed"));
+  return badges;
 }

@@ -1,23 +1,18 @@
 // One month's settlement and the state of its payouts.
 
 import { fetchJson } from "./api.js";
-import { createBadge, createElement, createMetric, createNote, createTable, setOptions } from "./elements.js";
+import { createBadge, createElement, createMetric, createNote, createTable, getElement, setContent } from "./elements.js";
 import { formatAmount, formatRange } from "./format.js";
+import { describeSettlementLimit } from "./wording.js";
 
-export async function loadSettlement({ cooperative }) {
-  // The latest settled month comes first, which makes it the initial selection.
-  const months = (await fetchJson("/months")).reverse();
-  months.sort((first, second) => Boolean(second.is_settled) - Boolean(first.is_settled));
-  const options = months.map((month) => [month.month, `${month.month} (${getState(month)})`]);
-  const name = setOptions("month-select", options);
-  if (!months.find((month) => month.month === name).is_settled) {
-    return { settlement: createNote(`The treasurer has not settled ${name} yet.`) };
-  }
-  const [settlement, payouts] = await Promise.all([
-    fetchJson(`/months/${name}/settlement`),
-    fetchJson(`/months/${name}/payouts`),
-  ]);
-  return { settlement: createSettlementPanel(settlement, payouts, cooperative) };
+const COLUMNS = { "Member and payout": "name", Amount: "number" };
+
+export function showMonthOptions(months, selectedMonth) {
+  const createOption = (month) =>
+    createElement("option", { value: month.month }, `${month.month} (${getState(month)})`);
+  setContent("month-select", months.map(createOption).reverse());
+  const select = getElement("month-select");
+  if (select.value !== selectedMonth) select.value = selectedMonth;
 }
 
 function getState(month) {
@@ -25,22 +20,51 @@ function getState(month) {
   return month.end_step === undefined ? "open" : "ended";
 }
 
-function createSettlementPanel(settlement, payouts, cooperative) {
-  const payoutsByMember = new Map(payouts.map((payout) => [payout.member_id, payout]));
-  const rows = Object.entries(settlement.amounts).map(([memberId, cents]) => [
-    memberId,
-    cents > 0 || payoutsByMember.has(memberId) ? createPayoutBadge(payoutsByMember.get(memberId)) : "",
-    formatAmount(cents, cooperative),
+export async function loadSettlement({ identity, cooperative, months, selection }) {
+  const month = months.find((each) => each.month === selection.month);
+  if (month === undefined) return createNote(`The ledger has no month ${selection.month}.`);
+  if (!month.is_settled) return createNote(`The treasurer has not settled ${month.month} yet.`);
+  const [settlement, payouts] = await Promise.all([
+    fetchJson(`/months/${month.month}/settlement`),
+    fetchPayouts(month.month),
   ]);
-  if (settlement.unallocated_cents > 0) {
-    rows.push(["Unallocated", "", formatAmount(settlement.unallocated_cents, cooperative)]);
-  }
+  const amounts = Object.entries(settlement.amounts).map(([memberId, cents]) => [
+    describeRecipient(memberId, settlement, payouts),
+    cents,
+  ]);
+  if (settlement.unallocated_cents > 0) amounts.push(["Unallocated", settlement.unallocated_cents]);
+  const totalCents = amounts.reduce((sum, [, cents]) => sum + BigInt(cents), 0n);
+  // A member receives only its own amount.
+  const totals = identity.member_id === null ? [["Total", totalCents]] : [];
+  const createCells = ([label, cents]) => [label, formatAmount(cents, cooperative)];
   const steps = `steps: ${formatRange(settlement.start_step, settlement.end_step)}`;
-  const revenue = createMetric("Revenue", formatAmount(settlement.revenue_cents, cooperative), steps);
-  return [createElement("dl", {}, revenue), createTable({ Member: "", Payout: "", Amount: "number" }, rows)];
+  const revenue = formatAmount(settlement.revenue_cents, cooperative);
+  return [
+    createElement("dl", {}, createMetric(`Revenue of ${settlement.month}`, revenue, steps)),
+    createTable(COLUMNS, amounts.map(createCells), totals.map(createCells)),
+  ];
 }
 
-function createPayoutBadge(payout) {
+// Returns the payouts by member ID, or null between a restore and the treasurer's reconciliation.
+async function fetchPayouts(month) {
+  try {
+    const payouts = await fetchJson(`/months/${month}/payouts`);
+    return new Map(payouts.map((payout) => [payout.member_id, payout]));
+  } catch (error) {
+    if (error.status === 409) return null;
+    throw error;
+  }
+}
+
+function describeRecipient(memberId, settlement, payouts) {
+  const hasPayout = settlement.amounts[memberId] > 0 || payouts?.has(memberId);
+  const badge = hasPayout ? createPayoutBadge(memberId, payouts) : "";
+  return [`${memberId} `, badge, createNote(describeSettlementLimit(settlement, memberId))];
+}
+
+function createPayoutBadge(memberId, payouts) {
+  if (payouts === null) return createBadge("warning", "unreconciled");
+  const payout = payouts.get(memberId);
   if (payout === undefined) return createBadge("skipped", "unpaid");
   return payout.payment_reference ? createBadge("success", "paid") : createBadge("warning", "requested");
 }

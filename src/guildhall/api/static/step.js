@@ -1,37 +1,48 @@
-// One step's entries, each with its verdict and path.
+// One step's entries, each with the cause of its result.
 
 import { fetchJson } from "./api.js";
-import { createBadge, createNote, createTable } from "./elements.js";
-import { formatInteger, formatRange } from "./format.js";
+import { createBadge, createElement, createNote, createTable } from "./elements.js";
+import { formatCount, formatInteger, formatTime } from "./format.js";
+import { createMemberLink } from "./members.js";
+import { canReadProfiles, fetchProfile } from "./profile.js";
+import { createLink } from "./selection.js";
+import { SKIP_CAUSES, describeAppliedUpdate, describeVeto, describeVisit } from "./wording.js";
 
-export async function loadStep({ health, selectedStep }) {
+const COLUMNS = { Member: "name", Result: "", Explanation: "detail", Score: "number" };
+
+export async function loadStep({ identity, cooperative, health, selection }) {
   const modelVersion = health.status.model_version;
-  const number = selectedStep ?? Math.max(0, modelVersion - 1);
-  if (number >= modelVersion) return { step: createNote(`Step ${number} is not committed yet.`) };
+  const number = Number(selection.step ?? Math.max(0, modelVersion - 1));
+  if (number >= modelVersion) return createNote(`Step ${formatInteger(number)} is not committed yet.`);
   const step = await fetchJson(`/steps/${number}`);
   const summary = [
     `Step ${formatInteger(step.step)}`,
-    new Date(step.timestamp * 1000).toLocaleString(),
+    formatTime(new Date(step.timestamp * 1000), cooperative),
     `month ${step.month}`,
+    formatCount(step.entries.length, "member"),
     `hash ${step.hash.slice(0, 16)}`,
   ];
-  const columns = { Member: "", Result: "", Reason: "detail", Path: "detail", Profile: "", Score: "number" };
-  return { step: [createNote(summary.join(" · ")), createTable(columns, step.entries.map(createCells))] };
+  const isSelected = (entry) => entry.member_id === selection.member;
+  step.entries.sort((first, second) => isSelected(second) - isSelected(first));
+  const rows = await Promise.all(step.entries.map((entry) => loadCells(entry, identity)));
+  return [createNote(summary.join(" · ")), createTable(COLUMNS, rows)];
 }
 
-function createCells(entry) {
-  const measurement = entry.measurement ? ` ${entry.measurement.toExponential(1)}` : "";
-  return [
-    entry.member_id,
-    createBadge(entry.status, entry.status),
-    (entry.reason ?? "") + measurement,
-    entry.path.map(describeVisit).join("; "),
-    `v${entry.profile_version}`,
-    formatInteger(entry.score),
-  ];
+async function loadCells(entry, identity) {
+  const cause = createElement("p", { class: "cause" }, await loadCause(entry, identity));
+  const details = entry.path.map((visit) => `${describeVisit(visit, entry.step)} `);
+  if (canReadProfiles(identity)) {
+    const changes = { member: entry.member_id, profile: entry.profile_version };
+    details.push(createLink(changes, `Profile version ${entry.profile_version}`, { "data-target": "profile" }));
+  }
+  const badge = createBadge(entry.status, entry.status);
+  return [createMemberLink(entry.member_id), badge, [cause, ...details], formatInteger(entry.score)];
 }
 
-function describeVisit(visit) {
-  const samples = formatRange(visit.sample_start, visit.sample_start + visit.sample_count);
-  return `${visit.node_id} [${samples}] → ${visit.worker}${visit.attempt ? `, attempt ${visit.attempt}` : ""}`;
+async function loadCause(entry, identity) {
+  if (entry.status === "applied") return describeAppliedUpdate(entry);
+  if (entry.status === "skipped") return SKIP_CAUSES[entry.reason];
+  if (!canReadProfiles(identity)) return describeVeto(entry, { type: entry.reason });
+  const profile = await fetchProfile(entry.member_id, entry.profile_version);
+  return describeVeto(entry, profile.rules[entry.rule_index]);
 }

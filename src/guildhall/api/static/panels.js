@@ -1,0 +1,91 @@
+// The page's panels. Each loads and fails by itself, and never shows the content of another selection.
+
+import { ApiError } from "./api.js";
+import { createNote, getElement, setContent } from "./elements.js";
+import { loadEntries } from "./entries.js";
+import { createHealthPanel, loadCertificates, loadRestoreNotice } from "./health.js";
+import { loadBalance, loadExpectedShare, loadExplanation, loadMemberStatus } from "./member.js";
+import { loadMembers } from "./members.js";
+import { createMetrics, createTrainingPanel } from "./overview.js";
+import { loadProfile } from "./profile.js";
+import { getSelection } from "./selection.js";
+import { loadSettlement } from "./settlement.js";
+import { loadStep } from "./step.js";
+
+// These are answers about the selection, such as an unknown member, rather than outages.
+const SELECTION_ERROR_STATUSES = [404, 409, 410, 422];
+// On a touch screen, :hover persists after a tap.
+const INTERACTION_SELECTOR = `:has(:focus-visible), ${matchMedia("(hover: hover)").matches ? ":hover" : ":active"}`;
+
+class Panel {
+  // selectionNames lists the values of the selection on which the result of loadContent depends.
+  constructor(id, loadContent, selectionNames = []) {
+    this.element = getElement(id);
+    this.loadContent = loadContent;
+    this.selectionNames = selectionNames;
+    // The key of the selection that the content describes, or null while there is no content.
+    this.contentKey = null;
+  }
+
+  getKey(selection) {
+    return JSON.stringify(this.selectionNames.map((name) => selection[name]));
+  }
+
+  // Call this as soon as the selection changes, because the request for the new content may never succeed.
+  clearOutdatedContent() {
+    if (this.contentKey === null || this.contentKey === this.getKey(getSelection())) return;
+    this.contentKey = null;
+    // Keeping the height prevents the page from scrolling while the new content loads.
+    this.element.style.minHeight = `${this.element.offsetHeight}px`;
+    setContent(this.element.id, createNote("Not loaded yet."));
+  }
+
+  // Shows nothing once signal is aborted. In an outage, dims the content and throws.
+  async refreshContent(inputs, signal) {
+    const key = this.getKey(inputs.selection);
+    let content;
+    try {
+      content = await this.loadContent(inputs);
+    } catch (error) {
+      if (!(error instanceof ApiError && SELECTION_ERROR_STATUSES.includes(error.status))) {
+        if (!signal.aborted) this.markStale();
+        throw error;
+      }
+      content = createNote(`Not available: ${error.message}`);
+    }
+    if (signal.aborted || key !== this.getKey(getSelection())) return;
+    this.element.classList.remove("stale");
+    // Entries must not move while the user is choosing one.
+    if (key === this.contentKey && this.element.querySelector(".timeline")?.matches(INTERACTION_SELECTOR)) return;
+    this.contentKey = key;
+    this.element.style.minHeight = "";
+    setContent(this.element.id, content);
+  }
+
+  markStale() {
+    this.element.classList.add("stale");
+  }
+}
+
+// A cooperative without members has no selected member.
+function createMemberPanel(id, loadContent, selectionNames = []) {
+  const loadIfSelected = (inputs) => (inputs.selection.member === null ? [] : loadContent(inputs));
+  return new Panel(id, loadIfSelected, ["member", ...selectionNames]);
+}
+
+export const PANELS = [
+  new Panel("restore", loadRestoreNotice),
+  new Panel("metrics", createMetrics),
+  new Panel("training", createTrainingPanel),
+  new Panel("health", createHealthPanel),
+  new Panel("certificates", loadCertificates),
+  new Panel("members", loadMembers),
+  createMemberPanel("member", loadMemberStatus),
+  createMemberPanel("balance", loadBalance),
+  createMemberPanel("share", loadExpectedShare),
+  createMemberPanel("entries", loadEntries, ["entries"]),
+  createMemberPanel("explanation", loadExplanation),
+  createMemberPanel("profile", loadProfile, ["profile"]),
+  new Panel("step", loadStep, ["step"]),
+  new Panel("settlement", loadSettlement, ["month"]),
+];
