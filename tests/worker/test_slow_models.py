@@ -44,7 +44,7 @@ def test_no_healthy_visit_is_hedged_or_skipped(seconds):
 
         assert [decision.verdict for decision in decisions] == [PASSED] * 4
         assert len(worker.list_actions(RequestForward)) == 4
-        worker.ping_seconds = seconds / 2
+        worker.ping_seconds = 2 * seconds
 
 
 def test_stopped_node_is_hedged_within_the_minimum_deadline_in_the_first_step():

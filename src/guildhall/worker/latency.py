@@ -19,9 +19,10 @@ DEADLINE_FACTOR = 4.0
 # delay the others. The ratio matters for large models, whose latency is proportional to the quota.
 MAX_EXCESS_LATENCY_SECONDS = 0.5
 MAX_EXCESS_RATIO = 2.0
-# A node that is merely computing answers a ping within this time, or within this share of a typical visit.
+# A node that is merely computing answers a ping within this time, or within one typical visit.
 PING_TIMEOUT_SECONDS = 0.4
-PING_TIMEOUT_RATIO = 0.4
+# No deadline is shorter than this many typical visits.
+MIN_DEADLINE_FACTOR = 2.0
 # Stands in for the typical visit in a cluster's first step, until half of the worker's members have answered.
 UNMEASURED_VISIT_SECONDS = 30.0
 # Until a worker has its own history, it hedges after this many typical visits.
@@ -51,11 +52,11 @@ class LatencyTracker:
 
     @property
     def min_deadline_seconds(self) -> float:
-        return max(self._min_deadline_seconds, self._visit_seconds)
+        return max(self._min_deadline_seconds, MIN_DEADLINE_FACTOR * self._visit_seconds)
 
     @property
     def ping_timeout_seconds(self) -> float:
-        return max(PING_TIMEOUT_SECONDS, PING_TIMEOUT_RATIO * self._visit_seconds)
+        return max(PING_TIMEOUT_SECONDS, self._visit_seconds)
 
     def start_step(self, typical_visit_seconds: float, awaited_count: int) -> None:
         """A new leader sends typical_visit_seconds=0, which keeps its predecessor's value."""
