@@ -3,7 +3,7 @@ import pytest
 
 from guildhall.accounting.entries import Status, decode_entries
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.orchestrator.delays import MAX_DEBT_SECONDS, MAX_DELAY_SHARE, DelayBudget
+from guildhall.orchestrator.delays import MAX_DELAY_SHARE, DelayBudget
 from guildhall.orchestrator.lags import LagPlanner
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.loop import Scheduler
@@ -30,7 +30,7 @@ def run_lossless_steps(visit_seconds):
 def test_slow_members_contribute_less_often_instead_of_slowing_the_others(slow_seconds):
     elapsed_seconds, counts = run_lossless_steps([0.1, 0.1, 0.1, *slow_seconds])
 
-    allowed_seconds = len(slow_seconds) * MAX_DELAY_SHARE * elapsed_seconds + MAX_DEBT_SECONDS + 1.9
+    allowed_seconds = len(slow_seconds) * MAX_DELAY_SHARE * elapsed_seconds + 10 * max(slow_seconds)
     assert elapsed_seconds - 0.1 * STEP_COUNT < allowed_seconds
     assert counts[:3] == [STEP_COUNT] * 3
     assert min(counts[3:]) >= 5
@@ -47,10 +47,24 @@ def test_distance_or_a_slow_model_suspends_nobody(visit_seconds):
 
 def test_occasional_timeout_suspends_nobody():
     budget = DelayBudget()
-    for now in range(0, 3600, 120):
-        budget.record_step(np.arange(3), np.array([0.1, 0.1, 0]), np.array([0.1, 0.1, 3]), now)
+    for now in range(1800):
+        wait_seconds = np.array([0.1, 0.1, 0.1 if now % 30 else 3])
+        budget.record_step(np.arange(3), np.array([0.1, 0.1, 0]), wait_seconds, now)
 
         assert not budget.list_suspended_members()
+
+
+@pytest.mark.parametrize("delay_seconds", [2, 9, 60])
+def test_only_repeated_delays_suspend_a_member_however_long_they_are(delay_seconds):
+    budget = DelayBudget()
+    durations = np.array([0.1, 0.1, delay_seconds])
+    suspensions = []
+    for step in range(16):
+        budget.record_step(np.arange(3), durations, durations, step * delay_seconds)
+        suspensions.append(budget.list_suspended_members())
+
+    assert not any(suspensions[:7])
+    assert suspensions[-1] == {2}
 
 
 def test_member_that_alternates_between_fast_and_long_visits_gets_a_lag():

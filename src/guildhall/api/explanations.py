@@ -12,7 +12,7 @@ from guildhall.transport.certificates import get_serial_expiry
 
 SKIP_CAUSES = {
     "absent": "no node was connected. Start the agent, or run `guildhall node preflight` on its machine.",
-    "late": "no node answered before the deadline. Check the nodes' load and network latency.",
+    "late": "its nodes missed the deadline or kept delaying steps. Check their load and network latency.",
     "invalid": "a node's reply was malformed or not finite. Run `guildhall node preflight` on its machine.",
     "no_data": "no node had usable data. Run `guildhall node data` on their machines.",
     "rule_error": "a profile rule could not be evaluated, so the update was withheld. Tell the operator.",
