@@ -1,14 +1,18 @@
 """The trainer's scoring: the product's, repeated for several subset sizes and validation pools."""
 
+from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
+import numpy as np
+
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.validation_draw import ValidationDraw
-from guildhall.data.batch import Batch
+from guildhall.data.batch import Batch, Indexes
 from guildhall.data.hashing import derive_seed
 from guildhall.formats.weights import Vector
 from guildhall.learning.evaluation import LossEvaluator
+from guildhall.learning.importance import LEVEL_LAG, create_levels, draw_rows, update_levels
 from guildhall.learning.sampling import Floats, choose_subset, list_strata
 from guildhall.learning.step_scoring import (
     ScoringBaseline,
@@ -23,7 +27,7 @@ DEFAULT_DRAW_SIZE = TrainingPolicy().validation_draw_size
 
 @dataclass(frozen=True)
 class ScoringInputs:
-    """sample_losses are those of the parent model on the first pool's draw."""
+    """sample_losses are the weighted losses of the parent model on the first pool's draw."""
 
     sample_losses: Floats
     # For each score of an update: the drawn samples and their baseline.
@@ -53,6 +57,8 @@ class Scorer:
         self._strided_columns = range(1, len(subset_sizes))
         self._pools = [(validation.batch, subset_sizes), *((pool, subset_sizes[:1]) for pool in other_pools)]
         self.subset_sizes = [size for _, sizes in self._pools for size in sizes]
+        self._levels = [create_levels(len(pool)) for pool, _ in self._pools]
+        self._pending_losses: list[deque[tuple[Indexes, Floats]]] = [deque() for _ in self._pools]
 
     def prepare_step(self, step: int, weights: Vector) -> ScoringInputs:
         """Call once per step, in the trainer's own process."""
@@ -77,15 +83,31 @@ class Scorer:
     def _prepare_pool(self, pool_index: int, step: int, weights: Vector) -> ScoringInputs:
         pool, subset_sizes = self._pools[pool_index]
         draw = ValidationDraw(derive_seed("draw", self._seed, pool_index, step), self._draw_size)
-        samples = select_samples(pool, draw)
-        parts = [evaluate_part(self._model, samples[part], weights) for part in split_draw(len(samples))]
+        levels = self._levels[pool_index]
+        pending_losses = self._pending_losses[pool_index]
+        if len(pending_losses) == LEVEL_LAG:
+            update_levels(levels, *pending_losses.popleft())
+        drawn_rows = draw_rows(pool, levels, draw) if len(pool) > draw.sample_count else None
+        samples = select_samples(pool, drawn_rows or draw)
+        draw_weights = drawn_rows.decode_weights() if drawn_rows else np.ones(len(samples))
+        parts = [
+            evaluate_part(self._model, samples[part], weights, draw_weights[part])
+            for part in split_draw(len(samples))
+        ]
         evaluation = combine_parts(parts)
+        if drawn_rows:
+            pending_losses.append((drawn_rows.decode_rows(), evaluation.losses))
         columns = []
         for index, size in enumerate(subset_sizes):
             subset = None
             if size < len(samples):
-                subset = choose_subset(draw.seed + index, step, evaluation.losses, list_strata(samples), size)
+                subset = choose_subset(
+                    draw.seed + index, step, evaluation.losses, list_strata(samples), size, draw_weights
+                )
             columns.append(
-                (samples, create_scoring_baseline(self._model, samples, weights, evaluation, subset))
+                (
+                    samples,
+                    create_scoring_baseline(self._model, samples, weights, evaluation, subset, draw_weights),
+                )
             )
-        return ScoringInputs(evaluation.losses, columns)
+        return ScoringInputs(draw_weights * evaluation.losses, columns)

@@ -15,15 +15,19 @@ from tests.support.models import STANDIN_SPEC, create_small_spec
 
 SPEC = create_small_spec()
 SAMPLES = create_validation_set(SPEC, 0, 48)
+DRAW_WEIGHTS = np.linspace(0.1, 2, 48)
 
 
 def create_scorer(model, policy):
     weights = model.initial_weights
     control = SimpleNamespace(policy=policy, manifest=SimpleNamespace(seed=0))
-    parts = [step_scoring.evaluate_part(model, SAMPLES[part], weights) for part in split_draw(48, 2)]
+    parts = [
+        step_scoring.evaluate_part(model, SAMPLES[part], weights, DRAW_WEIGHTS[part])
+        for part in split_draw(48, 2)
+    ]
     evaluation = combine_parts(parts)
-    subset = step_scoring.choose_scoring_subset(control, 0, SAMPLES, evaluation.losses)
-    baseline = step_scoring.create_scoring_baseline(model, SAMPLES, weights, evaluation, subset)
+    subset = step_scoring.choose_scoring_subset(control, 0, SAMPLES, evaluation.losses, DRAW_WEIGHTS)
+    baseline = step_scoring.create_scoring_baseline(model, SAMPLES, weights, evaluation, subset, DRAW_WEIGHTS)
     return subset, step_scoring.UpdateScorer(model, SAMPLES, weights, baseline)
 
 
@@ -44,7 +48,10 @@ def test_score_and_half_difference_match_float64(scoring, subset_size, has_subse
         reference.compute_loss(weights, row) - reference.compute_loss(weights + update, row) for row in rows
     ]
     remainders = gains - linear_gains
-    remainder = remainders[list(subset.indexes)] @ subset.sample_weights if subset else remainders.mean()
+    remainder = (
+        remainders[list(subset.indexes)] @ subset.sample_weights if subset else remainders @ DRAW_WEIGHTS / 48
+    )
+    linear_gains *= DRAW_WEIGHTS
     expected = np.array(
         [linear_gains.mean() + remainder, linear_gains[:24].mean() - linear_gains[24:].mean()]
     )
@@ -53,6 +60,25 @@ def test_score_and_half_difference_match_float64(scoring, subset_size, has_subse
     assert np.abs(expected).min() > 1e-5
     assert np.array(scorer.score_update(update)) == pytest.approx(expected * 1e9, abs=200)
     assert scorer.score_update(np.zeros_like(update)) == (0, 0)
+
+
+@pytest.mark.parametrize(
+    ("full_size", "expected"), [(64, [64, 48, 32, 16]), (40, [40, 32, 16, 16]), (6, [6] * 4)]
+)
+def test_subset_size_follows_the_squared_learning_rate(full_size, expected):
+    policy = TrainingPolicy(scoring_subset_size=full_size)
+    assert [step_scoring.compute_subset_size(policy, step) for step in (120, 150, 200, 10**6)] == expected
+
+
+def test_subset_of_a_weighted_draw_is_unbiased():
+    control = SimpleNamespace(policy=TrainingPolicy(scoring_subset_size=16), manifest=SimpleNamespace(seed=0))
+    losses = np.random.default_rng(0).exponential(0.3, 48)
+    totals = np.zeros(48)
+    for step in range(5000):
+        subset = step_scoring.choose_scoring_subset(control, step, SAMPLES, losses, DRAW_WEIGHTS)
+        totals[list(subset.indexes)] += subset.sample_weights
+    assert totals / 5000 == pytest.approx(DRAW_WEIGHTS / 48, rel=0.15)
+    assert totals.sum() / 5000 == pytest.approx(DRAW_WEIGHTS.mean(), rel=0.01)
 
 
 def test_held_out_interval_follows_the_cost_of_the_model():

@@ -62,6 +62,7 @@ class Host:
 
     def __init__(self, collective):
         self.has_replicas = True
+        self.drawn_rows = {}
         self.arena = Arena()
         self.parent = self.share_model(WEIGHTS)
         self.scoring = ScoringService(
@@ -72,8 +73,9 @@ class Host:
     def share_model(self, weights):
         return self.arena.share_value(ModelState(weights, np.ones_like(weights)))
 
-    async def compute_scores(self, control, draw=None):
-        baseline = await self.evaluations.create_baseline(control, 0, self.parent, draw)
+    async def compute_scores(self, control, draw=None, step=0):
+        baseline = await self.evaluations.create_baseline(control, step, self.parent, draw)
+        self.drawn_rows[draw] = baseline.drawn_rows
         updates = list(map(self.arena.share_value, UPDATES))
         results = await score_updates(self.scoring, self.parent, baseline, updates)
         return [result.score / SCORE_UNITS_PER_LOSS for result in results]
@@ -101,9 +103,11 @@ def create_control(seed, scoring="direct"):
     return replace(control, skills=skills, validation_set=str(seed), held_out_set=str(seed))
 
 
-def compute_gains(samples):
-    loss = compute_losses(WEIGHTS.astype(np.float64), samples).mean()
-    return [loss - compute_losses((WEIGHTS + each).astype(np.float64), samples).mean() for each in UPDATES]
+def compute_gains(pool, drawn_rows=None):
+    samples = select_samples(pool, drawn_rows)
+    losses = compute_losses(WEIGHTS.astype(np.float64), samples)
+    gains = losses - [compute_losses((WEIGHTS + each).astype(np.float64), samples) for each in UPDATES]
+    return (gains * (drawn_rows.decode_weights() if drawn_rows else 1)).mean(axis=1)
 
 
 @run_async
@@ -132,9 +136,25 @@ async def test_repeated_step_is_scored_on_its_own_pool_and_draw(scoring, toleran
 
         scores = await asyncio.gather(*(host.compute_scores(control, draw) for host in hosts))
 
-        expected = compute_gains(select_samples(get_samples(seed, SAMPLE_COUNT), draw))
+        expected = compute_gains(get_samples(seed, SAMPLE_COUNT), hosts[0].drawn_rows[draw])
         assert scores[0] == pytest.approx(expected, abs=tolerance)
         assert scores == [scores[0]] * host_count
+
+
+@run_async
+async def test_hosts_draw_the_same_weighted_rows_however_many_steps_they_overlap():
+    fast_host, slow_host = create_hosts(2)
+    control = create_control(1)
+    draws = [ValidationDraw(step, 16) for step in range(12)]
+
+    overlapping = asyncio.gather(*(fast_host.compute_scores(control, draw, draw.seed) for draw in draws))
+    scores = [await slow_host.compute_scores(control, draw, draw.seed) for draw in draws]
+
+    assert await overlapping == scores
+    assert fast_host.drawn_rows == slow_host.drawn_rows
+    last_rows = fast_host.drawn_rows[draws[-1]]
+    assert len(last_rows.distinct_weights) > 2
+    assert scores[-1] == pytest.approx(compute_gains(get_samples(1, SAMPLE_COUNT), last_rows), abs=1e-8)
 
 
 @pytest.mark.parametrize(

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.validation_draw import ValidationDraw
+from guildhall.accounting.validation_draw import DrawnRows
 from guildhall.testing.recording.run_directory import RunDirectory
 from guildhall.testing.workload.spec import RuleMix
 from tests.support.scenarios import create_test_workload, run_verified_scenario
@@ -40,7 +40,8 @@ def test_sampled_scores_match_float64_on_the_recorded_subset(run_directory):
 @pytest.mark.parametrize(
     ("changes", "expected_checks"),
     [
-        ({"validation_draw": ValidationDraw(1, 32)}, {"recomputation"}),
+        ({"drawn_rows": DrawnRows((1,) * 32, bytes(32), (1.0,))}, {"recomputation"}),
+        ({"drawn_rows": DrawnRows((1,) * 33, bytes(33), (1.0,))}, {"audit"}),
         ({"validation_loss": None}, {"audit"}),
         ({"half_differences": bytes(400)}, {"audit"}),
     ],

@@ -91,6 +91,7 @@ class TrainingPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     # because it takes several times the CPU time of a step and moves far less pay than the draw itself does.
     # Turn it on if the members require exact scores; see journal/sampled-scoring.md.
     scoring: ScoringMethod = "sampled"
+    # The size at the full learning rate; see learning.step_scoring.compute_subset_size.
     scoring_subset_size: Annotated[int, Meta(ge=1, le=1024)] = 64
     # Each step draws this many samples from the validation pool.
     validation_draw_size: Annotated[int, Meta(ge=2, le=65536)] = 1024

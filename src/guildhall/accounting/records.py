@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from guildhall.accounting.events import Event
 from guildhall.accounting.manifest import ScoringMethod
-from guildhall.accounting.validation_draw import ValidationDraw
+from guildhall.accounting.validation_draw import DrawnRows, ValidationDraw
 from guildhall.formats.documents import decode_document
 from guildhall.formats.records import decode_stored_record
 from guildhall.formats.versions import RECORD_FORMAT
@@ -24,7 +24,7 @@ class ScoringSubset(Struct, frozen=True, array_like=True):
 
     # Distinct positions among the step's drawn samples, in ascending order.
     indexes: tuple[int, ...]
-    # 1 / (drawn sample count * probability of inclusion).
+    # The sample's weight in the draw / (drawn sample count * probability of inclusion).
     sample_weights: tuple[float, ...]
 
 
@@ -51,6 +51,8 @@ class StepRecord(Struct, frozen=True, kw_only=True):
     validation_set: str
     # The samples of validation_set on which this step is scored. None means all of them.
     validation_draw: ValidationDraw | None = None
+    # None means a uniform draw, which follows from validation_draw.
+    drawn_rows: DrawnRows | None = None
     # None means the whole draw, on which sampled scoring equals direct scoring.
     scoring_subset: ScoringSubset | None = None
     # One little-endian float32 per applied entry: its score on the first half of the draw minus that on the

@@ -4,6 +4,7 @@ import random
 
 import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from guildhall.accounting.control import ControlState
 
@@ -12,11 +13,35 @@ HALF_DIFFERENCE_DTYPE = np.dtype("<f4")
 
 
 class ValidationDraw(Struct, frozen=True, array_like=True):
-    """learning.validation_pool.expand_draw turns it into rows of the pool."""
+    """The input of learning.importance.draw_rows, and of the uniform validation_pool.expand_draw."""
 
     seed: int
     # A smaller pool is drawn whole.
     sample_count: int
+
+
+class DrawnRows(Struct, frozen=True, array_like=True):
+    """A draw by importance. The expectation of mean(weights * losses[rows]) is the pool's loss."""
+
+    # Each row of the pool minus its predecessor in the draw, or minus 0. Most are encoded in one byte.
+    row_differences: tuple[int, ...]
+    # For each row, one index into distinct_weights.
+    weight_indexes: bytes
+    # drawn sample count / (pool size * probability of inclusion).
+    distinct_weights: tuple[float, ...]
+
+    def decode_rows(self) -> NDArray[np.int64]:
+        return np.cumsum(self.row_differences, dtype=np.int64)
+
+    def decode_weights(self) -> NDArray[np.float64]:
+        return np.array(self.distinct_weights)[np.frombuffer(self.weight_indexes, np.uint8)]
+
+
+def encode_drawn_rows(rows: NDArray[np.int64], weights: NDArray[np.float64]) -> DrawnRows:
+    """weights may have at most 256 distinct values."""
+    distinct_weights, indexes = np.unique(weights, return_inverse=True)
+    row_differences = np.diff(rows, prepend=0).tolist()
+    return DrawnRows(tuple(row_differences), bytes(indexes.tolist()), tuple(distinct_weights.tolist()))
 
 
 def get_draw_size(control: ControlState) -> int | None:

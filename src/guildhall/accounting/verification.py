@@ -144,6 +144,10 @@ def _verify_validation_fields(record: StepRecord, entries: Entries, control: Con
     expected_size = None if record.step == GENESIS_STEP else get_draw_size(control)
     if draw_size != expected_size:
         raise IntegrityError(f"step={record.step} has {draw_size=}; expected {expected_size}")
+    if (drawn := record.drawn_rows) and not (
+        len(drawn.row_differences) == len(drawn.weight_indexes) == draw_size
+    ):
+        raise IntegrityError(f"step={record.step} has drawn_rows whose length differs from {draw_size=}")
     if record.validation_loss is None and is_held_out_loss_due(control, record.step):
         raise IntegrityError(f"step={record.step} has no validation_loss, which is due at this step")
     byte_count = len(record.half_differences)

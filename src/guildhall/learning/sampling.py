@@ -29,16 +29,27 @@ def list_strata(samples: Batch) -> IntArray:
     return np.asarray(samples.tasks * (samples.labels.max() + 1) + samples.labels, np.int32)
 
 
-def choose_subset(seed: int, step: int, losses: Floats, strata: IntArray, subset_size: int) -> ScoringSubset:
+def choose_subset(
+    seed: int,
+    step: int,
+    losses: Floats,
+    strata: IntArray,
+    subset_size: int,
+    draw_weights: Floats | None = None,
+) -> ScoringSubset:
     """Return the subset on which all updates of step are scored.
 
     losses and strata describe each drawn sample at the step's parent model. Other losses, non-finite
-    ones included, increase the variance of the estimate but do not bias it.
+    ones included, increase the variance of the estimate but do not bias it. See DrawnRows for draw_weights.
     """
+    if draw_weights is None:
+        draw_weights = np.ones(len(losses))
     error_probabilities = np.nan_to_num(-np.expm1(-losses), nan=1.0).clip(MIN_ERROR_PROBABILITY)
-    importances = error_probabilities * (1 - error_probabilities + LOGIT_CURVATURE_WEIGHT)
+    importances = draw_weights * error_probabilities * (1 - error_probabilities + LOGIT_CURVATURE_WEIGHT)
     generator = np.random.default_rng(derive_seed("scoring", seed, step))
-    return draw_subset(importances + IMPORTANCE_OFFSET * importances.mean(), strata, subset_size, generator)
+    subset = draw_subset(importances + IMPORTANCE_OFFSET * importances.mean(), strata, subset_size, generator)
+    sample_weights = draw_weights[list(subset.indexes)] * subset.sample_weights
+    return ScoringSubset(subset.indexes, tuple(sample_weights.tolist()))
 
 
 def draw_subset(
@@ -48,7 +59,7 @@ def draw_subset(
 
     Each stratum receives its expected number of samples, rounded up or down, spread over its importances.
     """
-    probabilities = _compute_inclusion_probabilities(importances, subset_size)
+    probabilities = compute_inclusion_probabilities(importances, subset_size)
     order = np.lexsort((generator.random(len(strata)), importances, strata))
     selected_counts = np.floor(np.cumsum(probabilities[order]) + generator.random())
     indexes = np.sort(order[np.diff(selected_counts, prepend=0) > 0])
@@ -65,7 +76,7 @@ def estimate_loss(subset_loss: float, correction_gradient: Vector, update: Vecto
     return subset_loss + compute_dot_product(correction_gradient, update)
 
 
-def _compute_inclusion_probabilities(importances: Floats, subset_size: int) -> Floats:
+def compute_inclusion_probabilities(importances: Floats, subset_size: int) -> Floats:
     """Return min(1, rate * importances) with the rate at which their sum is subset_size."""
     if subset_size >= len(importances):
         return np.ones(len(importances))

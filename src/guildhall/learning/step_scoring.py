@@ -1,6 +1,7 @@
 """The evaluations that score one step's updates.
 
-Call order, at the step's parent model, where samples is select_samples(pool, draw):
+Call order, at the step's parent model, where samples is select_samples(pool, draw), and draw_weights are
+those of DrawnRows, or None for a uniform draw:
 
 1. evaluate_part for each part of split_draw, in any processes, and then combine_parts.
 2. choose_scoring_subset, once per step. Float32 losses differ between processors, and so would its result.
@@ -16,6 +17,7 @@ import numpy as np
 from torch import nn
 
 from guildhall.accounting.control import ControlState
+from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.records import ScoringSubset
 from guildhall.data.batch import Batch
 from guildhall.data.held_out import MAX_HELD_OUT_SAMPLES
@@ -23,18 +25,21 @@ from guildhall.formats.weights import Vector
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.sampling import Floats, choose_subset, estimate_loss, list_strata
 from guildhall.learning.scoring import compute_score
+from guildhall.learning.update import get_learning_rate
 from guildhall.learning.validation_pool import DrawEvaluation, PartEvaluation, compute_half_difference
 from guildhall.models.flat import FlatModel
 
 # Averaged over steps, the held-out set gets about one CPU second per step.
 HELD_OUT_FLOPS_PER_STEP = 1.5e11
 MAX_HELD_OUT_INTERVAL = 16
+SUBSET_SIZE_MULTIPLE = 16
 
 
 @dataclass(frozen=True, eq=False)
 class ScoringBaseline:
     """What all scores of one step share. The arrays may be read-only."""
 
+    draw_weights: Floats | None
     # None scores on the whole draw.
     subset: ScoringSubset | None
     # The parent model's loss on subset.
@@ -50,20 +55,28 @@ class UpdateScore(NamedTuple):
     half_difference: float
 
 
-def evaluate_part(model: FlatModel, part_samples: Batch, weights: Vector) -> PartEvaluation:
-    return PartEvaluation(*LossEvaluator(model, part_samples).compute_sample_losses_and_gradient(weights))
+def evaluate_part(
+    model: FlatModel, part_samples: Batch, weights: Vector, draw_weights: Floats | None = None
+) -> PartEvaluation:
+    evaluator = _create_evaluator(model, part_samples, draw_weights)
+    return PartEvaluation(*evaluator.compute_sample_losses_and_gradient(weights))
+
+
+def compute_subset_size(policy: TrainingPolicy, step: int) -> int:
+    """A size in proportion to the remainder, and so to the squared learning rate, minimizes the variance."""
+    size = policy.scoring_subset_size * (get_learning_rate(policy, step) / policy.learning_rate) ** 2
+    return min(policy.scoring_subset_size, math.ceil(size / SUBSET_SIZE_MULTIPLE) * SUBSET_SIZE_MULTIPLE)
 
 
 def choose_scoring_subset(
-    control: ControlState, step: int, samples: Batch, losses: Floats
+    control: ControlState, step: int, samples: Batch, losses: Floats, draw_weights: Floats | None
 ) -> ScoringSubset | None:
     """Return None if a step that pins control is scored on all of samples."""
     policy = control.policy
     if policy.scoring == "direct" or policy.scoring_subset_size >= len(samples):
         return None
-    return choose_subset(
-        control.manifest.seed, step, losses, list_strata(samples), policy.scoring_subset_size
-    )
+    subset_size = compute_subset_size(policy, step)
+    return choose_subset(control.manifest.seed, step, losses, list_strata(samples), subset_size, draw_weights)
 
 
 def create_scoring_baseline(
@@ -72,19 +85,22 @@ def create_scoring_baseline(
     weights: Vector,
     evaluation: DrawEvaluation,
     subset: ScoringSubset | None,
+    draw_weights: Floats | None,
 ) -> ScoringBaseline:
-    evaluator = _create_evaluator(model, samples, subset)
+    evaluator = _create_evaluator(model, samples, draw_weights, subset)
     gradient = evaluator.compute_gradient(weights)[1] if subset else evaluation.gradient
     # A gradient pass rounds differently, so its loss would give an update of zero a nonzero score.
     loss = evaluator.compute_loss(weights)
-    return ScoringBaseline(subset, loss, evaluation.gradient - gradient, evaluation.half_difference_gradient)
+    return ScoringBaseline(
+        draw_weights, subset, loss, evaluation.gradient - gradient, evaluation.half_difference_gradient
+    )
 
 
 class UpdateScorer:
     """Reuse one instance for all updates of a step, because the first call prepares the samples."""
 
     def __init__(self, model: FlatModel, samples: Batch, weights: Vector, baseline: ScoringBaseline) -> None:
-        self._evaluator = _create_evaluator(model, samples, baseline.subset)
+        self._evaluator = _create_evaluator(model, samples, baseline.draw_weights, baseline.subset)
         self._weights = weights
         self._baseline = baseline
 
@@ -105,7 +121,9 @@ def choose_held_out_interval(model: FlatModel) -> int:
     return min(1 << exponent, MAX_HELD_OUT_INTERVAL)
 
 
-def _create_evaluator(model: FlatModel, samples: Batch, subset: ScoringSubset | None) -> LossEvaluator:
+def _create_evaluator(
+    model: FlatModel, samples: Batch, draw_weights: Floats | None, subset: ScoringSubset | None = None
+) -> LossEvaluator:
     if subset is None:
-        return LossEvaluator(model, samples)
+        return LossEvaluator(model, samples, None if draw_weights is None else draw_weights / len(samples))
     return LossEvaluator(model, samples[np.array(subset.indexes)], np.array(subset.sample_weights))

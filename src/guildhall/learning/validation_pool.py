@@ -16,7 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS
-from guildhall.accounting.validation_draw import ValidationDraw
+from guildhall.accounting.validation_draw import DrawnRows, ValidationDraw
 from guildhall.data.batch import Batch, Indexes
 from guildhall.data.hashing import hash_counter
 from guildhall.formats.weights import Vector
@@ -28,7 +28,7 @@ HALVES_KEY = 0x68616C766573
 
 @dataclass(frozen=True, eq=False)
 class PartEvaluation:
-    """The loss of each sample of one part of a draw, and the gradient of their mean."""
+    """The loss of each sample of one part of a draw, and the gradient of their weighted mean."""
 
     losses: NDArray[np.float64]
     gradient: Vector
@@ -36,7 +36,7 @@ class PartEvaluation:
 
 @dataclass(frozen=True, eq=False)
 class DrawEvaluation:
-    """The loss of each sample of a draw, and the gradient of their mean."""
+    """The loss of each sample of a draw, and the gradient of their weighted mean."""
 
     losses: NDArray[np.float64]
     gradient: Vector
@@ -44,15 +44,17 @@ class DrawEvaluation:
     half_difference_gradient: Vector
 
 
-def select_samples(pool: Batch, draw: ValidationDraw | None) -> Batch:
+def select_samples(pool: Batch, draw: ValidationDraw | DrawnRows | None) -> Batch:
     """Return the samples on which a step is scored. A step without a draw uses the whole pool."""
+    if isinstance(draw, DrawnRows):
+        return pool[draw.decode_rows()]
     return pool if draw is None else pool[expand_draw(draw, len(pool))]
 
 
 def expand_draw(draw: ValidationDraw, pool_size: int) -> Indexes:
-    """Return distinct rows of the pool. Of n rows, the first n // 2 belong to the pool's first half."""
+    """Return distinct uniform rows. Of n rows, the first n // 2 belong to the pool's first half."""
     sample_count = min(draw.sample_count, pool_size)
-    first_half, second_half = _split_pool(pool_size)
+    first_half, second_half = split_pool(pool_size)
     first_rows = _choose_rows(draw.seed, first_half, sample_count // 2)
     second_rows = _choose_rows(draw.seed, second_half, sample_count - sample_count // 2)
     return np.concatenate([first_rows, second_rows])
@@ -109,7 +111,7 @@ def compute_half_difference(half_difference_gradient: Vector, update: Vector) ->
 
 
 @functools.lru_cache(maxsize=4)
-def _split_pool(pool_size: int) -> tuple[Indexes, Indexes]:
+def split_pool(pool_size: int) -> tuple[Indexes, Indexes]:
     """The halves are pseudorandom, because the order of a file often follows its tasks or labels."""
     rows = np.arange(pool_size)
     first_half = _choose_rows(HALVES_KEY, rows, pool_size // 2)

@@ -111,7 +111,7 @@ class PendingStep:
         if result := message.host_result:
             if self._host_results and _identify_result(result) != _identify_result(self._host_results[0]):
                 raise IntegrityError(
-                    f"its weights_sha256={result.weights_sha256} or subset differs from another host's"
+                    f"its weights_sha256={result.weights_sha256}, draw or subset differs from another host's"
                 )
             self._host_results.append(result)
         self._scores[name] = message
@@ -169,6 +169,7 @@ class PendingStep:
             scoring=control.policy.scoring,
             validation_set=control.validation_set,
             validation_draw=draw,
+            drawn_rows=self._host_results[0].drawn_rows,
             scoring_subset=self._host_results[0].scoring_subset,
             half_differences=np.array(
                 [value for _, value in differences if draw], HALF_DIFFERENCE_DTYPE
@@ -184,6 +185,7 @@ class PendingStep:
         return StepDraft(record, encode_checkpoint(checkpoint) if has_checkpoint else None)
 
 
-def _identify_result(result: HostResult) -> tuple[str, tuple[int, ...]]:
+def _identify_result(result: HostResult) -> tuple[object, ...]:
     """The subset's weights may differ between processors in their last bit."""
-    return result.weights_sha256, result.scoring_subset.indexes if result.scoring_subset else ()
+    subset_indexes = result.scoring_subset.indexes if result.scoring_subset else ()
+    return result.weights_sha256, result.drawn_rows, subset_indexes

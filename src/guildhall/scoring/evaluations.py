@@ -8,7 +8,6 @@ from collections.abc import Iterable
 
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.validation_draw import ValidationDraw, get_held_out_samples, is_held_out_loss_due
-from guildhall.data.batch import Batch
 from guildhall.dataplane.arena import ExpiredHandleError, Shared
 from guildhall.dataplane.collective import Collective, CountedSum
 from guildhall.dataplane.models import ModelState
@@ -17,6 +16,7 @@ from guildhall.learning.skill_baseline import merge_probe_results
 from guildhall.learning.step_scoring import choose_scoring_subset
 from guildhall.learning.validation_pool import DrawEvaluation, DrawTotals, select_samples, split_draw
 from guildhall.scoring import jobs
+from guildhall.scoring.draws import DrawnSamples, PoolSampler
 from guildhall.scoring.jobs import SharedBaseline, SharedProbe
 from guildhall.scoring.pipes import Priority
 from guildhall.scoring.service import ScoringService
@@ -32,6 +32,7 @@ class HostEvaluations:
         self._scoring = scoring
         self._queue = scoring.queue
         self._collective = collective
+        self._sampler = PoolSampler(scoring)
 
     async def evaluate_probes(
         self, control: ControlState, parent: Shared[ModelState], skills: Iterable[str]
@@ -44,16 +45,16 @@ class HostEvaluations:
     async def create_baseline(
         self, control: ControlState, step: int, parent: Shared[ModelState], draw: ValidationDraw | None
     ) -> SharedBaseline:
-        """Every host must call this for every step, because the hosts divide the draw among them."""
+        """Every host must call this for every step, in order, because the hosts divide the draw."""
         arena = self._scoring.arena
-        pool = await self._scoring.load_asset(control.validation_set)
-        samples = arena.share_value(select_samples(pool.value, draw)) if draw else pool
-        evaluation = await self._evaluate_draw(step, parent, samples)
-        subset = choose_scoring_subset(control, step, samples.value, evaluation.losses)
-        baseline = await self._queue.run_shared_job(
-            Priority.NORMAL, jobs.create_baseline, parent, samples, arena.share_value(evaluation), subset
-        )
-        return SharedBaseline(samples, baseline)
+        drawn = await self._sampler.draw_samples(control.validation_set, draw)
+        evaluation = await self._evaluate_draw(step, parent, drawn)
+        drawn.report_losses(evaluation.losses)
+        draw_weights = drawn.weights.value if drawn.weights else None
+        subset = choose_scoring_subset(control, step, drawn.samples.value, evaluation.losses, draw_weights)
+        arguments = parent, drawn.samples, arena.share_value(evaluation), subset, drawn.weights
+        baseline = await self._queue.run_shared_job(Priority.NORMAL, jobs.create_baseline, *arguments)
+        return SharedBaseline(drawn.samples, baseline, drawn.rows)
 
     async def compute_held_out_loss(
         self, control: ControlState, step: int, model: Shared[ModelState]
@@ -109,10 +110,10 @@ class HostEvaluations:
         return SharedProbe(samples, self._scoring.arena.share_value(result))
 
     async def _evaluate_draw(
-        self, step: int, parent: Shared[ModelState], samples: Shared[Batch]
+        self, step: int, parent: Shared[ModelState], drawn: DrawnSamples
     ) -> DrawEvaluation:
         collective = self._collective
-        sample_count = len(samples.value)
+        sample_count = len(drawn.samples.value)
         parts = split_draw(sample_count, len(self._split_rows(sample_count // 2)))
         contributor_count = min(collective.host_count, math.ceil(len(parts) / MIN_DRAW_JOBS_PER_HOST))
         first_index = step * contributor_count + 1
@@ -124,7 +125,9 @@ class HostEvaluations:
         ]
         results = await asyncio.gather(
             *(
-                self._queue.run_shared_job(Priority.NORMAL, jobs.evaluate_draw_rows, parent, samples, rows)
+                self._queue.run_shared_job(
+                    Priority.NORMAL, jobs.evaluate_draw_rows, parent, drawn.samples, rows, drawn.weights
+                )
                 for rows in own_parts
             )
         )

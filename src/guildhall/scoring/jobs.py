@@ -7,12 +7,15 @@ from typing import NamedTuple
 from guildhall.accounting.profiles import Rule
 from guildhall.accounting.records import ScoringSubset
 from guildhall.accounting.skill_totals import MemberTotals
+from guildhall.accounting.validation_draw import DrawnRows, ValidationDraw
 from guildhall.data.batch import Batch
 from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.models import ModelState
 from guildhall.formats.weights import Vector
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.filter import RuleContext, evaluate_rule
+from guildhall.learning.importance import Levels, draw_rows
+from guildhall.learning.sampling import Floats
 from guildhall.learning.skill_baseline import ProbeResult, SkillBaseline, evaluate_probe
 from guildhall.learning.step_scoring import (
     ScoringBaseline,
@@ -43,6 +46,7 @@ class SharedBaseline(NamedTuple):
 
     samples: Shared[Batch]
     baseline: Shared[ScoringBaseline]
+    drawn_rows: DrawnRows | None
 
 
 def evaluate_probe_rows(
@@ -51,10 +55,21 @@ def evaluate_probe_rows(
     return evaluate_probe(_get_evaluator(model, samples, rows), parent.value.weights)
 
 
+def draw_pool_rows(
+    model: FlatModel, pool: Shared[Batch], levels: Shared[Levels], draw: ValidationDraw
+) -> DrawnRows:
+    return draw_rows(pool.value, levels.value, draw)
+
+
 def evaluate_draw_rows(
-    model: FlatModel, parent: Shared[ModelState], samples: Shared[Batch], rows: slice
+    model: FlatModel,
+    parent: Shared[ModelState],
+    samples: Shared[Batch],
+    rows: slice,
+    draw_weights: Shared[Floats] | None,
 ) -> PartEvaluation:
-    return evaluate_part(model, _copy_samples(samples, rows), parent.value.weights)
+    part_weights = draw_weights.value[rows] if draw_weights else None
+    return evaluate_part(model, _copy_samples(samples, rows), parent.value.weights, part_weights)
 
 
 def compute_loss_sum(
@@ -69,9 +84,15 @@ def create_baseline(
     samples: Shared[Batch],
     evaluation: Shared[DrawEvaluation],
     subset: ScoringSubset | None,
+    draw_weights: Shared[Floats] | None,
 ) -> ScoringBaseline:
     return create_scoring_baseline(
-        model, _copy_samples(samples, slice(None)), parent.value.weights, evaluation.value, subset
+        model,
+        _copy_samples(samples, slice(None)),
+        parent.value.weights,
+        evaluation.value,
+        subset,
+        draw_weights.value if draw_weights else None,
     )
 
 

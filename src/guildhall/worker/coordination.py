@@ -80,7 +80,11 @@ class HostCoordinator:
         )
         encoded_weights = encode_weights(model.value.weights, plan.control.manifest.parameter_shapes)
         return HostResult(
-            compute_sha256(encoded_weights), shared.baseline.value.subset, held_out_loss, sketches
+            compute_sha256(encoded_weights),
+            shared.baseline.value.subset,
+            held_out_loss,
+            sketches,
+            shared.drawn_rows,
         )
 
     async def _add_shard_sums(self, step: int, parameter_count: int) -> CountedSum:

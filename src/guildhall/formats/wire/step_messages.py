@@ -11,7 +11,7 @@ from guildhall.accounting.control import ControlState
 from guildhall.accounting.events import Event, NodeDataChanged
 from guildhall.accounting.records import Head, ScoringSubset, StepRecord
 from guildhall.accounting.skill_totals import MemberTotals
-from guildhall.accounting.validation_draw import ValidationDraw
+from guildhall.accounting.validation_draw import DrawnRows, ValidationDraw
 
 
 class StepKey(Struct, frozen=True, array_like=True):
@@ -163,7 +163,7 @@ class ShardUpdate(Message, frozen=True):
 
 
 class HostResult(Struct, frozen=True):
-    """What a coordinator adds to its scores. All hosts must report the same digest and subset."""
+    """What a coordinator adds to its scores. All hosts must report the same digest, rows and subset."""
 
     # Of the model that the step produced.
     weights_sha256: str
@@ -171,6 +171,8 @@ class HostResult(Struct, frozen=True):
     # The hosts take turns to supply these.
     held_out_loss: float | None = None
     validation_sketches: bytes = b""
+    # See StepRecord.
+    drawn_rows: DrawnRows | None = None
 
 
 class ShardScores(Message, frozen=True):

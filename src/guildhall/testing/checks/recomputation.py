@@ -37,7 +37,12 @@ from guildhall.testing.checks.reference_entries import (
     recompute_entries,
 )
 from guildhall.testing.checks.reference_model import Vector64
-from guildhall.testing.checks.validation import list_half_weights, read_drawn_samples, read_held_out_samples
+from guildhall.testing.checks.validation import (
+    list_half_weights,
+    list_sample_weights,
+    read_drawn_samples,
+    read_held_out_samples,
+)
 from guildhall.testing.workload.cooperative import create_members
 
 MIN_ENTRIES_PER_PROCESS = 6
@@ -199,8 +204,8 @@ def create_step_inputs(
         weights=weights,
         traversed_weights=list(reversed(models)),
         second_moment=second_moment,
-        validation=create_baseline(validation_set),
-        half_difference=create_baseline(validation_set, list_half_weights(len(validation_set))),
+        validation=create_baseline(validation_set, list_sample_weights(record, len(validation_set))),
+        half_difference=create_baseline(validation_set, list_half_weights(record, len(validation_set))),
         scoring_subset=(
             create_baseline(validation_set[np.array(subset.indexes)], subset.sample_weights)
             if subset

@@ -1,6 +1,7 @@
 """The samples on which steps were scored. Draws are expanded independently of learning.validation_pool."""
 
 from collections.abc import Iterator
+from itertools import accumulate
 
 import numpy as np
 
@@ -17,6 +18,8 @@ def read_drawn_samples(ledger: ExportedLedger, record: StepRecord) -> Batch:
     draw = record.validation_draw
     if draw is None:
         return pool
+    if record.drawn_rows:
+        return pool[np.array(list(accumulate(record.drawn_rows.row_differences)))]
     order = sorted(range(len(pool)), key=lambda row: hash_counter(int.from_bytes(b"halves"), row))
     halves = order[: len(pool) // 2], order[len(pool) // 2 :]
     sample_count = min(draw.sample_count, len(pool))
@@ -26,9 +29,18 @@ def read_drawn_samples(ledger: ExportedLedger, record: StepRecord) -> Batch:
     return pool[np.array(rows)]
 
 
-def list_half_weights(sample_count: int) -> list[float]:
+def list_sample_weights(record: StepRecord, sample_count: int) -> list[float]:
+    """Return each drawn sample's coefficient in the loss of the draw."""
+    if drawn := record.drawn_rows:
+        return [drawn.distinct_weights[index] / sample_count for index in drawn.weight_indexes]
+    return [1 / sample_count] * sample_count
+
+
+def list_half_weights(record: StepRecord, sample_count: int) -> list[float]:
     first_count, second_count = sample_count // 2, (sample_count + 1) // 2
-    return [1 / first_count] * first_count + [-1 / second_count] * second_count if first_count else [0.0]
+    factors = [1 / first_count] * first_count + [-1 / second_count] * second_count if first_count else [0.0]
+    weights = list_sample_weights(record, sample_count)
+    return [sample_count * weight * factor for weight, factor in zip(weights, factors, strict=True)]
 
 
 def read_held_out_samples(ledger: ExportedLedger, model_version: int) -> Batch:

@@ -218,7 +218,8 @@ class ReferenceModel:
         return Status.APPLIED
 
     def _check_scores(self, record: StepRecord, applied: Entries, updates: list[Floats]) -> None:
-        samples = select_samples(model.VALIDATION_SET, record.validation_draw)
+        samples = select_samples(model.VALIDATION_SET, record.drawn_rows or record.validation_draw)
+        draw_weights = record.drawn_rows.decode_weights() if record.drawn_rows else 1
         half_differences = np.frombuffer(record.half_differences, "<f4")
         subset = record.scoring_subset
         self.occurrences[Occurrence.SAMPLED_SCORE if subset else Occurrence.DIRECT_SCORE] += len(updates)
@@ -226,12 +227,13 @@ class ReferenceModel:
             subject = _describe_entry(record, entry)
             gains = self._measure_gains(samples, update) * 1e9
             estimates = self._estimate_gains(samples, update) * 1e9
-            score = gains.mean()
+            score = (draw_weights * gains).mean()
             if subset:
-                score = estimates.mean() + (gains - estimates)[list(subset.indexes)] @ subset.sample_weights
+                remainder = (gains - estimates)[list(subset.indexes)] @ subset.sample_weights
+                score = (draw_weights * estimates).mean() + remainder
             _check_close(f"the score {subject}", entry["score"], score, SCORE_TOLERANCE)
             if record.validation_draw:
-                first_half, second_half = np.split(estimates, [len(samples) // 2])
+                first_half, second_half = np.split(draw_weights * estimates, [len(samples) // 2])
                 expected = first_half.mean() - second_half.mean()
                 _check_close(
                     f"the half difference {subject}", half_differences[index], expected, SCORE_TOLERANCE

@@ -45,9 +45,11 @@ from guildhall.accounting.records import (
     decode_record,
     encode_record,
 )
-from guildhall.accounting.validation_draw import create_draw
+from guildhall.accounting.validation_draw import DrawnRows, create_draw
+from guildhall.data.batch import decode_batch
 from guildhall.errors import ConflictError, InvalidInputError
 from guildhall.formats.weights import Checkpoint, decode_checkpoint, encode_checkpoint
+from guildhall.learning.importance import create_levels, draw_rows
 from guildhall.learning.planner import advance_cursors
 from guildhall.learning.update import get_learning_rate
 from guildhall.ledger import keys
@@ -92,6 +94,16 @@ def _generate_restore_changes(control: ControlState) -> Iterator[Change]:
     yield TreasuryReconciled()
 
 
+def _create_drawn_rows(store: StepStore, control: ControlState) -> DrawnRows | None:
+    """All steps repeat one draw, which gives their records the real size."""
+    draw = create_draw(control, random.Random(0))
+    asset = store.read_asset(control.validation_set)
+    if not (draw and asset):
+        return None
+    pool = decode_batch(asset)
+    return draw_rows(pool, create_levels(len(pool)), draw) if len(pool) > draw.sample_count else None
+
+
 class _HistoryGenerator:
     def __init__(self, store: StepStore, step_count: int, seed: int) -> None:
         genesis = store.read_snapshot(0)
@@ -104,6 +116,7 @@ class _HistoryGenerator:
         self._step_count = step_count
         self._seed = seed
         self._draw_generator = random.Random(seed)
+        self._drawn_rows = _create_drawn_rows(store, genesis.control)
         self._genesis = genesis
         self._weights = weights
         self._checkpoint = decode_checkpoint(checkpoint)
@@ -170,6 +183,7 @@ class _HistoryGenerator:
             learning_rate=get_learning_rate(parent.control.policy, step),
             checkpoint_sha256=self._genesis.record.checkpoint_sha256 if has_checkpoint else None,
             validation_draw=create_draw(parent.control, self._draw_generator),
+            drawn_rows=self._drawn_rows,
             workers=("preload",),
             entries=encoded_entries,
         )
