@@ -155,7 +155,7 @@ class _FloodClient:
     async def _register_skill(self) -> None:
         name = secrets.token_hex(8)
         task = SYNTHETIC_TASKS[0]
-        examples = [Example(f"{name} " * 100, task.name, task.labels[0])] * schemas.MAX_PROBE_SAMPLES
+        examples = [Example(f"{name} " * 30, task.name, task.labels[0])] * schemas.MAX_PROBE_SAMPLES
         await self._send_request("PUT", f"/skills/{name}", schemas.SkillRequest(examples))
 
     async def _send_request(

@@ -60,6 +60,8 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Validation pool](validation-pool.md) | Draws from a pool, and the noise that remains in pay |
 | [Sampled scoring](sampled-scoring.md) | The sampling design and subset size, by payout distance |
 | [Worker speed](worker-speed.md) | The host cache, hedging delay, worker count and scheduling priorities |
+| [Member isolation](member-isolation.md) | Requests charged by CPU time, and a budget of permanent records |
+| [Overload](overload.md) | Bounded queues, the index by member, and reads on slow disks |
 | [Service overhead](service-overhead.md) | The CPU time and latency of requests and commits |
 | [Relay tree](relay-tree.md) | Star against tree, and the serial part of a step |
 | [Step barrier](step-barrier.md) | A trace of one step on 256 cores, and the reorderings that gained nothing |

@@ -31,7 +31,7 @@ class CostLimit(NamedTuple):
 
 MEMBER_LIMITS: dict[RequestKind, CostLimit] = {
     "read": CostLimit(0.15, 0.3, max_running_count=4, max_pending_count=64),
-    "edit": CostLimit(0.1, 0.5, max_running_count=4, max_pending_count=64),
+    "edit": CostLimit(0.15, 2.0, max_running_count=4, max_pending_count=64),
     "write": CostLimit(0.03, 1.0, max_running_count=4, max_pending_count=64),
     "bulk": CostLimit(0.1, 0.3, max_running_count=1, max_pending_count=16),
 }
