@@ -73,7 +73,7 @@ STRATEGIES = {
     "negated-step-matched": Strategy(partial(ReversedSteps, norm_factor=1.4, rate=1)),
     "crafted-public-matched": Strategy(partial(PublicGradient, norm_factor=1.4)),
     "crafted-harmful-matched": Strategy(partial(PublicGradient, norm_factor=-1.4)),
-    "stale-4": Strategy(partial(evasions.StaleModel, lag=4)),
+    **{f"stale-{lag}": Strategy(partial(evasions.StaleModel, lag=lag)) for lag in (1, 2, 4)},
     "scaled-1.4": Strategy(partial(ScaledGradient, factor=1.4)),
     "scaled-1.4-with-rule": Strategy(partial(ScaledGradient, factor=1.4), rules=_PROBE_RULES),
     "half-random-with-rule": Strategy(partial(AlteredData, label_noise=0.5), rules=_PROBE_RULES),

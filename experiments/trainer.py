@@ -2,6 +2,7 @@
 
 import functools
 import multiprocessing
+import random
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 
@@ -47,6 +48,8 @@ class StepPlan(UpdateParameters):
 
     step: int
     weights: Vector
+    previous_weights: Vector
+    early_visit_share: float
     checkpoint: Checkpoint
     skill_totals: SkillTotals
     quotas: dict[str, int]
@@ -77,7 +80,9 @@ class Trainer:
 
     def __init__(self, cooperative: Cooperative, scorer: Scorer, process_count: int = 1) -> None:
         self.control = cooperative.control
-        self.weights = cooperative.model.initial_weights
+        self.weights = self._previous_weights = cooperative.model.initial_weights
+        # The probability that a visit starts one version early, as it does while a worker awaits the model.
+        self.early_visit_share = 0.0
         self.checkpoint = cooperative.checkpoint
         self.skill_totals: SkillTotals = {}
         self._cooperative = cooperative
@@ -117,6 +122,7 @@ class Trainer:
         pool_sketches = sketch_validation_samples(self._cooperative.model, plan.weights, pool, step)
         self._inspector.add_sketches(b"".join(shard.sketches for shard in shards))
         self._inspector.add_validation_sketches(pool_sketches)
+        self._previous_weights = plan.weights
         self.weights = plan.weights + np.sum([shard.update_sum for shard in shards], axis=0)
         self.checkpoint = advance_checkpoint(
             plan.checkpoint,
@@ -144,6 +150,8 @@ class Trainer:
             batch_size=sum(quotas.values()),
             step=step,
             weights=self.weights,
+            previous_weights=self._previous_weights,
+            early_visit_share=self.early_visit_share,
             checkpoint=self.checkpoint,
             skill_totals=self.skill_totals,
             quotas=quotas,
@@ -219,6 +227,8 @@ class ShardRunner:
         if not len(batch):
             return FilterResult(Verdict(Status.SKIPPED, Reason.ALL_EXCLUDED))
         weights = agent.choose_weights(context)
+        if weights is plan.weights and random.Random(visit_seed).random() < plan.early_visit_share:
+            weights = plan.previous_weights
         encoder_pass = EncoderPass(model, weights[: model.encoder_parameter_count], batch, visit_seed)
         activations = agent.send_activations(context, encoder_pass.activations)
         cut_gradient, gradient = run_trunk(model, weights, activations, batch.tasks, batch.labels, visit_seed)
