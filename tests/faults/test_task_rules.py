@@ -3,11 +3,10 @@
 import asyncio
 
 from guildhall.accounting.entries import Reason
-from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.testing.checks.evidence import Evidence
 from guildhall.testing.checks.profiles import MAX_STEPS_IN_FLIGHT
+from guildhall.testing.faults.hooks import pause_scoring
 from guildhall.testing.recording.driver import poll_until
-from guildhall.testing.recording.resources import list_processes_by_role
 from guildhall.testing.recording.run_directory import RunDirectory
 from guildhall.testing.workload.spec import Fault, RuleMix, Service
 from tests.support.scenarios import (
@@ -18,20 +17,11 @@ from tests.support.scenarios import (
 )
 
 
-def list_background_scorers(cluster):
-    """These compute only direct scores. The others evaluate rules, without which the pipeline cannot fill."""
-    scorers = list_processes_by_role(cluster)["scorer"]
-    return [str(scorer.pid) for scorer in scorers if scorer.nice() > scorer.parent().nice()]
-
-
 async def fail_processes_with_a_full_pipeline(driver):
-    """No step commits while scoring is paused. The second full pipeline commits without a failure.
-
-    The worker fails last, because its return ends an epoch, which stops the pipeline from filling.
-    """
-    pause, leader_failure, worker_failure = driver.workload.faults
-    for failure in leader_failure, None, worker_failure:
-        async with driver.injector.inject_fault(pause, list_background_scorers(driver.injector.cluster)):
+    """No step commits while scoring is paused. The last full pipeline commits without a failure."""
+    cluster = driver.injector.cluster
+    for failure in *driver.workload.faults, None:
+        with pause_scoring(cluster.directory, cluster.list_names("worker")):
             await poll_until(
                 driver.get_status,
                 lambda status: status.steps_in_flight == MAX_STEPS_IN_FLIGHT,
@@ -46,10 +36,8 @@ async def fail_processes_with_a_full_pipeline(driver):
 
 def test_total_limits_hold_across_failover_aborts_and_edits(tmp_path):
     workload = create_test_workload(
-        Fault(kind="pause", role="scorer", count="all"),
         Fault(kind="kill", role="orchestrator"),
         Fault(kind="pause", role="worker"),
-        policy=TrainingPolicy(target_batch_size=48, scoring="direct"),
         service=Service(
             overrides={
                 "orchestrator": {

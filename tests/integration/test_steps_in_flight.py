@@ -2,11 +2,13 @@ import contextlib
 import itertools
 from typing import NamedTuple
 
-import psutil
+import pytest
 
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxUpdateNorm
 from guildhall.schemas import ClusterStatus, ProfileReceipt
+from guildhall.testing.faults.hooks import pause_scoring
+from guildhall.testing.workload.launch import HOST_DIRECTORY_VARIABLE
 from tests.support.cluster import run_cluster, wait_for_status
 from tests.support.replay import RecordedRun
 from tests.support.training import create_training_spec, wait_for_members
@@ -22,22 +24,14 @@ class Edit(NamedTuple):
 
 
 @contextlib.contextmanager
-def pause_scorers(cluster):
-    """Empty the pipeline, and then let steps begin and traverse while none can commit.
-
-    Rules need the other scorers, so this pauses only those for direct scores, which have a low priority.
-    """
-    workers = [psutil.Process(cluster.get_pid(name)) for name in cluster.list_names("worker")]
-    scorers = [scorer for worker in workers for scorer in worker.children() if scorer.nice() > worker.nice()]
+def pause_scoring_of_new_steps(cluster):
+    """Empty the pipeline, and then let steps begin and traverse while none can commit."""
     with cluster.create_client("operator") as client:
         client.set_paused(True)
         wait_for_status(cluster, lambda status: status.steps_in_flight == 0)
-        for scorer in scorers:
-            scorer.suspend()
-        client.set_paused(False)
-    yield
-    for scorer in filter(psutil.Process.is_running, scorers):
-        scorer.resume()
+        with pause_scoring(cluster.directory, cluster.list_names("worker")):
+            client.set_paused(False)
+            yield
 
 
 def edit_profiles_while_the_pipeline_fills(cluster):
@@ -52,15 +46,17 @@ def edit_profiles_while_the_pipeline_fills(cluster):
     return edits
 
 
-def test_profile_edits_are_honored_with_fifty_steps_in_flight(tmp_path):
+@pytest.mark.parametrize(("scoring", "max_staleness"), [("direct", 0), ("sampled", 4)])
+def test_profile_edits_are_honored_with_fifty_steps_in_flight(tmp_path, monkeypatch, scoring, max_staleness):
+    monkeypatch.setenv(HOST_DIRECTORY_VARIABLE, str(tmp_path))
     spec = create_training_spec(
         4,
-        policy=TrainingPolicy(target_batch_size=48, scoring="direct"),
+        policy=TrainingPolicy(target_batch_size=48, scoring=scoring, max_staleness=max_staleness),
         orchestrator={"min_steps_in_flight": 50, "min_step_interval_seconds": 0.1},
     )
-    with run_cluster(tmp_path, spec) as cluster:
+    with run_cluster(tmp_path, spec, main_module="guildhall.testing.faults.instrumented") as cluster:
         wait_for_members(cluster)
-        with pause_scorers(cluster):
+        with pause_scoring_of_new_steps(cluster):
             edits = edit_profiles_while_the_pipeline_fills(cluster)
             held_status = wait_for_status(cluster, lambda status: status.steps_in_flight >= 50)
         wait_for_status(cluster, lambda status: status.model_version > held_status.model_version + 60)

@@ -18,11 +18,11 @@ def create_test_spec(member_count=4, nodes_per_member=2, overrides=None, **field
 
 
 @contextlib.contextmanager
-def run_cluster(directory, spec=None, run_agent=DEFAULT_AGENT_ENTRY_POINT):
+def run_cluster(directory, spec=None, run_agent=DEFAULT_AGENT_ENTRY_POINT, main_module="guildhall"):
     """Yield a started LocalCluster in the empty directory. Prints the services' logs if the block raises."""
     with LocalCluster.create(directory, spec or create_test_spec()) as cluster:
         try:
-            cluster.start(run_agent=run_agent)
+            cluster.start(run_agent=run_agent, main_module=main_module)
             yield cluster
         except BaseException:
             for name in cluster.list_names():

@@ -5,6 +5,8 @@ import sys
 from collections import Counter
 from itertools import pairwise
 
+import pytest
+
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.faults import PAIRS, Fault, Phase
 from guildhall.testing.simulator.loop import Scheduler
@@ -13,13 +15,15 @@ from guildhall.testing.simulator.run import run_seed
 from guildhall.worker.shard import Shard
 from tests.support.commands import run_guildhall
 
-SEED_COUNT = 40
+SEEDS_PER_TEST = 70
 
 
-def test_seeds_keep_every_guarantee_and_cover_every_fault_and_occurrence():
-    results = [run_seed(seed) for seed in range(SEED_COUNT)]
+@pytest.mark.parametrize("first_seed", [0, SEEDS_PER_TEST])
+def test_seeds_keep_every_guarantee_and_cover_every_fault_and_occurrence(first_seed):
+    results = [run_seed(seed) for seed in range(first_seed, first_seed + SEEDS_PER_TEST)]
 
     assert {result.seed: result.violation for result in results if result.violation} == {}
+    assert {phase for result in results for phase, _ in result.coverage} == set(Phase)
     assert {fault for result in results for _, fault in result.coverage} == set(Fault)
     assert set(sum((result.occurrences for result in results), Counter())) == set(Occurrence)
 

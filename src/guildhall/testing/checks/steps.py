@@ -7,8 +7,9 @@ from itertools import pairwise
 import numpy as np
 
 from guildhall.accounting import events
-from guildhall.accounting.entries import SKIP_REASONS, Status
+from guildhall.accounting.entries import SKIP_REASONS, Reason, Status
 from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.profiles import Profile, SkillRule
 from guildhall.testing.checks.evidence import Check, Evidence
 from guildhall.testing.checks.ledger import ExportedLedger, get_revision_order
 
@@ -47,6 +48,11 @@ def check_skipped_entries_have_reasons(evidence: Evidence) -> Iterator[str]:
     is_skipped = (ledger.entries["status"] == Status.SKIPPED) & (ledger.entry_counts > 0)
     for step, index in np.argwhere(is_skipped != np.isin(ledger.entries["reason"], list(SKIP_REASONS))):
         yield f"{ledger.describe_entry(step, index)} has a reason that contradicts its status"
+    probe_sizes = {each.name: each.sample_count for _, each in ledger.select_changes(events.SkillRegistered)}
+    # Participation does not count these skips as missed steps, so they need a reason in the profile.
+    for step, index in np.argwhere(ledger.entries["reason"] == Reason.PROFILE_COST):
+        if (step + index) % _compute_contribution_period(ledger, probe_sizes, step, index) == 0:
+            yield f"{ledger.describe_entry(step, index)} has reason=profile_cost, but its profile is due"
 
 
 def check_samples_are_used_once(evidence: Evidence) -> Iterator[str]:
@@ -131,6 +137,17 @@ def check_staleness_follows_the_pinned_policy(evidence: Evidence) -> Iterator[st
         stale_sample_count = int(entries["sample_count"][entries["lag"] > 0].sum())
         if stale_sample_count > policy.max_stale_share * record.batch_size:
             yield f"{step=} has {stale_sample_count=}, above max_stale_share={policy.max_stale_share}"
+
+
+def _compute_contribution_period(
+    ledger: ExportedLedger, probe_sizes: dict[str, int], step: int, index: int
+) -> int:
+    """Independent of accounting.profile_cost."""
+    version = ledger.entries["profile_version"][step, index]
+    rules = ledger.profiles[ledger.member_ids[index]].get(version, Profile()).rules
+    sample_count = sum(max(64, probe_sizes[rule.skill]) for rule in rules if isinstance(rule, SkillRule))
+    budget_ratio = max(1, sample_count / ledger.policies[step].probe_sample_budget)
+    return 1 << math.ceil(math.log2(budget_ratio**2))
 
 
 def _count_reservable_samples(policy: TrainingPolicy) -> int:

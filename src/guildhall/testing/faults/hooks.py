@@ -8,6 +8,7 @@ import os
 import signal
 import stat
 import time
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from unittest import mock
 
@@ -30,12 +31,14 @@ class HookState(ctypes.Structure):
     breakpoint: int
     clock_offset_seconds: float
     skewed_read_count: int
+    is_scoring_paused: bool
 
     _fields_ = (
         ("pid", ctypes.c_int64),
         ("breakpoint", ctypes.c_int64),
         ("clock_offset_seconds", ctypes.c_double),
         ("skewed_read_count", ctypes.c_int64),
+        ("is_scoring_paused", ctypes.c_bool),
     )
 
     def stop_if_armed(self, phase: Breakpoint) -> None:
@@ -54,6 +57,20 @@ def register_process(host_directory: Path, name: str) -> HookState:
     state = open_hook_state(host_directory, name)
     state.pid = os.getpid()
     return state
+
+
+@contextlib.contextmanager
+def pause_scoring(host_directory: Path, worker_names: Iterable[str]) -> Iterator[None]:
+    """Let steps begin and traverse during the block, while no further one is scored.
+
+    Stopping scorer processes cannot do that: rules need them too, and the others take over their jobs.
+    """
+    states = [open_hook_state(host_directory, name) for name in worker_names]
+    for state in states:
+        state.is_scoring_paused = True
+    yield
+    for state in states:
+        state.is_scoring_paused = False
 
 
 def install_clock_hook(state: HookState) -> None:

@@ -3,6 +3,8 @@
 Usage: python -m guildhall.testing.faults.instrumented ROLE run --config FILE
 """
 
+import asyncio
+import pkgutil
 import sys
 from pathlib import Path
 from unittest import mock
@@ -11,6 +13,7 @@ from guildhall.cli.main import main
 from guildhall.cluster.layout import HostLayout
 from guildhall.ledger.leadership import Leadership
 from guildhall.ledger.treasury import Treasury
+from guildhall.runtime import limit_thread_counts
 from guildhall.testing.faults.hooks import (
     Breakpoint,
     HookState,
@@ -18,6 +21,7 @@ from guildhall.testing.faults.hooks import (
     install_clock_hook,
     register_process,
 )
+from guildhall.testing.faults.processes import POLL_INTERVAL_SECONDS
 from guildhall.testing.workload.launch import get_host_directory
 
 
@@ -35,8 +39,24 @@ def add_breakpoints(
     mock.patch.object(owner, method_name, call_method).start()
 
 
-def install_hooks(host: HostLayout, name: str) -> None:
+def install_scoring_hook(state: HookState) -> None:
+    """Imports PyTorch, so only a worker may call this."""
+    limit_thread_counts()
+    target = "guildhall.worker.training.score_updates"
+    score_updates = pkgutil.resolve_name(target)
+
+    async def score_after_pause(*arguments: object) -> object:
+        while state.is_scoring_paused:
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        return await score_updates(*arguments)
+
+    mock.patch(target, score_after_pause).start()
+
+
+def install_hooks(host: HostLayout, role: str, name: str) -> None:
     state = register_process(host.directory, name)
+    if role == "worker":
+        install_scoring_hook(state)
     install_clock_hook(state)
     SyncJournal(host.directory, name).install_hook(state, host.get_data_directory(name))
     add_breakpoints(state, Leadership, "commit_steps", Breakpoint.BEFORE_COMMIT, Breakpoint.AFTER_COMMIT)
@@ -50,5 +70,5 @@ def install_hooks(host: HostLayout, name: str) -> None:
 
 
 if __name__ == "__main__":
-    install_hooks(HostLayout(get_host_directory()), Path(sys.argv[-1]).stem)
+    install_hooks(HostLayout(get_host_directory()), sys.argv[1], Path(sys.argv[-1]).stem)
     main()
