@@ -155,6 +155,25 @@ def credit_skipped_member(run):
     run.entries["status"][run.list_applied_indexes()[0]] = Status.SKIPPED
 
 
+def skip_applied_member(run, reason):
+    index = run.list_applied_indexes()[0]
+    credit_update_without_applying_it(run)
+    run.entries[["status", "reason", "score"]][index] = Status.SKIPPED, reason, 0
+    run.record = replace(run.record, half_differences=run.record.half_differences[4:])
+    return index
+
+
+@expect_detection("check_skipped_entries_have_reasons")
+def skip_member_for_the_cost_of_a_cheap_profile(run):
+    skip_applied_member(run, Reason.PROFILE_COST)
+
+
+@expect_detection("recomputation")
+def exclude_samples_that_no_rule_excludes(run):
+    index = skip_applied_member(run, Reason.ALL_EXCLUDED)
+    run.entries["excluded_count"][index] = run.entries["sample_count"][index]
+
+
 @expect_detection("audit", "check_empty_steps_keep_the_weights")
 def apply_updates_without_crediting_them(run):
     run.entries[["status", "reason", "score"]] = Status.SKIPPED, Reason.LATE, 0

@@ -14,7 +14,7 @@ import numpy as np
 from msgspec import Struct
 
 from guildhall.accounting import events
-from guildhall.accounting.entries import Status
+from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.export_format import Frame, StepFrame
 from guildhall.accounting.manifest import MAX_STALENESS
 from guildhall.accounting.profiles import Profile
@@ -216,14 +216,15 @@ def create_step_inputs(
 
 
 def list_recorded_entries(evidence: Evidence, step: int) -> list[RecordedEntry]:
-    """Return the entries whose visit completed and whose update was applied or vetoed."""
+    """Return the entries whose visit completed: applied, vetoed, or with every sample excluded."""
     ledger, rows = evidence.ledger, evidence.ledger.entries[step]
     members = {member.member_id: member for member in create_members(evidence.workload)}
     applied_indexes = rows["member_index"][rows["status"] == Status.APPLIED]
     values = np.frombuffer(ledger.steps[step].half_differences, "<f4").tolist()
     half_differences = dict(zip(applied_indexes, values, strict=False))
     entries = []
-    for row in rows[(rows["sample_count"] > 0) & (rows["status"] != Status.SKIPPED)]:
+    is_complete = (rows["status"] != Status.SKIPPED) | (rows["reason"] == Reason.ALL_EXCLUDED)
+    for row in rows[(rows["sample_count"] > 0) & is_complete]:
         member_id, node_id = ledger.nodes[row["node_index"]]
         rules = ledger.profiles[member_id].get(row["profile_version"], Profile()).rules
         source = cast(SyntheticSource, members[member_id].get_node_sources()[node_id])

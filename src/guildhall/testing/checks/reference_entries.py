@@ -120,6 +120,8 @@ def recompute_entries(inputs: StepInputs, entries: Sequence[RecordedEntry]) -> C
         excluded_count = int(entry.row["sample_count"]) - len(_read_samples(inputs.manifest, entry))
         if excluded_count != entry.row["excluded_count"]:
             result.violations.append(f"{entry.description} does not record its {excluded_count=}")
+        if entry.row["status"] == Status.SKIPPED:
+            continue
         update = compute_update(inputs, entry)
         result.violations += _check_verdict(inputs, entry, update)
         if entry.row["status"] != Status.APPLIED:
