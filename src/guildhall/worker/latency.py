@@ -21,7 +21,7 @@ MAX_EXCESS_LATENCY_SECONDS = 0.5
 MAX_EXCESS_RATIO = 2.0
 # A node that is merely computing answers a ping within this time, or within one typical visit.
 PING_TIMEOUT_SECONDS = 0.4
-# No deadline is shorter than this many typical visits.
+# A request to a node that answers no ping either fails after this many typical visits.
 MIN_DEADLINE_FACTOR = 2.0
 # Stands in for the typical visit in a cluster's first step, until half of the worker's members have answered.
 UNMEASURED_VISIT_SECONDS = 30.0
@@ -104,8 +104,8 @@ class LatencyTracker:
         excess_seconds = max(0.0, self._medians.get(member_id, float("inf")) - typical_seconds)
         max_excess_seconds = max(MAX_EXCESS_LATENCY_SECONDS, MAX_EXCESS_RATIO * self._visit_seconds)
         deadline = DEADLINE_FACTOR * (typical_seconds + min(excess_seconds, max_excess_seconds))
-        max_seconds = max(self._max_deadline_seconds, DEADLINE_FACTOR * self._visit_seconds)
-        return min(max(deadline, self.min_deadline_seconds), max_seconds)
+        bounded_seconds = min(max(deadline, self._min_deadline_seconds), self._max_deadline_seconds)
+        return max(bounded_seconds, DEADLINE_FACTOR * self._visit_seconds)
 
     def get_silence_timeout(self) -> float:
         """Return the seconds after which a request fails if its node does not answer a ping either."""
