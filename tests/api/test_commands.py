@@ -148,7 +148,7 @@ def test_statement_of_a_long_month_lists_step_ranges(clients, run_command, tmp_p
     run_command("payout", "statements", month, tmp_path, "--member", "member-000")
     header, *_, total = (tmp_path / f"{month}-member-000.csv").read_text().splitlines()
     assert header.startswith("start_step,end_step,")
-    assert total.endswith(f",{settlement.amounts['member-000']}")
+    assert total.endswith(f",{settlement.amounts['member-000']},{month},UTC")
 
 
 @pytest.mark.parametrize("max_itemized_steps", [-1, 10_000])
