@@ -1,12 +1,15 @@
 import contextlib
+import copy
 from unittest.mock import patch
 
 import pytest
 
 from guildhall.errors import UnavailableError
 from guildhall.ledger.etcd.client import EtcdClient
+from guildhall.ledger.etcd.gateway import Gateway, get_client_url
 from guildhall.ledger.etcd.local_reads import LocalReadClient
-from guildhall.ledger.transactions import Get
+from guildhall.ledger.etcd.membership import CLAIM_KEY
+from guildhall.ledger.transactions import Get, Put
 from tests.support.etcd import COUNTER_KEY, retry_until_available, with_etcd_cluster
 
 
@@ -40,3 +43,46 @@ async def test_read_without_the_log_needs_every_member_and_is_never_outdated(clu
             lambda: gateway.read_locally([], [Get(COUNTER_KEY)], [])
         )
         assert int(first_result.values[COUNTER_KEY].value) == cluster.acknowledged_count
+
+
+@with_etcd_cluster()
+async def test_replaced_member_that_still_answers_does_not_count_as_its_successor(cluster):
+    """Models an old machine that clients reach and its peers do not, so its state never changes."""
+    read_locally = Gateway.read_locally
+    old_answers = []
+
+    async def read_old_machine(gateway, *transaction):
+        answer = await read_locally(gateway, *transaction)
+        if gateway._url != get_client_url(cluster.topology.replicas[2]):
+            return answer
+        old_answers.append(answer)
+        return copy.deepcopy(old_answers[0])
+
+    async def read_without_log():
+        with (
+            patch.object(EtcdClient, "run_transaction", side_effect=UnavailableError("slow log")),
+            patch.object(Gateway, "read_locally", read_old_machine),
+        ):
+            return await client.run_transaction([], [Get(COUNTER_KEY)])
+
+    async def check_read_is_refused():
+        await cluster.wait_until_serving(*cluster.indexes)
+        with pytest.raises(UnavailableError, match="slow log"):
+            await read_without_log()
+
+    async with contextlib.AsyncExitStack() as stack:
+        client = LocalReadClient(cluster.topology, cluster.tls)
+        stack.push_async_callback(client.close)
+        await retry_until_available(read_without_log)
+        cluster.kill_replicas(2)
+        await cluster.start_and_wait(2)
+        await check_read_is_refused()
+
+        old_answers.clear()
+        assert list((await retry_until_available(read_without_log)).values) == [COUNTER_KEY]
+
+        # The old member can also have applied the claim of its own removal.
+        status = await cluster.post_request(2, "maintenance/status")
+        await cluster.run_transaction([], [Put(CLAIM_KEY, status["header"]["member_id"].encode())])
+        old_answers.clear()
+        await check_read_is_refused()

@@ -136,8 +136,8 @@ class Gateway:
 
     async def read_locally(
         self, conditions: Sequence[Condition], success: Sequence[Operation], failure: Sequence[Operation]
-    ) -> tuple[int, TransactionResult]:
-        """Run Get operations on the member's own, possibly outdated state. Also returns its cluster_id."""
+    ) -> tuple[ResponseHeader, TransactionResult]:
+        """Run Get operations on the member's own, possibly outdated state. The header identifies it."""
         return await self._post_transaction(conditions, success, failure, is_local=True)
 
     async def _post_transaction(
@@ -146,7 +146,7 @@ class Gateway:
         success: Sequence[Operation],
         failure: Sequence[Operation],
         is_local: bool,
-    ) -> tuple[int, TransactionResult]:
+    ) -> tuple[ResponseHeader, TransactionResult]:
         body = {
             "compare": [_encode_condition(condition) for condition in conditions],
             "success": [_encode_operation(operation, is_local) for operation in success],
@@ -154,7 +154,7 @@ class Gateway:
         }
         response = await self.post_request("kv/txn", body, _TransactionResponse)
         values = [_decode_value(stored) for item in response.responses for stored in item.response_range.kvs]
-        return response.header.cluster_id, TransactionResult(
+        return response.header, TransactionResult(
             response.succeeded, response.header.revision, {value.key: value for value in values}
         )
 

@@ -14,6 +14,7 @@ from typing import Any
 from guildhall.config import TlsConfig, Topology
 from guildhall.errors import UnavailableError
 from guildhall.ledger.etcd.client import MIN_HEDGE_DELAY_SECONDS, EtcdClient
+from guildhall.ledger.etcd.membership import CLAIM_KEY
 from guildhall.ledger.transactions import Condition, Get, Operation, TransactionResult
 
 # After a local read has overtaken the log, reads bypass the log for this long.
@@ -61,8 +62,13 @@ class LocalReadClient(EtcdClient):
     async def _read_all_members(
         self, conditions: Sequence[Condition], success: Sequence[Operation], failure: Sequence[Operation]
     ) -> TransactionResult:
-        reads = (member.gateway.read_locally(conditions, success, failure) for member in self._rank_members())
+        branches = [(*operations, Get(CLAIM_KEY)) for operations in (success, failure)]
+        reads = (member.gateway.read_locally(conditions, *branches) for member in self._rank_members())
         answers = await asyncio.gather(*reads)
-        if len({cluster_id for cluster_id, _ in answers}) > 1:
+        if len({header.cluster_id for header, _ in answers}) > 1:
             raise UnavailableError("the etcd members belong to different generations")
+        # A member that was replaced at another address can still answer, and would hide its successor.
+        claim, *other_claims = {result.values.pop(CLAIM_KEY, None) for _, result in answers}
+        if other_claims or (claim and int(claim.value) in {header.member_id for header, _ in answers}):
+            raise UnavailableError("an etcd member may have been replaced")
         return max((result for _, result in answers), key=lambda result: result.revision)
