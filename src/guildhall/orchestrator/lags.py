@@ -15,9 +15,10 @@ HISTORY_LENGTH = 12
 # Longer durations include queueing behind the step's other visits, which a lag would not avoid.
 DURATION_QUANTILE = 0.25
 # A visit that takes longer than this fraction of a step delays it.
-MAX_STEP_FRACTION = 0.5
+MAX_STEP_FRACTION = 0.3
 # A member lags only if it is this much slower than the slowest one for which the step must wait anyway.
 MIN_DURATION_RATIO = 1.2
+LATE_START_MARGIN = 0.15
 MIN_GAIN_SECONDS = 0.015
 
 
@@ -51,6 +52,7 @@ class LagPlanner:
         policy: TrainingPolicy,
         step_seconds: float | None,
         erratic_indexes: Sequence[int] = (),
+        allows_early_visits: bool = False,
     ) -> LagPlan:
         """Give the policy's stale share to the slowest members. step_seconds is None if it is unknown.
 
@@ -64,7 +66,10 @@ class LagPlanner:
         fresh_indexes = order[np.cumsum(quotas[order]) > stale_limit]
         awaited_seconds = durations[fresh_indexes].max(initial=0.0)
         min_seconds = MIN_DURATION_RATIO * awaited_seconds + MIN_GAIN_SECONDS
-        lags = np.ceil(durations / (step_seconds or min_seconds) - MAX_STEP_FRACTION)
+        step_counts = durations / (step_seconds or min_seconds)
+        # A visit that starts at the end of a step has that much less time.
+        margin = LATE_START_MARGIN if allows_early_visits else -MAX_STEP_FRACTION
+        lags = np.where(step_counts > MAX_STEP_FRACTION, np.ceil(step_counts + margin), 0)
         lags = np.where(durations > min_seconds, lags.clip(0, policy.max_staleness), 0)
         stale_count = int(quotas[lags > 0].sum())
         spare_share = (stale_limit - stale_count) / max(1, int(quotas.sum()) - stale_count)

@@ -36,8 +36,11 @@ def build_plan(
         control.pay_rules, allocation, reduced_state.checkpoint.standings, step - reduced_version
     )
     delay_budget = membership.pool.delay_budget
+    allows_early_visits = (
+        control.policy.max_staleness > 0 and len(allocation.quotas) >= MIN_MEMBERS_FOR_EARLY_VISITS
+    )
     lags, spare_stale_share = membership.pool.lag_planner.plan_lags(
-        quotas, control.policy, step_seconds, delay_budget.list_erratic_members()
+        quotas, control.policy, step_seconds, delay_budget.list_erratic_members(), allows_early_visits
     )
     return StartStep(
         key=StepKey(membership.epoch, step),
@@ -49,7 +52,7 @@ def build_plan(
         discounts=tuple(discounts.tolist()),
         lags=lags,
         spare_stale_share=spare_stale_share,
-        allows_early_visits=spare_stale_share > 0 and len(allocation.quotas) >= MIN_MEMBERS_FOR_EARLY_VISITS,
+        allows_early_visits=allows_early_visits,
         typical_visit_seconds=delay_budget.typical_visit_seconds,
         suspended_indexes=delay_budget.list_suspended_members(),
     )

@@ -32,9 +32,10 @@ def run_scorer(model: FlatModel, job_pipes: Sequence[int], is_background: bool, 
     _detach_from_worker()
     if is_background:
         os.nice(BACKGROUND_NICENESS)
-        # Unlike the niceness, this policy yields the core as soon as a traversal needs it. gVisor rejects it.
-        with contextlib.suppress(OSError):
-            os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+    # Neither policy preempts the worker that submitted a job, and SCHED_IDLE yields the core as soon as a
+    # traversal needs it. gVisor rejects both.
+    with contextlib.suppress(OSError):
+        os.sched_setscheduler(0, os.SCHED_IDLE if is_background else os.SCHED_BATCH, os.sched_param(0))
     scorer = _Scorer(model)
     for record in _read_records(job_pipes):
         # An expired job was cancelled, or another scorer has answered it.

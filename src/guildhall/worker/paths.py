@@ -4,7 +4,7 @@ from collections import deque
 
 HISTORY_LENGTH = 8
 # A local visit moves more bytes and repeats the trunk's pass, so it must be faster by this much.
-MIN_LOCAL_GAIN_SECONDS = 0.01
+MIN_LOCAL_GAIN_SECONDS = 0.025
 # One visit in this many measures the other path again, if that could change the choice.
 TRIAL_INTERVAL = 64
 

@@ -1,8 +1,9 @@
 """A worker's members during one epoch: which visits start, and which step each gradient joins. No I/O.
 
 Call order for each step: assign_members if the assignment changes, start_step, the handlers until
-is_complete, finish_step, and optionally start_early_visits for the next step. The handlers may also be called
-between steps. Every iterator must be consumed before the next call. See journal/late-members.md.
+is_complete, finish_step, start_lagging_visits, and optionally start_early_visits for the next step. The
+handlers may also be called between steps. Every iterator must be consumed before the next call.
+See journal/late-members.md.
 """
 
 import math
@@ -90,10 +91,13 @@ class Shard:
         self._admit_stale_visits(plan)
         for member_id, member_visits in self.members.items():
             member = self._decisions[member_id].member
-            if visit_count := plan.count_needed_visits(member, is_awaited=member_id in self._awaited):
-                yield from member_visits.start_visits(plan, member, plan.step, visit_count, now)
-            else:
+            is_awaited = member_id in self._awaited
+            if not (visit_count := plan.count_needed_visits(member, is_awaited=is_awaited)):
                 member_visits.visits.clear()
+            # A member at the lag bound needs all of the time, so only the others wait for the step's end.
+            if plan.message.allows_early_visits and visit_count <= plan.control.policy.max_staleness:
+                visit_count = is_awaited
+            yield from member_visits.start_visits(plan, member, plan.step, visit_count, now)
         for member_id in list(self._awaited):
             yield from self._collect_gradient(member_id, now)
 
@@ -104,6 +108,13 @@ class Shard:
         self._decisions = {}
         self._sessions.latency.update_typical_latency()
         return decisions
+
+    def start_lagging_visits(self, plan: StepPlan, now: float) -> Iterator[ShardAction]:
+        """Start the slow members' visits for later steps, which would have delayed the step of plan."""
+        for member_id, member_visits in self.members.items():
+            member = plan.control.members[member_id]
+            visit_count = plan.count_needed_visits(member, is_awaited=False)
+            yield from member_visits.start_visits(plan, member, plan.step, visit_count, now)
 
     def start_early_visits(self, plan: StepPlan, now: float) -> Iterator[ShardAction]:
         """Start some visits of plan at the model before its parent, while the parent is being computed.

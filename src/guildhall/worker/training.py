@@ -175,6 +175,7 @@ class EpochTrainer:
         # The host's cores would be idle from here until the next model arrives.
         self._plans.popleft()
         self._is_awaiting_model = True
+        self.perform_actions(self.shard.start_lagging_visits(plan, asyncio.get_running_loop().time()))
         self._start_early_visits()
         self._send_entries(plan, updates, decisions)
         if coordinator:
