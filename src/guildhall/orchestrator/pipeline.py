@@ -194,6 +194,7 @@ class Pipeline:
             match message:
                 case messages.ShardUpdate():
                     step.record_update(name, message)
+                    self._pool.slow_hosts.record_shard(name, message.wait_seconds)
                     self._pool.load_model.record_shard(
                         name, self.membership.shard_costs[name], message.cpu_seconds
                     )
@@ -270,6 +271,10 @@ class Pipeline:
             now, is_productive=bool((step.entries["status"] == Status.APPLIED).any())
         )
         self._on_stage_end(step.key.step, "reduce")
+        if not self.abort_reason and (
+            host := self._pool.slow_hosts.exclude_slow_host(self.membership.hosts, now)
+        ):
+            self.abort_steps(self.next_step, f"the host of worker={host.worker_names[0]} is too slow")
         yield from self._start_step(now)
         self._inspector.add_sketches(step.get_sketches())
 

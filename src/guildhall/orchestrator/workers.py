@@ -8,6 +8,7 @@ from guildhall.formats.wire.step_messages import WorkerStatus
 from guildhall.orchestrator.assignment import LoadModel
 from guildhall.orchestrator.delays import DelayBudget
 from guildhall.orchestrator.lags import LagPlanner
+from guildhall.orchestrator.slow_hosts import SlowHostDetector
 from guildhall.orchestrator.warm_up import WARM_UP_SECONDS, WarmUpTracker
 
 # After its n-th consecutive failure, a worker must stay connected this long before it receives work again.
@@ -45,6 +46,7 @@ class WorkerPool:
         self.load_model = LoadModel()
         self.lag_planner = LagPlanner()
         self.delay_budget = DelayBudget()
+        self.slow_hosts = SlowHostDetector()
         self.warm_up = WarmUpTracker()
         # The reasons of the last two aborts since a step was committed.
         self.failure_reasons: deque[str] = deque(maxlen=2)
@@ -80,6 +82,7 @@ class WorkerPool:
 
     def start_epoch(self, now: float) -> None:
         self.statuses.clear()
+        self.slow_hosts.start_window()
         names = {name for name in self.connected_names if not self._histories[name].has_just_reconnected(now)}
         self._initial_names = names - self.warm_up.warming_names or set(self.connected_names)
         self._status_deadline = now + self._failure_timeout_seconds / 2
@@ -115,10 +118,12 @@ class WorkerPool:
 
     def get_readiness(self, now: float) -> dict[str, frozenset[str]]:
         """Return the ready members of the live workers that are not in backoff, or of all if all are."""
+        slow_names = self.slow_hosts.list_excluded_workers(now)
         names = [
             name
             for name in self.statuses
             if not self._histories[name].is_in_backoff(now)
+            and name not in slow_names
             and now >= self._link_backoff_end_times.get(name, now)
         ]
         return {name: self.statuses[name].ready_member_ids for name in names or self.statuses}
