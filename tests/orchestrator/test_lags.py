@@ -16,7 +16,14 @@ def record_visits(planner, durations, step_count=HISTORY_LENGTH):
 
 
 def list_lags(planner, member_count=4, **policy):
-    return list(planner.plan_lags(np.full(member_count, 10), TrainingPolicy(**policy), STEP_SECONDS).lags)
+    return list(
+        planner.plan_lags(
+            0,
+            np.full(member_count, 10),
+            TrainingPolicy(**{"max_staleness": 4, "max_stale_share": 0.5} | policy),
+            STEP_SECONDS,
+        ).lags
+    )
 
 
 @pytest.mark.parametrize(
@@ -39,7 +46,9 @@ def test_lag_ignores_outliers_and_skipped_steps_but_follows_a_recovery():
     planner = record_visits(LagPlanner(), [0.01, 0.01, 0.01, 0.22])
 
     assert list_lags(record_visits(planner, [5, 0.01, 0.01, 0], step_count=6)) == [0, 0, 0, 2]
-    assert list_lags(record_visits(planner, [0.01] * 4, step_count=6)) == [0, 0, 0, 0]
+    # The visit that has already started joins one more step.
+    assert list_lags(record_visits(planner, [0.01] * 4, step_count=6)) == [0, 0, 0, 1]
+    assert list_lags(planner) == [0, 0, 0, 0]
 
 
 def test_unmeasured_member_does_not_lag():
@@ -57,10 +66,23 @@ def test_plan_stays_within_the_policy(members, max_staleness, max_stale_share, s
     quotas, durations = map(np.array, zip(*members, strict=True))
     policy = TrainingPolicy(max_staleness=max_staleness, max_stale_share=max_stale_share)
 
-    plan = record_visits(LagPlanner(), durations).plan_lags(quotas, policy, step_seconds)
+    planner = record_visits(LagPlanner(), durations)
 
-    lags = np.frombuffer(plan.lags, np.uint8)
-    assert lags.max() <= max_staleness
-    assert plan.spare_stale_share >= 0
-    stale_count = quotas[lags > 0].sum() + plan.spare_stale_share * quotas[lags == 0].sum()
-    assert stale_count <= max_stale_share * quotas.sum() + 1e-9
+    for step in range(3):
+        plan = planner.plan_lags(step, quotas, policy, step_seconds)
+        lags = np.frombuffer(plan.lags, np.uint8)
+        assert lags.max() <= max_staleness
+        assert plan.spare_stale_share >= 0
+        stale_count = quotas[lags > 0].sum() + plan.spare_stale_share * quotas[lags == 0].sum()
+        assert stale_count <= max_stale_share * quotas.sum() + 1e-9
+
+
+def test_by_default_every_member_lags_equally_often_and_the_distant_ones_together():
+    quotas = np.array([2, 30, 10, 10, 8, 20, 5, 15])
+    planner = record_visits(LagPlanner(), [0.3, 0.01, 0.01, 0.01, 0.2, 0.01, 0.01, 0.01])
+
+    plans = [planner.plan_lags(step, quotas, TrainingPolicy(), STEP_SECONDS) for step in range(41)]
+
+    assert np.sum([list(plan.lags) for plan in plans], axis=0).tolist() == [20] * len(quotas)
+    assert all(plan.lags[0] == plan.lags[4] for plan in plans)
+    assert [plan.lags for plan in plans[1:]] == [plan.early_visit_counts for plan in plans[:-1]]

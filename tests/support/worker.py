@@ -100,7 +100,7 @@ class WorkerHarness:
             "discounts": (0,) * member_count,
             "lags": bytes(member_count),
             "spare_stale_share": 0.0,
-            "allows_early_visits": False,
+            "early_visit_counts": fields.get("lags", bytes(member_count)),
         }
         return StepPlan(StartStep(**defaults | fields), self.core.control)
 

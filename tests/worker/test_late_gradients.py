@@ -175,14 +175,14 @@ def test_grant_is_ignored_after_the_reply_or_for_another_step(worker):
     assert worker.finish_step()["archive"].verdict == PASSED
 
 
-def test_members_take_turns_at_early_visits():
-    worker = WorkerHarness([f"member-{index}" for index in range(8)])
-    worker.run_step()
-    lags = []
-    for _ in range(80):
-        plan = worker.create_plan(worker.step + 1, spare_stale_share=0.25)
-        worker.perform_actions(worker.shard.start_early_visits(plan, worker.now))
-        lags.append([get_lag(worker, each) for each in worker.run_step(spare_stale_share=0.25).values()])
+def test_early_visit_of_a_nearby_member_starts_after_the_step_and_joins_the_next():
+    worker = WorkerHarness(["archive", "clinic"])
+    decisions = worker.run_step(early_visit_counts=bytes([1, 0]))
+    assert [get_lag(worker, each) for each in decisions.values()] == [0, 0]
+    assert len(worker.list_attempts("archive")) == 1
 
-    assert {sum(step_lags) for step_lags in lags} == {2}
-    assert all(18 <= sum(member_lags) <= 22 for member_lags in zip(*lags, strict=True))
+    plan = worker.create_plan(worker.step, early_visit_counts=bytes([1, 0]))
+    worker.perform_actions(worker.shard.start_early_visits(plan, worker.now))
+    decisions = worker.run_step(lags=bytes([1, 0]), early_visit_counts=bytes([0, 1]))
+
+    assert [get_lag(worker, each) for each in decisions.values()] == [1, 0]

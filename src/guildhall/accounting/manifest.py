@@ -73,10 +73,12 @@ class TrainingPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     min_quota: Annotated[int, Meta(ge=1, le=65535)] = 2
     max_quota: Annotated[int, Meta(ge=1, le=65535)] = 32
     # A gradient may join a step up to this many versions after the model at which it was computed, and such
-    # gradients may supply this fraction of a step's batch. 0 gives lossless training, in which every step
-    # waits for its slowest member; see journal/late-members.md.
-    max_staleness: Annotated[int, Meta(ge=0, le=MAX_STALENESS)] = 4
-    max_stale_share: Annotated[float, Meta(ge=0, le=1)] = 0.5
+    # gradients may supply this fraction of a step's batch. 0 gives lossless training. With 1, all members lag
+    # equally often. A larger value lets distant members lag in every step, so that no step waits for them.
+    # That is off because they then earn a fraction of nearby members' pay. Turn it on only if the step rate
+    # matters more than their pay; see journal/late-members.md.
+    max_staleness: Annotated[int, Meta(ge=0, le=MAX_STALENESS)] = 1
+    max_stale_share: Annotated[float, Meta(ge=0, le=1)] = 0.6
     # The optimizer divides by learning_rate and epsilon in float32, so neither may round to zero.
     learning_rate: Annotated[float, Meta(ge=1e-12, le=10)] = 0.003
     # From this step on, the learning rate falls as 1 / step until it is final_learning_rate_ratio times

@@ -13,9 +13,6 @@ from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.step import PlannerState
 
-# With fewer members, a step takes as long as one visit, however many of the others started early.
-MIN_MEMBERS_FOR_EARLY_VISITS = 64
-
 
 def build_plan(
     membership: Membership,
@@ -36,11 +33,8 @@ def build_plan(
         control.pay_rules, allocation, reduced_state.checkpoint.standings, step - reduced_version
     )
     delay_budget = membership.pool.delay_budget
-    allows_early_visits = (
-        control.policy.max_staleness > 0 and len(allocation.quotas) >= MIN_MEMBERS_FOR_EARLY_VISITS
-    )
-    lags, spare_stale_share = membership.pool.lag_planner.plan_lags(
-        quotas, control.policy, step_seconds, delay_budget.list_erratic_members(), allows_early_visits
+    lag_plan = membership.pool.lag_planner.plan_lags(
+        step, quotas, control.policy, step_seconds, delay_budget.list_erratic_members()
     )
     return StartStep(
         key=StepKey(membership.epoch, step),
@@ -50,9 +44,9 @@ def build_plan(
         validation_draw=create_draw(control, draw_generator),
         quotas=tuple(quotas.tolist()),
         discounts=tuple(discounts.tolist()),
-        lags=lags,
-        spare_stale_share=spare_stale_share,
-        allows_early_visits=allows_early_visits,
+        lags=lag_plan.lags,
+        spare_stale_share=lag_plan.spare_stale_share,
+        early_visit_counts=lag_plan.early_visit_counts,
         typical_visit_seconds=delay_budget.typical_visit_seconds,
         suspended_indexes=delay_budget.list_suspended_members(),
     )

@@ -22,13 +22,15 @@ async def score_updates(
     parent: Shared[ModelState],
     shared: jobs.SharedBaseline,
     updates: Sequence[Shared[Vector]],
+    has_other_hosts: bool = False,
 ) -> list[UpdateScore]:
     """Raises ExpiredHandleError if a score may have been computed from a reused slot."""
     subset = shared.baseline.value.subset
     sample_count = len(subset.indexes if subset else shared.samples.value)
     job_size = min(MAX_UPDATES_PER_JOB, max(1, JOB_SIZE_FACTOR * scoring.samples_per_job // sample_count))
-    # Direct scoring would occupy every core. Sampled scoring in the background would make commits irregular.
-    priority = Priority.NORMAL if subset else Priority.BACKGROUND
+    # Direct scoring would occupy every core. Sampled scoring in the background makes commits irregular,
+    # unless the host is idle in every step while it waits for the others.
+    priority = Priority.NORMAL if subset and not has_other_hosts else Priority.BACKGROUND
     results = await asyncio.gather(
         *(
             scoring.queue.run_job(

@@ -1,12 +1,10 @@
 """A worker's members during one epoch: which visits start, and which step each gradient joins. No I/O.
 
 Call order for each step: assign_members if the assignment changes, start_step, the handlers until
-is_complete, finish_step, start_lagging_visits, and optionally start_early_visits for the next step. The
-handlers may also be called between steps. Every iterator must be consumed before the next call.
-See journal/late-members.md.
+is_complete, finish_step, and start_early_visits. The handlers may also be called between steps. Every
+iterator must be consumed before the next call. See journal/late-members.md.
 """
 
-import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
@@ -20,6 +18,9 @@ from guildhall.worker.members import MemberVisits
 from guildhall.worker.plan import StepPlan
 from guildhall.worker.sessions import AgentSession, SessionRegistry
 from guildhall.worker.visits import Attempt, VisitAction
+
+# A more distant member needs the whole step for an early visit.
+MAX_NEARBY_ROUND_TRIP_SECONDS = 0.04
 
 
 @dataclass(slots=True)
@@ -94,8 +95,8 @@ class Shard:
             is_awaited = member_id in self._awaited
             if not (visit_count := plan.count_needed_visits(member, is_awaited=is_awaited)):
                 member_visits.visits.clear()
-            # A member at the lag bound needs all of the time, so only the others wait for the step's end.
-            if plan.message.allows_early_visits and visit_count <= plan.control.policy.max_staleness:
+            is_nearby = self._sessions.latency.get_round_trip(member_id) < MAX_NEARBY_ROUND_TRIP_SECONDS
+            if is_nearby and not plan.message.lags[member.index]:
                 visit_count = is_awaited
             yield from member_visits.start_visits(plan, member, plan.step, visit_count, now)
         for member_id in list(self._awaited):
@@ -109,32 +110,12 @@ class Shard:
         self._sessions.latency.update_typical_latency()
         return decisions
 
-    def start_lagging_visits(self, plan: StepPlan, now: float) -> Iterator[ShardAction]:
-        """Start the slow members' visits for later steps, which would have delayed the step of plan."""
+    def start_early_visits(self, plan: StepPlan, now: float) -> Iterator[ShardAction]:
+        """Start the nearby members' visits for later steps, which would have delayed the step of plan."""
         for member_id, member_visits in self.members.items():
             member = plan.control.members[member_id]
             visit_count = plan.count_needed_visits(member, is_awaited=False)
             yield from member_visits.start_visits(plan, member, plan.step, visit_count, now)
-
-    def start_early_visits(self, plan: StepPlan, now: float) -> Iterator[ShardAction]:
-        """Start some visits of plan at the model before its parent, while the parent is being computed.
-
-        The members take turns, so that the stale gradients affect everybody's pay alike.
-        """
-        spare_count = self._admit_stale_visits(plan)
-        members = [plan.control.members[member_id] for member_id in self.members]
-        # The fractional parts of the multiples of the golden ratio are evenly spread in every window.
-        first_index = int(plan.step * (1 + math.sqrt(5)) / 2 % 1 * len(members))
-        for member in members[first_index:] + members[:first_index]:
-            member_visits = self.members[member.member_id]
-            quota = plan.message.quotas[member.index]
-            if (
-                quota <= spare_count
-                and not member_visits.visits
-                and not plan.find_verdict_without_visit(member)
-            ):
-                spare_count -= quota
-                yield from member_visits.start_visits(plan, member, plan.step - 1, 1, now)
 
     def handle_reply(self, session: AgentSession, reply: VisitReply, now: float) -> Iterator[ShardAction]:
         member_id = session.peer.member_id

@@ -80,7 +80,6 @@ class EpochTrainer:
         # By first_step.
         self._assignments: dict[int, messages.AssignMembers] = {}
         self._host_member_ids: Sequence[str] = ()
-        self._is_awaiting_model = False
         self._reported_cpu_seconds = time.process_time()
         self._is_stopped = False
         self._tasks: set[asyncio.Task[Any]] = set()
@@ -135,8 +134,6 @@ class EpochTrainer:
         self._has_plan.set()
         self._host.release_values(plan.message.committed_version)
         self._components.models.release_models(plan.message.committed_version - 1)
-        if self._is_awaiting_model and len(self._plans) == 1:
-            self._start_early_visits()
         return None
 
     async def _run_steps(self, start: messages.StartTraining) -> None:
@@ -174,20 +171,13 @@ class EpochTrainer:
 
         # The host's cores would be idle from here until the next model arrives.
         self._plans.popleft()
-        self._is_awaiting_model = True
-        self.perform_actions(self.shard.start_lagging_visits(plan, asyncio.get_running_loop().time()))
-        self._start_early_visits()
+        self.perform_actions(self.shard.start_early_visits(plan, asyncio.get_running_loop().time()))
         self._send_entries(plan, updates, decisions)
         if coordinator:
             self._start_task(coordinator.share_baseline(plan, parent))
         next_model = self._start_task(self._receive_model(plan.step + 1))
         self._start_task(self._send_scores(plan, parent, updates.applied, next_model))
         return await next_model
-
-    def _start_early_visits(self) -> None:
-        plan = self._plans[0] if self._plans else None
-        if plan and plan.message.allows_early_visits and plan.step not in self._assignments:
-            self.perform_actions(self.shard.start_early_visits(plan, asyncio.get_running_loop().time()))
 
     def _send_entries(self, plan: StepPlan, updates: ShardUpdates, decisions: Sequence[Decision]) -> None:
         previous_cpu_seconds = self._reported_cpu_seconds
@@ -210,7 +200,10 @@ class EpochTrainer:
         next_model: asyncio.Future[Shared[ModelState]],
     ) -> None:
         baseline = (await self._host.receive_value(plan.step, BASELINE)).value
-        results = await score_updates(self._components.scoring, parent, baseline, list(updates.values()))
+        has_other_hosts = len(self._peer_names) > len(self._host.worker_names)
+        results = await score_updates(
+            self._components.scoring, parent, baseline, list(updates.values()), has_other_hosts
+        )
         scores = dict(zip(updates, results, strict=True))
         # The leader asks for a step to be stored once it has all scores, so the model must be here by then.
         model = await next_model
@@ -231,7 +224,6 @@ class EpochTrainer:
     async def _receive_model(self, version: int) -> Shared[ModelState]:
         model = await self._host.receive_value(version, MODEL)
         self._components.models.add_model(ModelKey(self._epoch, version), model)
-        self._is_awaiting_model = False
         return model
 
     def _get_model(self, version: int) -> Shared[ModelState]:

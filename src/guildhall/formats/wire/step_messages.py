@@ -94,14 +94,15 @@ class StartStep(Message, frozen=True):
     committed_version: int
     learning_rate: float
     validation_draw: ValidationDraw | None
-    # These three are indexed by member index. A member's visits start lag steps before they are needed.
+    # These four are indexed by member index.
     quotas: tuple[int, ...]
     discounts: tuple[int, ...]
+    # Nonzero if the member's gradient in this step is planned to be stale.
     lags: bytes
+    # For how many of the following steps the member's visits start at this step's parent, or have started.
+    early_visit_counts: bytes
     # Of the samples of a worker's members with lag 0, the fraction that may be stale all the same.
     spare_stale_share: float
-    # Whether a worker uses that fraction to start visits while it waits for the parent model.
-    allows_early_visits: bool
     # The median over all members, from which deadlines derive. 0 if it is unknown.
     typical_visit_seconds: float = 0.0
     # The indexes of the members that are skipped as late, because they have delayed too many steps.
