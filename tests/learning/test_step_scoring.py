@@ -65,9 +65,9 @@ def test_score_and_half_difference_match_float64(scoring, subset_size, has_subse
 @pytest.mark.parametrize(
     ("full_size", "expected"), [(64, [64, 48, 32, 16]), (40, [40, 32, 16, 16]), (6, [6] * 4)]
 )
-def test_subset_size_follows_the_squared_learning_rate(full_size, expected):
+def test_subset_size_follows_the_learning_rate(full_size, expected):
     policy = TrainingPolicy(scoring_subset_size=full_size)
-    assert [step_scoring.compute_subset_size(policy, step) for step in (120, 150, 200, 10**6)] == expected
+    assert [step_scoring.compute_subset_size(policy, step) for step in (120, 170, 400, 10**6)] == expected
 
 
 def test_subset_of_a_weighted_draw_is_unbiased():

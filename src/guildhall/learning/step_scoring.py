@@ -63,8 +63,8 @@ def evaluate_part(
 
 
 def compute_subset_size(policy: TrainingPolicy, step: int) -> int:
-    """A size in proportion to the remainder, and so to the squared learning rate, minimizes the variance."""
-    size = policy.scoring_subset_size * (get_learning_rate(policy, step) / policy.learning_rate) ** 2
+    """The size follows the learning rate, as does the remainder's share of a score."""
+    size = policy.scoring_subset_size * get_learning_rate(policy, step) / policy.learning_rate
     return min(policy.scoring_subset_size, math.ceil(size / SUBSET_SIZE_MULTIPLE) * SUBSET_SIZE_MULTIPLE)
 
 
