@@ -2,7 +2,6 @@
 
 import functools
 import multiprocessing
-import random
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 
@@ -49,7 +48,7 @@ class StepPlan(UpdateParameters):
     step: int
     weights: Vector
     previous_weights: Vector
-    early_visit_share: float
+    alternates_lags: bool
     checkpoint: Checkpoint
     skill_totals: SkillTotals
     quotas: dict[str, int]
@@ -81,8 +80,8 @@ class Trainer:
     def __init__(self, cooperative: Cooperative, scorer: Scorer, process_count: int = 1) -> None:
         self.control = cooperative.control
         self.weights = self._previous_weights = cooperative.model.initial_weights
-        # The probability that a visit starts one version early, as it does while a worker awaits the model.
-        self.early_visit_share = 0.0
+        # Whether even and odd members take turns with lag 1, as two halves do under max_staleness=1.
+        self.alternates_lags = False
         self.checkpoint = cooperative.checkpoint
         self.skill_totals: SkillTotals = {}
         self._cooperative = cooperative
@@ -151,7 +150,7 @@ class Trainer:
             step=step,
             weights=self.weights,
             previous_weights=self._previous_weights,
-            early_visit_share=self.early_visit_share,
+            alternates_lags=self.alternates_lags,
             checkpoint=self.checkpoint,
             skill_totals=self.skill_totals,
             quotas=quotas,
@@ -227,7 +226,7 @@ class ShardRunner:
         if not len(batch):
             return FilterResult(Verdict(Status.SKIPPED, Reason.ALL_EXCLUDED))
         weights = agent.choose_weights(context)
-        if weights is plan.weights and random.Random(visit_seed).random() < plan.early_visit_share:
+        if weights is plan.weights and plan.alternates_lags and (plan.step + member.index) % 2:
             weights = plan.previous_weights
         encoder_pass = EncoderPass(model, weights[: model.encoder_parameter_count], batch, visit_seed)
         activations = agent.send_activations(context, encoder_pass.activations)
