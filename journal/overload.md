@@ -37,7 +37,8 @@ For reads, `strace` delayed each `fsync` of etcd by 250 ms, with 8 members:
 
 ReadIndex was not built: it passes through the Raft loop, which blocks in `fsync`. Reading all members relies on a restarted member serving only after it
 has caught up, as 3.4 and 3.5 do ([etcd issue 13524](https://github.com/etcd-io/etcd/issues/13524)); check that before adding a release series. It also needs
-every replica in the API server's topology. Training stayed at 1.2 steps/s, and edits took a median of 8 to 14 s, including the client's queue per member.
+every replica in the API server's topology. The first version also accepted a replaced member that still answered at its old address;
+members must now agree on the latest removal claim, and it must name none of them. Training stayed at 1.2 steps/s, and edits took a median of 8 to 14 s, including the client's queue per member.
 
 ## CPU time
 
