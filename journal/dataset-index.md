@@ -20,7 +20,7 @@ It also cut texts at `sequence_length`; storing all tokens instead would take 35
 
 ## Measurements
 
-One run each, at a load of about 80 on 32 cores. [docs/data.md](../docs/data.md) has the 20 GB node, which reported 6 sizes
+One run each, at a load of about 80 on 32 cores. [The last section](#a-20-gb-node) has the 20 GB node, which reported 6 sizes
 and was skipped in 3 of 1,114 steps. Per CPU second, a process indexes 36 MB of its 1 KB rows, or 6.8 MB of 61-byte CSV rows.
 
 | Data, with 2 processes | Size | First commit | Complete | Index | 10 samples |
@@ -41,3 +41,15 @@ A file that grew every 5 s, always ending within a row, was applied in 465 of 46
   was then still read from its copy.
 - Parts of equal length avoid a last sample of one token, but differ from the truncated samples in stored pools and
   probes. The disjointness check therefore compares both forms.
+
+## A 20 GB node
+
+One run of `python -m experiments.large_node`: 20 GB of JSON Lines, the `hashing` tokenizer, and a whole cluster on
+6 cores of an overloaded 32-core AMD EPYC.
+
+| Measure | Result |
+| --- | --- |
+| From the cluster's start to the node's first applied update | 12 s |
+| To the complete index of 102 million samples, 1.7% of the data | 582 s |
+| From an append of 100 MB to its ledger event | 4.8 s |
+| Reading 10 random samples, median | 2.8 ms |

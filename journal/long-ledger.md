@@ -3,7 +3,7 @@
 ## Problem
 
 Settlement, restart and reads must not slow down with the length of the history. We generated 1,000,190 steps of 400
-members and used them through the API and the CLI. [The ledger manual](../docs/ledger.md#measured-figures) has the figures.
+members and used them through the API and the CLI. [The last section](#one-million-steps) has the figures.
 
 Snapshots every 256 steps met the targets unchanged. Two operations that repeat a cheap request did not scale:
 
@@ -36,3 +36,18 @@ Measured before the replicas' caches were reduced, on 4 cores that other work ov
   own repair.
 - In one of four restarts the etcd member served after 8 s instead of 2. [etcd-guard.md](etcd-guard.md) has the cause and its
   later fix.
+
+## One million steps
+
+At commit `2f2161a`, three replicas and two API servers held 1,000,190 steps of 400 members from
+`guildhall.testing.workload.preload`, which stores only the latest weights. One client used the API over loopback. All shared
+8 cores of an AMD EPYC. The replicas' sealed files were hard links, and the page cache was not dropped.
+
+| Measure | Result | Target |
+| --- | --- | --- |
+| Records and snapshots | 11.0 GB: 11 KB per step, 28 bytes per entry | 64 bytes |
+| Settling a month that has all the steps | 0.12 s | 1 s |
+| Replica start after SIGKILL until it has registered at the head | 1.2 to 1.6 s in 3 runs | 5 s |
+| The same, until its etcd member serves | 1.6 to 3.1 s | 5 s |
+| A current balance | median 10 ms, maximum 14 ms in 30 reads | |
+| A balance at a random version | median 69 ms, maximum 109 ms in 30 reads | |
