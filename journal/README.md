@@ -71,3 +71,4 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Large models](large-models.md) | A calculation of what 100 million parameters would need |
 | [Dataset index](dataset-index.md) | Positions instead of tokens, duplicates, appends, and why compressed files are copied |
 | [Exports and the dashboard](exports-and-dashboard.md) | A model class for transformers, pinned revisions, and the URL as the only selection |
+| [Warm-up and deadlines](warm-up-and-deadlines.md) | When a worker may train, limits that follow the model, and a budget for each member's delays |
