@@ -1,4 +1,4 @@
-"""The procedure of docs/upgrade.md, on a cluster directory that release 0.1.0 wrote and stopped."""
+"""The procedure of docs/restore.md, on a cluster directory that release 0.1.0 wrote and stopped."""
 
 import socket
 

@@ -1,4 +1,4 @@
-"""The version of every stored format. Release 0.1.0 wrote version 1 of each; see docs/upgrade.md."""
+"""The version of every stored format. Release 0.1.0 wrote version 1 of each; see docs/restore.md."""
 
 from dataclasses import dataclass
 

@@ -1,4 +1,4 @@
-"""The coordinator's side of a recovery round, without I/O. docs/recovery.md has the safety argument."""
+"""The coordinator's side of a recovery round, without I/O. docs/ledger.md has the safety argument."""
 
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
