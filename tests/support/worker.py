@@ -30,7 +30,7 @@ def get_initial_cursor(node):
     return 10 * (node.index + 1)
 
 
-def create_control(member_ids):
+def create_control(member_ids, max_staleness=2):
     manifest = Manifest(
         name="test",
         model=ModelSpec(tasks=(Task("task", ("no", "yes")),)),
@@ -39,7 +39,7 @@ def create_control(member_ids):
         seed=1,
         first_month="2030-01",
     )
-    changes = [events.CooperativeCreated(manifest, TrainingPolicy(max_staleness=2), "0" * 64)]
+    changes = [events.CooperativeCreated(manifest, TrainingPolicy(max_staleness=max_staleness), "0" * 64)]
     for member_id in member_ids:
         changes.append(events.MemberAdmitted(member_id))
         for node_id in NODE_IDS:
@@ -54,7 +54,7 @@ class WorkerHarness:
     A link is (member_id, node_id). A silent agent's requests wait in unanswered for answer_requests.
     """
 
-    def __init__(self, member_ids=MEMBER_IDS):
+    def __init__(self, member_ids=MEMBER_IDS, max_staleness=2):
         self.sessions = SessionRegistry(LatencyTracker(1.0, 10.0))
         self.admission = AgentAdmission(self.sessions, [], "model", ())
         self.core = WorkerCore(self.sessions, self.admission, "backend", "domain")
@@ -66,7 +66,9 @@ class WorkerHarness:
         self.silent_links = set()
         self.unanswered = deque()
         self.actions = []
-        self.perform_actions(self.core.start_epoch("leader", StartEpoch(1, create_control(member_ids))))
+        self.perform_actions(
+            self.core.start_epoch("leader", StartEpoch(1, create_control(member_ids, max_staleness)))
+        )
         for member_id in member_ids:
             for node_id in NODE_IDS:
                 self.connect_agent((member_id, node_id), member_id, node_id, f"{member_id}-{node_id}")

@@ -176,7 +176,7 @@ def test_grant_is_ignored_after_the_reply_or_for_another_step(worker):
 
 
 def test_early_visit_of_a_nearby_member_starts_after_the_step_and_joins_the_next():
-    worker = WorkerHarness(["archive", "clinic"])
+    worker = WorkerHarness(["archive", "clinic"], max_staleness=1)
     decisions = worker.run_step(early_visit_counts=bytes([1, 0]))
     assert [get_lag(worker, each) for each in decisions.values()] == [0, 0]
     assert len(worker.list_attempts("archive")) == 1

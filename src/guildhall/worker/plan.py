@@ -45,8 +45,12 @@ class StepPlan:
         """Return how many gradients this step and those within the member's lag are expected to use."""
         if member.index in self.message.suspended_indexes:
             return 0
-        # Such a member contributes only in even or only in odd steps, so it cannot take turns.
-        if self.control.policy.max_staleness == 1 and not is_awaited:
+        # A throttled member contributes only in even or only in odd steps, so it cannot take turns.
+        if (
+            self.control.policy.max_staleness == 1
+            and not is_awaited
+            and self.find_verdict_without_visit(member)
+        ):
             return 0
         later_steps = range(self.step + 1, self.step + 1 + self.message.early_visit_counts[member.index])
         if not later_steps or member.withholding_reason or DenyAll() in member.profile.rules:
