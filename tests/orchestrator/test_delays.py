@@ -75,7 +75,9 @@ def test_member_that_alternates_between_fast_and_long_visits_gets_a_lag():
         budget.record_step(np.arange(4), durations, durations, 0.2 * step)
         planner.record_visits(np.arange(4), durations)
 
-    plan = planner.plan_lags(np.full(4, 10), TrainingPolicy(), 0.1, budget.list_erratic_members())
+    plan = planner.plan_lags(
+        20, np.full(4, 10), TrainingPolicy(max_staleness=4), 0.1, budget.list_erratic_members()
+    )
 
     assert list(plan.lags) == [0, 0, 0, 4]
 
