@@ -3,7 +3,7 @@
 import gzip
 import json
 from pathlib import Path
-from typing import Protocol
+from typing import Any, Protocol
 
 import numpy as np
 
@@ -62,12 +62,14 @@ class ClincSupply:
     directory has domains.json and data_full.json.gz from https://github.com/clinc/oos-eval.
     """
 
-    def __init__(self, seed: int, options: ModelOptions, directory: Path, member_count: int) -> None:
+    def __init__(
+        self, seed: int, options: ModelOptions, directory: Path, member_count: int, **spec_fields: Any
+    ) -> None:
         domains = json.loads((directory / "domains.json").read_text())
         splits = json.loads(gzip.decompress((directory / "data_full.json.gz").read_bytes()))
         task_names = {intent: name for name, intents in domains.items() for intent in intents}
         tasks = tuple(Task(name, tuple(intents)) for name, intents in domains.items())
-        self.spec = ModelSpec(tasks=tasks, options=options, sequence_length=16, seed=seed)
+        self.spec = ModelSpec(tasks=tasks, options=options, sequence_length=16, seed=seed, **spec_fields)
         self.generator = np.random.default_rng(seed)
         training, self.pool, self.held_out = (
             encode_examples(

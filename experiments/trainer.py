@@ -8,7 +8,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from experiments.agents import VisitContext
+from experiments.agents import Agent, VisitContext
 from experiments.cooperative import Cooperative
 from experiments.scoring import Scorer, ScoringInputs
 from guildhall.accounting.control import Member, apply_events
@@ -19,6 +19,8 @@ from guildhall.accounting.profile_cost import is_throttled
 from guildhall.accounting.profiles import get_skill_names
 from guildhall.accounting.quotas import allocate_batch
 from guildhall.accounting.skill_totals import SkillTotals, advance_skill_totals
+from guildhall.data.batch import Batch
+from guildhall.data.masking import find_labelled_rows
 from guildhall.formats.weights import Checkpoint, Vector
 from guildhall.learning.contribution import (
     FilterResult,
@@ -32,7 +34,13 @@ from guildhall.learning.inspection import SampleInspector
 from guildhall.learning.planner import derive_visit_seed, get_sample_indexes
 from guildhall.learning.sketches import measure_trunk_norm, sketch_visit
 from guildhall.learning.skill_baseline import ProbeResult, SkillBaseline, evaluate_probe
-from guildhall.learning.traversal import EncoderPass, run_trunk, run_visit, sketch_validation_samples
+from guildhall.learning.traversal import (
+    EncoderPass,
+    run_local_visit,
+    run_trunk,
+    run_visit,
+    sketch_validation_samples,
+)
 from guildhall.learning.update import advance_checkpoint, compute_scale, get_learning_rate
 from guildhall.learning.verdict import Verdict
 
@@ -228,23 +236,37 @@ class ShardRunner:
         weights = agent.choose_weights(context)
         if weights is plan.weights and plan.alternates_lags and (plan.step + member.index) % 2:
             weights = plan.previous_weights
-        encoder_pass = EncoderPass(model, weights[: model.encoder_parameter_count], batch, visit_seed)
-        activations = agent.send_activations(context, encoder_pass.activations)
-        cut_gradient, gradient = run_trunk(model, weights, activations, batch.tasks, batch.labels, visit_seed)
-        encoder_gradient = agent.send_gradient(context, encoder_pass.run_backward(cut_gradient))
-        gradient[: model.encoder_parameter_count] += encoder_gradient
+        rows = find_labelled_rows(model.spec, batch.tasks)
+        is_split = len(rows) == len(batch)
+        if is_split:
+            activations, gradient = _run_split_visit(agent, context, weights, batch, visit_seed)
+        else:
+            activations, gradient = run_local_visit(model, weights, batch, visit_seed)
         skill_totals = plan.skill_totals.get(member.index, {})
         rule_context = RuleContext(baselines.__getitem__, count_tasks(model.spec, batch.tasks), skill_totals)
         evaluate_profile = functools.partial(evaluate_rules, rules=member.profile.rules, context=rule_context)
         generator = np.random.default_rng(visit_seed)
         sketches = sketch_visit(
-            activations, batch.tasks, batch.labels, member.index, plan.batch_size, generator
+            activations[rows], batch.tasks[rows], batch.labels[rows], member.index, plan.batch_size, generator
         )
         discount = plan.discounts[member.member_id]
         result = filter_gradient(plan, gradient, len(batch), evaluate_profile, discount, sketches)
-        if result.update is not None:
+        if result.update is not None and is_split:
             entry["trunk_norm"] = measure_trunk_norm(result.update, model.encoder_parameter_count, discount)
         return result
+
+
+def _run_split_visit(
+    agent: Agent, context: VisitContext, weights: Vector, batch: Batch, visit_seed: int
+) -> tuple[Vector, Vector]:
+    """Return the activations and the gradient, as altered by agent."""
+    model = context.model
+    encoder_pass = EncoderPass(model, weights[: model.encoder_parameter_count], batch, visit_seed)
+    activations = agent.send_activations(context, encoder_pass.activations)
+    cut_gradient, gradient = run_trunk(model, weights, activations, batch.tasks, batch.labels, visit_seed)
+    encoder_gradient = agent.send_gradient(context, encoder_pass.run_backward(cut_gradient))
+    gradient[: model.encoder_parameter_count] += encoder_gradient
+    return activations, gradient
 
 
 def _set_runner(runner: ShardRunner) -> None:

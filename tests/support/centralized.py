@@ -15,7 +15,7 @@ class CentralizedModel:
     def __init__(self, model, dtype=torch.float64):
         self._module = copy.deepcopy(model.module).to(dtype)
         self._dtype = dtype
-        self._label_counts = [len(task.labels) for task in model.spec.tasks]
+        self._label_counts = [len(task.labels) or model.spec.vocabulary_size for task in model.spec.tasks]
         self._parameters = [p for _, p in sorted(self._module.named_parameters()) if p.requires_grad]
 
     def compute_loss(self, weights, batch):

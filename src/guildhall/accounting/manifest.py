@@ -22,10 +22,21 @@ def is_same_output(first: ReferenceOutput, second: ReferenceOutput) -> bool:
 
 
 class Task(Struct, frozen=True, forbid_unknown_fields=True):
-    """A classification task. The trunk outputs the logits of all tasks, concatenated in order."""
+    """The trunk outputs the logits of all tasks, concatenated in order."""
 
     name: str
-    labels: Annotated[tuple[str, ...], Meta(min_length=2)]
+    labels: tuple[str, ...] = ()
+    # "masked-token" learns from unlabelled text, with one logit per token. UNSET is a classification task.
+    # It is not encoded, so older specs keep their bytes.
+    kind: Literal["masked-token"] | UnsetType = UNSET
+
+    def __post_init__(self) -> None:
+        if self.is_masked == bool(self.labels) or len(self.labels) == 1:
+            raise ValueError(f"task={self.name!r} requires either two or more labels or kind='masked-token'")
+
+    @property
+    def is_masked(self) -> bool:
+        return self.kind == "masked-token"
 
 
 class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -42,6 +53,19 @@ class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     vocabulary_size: Annotated[int, Meta(ge=2)] = 8192
     sequence_length: Annotated[int, Meta(ge=1)] = 32
     seed: int = 0
+
+    def __post_init__(self) -> None:
+        if len(names := [task.name for task in self.tasks if task.is_masked]) > 1:
+            raise ValueError(f"tasks={names} have kind='masked-token'; at most one may")
+
+    @property
+    def masked_task_index(self) -> int:
+        """Without such a task, this is len(tasks), which no valid sample has."""
+        return next((index for index, task in enumerate(self.tasks) if task.is_masked), len(self.tasks))
+
+    @property
+    def has_masked_task(self) -> bool:
+        return self.masked_task_index < len(self.tasks)
 
 
 class Manifest(Struct, frozen=True, kw_only=True):

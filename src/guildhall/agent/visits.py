@@ -6,8 +6,11 @@ import numpy as np
 
 from guildhall.agent.samples import SampleReader
 from guildhall.backends.selection import get_backend
+from guildhall.data.batch import Batch
+from guildhall.data.masking import find_labelled_rows, find_masked_rows
 from guildhall.data.sources import Dataset
-from guildhall.errors import NotFoundError
+from guildhall.errors import InvalidInputError, NotFoundError
+from guildhall.formats.weights import Vector
 from guildhall.formats.wire.agent_messages import (
     BackwardReply,
     BackwardRequest,
@@ -26,7 +29,8 @@ MAX_LOCAL_TRUNK_PARAMETERS = 4_000_000
 
 
 def can_run_trunk(model: FlatModel) -> bool:
-    return model.parameter_count - model.encoder_parameter_count <= MAX_LOCAL_TRUNK_PARAMETERS
+    trunk_size = model.parameter_count - model.encoder_parameter_count
+    return trunk_size <= MAX_LOCAL_TRUNK_PARAMETERS or model.spec.has_masked_task
 
 
 def prepare_passes(model: FlatModel) -> None:
@@ -78,21 +82,33 @@ class VisitRunner:
         if not len(batch):
             empty = memoryview(b"")
             return ForwardReply(request.visit, empty, empty, empty)
-        targets = batch.tasks.data, batch.labels.data
         if request.trunk_weights is not None:
             shape = (self._model.parameter_count - len(weights),)
             trunk_weights = view_tensor("trunk_weights", request.trunk_weights, np.float32, shape)
-            weights = np.concatenate([weights, trunk_weights])
-            activations, gradient = run_local_visit(self._model, weights, batch, request.dropout_seed)
-            encoder_gradient = gradient[: self._model.encoder_parameter_count]
-            return ForwardReply(request.visit, activations.data, *targets, encoder_gradient.data)
+            return self._run_local(request, np.concatenate([weights, trunk_weights]), batch)
+        if len(find_masked_rows(self._model.spec, batch.tasks)):
+            raise InvalidInputError("a request without trunk_weights would disclose the masked tokens")
         forward_pass = EncoderPass(self._model, weights, batch, request.dropout_seed)
         self._forward_passes = {
             visit: other_pass
             for visit, other_pass in self._forward_passes.items()
             if visit.identity.overlaps_visit(request.visit.identity)
         } | {request.visit: forward_pass}
-        return ForwardReply(request.visit, forward_pass.activations.data, *targets)
+        return ForwardReply(request.visit, forward_pass.activations.data, batch.tasks.data, batch.labels.data)
+
+    def _run_local(self, request: ForwardRequest, weights: Vector, batch: Batch) -> ForwardReply:
+        activations, gradient = run_local_visit(self._model, weights, batch, request.dropout_seed)
+        encoder_size = self._model.encoder_parameter_count
+        # Sent beside unlabelled samples too, so that adding some does not evade the checks of labels.
+        rows = find_labelled_rows(self._model.spec, batch.tasks)
+        return ForwardReply(
+            visit=request.visit,
+            activations=activations[rows].ravel().data,
+            tasks=batch.tasks.data,
+            labels=batch.labels[rows].data,
+            encoder_gradient=gradient[:encoder_size].data,
+            trunk_gradient=gradient[encoder_size:].data if len(rows) < len(batch) else None,
+        )
 
     def _run_backward(self, request: BackwardRequest) -> BackwardReply:
         forward_pass = self._forward_passes.pop(request.visit, None)

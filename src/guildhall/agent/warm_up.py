@@ -28,6 +28,7 @@ def warm_up_agent(model: FlatModel) -> float:
     """
     dataset = SyntheticDataset(SyntheticSource(seed=0, sample_count=1 << 20), model.spec)
     runner = VisitRunner(model, dataset, region="")
+    trunk_weights = model.initial_weights[model.encoder_parameter_count :]
     request = ForwardRequest(
         visit=VisitKey(VisitIdentity(epoch=0, step=0, serial=""), attempt=0),
         permutation_seed=0,
@@ -36,6 +37,7 @@ def warm_up_agent(model: FlatModel) -> float:
         sample_start=0,
         sample_count=SAMPLE_COUNT,
         encoder_weights=model.initial_weights[: model.encoder_parameter_count].data,
+        trunk_weights=trunk_weights.data if model.spec.has_masked_task else None,
     )
     frames = [encode_frame(request, AGENT_PROTOCOL) for _ in range(BUFFER_COUNT)]
     _measure_visit(runner, request)
@@ -45,6 +47,6 @@ def warm_up_agent(model: FlatModel) -> float:
 
 def _measure_visit(runner: VisitRunner, request: ForwardRequest) -> float:
     start_time = time.thread_time()
-    if isinstance(reply := runner.run_request(request), ForwardReply):
+    if isinstance(reply := runner.run_request(request), ForwardReply) and request.trunk_weights is None:
         runner.run_request(BackwardRequest(request.visit, reply.activations))
     return time.thread_time() - start_time

@@ -79,8 +79,8 @@ def validate_targets(spec: ModelSpec, tasks: IntArray, labels: IntArray) -> None
 
 
 def count_labels(spec: ModelSpec) -> Indexes:
-    """Return the number of labels of each task."""
-    return np.array([len(task.labels) for task in spec.tasks], np.int64)
+    """Return the number of labels of each task. Those of a masked-token task are the tokens."""
+    return np.array([len(task.labels) or spec.vocabulary_size for task in spec.tasks], np.int64)
 
 
 def count_shared_samples(first: Batch, second: Batch) -> int:

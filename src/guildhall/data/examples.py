@@ -12,6 +12,7 @@ import numpy as np
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.data.batch import Batch, Indexes
 from guildhall.data.formats import parse_rows, read_chunks, read_layout
+from guildhall.data.masking import add_masks
 from guildhall.data.paths import require_data_files
 from guildhall.data.rows import Values
 from guildhall.data.tokenizer import load_tokenizer
@@ -31,9 +32,9 @@ Sample = tuple[list[int], int, int]
 
 class Example(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     text: str
-    task: str
-    # Empty for unlabelled text.
-    label: str
+    # Unlabelled text needs neither.
+    task: str = ""
+    label: str = ""
 
 
 class Document(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -75,7 +76,10 @@ class UnlabelledExampleError(InvalidInputError):
 
 class ExampleParser:
     def __init__(self, spec: ModelSpec) -> None:
+        self._spec = spec
         self._tasks = NameIndex("task", [task.name for task in spec.tasks])
+        labelled_names = [task.name for task in spec.tasks if task.labels]
+        self._default_task_name = labelled_names[0] if len(labelled_names) == 1 else ""
         self._labels = [NameIndex(f"label of task={task.name!r}", task.labels) for task in spec.tasks]
 
     def parse_chunk(
@@ -103,13 +107,28 @@ class ExampleParser:
         if not text:
             raise InvalidInputError("text is empty")
         if not example.label.strip():
-            return self._resolve_unlabelled_text(text)
-        task_index = self._tasks.find_index(example.task)
+            return self._resolve_unlabelled_text(text, example.task)
+        task_index = self.find_labelled_task(example.task)
         return Document(text, task_index, self._labels[task_index].find_index(example.label))
 
-    def _resolve_unlabelled_text(self, text: str) -> Document:
+    def find_labelled_task(self, name: str) -> int:
+        """Return the index of a classification task. name may be blank if the model has only one."""
+        task_index = self._tasks.find_index(name if name.strip() else self._default_task_name)
+        if (task := self._spec.tasks[task_index]).is_masked:
+            raise InvalidInputError(f"task={task.name!r} is for unlabelled text and has no labels")
+        return task_index
+
+    def _resolve_unlabelled_text(self, text: str, task_name: str) -> Document:
         """Every line of a .txt file and every row without a label arrives here."""
-        raise UnlabelledExampleError("has no label, and the model has no task for unlabelled text")
+        if not self._spec.has_masked_task:
+            raise UnlabelledExampleError("has no label, and the model has no task for unlabelled text")
+        # Training on such a row would bypass a rule that excludes its task.
+        if task_name.strip() and (task := self._spec.tasks[self._tasks.find_index(task_name)]).labels:
+            raise InvalidInputError(
+                f"label of task={task.name!r} is missing; leave the task empty too for unlabelled text"
+            )
+        # add_masks chooses each sample's label.
+        return Document(text, self._spec.masked_task_index, 0)
 
 
 def split_passages(text: str, sequence_length: int) -> list[str]:
@@ -183,7 +202,7 @@ def create_batch(spec: ModelSpec, samples: Sequence[Sample]) -> Batch:
         lengths[index] = max(1, len(row))
         tasks[index] = task_index
         labels[index] = label_index
-    return Batch(tokens, lengths, tasks, labels)
+    return add_masks(spec, Batch(tokens, lengths, tasks, labels))
 
 
 def stream_documents(path: Path, spec: ModelSpec) -> Iterator[Document | InvalidInputError]:
@@ -219,7 +238,7 @@ def stream_examples(path: Path, spec: ModelSpec) -> Iterator[Example]:
             if not isinstance(document, Document):
                 raise document
             task = spec.tasks[document.task_index]
-            yield Example(document.text, task.name, task.labels[document.label_index])
+            yield Example(document.text, task.name, task.labels[document.label_index] if task.labels else "")
             example_count += 1
     if not example_count:
         raise InvalidInputError(f"{path}: has no examples")

@@ -10,6 +10,7 @@ from guildhall.data.tokenizer import count_parts, split_tokens
 from guildhall.errors import InvalidInputError
 
 TOKENIZER_FILE_NAME = "tokenizer.json"
+MASK_TOKEN_NAMES = ("[MASK]", "<mask>")
 
 
 class HuggingFaceTokenizer:
@@ -29,6 +30,14 @@ class HuggingFaceTokenizer:
             raise InvalidInputError(
                 f"sequence_length={sequence_length} holds only the special tokens of tokenizer={name!r}"
             )
+        prefix, _, suffix = self._tokenize_text("a")
+        self.special_token_counts = len(prefix), len(suffix)
+
+    def get_mask_token(self) -> int:
+        for name in MASK_TOKEN_NAMES:
+            if (token := self._tokenizer.token_to_id(name)) is not None:
+                return int(token)
+        raise InvalidInputError(f"kind='masked-token' requires a tokenizer with one of {MASK_TOKEN_NAMES}")
 
     def encode_text(self, text: str) -> list[int]:
         prefix, tokens, suffix = self._tokenize_text(text)

@@ -9,8 +9,9 @@ from numpy.typing import NDArray
 from guildhall.accounting.manifest import ModelSpec, Task
 from guildhall.accounting.records import compute_sha256
 from guildhall.config import SyntheticSource
-from guildhall.data.batch import Batch, Indexes, count_labels
+from guildhall.data.batch import Batch, Indexes
 from guildhall.data.hashing import derive_seed, hash_counter
+from guildhall.data.masking import add_masks
 from guildhall.errors import InvalidInputError
 
 SYNTHETIC_TASKS = (
@@ -49,7 +50,7 @@ class SyntheticDataset:
         self._key = np.array([derive_seed("synthetic", split, source.seed)], np.uint64)
         cumulative_weights = np.cumsum(weights)
         self._task_thresholds = cumulative_weights / cumulative_weights[-1]
-        self._label_counts = count_labels(spec)
+        self._label_counts = _count_cued_labels(spec.tasks)
         self._cue_tokens = create_cue_tokens(spec.tasks, spec.vocabulary_size)
 
     def read_batch(self, indexes: Indexes) -> Batch:
@@ -72,12 +73,13 @@ class SyntheticDataset:
             cue_draws *= lengths[:, None] / length
             is_padding = np.arange(length) >= lengths[:, None]
             cues[is_padding] = background[is_padding] = 0
-        return Batch(
+        batch = Batch(
             tokens=np.where(cue_draws < CUE_PROBABILITY, cues, background).astype(np.int32),
             lengths=lengths,
             tasks=tasks.astype(np.int32),
             labels=np.where(is_noisy, noisy_label_draw * label_counts, labels).astype(np.int32),
         )
+        return add_masks(self._spec, batch)
 
     def _draw_uniform(self, indexes: Indexes, draw_count: int) -> NDArray[np.float64]:
         """Return numbers in [0, 1) with shape [len(indexes), draw_count]."""
@@ -92,7 +94,7 @@ def create_cue_tokens(tasks: tuple[Task, ...], vocabulary_size: int) -> Indexes:
     """Return the cue tokens, with shape [task_count, max_label_count, CUES_PER_LABEL]."""
     candidates = np.arange(min(FIRST_CUE_TOKEN, vocabulary_size // 4), vocabulary_size, dtype=np.uint64)
     shuffled = candidates[np.argsort(hash_counter(np.zeros(1, np.uint64), candidates))].astype(np.int64)
-    cues = np.resize(shuffled, (len(tasks), max(len(task.labels) for task in tasks), CUES_PER_LABEL))
+    cues = np.resize(shuffled, (len(tasks), _count_cued_labels(tasks).max(), CUES_PER_LABEL))
     names = [task.name for task in tasks]
     if "clinical-triage" in names and "insurance-risk" in names:
         # Training on one task then raises the other, which gives a veto something to prevent.
@@ -118,6 +120,11 @@ def create_probe(
         seed=seed, sample_count=sample_count, min_length=min_length, task_weights=task_weights
     )
     return SyntheticDataset(source, spec, f"probe-{task_index}").read_batch(np.arange(sample_count))
+
+
+def _count_cued_labels(tasks: tuple[Task, ...]) -> Indexes:
+    """All texts of a masked-token task have the same cues."""
+    return np.array([len(task.labels) or 1 for task in tasks], np.int64)
 
 
 def _normalize_source(source: SyntheticSource) -> SyntheticSource:

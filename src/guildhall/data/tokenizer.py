@@ -19,6 +19,11 @@ from guildhall.errors import InvalidInputError
 class Tokenizer(Protocol):
     # Equal digests mean equal tokens for every text.
     digest: str
+    # The numbers of tokens that precede and follow the text in each sample.
+    special_token_counts: tuple[int, int]
+
+    def get_mask_token(self) -> int:
+        """Raises InvalidInputError if the tokenizer has none."""
 
     def encode_text(self, text: str) -> list[int]:
         """Return at most sequence_length tokens, and at least one unless text is blank."""
@@ -45,6 +50,7 @@ class HashingTokenizer:
     """Hashes each case-folded word or punctuation mark into [1, vocabulary_size)."""
 
     digest = "hashing-1"
+    special_token_counts = (0, 0)
     # Chinese and Japanese have no spaces between words, so each of their characters is one token.
     _WORD_PATTERN = re.compile(r"[^\W\u3040-\u30ff\u3400-\u9fff]+|\S")
     # Word processors substitute these for ASCII quotes, and NFKC leaves them unchanged.
@@ -55,6 +61,9 @@ class HashingTokenizer:
     def __init__(self, vocabulary_size: int, sequence_length: int) -> None:
         self._vocabulary_size = vocabulary_size
         self._sequence_length = sequence_length
+
+    def get_mask_token(self) -> int:
+        return 0
 
     def encode_text(self, text: str) -> list[int]:
         return self._hash_words(self._find_words(text)[: self._sequence_length])

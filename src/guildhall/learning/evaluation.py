@@ -12,6 +12,7 @@ from guildhall.backends.interface import BoundBatch, FloatArray
 from guildhall.backends.periodic_check import PeriodicCheck
 from guildhall.backends.selection import get_backend
 from guildhall.data.batch import Batch, count_labels, validate_batch
+from guildhall.data.masking import find_masked_rows
 from guildhall.errors import InvalidInputError
 from guildhall.formats.weights import Vector
 from guildhall.models.flat import FlatModel
@@ -48,6 +49,10 @@ class LossEvaluator:
         self._sample_weights = sample_weights.astype(np.float64)
         label_counts = count_labels(model.spec)
         label_offsets = (np.cumsum(label_counts) - label_counts)[batch.tasks]
+        self._label_columns = label_offsets + batch.labels
+        # The logits of a masked-token task are too many to gather, and are read as a slice instead.
+        self._masked_rows = find_masked_rows(model.spec, batch.tasks)
+        label_counts[[task.is_masked for task in model.spec.tasks]] = 1
         # Both have the shape [max_label_count, sample_count].
         label_indexes = np.arange(label_counts.max())[:, None]
         self._is_task_label = label_indexes < label_counts[batch.tasks]
@@ -101,11 +106,11 @@ class LossEvaluator:
     def compute_cross_entropies(self, all_logits: FloatArray) -> Float64Array:
         """Return the loss of each sample, given logits from passes."""
         rows = np.arange(len(self.batch))
-        logits = all_logits[rows, self._task_columns].astype(np.float64)
-        with np.errstate(invalid="ignore"):
-            logits -= logits.max(0)
-        totals = (np.exp(logits) * self._is_task_label).sum(0)
-        losses: Float64Array = np.log(totals) - logits[self.batch.labels, rows]
+        label_logits = all_logits[rows, self._label_columns]
+        losses = _compute_losses(all_logits[rows, self._task_columns], label_logits, self._is_task_label)
+        for row in self._masked_rows:
+            token_logits = all_logits[row, self._task_columns[0, row] :][: self.model.spec.vocabulary_size]
+            losses[row] = _compute_losses(token_logits, label_logits[row], True)
         return losses
 
     def _compute_gradient(self, passes: BoundBatch, weights: FloatArray) -> tuple[float, FloatArray]:
@@ -143,6 +148,17 @@ class LossEvaluator:
             return self
         rows = np.random.default_rng(0).choice(len(self.batch), MAX_CHECK_SAMPLE_COUNT, replace=False)
         return LossEvaluator(self.model, self.batch[rows], self._sample_weights[rows])
+
+
+def _compute_losses(
+    logits: FloatArray, label_logits: FloatArray, is_included: NDArray[np.bool_] | bool
+) -> Float64Array:
+    """Return the cross-entropies over the first axis of logits."""
+    maximums = logits.max(0).astype(np.float64)
+    with np.errstate(invalid="ignore"):
+        totals = (np.exp(logits - maximums) * is_included).sum(0)
+        losses: Float64Array = np.log(totals) - (label_logits - maximums)
+    return losses
 
 
 @functools.lru_cache(maxsize=32)

@@ -7,6 +7,7 @@ import numpy as np
 from guildhall.backends.interface import CutTensor
 from guildhall.backends.selection import get_backend
 from guildhall.data.batch import Batch, IntArray, validate_targets
+from guildhall.data.masking import find_labelled_rows, move_masks
 from guildhall.errors import InvalidInputError
 from guildhall.formats.weights import Vector
 from guildhall.learning.sketches import VALIDATION_INDEX, VALIDATION_SKETCHES_PER_STEP, sketch_samples
@@ -68,14 +69,17 @@ def run_local_visit(
 ) -> tuple[CutTensor, Vector]:
     """Return the activations and the result of run_visit. This takes less time than the separate passes."""
     validate_targets(model.spec, batch.tasks, batch.labels)
-    return get_backend(model).run_visit(weights, batch, seed, out)
+    return get_backend(model).run_visit(weights, move_masks(model.spec, batch, seed), seed, out)
 
 
 def sketch_validation_samples(model: FlatModel, weights: Vector, pool: Batch, step: int) -> bytes:
-    """Return the sketches of the rows of pool whose turn it is in step."""
+    """Return the sketches of the labelled rows of pool whose turn it is in step."""
     # A stride spreads the rows over the tasks, by which a file is often sorted.
     stride = math.ceil(len(pool) / VALIDATION_SKETCHES_PER_STEP)
     batch = pool[np.arange(step % stride, len(pool), stride)]
+    batch = batch[find_labelled_rows(model.spec, batch.tasks)]
+    if not len(batch):
+        return b""
     activations = EncoderPass(model, weights[: model.encoder_parameter_count], batch, step).activations
     return sketch_samples(activations, batch.tasks, batch.labels, VALIDATION_INDEX)
 

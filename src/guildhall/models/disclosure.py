@@ -1,4 +1,4 @@
-"""An agent's check for the two model designs that are known to reveal its text to the service."""
+"""An agent's check for the model designs that are known to reveal its text to the service."""
 
 import math
 
@@ -6,7 +6,7 @@ import numpy as np
 import torch
 from torch import nn
 
-from guildhall.data.batch import Batch
+from guildhall.data.batch import Batch, count_labels
 from guildhall.errors import InvalidInputError
 from guildhall.models.flat import FlatModel
 
@@ -25,6 +25,18 @@ def check_disclosure(
             f"parameter={names[0]!r} is a trainable token embedding, whose gradient reveals the text; "
             "freeze it, or set allow_embedding_gradients=true"
         )
+    if not allow_embedding_gradients and (names := _find_token_outputs(model)):
+        raise InvalidInputError(
+            f"parameter={names[0]!r} has one output per token, so its gradient reveals the masked tokens; "
+            "freeze it, or set allow_embedding_gradients=true"
+        )
+
+
+def _find_token_outputs(model: FlatModel) -> list[str]:
+    if not model.spec.has_masked_task:
+        return []
+    sizes = {model.spec.vocabulary_size, int(count_labels(model.spec).sum())}
+    return [name for name, shape in model.parameter_shapes.items() if not sizes.isdisjoint(shape)]
 
 
 def _list_embeddings(model: FlatModel) -> dict[str, nn.Embedding | nn.EmbeddingBag]:

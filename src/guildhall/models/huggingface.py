@@ -1,5 +1,6 @@
 """A frozen pretrained Hugging Face encoder with trainable LoRA adapters, mean pooling and an MLP trunk."""
 
+import functools
 import logging
 from typing import Annotated
 
@@ -9,10 +10,10 @@ from torch import Tensor, nn
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.config import PositiveInt, Settings
-from guildhall.data.batch import count_labels
 from guildhall.errors import InvalidInputError
+from guildhall.models.masked_tokens import TokenPooling, create_task_trunk
 from guildhall.models.options import parse_options
-from guildhall.models.split import CachingEncoder, EncoderCache, SplitModel, pool_tokens
+from guildhall.models.split import CachingEncoder, EncoderCache, SplitModel
 
 try:
     import peft
@@ -46,19 +47,21 @@ class LoraOptions(Settings, frozen=True, kw_only=True):
 
 
 class PretrainedEncoder(nn.Module):
-    def __init__(self, backbone: nn.Module) -> None:
+    def __init__(self, backbone: nn.Module, pooling: TokenPooling) -> None:
         super().__init__()
         self.backbone = backbone
+        self.pooling = pooling
 
     def forward(self, tokens: Tensor, mask: Tensor | None) -> Tensor:
-        return pool_tokens(self.backbone(input_ids=tokens, attention_mask=mask).last_hidden_state, mask)
+        states = self.backbone(input_ids=tokens, attention_mask=mask).last_hidden_state
+        return self.pooling.pool_states(states, tokens, mask)
 
 
 class PackedEncoder(PretrainedEncoder, CachingEncoder):
     """Skips padding, and caches the output of the layers below the first adapter."""
 
-    def __init__(self, backbone: nn.Module) -> None:
-        super().__init__(backbone)
+    def __init__(self, backbone: nn.Module, pooling: TokenPooling) -> None:
+        super().__init__(backbone, pooling)
         layers = list(_find_layers(backbone))
         is_adapted = [any(parameter.requires_grad for parameter in layer.parameters()) for layer in layers]
         # Plain lists, so that the parameters keep their names.
@@ -74,7 +77,7 @@ class PackedEncoder(PretrainedEncoder, CachingEncoder):
             states = packing.pack_tokens(self.backbone.get_submodule("embeddings")(input_ids=tokens))
             cache["frozen_states"] = run_packed_layers(config, self._frozen_layers, states, packing)
         states = run_packed_layers(config, self._adapted_layers, cache["frozen_states"], packing)
-        return pool_tokens(packing.pad_tokens(states), mask)
+        return self.pooling.pool_states(packing.pad_tokens(states), tokens, mask)
 
 
 def load_backbone(spec: ModelSpec) -> transformers.PreTrainedModel:
@@ -107,8 +110,10 @@ def create_lora_model(spec: ModelSpec) -> SplitModel:
             f"vocabulary_size={spec.vocabulary_size} and sequence_length={spec.sequence_length} must be at "
             f"most {backbone.config.vocab_size} and {max_length} for {spec.tokenizer!r}"
         )
-    trunk = create_trunk(backbone.config.hidden_size, options.trunk_width, int(count_labels(spec).sum()))
-    return SplitModel(_create_encoder(backbone), trunk)
+    width = backbone.config.hidden_size
+    create_classifier = functools.partial(create_trunk, width, options.trunk_width)
+    trunk = create_task_trunk(spec, create_classifier, width, backbone.get_input_embeddings().weight)
+    return SplitModel(_create_encoder(backbone, TokenPooling(spec)), trunk)
 
 
 def _add_adapters(backbone: transformers.PreTrainedModel, options: LoraOptions) -> None:
@@ -132,12 +137,12 @@ def create_adapter_config(backbone: transformers.PreTrainedModel, options: LoraO
     )
 
 
-def _create_encoder(backbone: nn.Module) -> PretrainedEncoder:
+def _create_encoder(backbone: nn.Module, pooling: TokenPooling) -> PretrainedEncoder:
     """Return a PackedEncoder if backbone is just frozen embeddings and a stack of layers, as BERT is."""
     tokens = torch.arange(10, 26).view(2, 8)
     mask = torch.arange(8) < torch.tensor([[5], [8]])
     try:
-        encoder = PackedEncoder(backbone).eval()
+        encoder = PackedEncoder(backbone, pooling).eval()
         cache: EncoderCache = {}
         if not torch.allclose(encoder(tokens, mask, cache), encoder(tokens, mask), rtol=0, atol=1e-5):
             raise ValueError("the packed layers compute another function")
@@ -146,7 +151,7 @@ def _create_encoder(backbone: nn.Module) -> PretrainedEncoder:
     except Exception as reason:
         # Another architecture's layers can fail in any way.
         logger.warning("the encoder runs with padding and without a cache: %r", reason)
-        return PretrainedEncoder(backbone)
+        return PretrainedEncoder(backbone, pooling)
     return encoder
 
 

@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 import torch
 
-from guildhall.data.examples import Example, NameIndex, encode_examples, stream_examples
+from guildhall.data.examples import Example, ExampleParser, encode_examples, stream_examples
 from guildhall.errors import InvalidInputError
 from guildhall.models.export import read_model_export
 from guildhall.models.factory import build_exported_model
@@ -29,13 +29,14 @@ class Predictor:
         metadata, weights = read_model_export(directory)
         self._model = build_exported_model(metadata.model, metadata.model_digest)
         self._weights = torch.tensor(weights)
-        self._tasks = NameIndex("task", [task.name for task in metadata.model.tasks])
+        self._parser = ExampleParser(metadata.model)
 
     def classify_text(self, text: str, task_name: str = "") -> Prediction:
-        """Return the most probable label. task_name may be omitted if the model has one task."""
+        """Return the most probable label. task_name may be omitted if only one task has labels."""
         if not text.strip():
             raise InvalidInputError("text is empty")
-        model, task_index = self._model, self._tasks.find_index(task_name)
+        model = self._model
+        task_index = self._parser.find_labelled_task(task_name)
         task = model.spec.tasks[task_index]
         # The label does not affect the logits.
         batch = encode_examples(model.spec, [Example(text, task.name, task.labels[0])])
@@ -46,10 +47,14 @@ class Predictor:
         return Prediction(label, dict(zip(task.labels, probabilities.tolist(), strict=True)))
 
     def measure_accuracy(self, data_file: Path) -> dict[str, TaskAccuracy]:
-        """Return the fraction of correct predictions for each task that occurs in data_file."""
+        """Return the fraction of correct predictions for each labelled task that occurs in data_file."""
         totals: Counter[str] = Counter()
         correct: Counter[str] = Counter()
         for example in stream_examples(data_file, self._model.spec):
+            if not example.label:
+                continue
             totals[example.task] += 1
             correct[example.task] += self.classify_text(example.text, example.task).label == example.label
+        if not totals:
+            raise InvalidInputError(f"{data_file}: has no labelled examples")
         return {task: TaskAccuracy(total, correct[task] / total) for task, total in totals.items()}

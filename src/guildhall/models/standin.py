@@ -1,5 +1,6 @@
 """The built-in small transformer: frozen embeddings, pre-norm blocks, mean pooling and an MLP trunk."""
 
+import functools
 import math
 from typing import Annotated, Literal
 
@@ -11,10 +12,11 @@ from torch.nn import functional
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.config import PositiveInt, Settings
-from guildhall.data.batch import count_labels
 from guildhall.data.hashing import derive_seed
+from guildhall.errors import InvalidInputError
+from guildhall.models.masked_tokens import TokenPooling, create_task_trunk
 from guildhall.models.options import parse_options
-from guildhall.models.split import SplitModel, pool_tokens, weight_tokens
+from guildhall.models.split import SplitModel, weight_tokens
 
 POSITION_STANDARD_DEVIATION = 0.3
 
@@ -60,6 +62,7 @@ class StandinEncoder(nn.Module):
     def __init__(self, spec: ModelSpec, options: StandinOptions) -> None:
         super().__init__()
         self.is_pooled = options.cut == "pooled"
+        self.pooling = TokenPooling(spec)
         self.embedding = nn.Embedding(spec.vocabulary_size, options.width).requires_grad_(False)
         self.positions = nn.Parameter(torch.empty(spec.sequence_length, options.width), requires_grad=False)
         self.blocks = nn.ModuleList(TransformerBlock(options) for _ in range(options.block_count))
@@ -68,11 +71,13 @@ class StandinEncoder(nn.Module):
         states = self.embedding(tokens) + self.positions
         for block in self.blocks:
             states = block(states, mask)
-        return pool_tokens(states, mask) if self.is_pooled else weight_tokens(states, mask)
+        if self.is_pooled:
+            return self.pooling.pool_states(states, tokens, mask)
+        return weight_tokens(states, mask)
 
 
 class StandinTrunk(nn.Module):
-    def __init__(self, spec: ModelSpec, options: StandinOptions) -> None:
+    def __init__(self, options: StandinOptions, label_count: int) -> None:
         super().__init__()
         self.is_pooled = options.cut == "pooled"
         self.layers = nn.Sequential(
@@ -82,7 +87,7 @@ class StandinTrunk(nn.Module):
             nn.Linear(options.trunk_width, options.trunk_width),
             nn.GELU(),
             nn.Dropout(options.dropout),
-            nn.Linear(options.trunk_width, int(count_labels(spec).sum())),
+            nn.Linear(options.trunk_width, label_count),
         )
 
     def forward(self, activations: Tensor) -> Tensor:
@@ -92,8 +97,12 @@ class StandinTrunk(nn.Module):
 
 def create_standin(spec: ModelSpec) -> SplitModel:
     options = parse_options(spec, StandinOptions)
+    if spec.has_masked_task and options.cut != "pooled":
+        raise InvalidInputError(f"kind='masked-token' requires cut='pooled'; received cut={options.cut!r}")
     encoder = StandinEncoder(spec, options)
-    model = SplitModel(encoder, StandinTrunk(spec, options))
+    create_classifier = functools.partial(StandinTrunk, options)
+    trunk = create_task_trunk(spec, create_classifier, options.width, encoder.embedding.weight)
+    model = SplitModel(encoder, trunk)
     # PyTorch's samplers depend on the instruction set. RandomState is stable across CPUs and NumPy versions.
     generator = np.random.RandomState(np.random.PCG64(derive_seed("standin", spec.seed)))
     with torch.no_grad():

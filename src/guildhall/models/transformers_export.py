@@ -21,7 +21,8 @@ ADAPTER_DIRECTORY_NAME = "adapter"
 def write_transformers_files(directory: Path, model: FlatModel, weights: Vector) -> None:
     """Write the classifier with merged adapters, its tokenizer, and the unmerged adapters.
 
-    The adapters need a subdirectory, because transformers would load them instead of the classifier.
+    The adapters need a subdirectory, because transformers would load them instead of the classifier. A model
+    without labelled tasks has only its encoder written.
     """
     spec = model.spec
     tensors = dict(zip(model.parameter_shapes, model.split_weights(torch.tensor(weights)), strict=True))
@@ -34,9 +35,11 @@ def write_transformers_files(directory: Path, model: FlatModel, weights: Vector)
     _set_parameters(backbone, "encoder.backbone.", tensors)
     adapted.save_pretrained(directory / ADAPTER_DIRECTORY_NAME, save_embedding_layers=False)
 
-    classifier = _create_classifier(spec, adapted.merge_and_unload())
-    _set_parameters(classifier.trunk, "trunk.", tensors)
-    classifier.save_pretrained(directory)
+    exported = adapted.merge_and_unload()
+    if any(task.labels for task in spec.tasks):
+        exported = _create_classifier(spec, exported)
+        _set_parameters(exported.trunk, "trunk.classifier." if spec.has_masked_task else "trunk.", tensors)
+    exported.save_pretrained(directory)
     _create_tokenizer(spec, backbone.config).save_pretrained(directory)
 
 
@@ -52,11 +55,12 @@ def _create_classifier(
     # Registration makes save_pretrained copy the classes' source file.
     GuildhallConfig.register_for_auto_class()
     GuildhallForSequenceClassification.register_for_auto_class("AutoModelForSequenceClassification")
+    tasks = [task for task in spec.tasks if task.labels]
     config = GuildhallConfig(
         encoder_config=encoder.config.to_dict(),
         trunk_width=parse_options(spec, LoraOptions).trunk_width,
-        tasks=msgspec.to_builtins(spec.tasks),
-        task_name=spec.tasks[0].name,
+        tasks=msgspec.to_builtins(tasks),
+        task_name=tasks[0].name,
     )
     classifier = GuildhallForSequenceClassification(config)
     classifier.encoder = encoder

@@ -4,9 +4,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from guildhall.data.batch import IntArray
+from guildhall.data.batch import IntArray, validate_targets
+from guildhall.data.masking import find_labelled_rows
 from guildhall.dataplane.arena import Arena, Shared
 from guildhall.dataplane.models import ModelState
+from guildhall.errors import InvalidInputError
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire.agent_messages import ForwardReply, ForwardRequest
 from guildhall.formats.wire.protocols import AGENT_PROTOCOL
@@ -19,12 +21,18 @@ from guildhall.worker.visits import Attempt
 
 
 class TrunkResult(NamedTuple):
+    """tasks covers all samples of the visit; activations and labels cover the labelled ones."""
+
     activations: Vector
     tasks: IntArray
     labels: IntArray
     cut_gradient: Vector
     # Has the length of the whole parameter vector; the encoder's gradient is added to its prefix.
     gradient: Shared[Vector]
+
+    @property
+    def is_computed_by_node(self) -> bool:
+        return len(self.labels) < len(self.tasks)
 
 
 class VisitPasses:
@@ -62,13 +70,20 @@ class VisitPasses:
         """Raises InvalidInputError if reply is invalid.
 
         The worker runs the trunk in a local visit too, so that a node cannot choose the trunk's gradient.
+        That is impossible if a sample is unlabelled.
         """
-        shape = (attempt.row_count,)
+        tasks = decode_tensor("tasks", reply.tasks, np.int32, (attempt.row_count,))
+        validate_targets(self._model.spec, tasks, np.zeros_like(tasks))
+        labelled_tasks = tasks[find_labelled_rows(self._model.spec, tasks)]
+        shape = labelled_tasks.shape
         activations = decode_tensor(
             "activations", reply.activations, np.float32, shape + self._model.cut_shape
         )
-        tasks = decode_tensor("tasks", reply.tasks, np.int32, shape)
         labels = decode_tensor("labels", reply.labels, np.int32, shape)
+        if len(labels) < len(tasks):
+            validate_targets(self._model.spec, labelled_tasks, labels)
+            self._copy_trunk_gradient(reply, gradient.value)
+            return TrunkResult(activations, tasks, labels, np.empty(0, np.float32), gradient)
         cut_gradient, _ = run_trunk(
             self._model,
             state.value.weights,
@@ -79,6 +94,14 @@ class VisitPasses:
             out=gradient.value,
         )
         return TrunkResult(activations, tasks, labels, cut_gradient, gradient)
+
+    def _copy_trunk_gradient(self, reply: ForwardReply, gradient: Vector) -> None:
+        if reply.encoder_gradient is None or reply.trunk_gradient is None:
+            raise InvalidInputError("unlabelled samples require encoder_gradient and trunk_gradient")
+        trunk_gradient = gradient[self._model.encoder_parameter_count :]
+        trunk_gradient[:] = view_tensor(
+            "trunk_gradient", reply.trunk_gradient, np.float32, trunk_gradient.shape
+        )
 
     def complete_gradient(self, attempt: Attempt) -> Shared[Vector]:
         """Return the gradient of a completed attempt, which may not be finite. Raises InvalidInputError."""
@@ -97,6 +120,7 @@ class VisitPasses:
     def sketch_samples(self, attempt: Attempt, batch_size: int) -> bytes:
         result: TrunkResult = attempt.trunk_result
         member_index = attempt.request.member.index
+        tasks = result.tasks[find_labelled_rows(self._model.spec, result.tasks)]
         return sketch_visit(
-            result.activations, result.tasks, result.labels, member_index, batch_size, self._sketch_generator
+            result.activations, tasks, result.labels, member_index, batch_size, self._sketch_generator
         )

@@ -241,7 +241,8 @@ class WorkerServer:
     def _raise_agent_limits(self, max_quota: int) -> None:
         """Allow the largest valid reply: a gradient, and activations, a task and a label for each sample."""
         model = self._components.scoring.model
-        value_count = model.encoder_parameter_count + max_quota * (math.prod(model.cut_shape) + 2)
+        gradient_size = model.parameter_count if model.spec.has_masked_task else model.encoder_parameter_count
+        value_count = gradient_size + max_quota * (math.prod(model.cut_shape) + 2)
         channel = self._agent_channel
         channel.max_frame_bytes = max(
             channel.max_frame_bytes, FLOAT32_BYTES * value_count + FRAME_OVERHEAD_BYTES

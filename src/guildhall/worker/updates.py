@@ -79,7 +79,9 @@ class ShardUpdates:
             self._results[member.index] = create_filter_result(
                 self._parameters, update.value, update_norm, verdict
             )
-            self._trunk_norms[member.index] = measure_trunk_norm(update.value, self._encoder_size, discount)
+            if not attempt.trunk_result.is_computed_by_node:
+                trunk_norm = measure_trunk_norm(update.value, self._encoder_size, discount)
+                self._trunk_norms[member.index] = trunk_norm
             self.applied[member.index] = update
             self.applied_sample_count += attempt.row_count
             np.add(self.total.value, update.value, out=self.total.value)

@@ -40,6 +40,8 @@ class VisitRequest:
     permutation_seed: int
     dropout_seed: int
     excluded_tasks: tuple[int, ...]
+    # Any range of a node may contain unlabelled text, whose masked tokens must stay there.
+    requires_local_visit: bool = False
 
 
 @dataclass(eq=False, slots=True)
@@ -97,6 +99,7 @@ def create_visit_request(
         permutation_seed=manifest.seed,
         dropout_seed=derive_visit_seed(manifest.seed, model_version, member.index),
         excluded_tasks=list_excluded_tasks(manifest.model, member.profile.rules),
+        requires_local_visit=manifest.model.has_masked_task,
     )
 
 
@@ -219,7 +222,7 @@ class Visit:
             session=session,
             sample_start=self._get_cursor(node),
             sample_count=min(self.request.quota, node.sample_count),
-            is_local=self._sessions.choose_local_visit(session),
+            is_local=self.request.requires_local_visit or self._sessions.choose_local_visit(session),
             start_time=now,
         )
         self._attempts[attempt.key] = attempt

@@ -18,7 +18,7 @@ from guildhall.accounting.validation_draw import get_draw_size
 from guildhall.api.access import PROFILE_READERS, can_access_member
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup
-from guildhall.data.batch import Batch, count_shared_samples, decode_batch, encode_batch
+from guildhall.data.batch import Batch, count_labels, count_shared_samples, decode_batch, encode_batch
 from guildhall.data.examples import Example, encode_examples, encode_truncated_examples
 from guildhall.data.held_out import remove_held_out_samples
 from guildhall.errors import ConflictError, InvalidInputError, NotFoundError
@@ -32,6 +32,8 @@ MAX_VALIDATION_BODY_BYTES = 512 << 20
 MAX_POOL_TOKEN_COUNT = 1 << 25
 # For the sets that a step evaluates whole.
 MAX_EVALUATED_SAMPLES = 65536
+# Bounds the memory of such an evaluation when a masked-token task gives each sample one logit per token.
+MAX_EVALUATED_LOGITS = 1 << 25
 MAX_SENSITIVITY_STEP_COUNT = 10_000
 
 SampleChange = SkillRegistered | ValidationSetReplaced | HeldOutSetReplaced
@@ -61,7 +63,9 @@ async def register_skill(context: RequestContext, name: str, body: schemas.Skill
             f"sample_count={len(body.examples)} is below {schemas.RECOMMENDED_PROBE_SAMPLES}, so the probe "
             "may miss updates that raise the skill; add examples, or confirm with allow_small_probe"
         )
-    probe = await _tokenize_examples(context, body.examples, schemas.MAX_PROBE_SAMPLES)
+    probe = await _tokenize_examples(
+        context, body.examples, _limit_sample_count(context, schemas.MAX_PROBE_SAMPLES)
+    )
     skill = SkillRegistered(name, compute_sha256(encode_batch(probe)), len(probe), context.caller.member_id)
     try:
         await _store_skill(context, skill, probe, body.examples)
@@ -151,7 +155,9 @@ async def replace_held_out_set(
     context: RequestContext, body: schemas.ValidationSetRequest
 ) -> schemas.ValidationSet:
     """Replace the held-out set from the next step that begins. It must be disjoint from the pool."""
-    held_out_set = await _tokenize_examples(context, body.examples, MAX_EVALUATED_SAMPLES)
+    held_out_set = await _tokenize_examples(
+        context, body.examples, _limit_sample_count(context, MAX_EVALUATED_SAMPLES)
+    )
     sha256 = compute_sha256(encode_batch(held_out_set))
     if sha256 != context.view.control.held_out_set:
         await _append_disjoint_samples(context, HeldOutSetReplaced(sha256), held_out_set, body.examples)
@@ -215,6 +221,15 @@ def _list_counterparts(control: ControlState, change: SampleChange) -> dict[str,
     skills = (skill for skill in control.skills.values() if skill.owner_id is None)
     probes = {skill.probe: f"the probe of skill={skill.name!r}" for skill in skills}
     return probes | ({control.held_out_set: "the held-out set"} if control.held_out_set else {})
+
+
+def _limit_sample_count(context: RequestContext, max_sample_count: int) -> int:
+    """Return the largest size of a set that is evaluated whole."""
+    model = context.view.control.manifest.model
+    if not model.has_masked_task:
+        return max_sample_count
+    sample_count = MAX_EVALUATED_LOGITS // int(count_labels(model).sum())
+    return min(max_sample_count, max(sample_count, schemas.RECOMMENDED_PROBE_SAMPLES))
 
 
 async def _tokenize_examples(

@@ -70,7 +70,7 @@ class CertificateRenewed(Message, frozen=True):
 
 
 class ForwardReply(Message, frozen=True):
-    """Per sample: float32 cut activations, an int32 task index and an int32 label index."""
+    """An int32 task index per sample. Per labelled sample: float32 activations and an int32 label index."""
 
     visit: VisitKey
     activations: memoryview
@@ -78,6 +78,8 @@ class ForwardReply(Message, frozen=True):
     labels: memoryview
     # Set in a local visit, which then needs no BackwardRequest.
     encoder_gradient: memoryview | None = None
+    # The rest of the gradient. Set if a sample is unlabelled, because the worker then cannot compute it.
+    trunk_gradient: memoryview | None = None
 
 
 class BackwardReply(Message, frozen=True):

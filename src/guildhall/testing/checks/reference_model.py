@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.data.batch import Batch
+from guildhall.data.masking import move_masks
 from guildhall.models.factory import build_model
 from guildhall.models.precision import Float64Mode
 
@@ -23,6 +24,7 @@ class ReferenceModel:
     """Vectors concatenate the trainable parameters in name order."""
 
     def __init__(self, spec: ModelSpec) -> None:
+        self._spec = spec
         self._module = copy.deepcopy(build_model(spec).module).double()
         named_parameters = dict(self._module.named_parameters())
         self._parameters = [
@@ -30,7 +32,7 @@ class ReferenceModel:
             for name in sorted(named_parameters)
             if named_parameters[name].requires_grad
         ]
-        self._label_counts = [len(task.labels) for task in spec.tasks]
+        self._label_counts = [len(task.labels) or spec.vocabulary_size for task in spec.tasks]
         self._first_columns = torch.tensor([0, *self._label_counts]).cumsum(dim=0)
 
     def compute_losses(self, weights: Vector64, batch: Batch) -> Vector64:
@@ -50,6 +52,7 @@ class ReferenceModel:
     def compute_visit_gradient(self, weights: Vector64, batch: Batch, dropout_seed: int) -> Vector64:
         """Return the gradient of the summed loss in training mode."""
         self._load_weights(weights)
+        batch = move_masks(self._spec, batch, dropout_seed)
         return self._run_backward(self._run_forward(batch, dropout_seed).sum())
 
     def _run_backward(self, loss: torch.Tensor) -> Vector64:

@@ -1,0 +1,57 @@
+"""Samples of the masked-token task: one position holds the mask token, and the label is the token it hides.
+
+A stored or read sample has its mask at a position that depends only on its tokens, so equal texts give equal
+samples. A visit moves the masks, so that each pass over a dataset has new targets. See
+journal/masked-tokens.md.
+"""
+
+import numpy as np
+
+from guildhall.accounting.manifest import ModelSpec
+from guildhall.data.batch import Batch, Indexes, IntArray
+from guildhall.data.hashing import derive_seed, hash_counter
+from guildhall.data.tokenizer import load_tokenizer
+
+
+def find_masked_rows(spec: ModelSpec, tasks: IntArray) -> Indexes:
+    return np.flatnonzero(tasks == spec.masked_task_index)
+
+
+def find_labelled_rows(spec: ModelSpec, tasks: IntArray) -> Indexes:
+    return np.flatnonzero(tasks != spec.masked_task_index)
+
+
+def add_masks(spec: ModelSpec, batch: Batch) -> Batch:
+    """Return batch, whose samples must have no masks yet, with a mask in each of the masked-token task."""
+    if not spec.has_masked_task:
+        return batch
+    # A text that spells out the mask token would otherwise give the encoder a second mask.
+    tokens = np.where(batch.tokens == load_tokenizer(spec).get_mask_token(), 0, batch.tokens)
+    return _choose_masks(spec, batch, tokens, derive_seed("stored-mask"))
+
+
+def move_masks(spec: ModelSpec, batch: Batch, visit_seed: int) -> Batch:
+    """Return the samples on which a visit trains. batch must be a result of add_masks."""
+    if not spec.has_masked_task:
+        return batch
+    rows = find_masked_rows(spec, batch.tasks)
+    tokens = batch.tokens.copy()
+    positions = (tokens[rows] == load_tokenizer(spec).get_mask_token()).argmax(axis=1)
+    tokens[rows, positions] = batch.labels[rows]
+    return _choose_masks(spec, batch, tokens, derive_seed("visit-mask", visit_seed))
+
+
+def _choose_masks(spec: ModelSpec, batch: Batch, tokens: IntArray, key: int) -> Batch:
+    """Modify tokens in place. Members recompute past visits, so the positions must never change."""
+    tokenizer = load_tokenizer(spec)
+    rows = find_masked_rows(spec, batch.tasks)
+    position_keys = hash_counter(np.array([key], np.uint64), np.arange(tokens.shape[1], dtype=np.uint64))
+    hashes = hash_counter(position_keys, tokens[rows].astype(np.uint64)).sum(axis=1)
+    prefix_length, suffix_length = tokenizer.special_token_counts
+    lengths = batch.lengths[rows]
+    text_lengths = np.maximum(lengths - prefix_length - suffix_length, 1)
+    positions = np.minimum(prefix_length + (hashes >> 1).astype(np.int64) % text_lengths, lengths - 1)
+    labels = batch.labels.copy()
+    labels[rows] = tokens[rows, positions]
+    tokens[rows, positions] = tokenizer.get_mask_token()
+    return Batch(tokens, batch.lengths, batch.tasks, labels)

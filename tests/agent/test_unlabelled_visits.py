@@ -1,0 +1,39 @@
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from guildhall.agent.visits import VisitRunner
+from guildhall.config import SyntheticSource
+from guildhall.data.synthetic import SyntheticDataset
+from guildhall.errors import InvalidInputError
+from guildhall.formats.wire.agent_messages import ForwardRequest, VisitIdentity, VisitKey
+from guildhall.models.factory import build_model
+from tests.support.masked_tokens import MASKED_SPEC
+
+SAMPLE_COUNT = 12
+
+
+def run_request(task_weights, **request_fields):
+    model = build_model(MASKED_SPEC)
+    source = SyntheticSource(seed=0, sample_count=100, task_weights=task_weights)
+    encoder_weights, trunk_weights = np.split(model.initial_weights, [model.encoder_parameter_count])
+    key = VisitKey(VisitIdentity(0, 0, ""), 0)
+    request = ForwardRequest(key, 0, 0, 0, 0, SAMPLE_COUNT, encoder_weights.data, (), trunk_weights.data)
+    runner = VisitRunner(model, SyntheticDataset(source, MASKED_SPEC), region="")
+    return runner.run_request(replace(request, **request_fields))
+
+
+@pytest.mark.parametrize("task_weights", [(0, 1, 0), (1, 1, 0), (1, 0, 1)])
+def test_reply_has_activations_and_labels_of_labelled_samples_only(task_weights):
+    reply = run_request(task_weights)
+    tasks = reply.tasks.tolist()
+    assert set(tasks) == set(np.flatnonzero(task_weights))
+    labelled_count = SAMPLE_COUNT - tasks.count(MASKED_SPEC.masked_task_index)
+    assert reply.labels.nbytes == 4 * labelled_count
+    assert reply.activations.nbytes == 4 * labelled_count * MASKED_SPEC.options["width"]
+    assert (reply.trunk_gradient is None) == (labelled_count == SAMPLE_COUNT)
+
+
+def test_split_visit_of_unlabelled_samples_is_refused():
+    with pytest.raises(InvalidInputError, match="would disclose the masked tokens"):
+        run_request((1, 1, 0), trunk_weights=None)
