@@ -42,6 +42,22 @@ oneDNN. CLINC150 (Larson et al., 2019) has 10 tasks of 15 intents; one seed. The
 On CLINC150, six, three and two layers all passed 94% accuracy at step 30. Two layers reach it soonest, but start more slowly on the synthetic tasks, which
 pretraining has not prepared; three is the default for that reason. No run exceeded 60 steps, so final accuracy and overfitting without dropout are unmeasured.
 
+## The whole step and its roofline
+
+A sample of 19 tokens needs 0.2 GFLOP for three layers. In such units, a step has 12,300 for visits, 12,800 for 200 scores on 64 samples, about 8,000
+for measured rules, 3,100 for the draw and 2,600 for the probes, counting float64 twice. That is 7.8 TFLOP. One core multiplies at 100 GFLOP/s, and at about half that when all are
+busy, so the roofline on 32 cores is 2.4 to 4.9 s. The shared Zen 4 machine used about 170 CPU seconds per step, or 5.3 s on 32 cores that never idle.
+
+Three alternating runs of 45 s on 32 dedicated Zen 3 cores, which lack AVX-512:
+
+| Adapted layers | Seconds per step | Seconds from the first log line to the first commit |
+| --- | --- | --- |
+| 6, with dropout | 14.2, 16.4, 19.1 | 69, 44, 46 |
+| 3 | 9.8, 10.4, 11.6 | 35, 36, 36 |
+
+The target was missed, and **all six runs are invalid**, because healthy members were skipped as late. With three layers, agents, scorers and workers kept only 20 to 23
+cores busy.
+
 ## Float32 scores
 
 On CLINC150 and 32 samples, a float32 loss had a deviation of 4.6e-8, so the accuracy check chose float64, which takes 2.5 times as long. We guessed that the
