@@ -5,7 +5,7 @@ PIP_INSTALL := $(BIN)/python -m pip install --disable-pip-version-check --constr
 # Many tests start a cluster, so each pytest worker gets about three cores.
 TEST_WORKERS ?= $(shell $(PYTHON) -c "import os; print(max(1, len(os.sched_getaffinity(0)) // 3))")
 SINGLE_CORE_TESTS := $(addprefix tests/,accounting backends data dataplane learning ledger models orchestrator scoring transport worker testing/simulator)
-PYTEST := $(BIN)/pytest --dist loadfile $(PYTEST_ARGS)
+PYTEST := $(BIN)/pytest --dist loadfile --no-loadscope-reorder $(PYTEST_ARGS)
 
 .PHONY: install demo lint format test
 
