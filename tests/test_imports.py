@@ -15,7 +15,7 @@ LAYERS = (
     ("formats",),
     ("accounting", "output_directory", "problems"),
     ("config",),
-    ("data", "formats.wire", "metrics"),
+    ("data", "formats.wire", "metrics", "model_config"),
     ("models", "pay_schemas", "schemas", "transport"),
     ("backends",),
     ("client", "learning"),

@@ -81,6 +81,9 @@ class Client:
     def get_model(self, version: int) -> schemas.ModelVersion:
         return self._call("GET", f"/models/{version}", schemas.ModelVersion)
 
+    def get_model_manifest(self, version: int) -> schemas.ModelManifest:
+        return self._call("GET", f"/models/{version}/manifest", schemas.ModelManifest)
+
     def download_weights(self, version: int) -> bytes:
         """Return a safetensors file. Raises ExpiredError if the retention policy removed it."""
         return self._download(f"/models/{version}/weights")
@@ -167,9 +170,9 @@ class Client:
         body = schemas.SkillRequest(list(examples), allow_small_probe)
         return self._call("PUT", _get_skill_path(name), schemas.Skill, body, BULK_TIMEOUT_SECONDS)
 
-    def download_probe(self, name: str) -> bytes:
+    def download_probe(self, name: str, model_version: int | None = None) -> bytes:
         """Return the input of data.batch.decode_batch."""
-        return self._download(f"{_get_skill_path(name)}/probe")
+        return self._download(f"{_get_skill_path(name)}/probe", model_version=model_version)
 
     def replace_validation_set(self, examples: Sequence[Example]) -> schemas.ValidationSet:
         body = schemas.ValidationSetRequest(list(examples))
@@ -343,9 +346,9 @@ class Client:
                 "install the Guildhall version that the service runs"
             ) from error
 
-    def _download(self, path: str) -> bytes:
+    def _download(self, path: str, **query: QueryValue) -> bytes:
         return self._session.send_request(
-            "GET", f"/v1{path}", httpx.Response.read, query={}, timeout_seconds=BULK_TIMEOUT_SECONDS
+            "GET", f"/v1{path}", httpx.Response.read, query=query, timeout_seconds=BULK_TIMEOUT_SECONDS
         )
 
 

@@ -174,6 +174,13 @@ class ModelVersion(Struct, frozen=True):
     validation_loss: float
 
 
+class ModelManifest(Struct, frozen=True):
+    """manifest describes the versions from first_version up to the next model change."""
+
+    manifest: Manifest
+    first_version: int
+
+
 class HistoryPoint(Struct, frozen=True, kw_only=True):
     """A model version, with the Unix time and entry counts of the step that created it."""
 
@@ -369,6 +376,8 @@ class Skill(Struct, frozen=True, kw_only=True):
     probe: str
     sample_count: int
     owner_id: str | None
+    # The probe is for an earlier model, and its owner may register the name again.
+    is_outdated: bool = False
 
 
 class ValidationSet(Struct, frozen=True):

@@ -25,6 +25,7 @@ ALLOWED_CALLERS = {
     "PUT /v1/training/retention": {"operator"},
     "GET /v1/models/latest": READERS,
     "GET /v1/models/{version}": READERS,
+    "GET /v1/models/{version}/manifest": READERS,
     "GET /v1/models/{version}/weights": READERS,
     "GET /v1/models/{version}/optimizer-state": READERS,
     "GET /v1/history": READERS,

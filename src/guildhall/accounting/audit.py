@@ -1,6 +1,5 @@
 """Offline verification of an export in one pass. Memory use does not grow with the number of steps."""
 
-import math
 from collections import deque
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -13,6 +12,7 @@ from guildhall.accounting.control import apply_events
 from guildhall.accounting.credit_audit import CreditAuditor
 from guildhall.accounting.entries import Entries, Status, decode_entries
 from guildhall.accounting.epochs import get_generation
+from guildhall.accounting.events import has_model_change
 from guildhall.accounting.export_format import (
     AssetFrame,
     BalancesFrame,
@@ -57,6 +57,8 @@ class AuditReport(Struct, frozen=True, kw_only=True):
     fingerprinted_step_count: int = 0
     # The first step after each restore from a backup.
     restored_steps: list[int] = []
+    # The steps that replaced the model. They credit nothing, and no fingerprints cover their weights.
+    model_change_steps: list[int] = []
     # Recomputed from the entries, and equal to the stored ones.
     settlements: dict[str, Settlement]
     # By payout_id.
@@ -116,9 +118,6 @@ class _Chain:
         self._weights: Vector | None = None
         self.pay_auditor = PayAuditor(self.control)
         self._skill_totals: SkillTotals = {}
-        manifest = self.control.manifest
-        parameter_count = sum(map(math.prod, manifest.parameter_shapes.values()))
-        self._fingerprinter = Fingerprinter(manifest.seed, parameter_count)
         self._apply_step(genesis, record)
 
     def append_step(self, frame: StepFrame) -> Entries:
@@ -151,6 +150,7 @@ class _Chain:
             event_count=self.control.sequence,
             fingerprinted_step_count=self.fingerprinted_step_count,
             restored_steps=self.restored_steps,
+            model_change_steps=[model.end_version - 1 for model in self.control.earlier_models],
         )
 
     def _apply_step(self, frame: StepFrame, record: StepRecord) -> Entries:
@@ -173,7 +173,10 @@ class _Chain:
         _verify_digest("checkpoint", frame.checkpoint, record.checkpoint_sha256)
         parent_weights = self._weights
         self._weights = None if frame.weights is None else decode_weights(frame.weights)
-        if parent_weights is not None and self._weights is not None:
+        if record.step == GENESIS_STEP or has_model_change(record.events):
+            manifest = self.control.manifest
+            self._fingerprinter = Fingerprinter(manifest.seed, manifest.parameter_count)
+        elif parent_weights is not None and self._weights is not None:
             verify_fingerprints(self._fingerprinter, entries, parent_weights, self._weights)
             self.fingerprinted_step_count += 1
 

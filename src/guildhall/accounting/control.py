@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from guildhall.accounting import events
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.manifest import Manifest, RetentionPolicy, TrainingPolicy
+from guildhall.accounting.model_changes import EarlierModel, can_carry_rules, require_same_cooperative
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.profiles import (
     ExcludeTask,
@@ -55,6 +56,7 @@ class Member(Struct, frozen=True, array_like=True):
     # The size that the operator has verified. Nodes report their own sample counts.
     max_sample_count: int | None = None
     # Both are set by a restore. The operator clears the first, and the member the second.
+    # A model change sets the second if it cannot carry over the member's rules.
     needs_review: bool = False
     needs_confirmation: bool = False
 
@@ -96,6 +98,15 @@ class ControlState(Struct, frozen=True, kw_only=True):
     # The tokens that are neither revoked nor suspended, by SHA-256.
     tokens: dict[str, events.TokenIssued] = {}
     restore: RestoreState = RestoreState()
+    # In order. manifest describes the versions from the end of the last one on.
+    earlier_models: tuple[EarlierModel, ...] = ()
+    # The model cannot evaluate their probes, so no rule may name them until their owners register them again.
+    outdated_skills: tuple[str, ...] = ()
+
+    @property
+    def first_model_version(self) -> int:
+        """The first version that manifest describes."""
+        return self.earlier_models[-1].end_version if self.earlier_models else 0
 
     @property
     def pause_reason(self) -> str | None:
@@ -103,9 +114,21 @@ class ControlState(Struct, frozen=True, kw_only=True):
         if self.is_paused:
             return "the operator has paused training"
         enrolled_members = (member for member in self.members.values() if member.is_enrolled)
-        if self.restore.step is not None and all(member.withholding_reason for member in enrolled_members):
+        if not all(member.withholding_reason for member in enrolled_members):
+            return None
+        if self.restore.step is not None:
             return "no member is reviewed and confirmed since the restore; see `guildhall restore status`"
-        return None
+        return "no member has confirmed its profile since the model change" if self.earlier_models else None
+
+    def find_earlier_model(self, model_version: int) -> EarlierModel | None:
+        """Return the model of model_version, or None if that is the current one."""
+        return next((model for model in self.earlier_models if model_version < model.end_version), None)
+
+    def get_manifest(self, model_version: int) -> tuple[Manifest, int]:
+        """Return the manifest of model_version, and the first version that it describes."""
+        end_versions = (model.end_version for model in self.earlier_models)
+        first_version = max((version for version in end_versions if version <= model_version), default=0)
+        return (self.find_earlier_model(model_version) or self).manifest, first_version
 
     def list_enrolled_members(self) -> list[Member]:
         return [member for member in self.members.values() if member.is_enrolled]
@@ -166,6 +189,11 @@ def validate_rules(state: ControlState, member_id: str, rules: Sequence[Rule]) -
         skill = state.skills.get(rule.skill)
         if skill is None or skill.owner_id not in (None, member_id):
             raise InvalidInputError(f"skill={rule.skill!r} is not registered for member_id={member_id!r}")
+        if rule.skill in state.outdated_skills:
+            raise InvalidInputError(
+                f"the probe of skill={rule.skill!r} is for an earlier model; "
+                "its owner must run `guildhall skill register` again"
+            )
         if isinstance(rule, MaxSkillLoss) and skill.owner_id != member_id:
             raise InvalidInputError(
                 f"max_skill_loss requires a probe supplied by member_id={member_id!r}; "
@@ -183,6 +211,8 @@ def _apply_change(state: ControlState, event: events.Event) -> ControlState:
     match change := event.change:
         case events.CooperativeCreated():
             raise ConflictError(f"cooperative name={state.manifest.name!r} already exists")
+        case events.ModelChanged():
+            return _change_model(state, change, event.effective_step + 1)
         case events.MemberAdmitted(member_id):
             return _admit_member(state, member_id)
         case events.MemberRemoved(member_id):
@@ -251,6 +281,28 @@ def _apply_change(state: ControlState, event: events.Event) -> ControlState:
             return replace(state, restore=replace(state.restore, needs_reconciliation=False))
 
 
+def _change_model(state: ControlState, change: events.ModelChanged, first_version: int) -> ControlState:
+    require_same_cooperative(state.manifest, change.manifest)
+    probes = {name: skill.probe for name, skill in state.skills.items() if name not in state.outdated_skills}
+    if unknown_names := change.probes.keys() - probes.keys():
+        raise InvalidInputError(f"skills={sorted(unknown_names)} have no probe to carry over")
+    carried_skills = {name: replace(state.skills[name], probe=probe) for name, probe in change.probes.items()}
+    outdated_skills = state.skills.keys() - carried_skills.keys()
+    for member in list(state.members.values()):
+        if not can_carry_rules(member.profile.rules, state.manifest, change, outdated_skills):
+            _replace_member(state, replace(member, needs_confirmation=True))
+    earlier_model = EarlierModel(manifest=state.manifest, end_version=first_version, probes=probes)
+    return replace(
+        state,
+        manifest=change.manifest,
+        validation_set=change.validation_set,
+        held_out_set=change.held_out_set,
+        skills=state.skills | carried_skills,
+        outdated_skills=tuple(sorted(outdated_skills)),
+        earlier_models=(*state.earlier_models, earlier_model),
+    )
+
+
 def _admit_member(state: ControlState, member_id: str) -> ControlState:
     # A restored ledger cannot tell a new member from one whose admission and profile it has lost.
     is_restored = state.restore.step is not None
@@ -278,6 +330,8 @@ def _confirm_profile(state: ControlState, change: events.ProfileConfirmed) -> Co
     member = state.get_enrolled_member(change.member_id)
     if change.version != member.profile.version:
         raise ConflictError(f"version={change.version} is not the current version={member.profile.version}")
+    # After a model change, the rules can name an outdated skill or a removed task.
+    validate_rules(state, member.member_id, member.profile.rules)
     return _replace_member(state, replace(member, needs_confirmation=False))
 
 
@@ -320,6 +374,9 @@ def _enroll_node(state: ControlState, change: events.NodeEnrolled) -> ControlSta
 
 
 def _register_skill(state: ControlState, skill: events.SkillRegistered) -> ControlState:
+    if skill.name in state.outdated_skills and state.skills[skill.name].owner_id == skill.owner_id:
+        outdated_skills = tuple(name for name in state.outdated_skills if name != skill.name)
+        return replace(state, skills=state.skills | {skill.name: skill}, outdated_skills=outdated_skills)
     if skill.name in state.skills:
         raise ConflictError(f"skill={skill.name!r} already exists, and skills are immutable")
     if skill.owner_id is not None:

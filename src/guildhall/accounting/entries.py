@@ -51,6 +51,7 @@ class Reason(enum.IntEnum):
     MAX_TOTAL_SKILL_GAIN = 13
     UNCONFIRMED = 20
     UNREVIEWED = 21
+    MODEL_CHANGE = 22
 
 
 SKIP_REASONS = frozenset(
@@ -64,5 +65,6 @@ SKIP_REASONS = frozenset(
         Reason.ALL_EXCLUDED,
         Reason.UNCONFIRMED,
         Reason.UNREVIEWED,
+        Reason.MODEL_CHANGE,
     }
 )

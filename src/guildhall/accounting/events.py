@@ -29,6 +29,18 @@ class CooperativeCreated(BaseChange, frozen=True):
     validation_set: Sha256
 
 
+class ModelChanged(BaseChange, frozen=True, kw_only=True):
+    """The step that pins it visits nobody, and its weights are the first of manifest's model."""
+
+    manifest: Manifest
+    validation_set: Sha256
+    held_out_set: Sha256 | None
+    # By skill: the same samples, encoded for the new model. Every other skill becomes outdated.
+    probes: dict[Identifier, Sha256]
+    # Whether the base model and its options are unchanged, and every trained parameter was carried over.
+    keeps_weights: bool
+
+
 class MemberAdmitted(BaseChange, frozen=True):
     member_id: Identifier
 
@@ -142,6 +154,7 @@ class TreasuryReconciled(BaseChange, frozen=True):
 
 Change = (
     CooperativeCreated
+    | ModelChanged
     | MemberAdmitted
     | MemberRemoved
     | SampleLimitChanged
@@ -176,6 +189,10 @@ class Event(Struct, frozen=True):
     revision: int = 0
 
 
+def has_model_change(log: Iterable[Event]) -> bool:
+    return any(isinstance(event.change, ModelChanged) for event in log)
+
+
 def list_event_assets(log: Iterable[Event]) -> list[str]:
     """Return the SHA-256 of each validation pool, held-out set and probe that the events name, in order."""
     digests = []
@@ -186,4 +203,6 @@ def list_event_assets(log: Iterable[Event]) -> list[str]:
             digests.append(event.change.held_out_set)
         elif isinstance(event.change, SkillRegistered):
             digests.append(event.change.probe)
+        elif isinstance(change := event.change, ModelChanged):
+            digests += filter(None, (change.validation_set, change.held_out_set, *change.probes.values()))
     return digests

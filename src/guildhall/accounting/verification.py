@@ -7,7 +7,7 @@ import numpy as np
 from guildhall.accounting.control import ControlState, Member
 from guildhall.accounting.entries import SKIP_REASONS, Entries, Reason, Status
 from guildhall.accounting.epochs import get_generation
-from guildhall.accounting.events import LedgerRestored
+from guildhall.accounting.events import LedgerRestored, ModelChanged
 from guildhall.accounting.fingerprints import Fingerprinter, compute_tolerance
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profile_cost import is_throttled
@@ -68,6 +68,7 @@ def verify_entries(record: StepRecord, entries: Entries, control: ControlState) 
     if record.format_version > 1 and entries["is_migrated"].any():
         raise IntegrityError(f"step={record.step} has is_migrated in format_version={record.format_version}")
     _verify_exclusions(record.step, entries, members)
+    _verify_model_change(record, entries)
     _verify_lags(record, entries, control.policy)
 
 
@@ -92,6 +93,16 @@ def verify_fingerprints(
         raise IntegrityError(
             f"the fingerprints of {len(fingerprints)} applied entries differ from the change of the weights "
             f"by residual={residual:.3g}; tolerance={tolerance:.3g}"
+        )
+
+
+def _verify_model_change(record: StepRecord, entries: Entries) -> None:
+    """No fingerprints cover the weights of a step that changes the model, so it may credit nothing."""
+    steps = [event.effective_step for event in record.events if isinstance(event.change, ModelChanged)]
+    if steps and (steps != [record.step] or (entries["status"] != _SKIPPED).any()):
+        raise IntegrityError(
+            f"step={record.step} pins model changes with effective_steps={steps}; "
+            "expected one for this step, and only skipped entries"
         )
 
 

@@ -18,7 +18,9 @@ SKIP_CAUSES = {
     "rule_error": "a profile rule could not be evaluated, so the update was withheld. Tell the operator.",
     "profile_cost": "the profile's probes are too large to evaluate in every step. Use smaller ones.",
     "all_excluded": "the profile excludes the tasks of all samples that were drawn.",
-    "unconfirmed": "the member has not confirmed its profile. See `guildhall restore confirm`.",
+    "unconfirmed": "the member has not confirmed its profile. Run `guildhall restore confirm` after a "
+    "restore, and `guildhall profile confirm` after a model change.",
+    "model_change": "the operator changed the model. Run `guildhall node update-model` for each node.",
     "unreviewed": "the operator has not reinstated the member since the ledger was restored.",
 }
 VETO_CAUSES = {

@@ -46,9 +46,9 @@ class LedgerReader:
         loss = (await self.get_step(view, version - 1)).record.validation_loss
         if loss is not None:
             return loss
-        return await self.get_validation_loss(
-            view, version - version % view.control.manifest.held_out_interval
-        )
+        manifest, first_version = view.control.get_manifest(version)
+        due_version = version - version % manifest.held_out_interval
+        return await self.get_validation_loss(view, max(due_version, first_version))
 
     async def get_history_point(self, view: LedgerView, version: int) -> HistoryPoint:
         async def load_point() -> HistoryPoint:

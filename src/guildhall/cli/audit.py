@@ -45,6 +45,8 @@ def _print_report(report: AuditReport) -> None:
     print(f"Settlements:  {len(report.settlements)}, with {len(report.payouts)} payouts")
     for step in report.restored_steps:
         print(f"Note: the ledger was restored from a backup before step {step}.")
-    if unchecked_count := step_count - report.fingerprinted_step_count:
+    for step in report.model_change_steps:
+        print(f"Note: step {step} changed the model. The operator supplied its weights.")
+    if unchecked_count := step_count - report.fingerprinted_step_count - len(report.model_change_steps):
         print(f"Note: the export lacks the weights for {unchecked_count} steps, whose updates are unchecked.")
     print("No violation found.")

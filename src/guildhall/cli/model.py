@@ -8,11 +8,14 @@ import msgspec
 import typer
 
 from guildhall.cli.connection import pass_client
+from guildhall.cli.model_change import change_model
 from guildhall.client import Client
 from guildhall.models.export import ExportMetadata, write_model_export
 
-app = typer.Typer(help="Export a committed model and use it.", add_completion=False, no_args_is_help=True)
+app = typer.Typer(help="Export, use and change the model.", add_completion=False, no_args_is_help=True)
 ExportArgument = Annotated[Path, typer.Argument(help="A directory written by `guildhall model export`.")]
+
+app.command("change")(change_model)
 
 
 @app.command("export")
@@ -26,8 +29,8 @@ def export_model(
 
     The export of a Hugging Face model also loads in transformers and PEFT.
     """
-    manifest = client.get_cooperative().manifest
     model = client.get_latest_model() if version is None else client.get_model(version)
+    manifest = client.get_model_manifest(model.version).manifest
     metadata = ExportMetadata(
         model_version=model.version,
         weights_sha256=model.sha256,

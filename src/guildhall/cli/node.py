@@ -17,6 +17,9 @@ from guildhall.member import enrollment
 app = typer.Typer(add_completion=False, no_args_is_help=True, help="Enroll, check, renew and revoke nodes.")
 
 ConfigOption = Annotated[Path, typer.Option("--config", help="The node's agent configuration.")]
+FactoryOption = Annotated[
+    str | None, typer.Option(help="The cooperative's custom factory, which the agent may then import.")
+]
 
 app.command("list")(show_member)
 
@@ -32,9 +35,7 @@ def enroll_node(
         Path | None,
         typer.Option(help="Where the agent indexes the files.", show_default="in OUTPUT_DIRECTORY"),
     ] = None,
-    model_factory: Annotated[
-        str | None, typer.Option(help="The cooperative's custom factory, which the agent may then import.")
-    ] = None,
+    model_factory: FactoryOption = None,
     replace_existing: Annotated[
         bool, typer.Option("--replace-existing", help="Take over NODE_ID and invalidate its certificates.")
     ] = False,
@@ -105,6 +106,17 @@ def renew_node(client: Client, config_file: ConfigOption) -> None:
     """Replace a node's key and certificate. With an enrollment token, this also restores a revoked node."""
     node = enrollment.renew_node(client, load_config(config_file, AgentConfig))
     print(f"Renewed {node.node_id} until {node.expiry_time:%Y-%m-%d}. Its agent needs no restart.")
+
+
+@app.command("update-model")
+@pass_client
+def update_model(client: Client, config_file: ConfigOption, model_factory: FactoryOption = None) -> None:
+    """After a model change, write the cooperative's model to a node's configuration."""
+    if copy_path := enrollment.update_node_model(client, config_file, model_factory):
+        print(f"Updated {config_file}; restart its agent. Keep {copy_path} to verify earlier entries.")
+    else:
+        print(f"{config_file} already has the cooperative's model.")
+    print(f"Tasks: {', '.join(task.name for task in load_config(config_file, AgentConfig).model.tasks)}")
 
 
 @app.command("revoke")

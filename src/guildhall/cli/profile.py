@@ -48,6 +48,22 @@ def show_profile(
     _print_receipt(profile_edits.get_receipt(client, resolve_member_id(client, member_id), version), as_json)
 
 
+@app.command("confirm")
+@pass_client
+def confirm_profile(client: Client, member_id: MemberOption = None, is_confirmed: YesOption = False) -> None:
+    """Check your rules against a changed model, and allow training to resume."""
+    member_id = resolve_member_id(client, member_id)
+    receipt = profile_edits.get_receipt(client, member_id)
+    print(f"Profile version {receipt.version}: {'; '.join(map(describe_rule, receipt.rules)) or 'no rules'}")
+    for skill, probe in receipt.probes.items():
+        print(f"Probe of {skill}: {probe}")
+    print(f"Tasks: {', '.join(task.name for task in client.get_cooperative().manifest.model.tasks)}")
+    if not is_confirmed:
+        typer.confirm("Train these tasks with these rules?", abort=True)
+    client.confirm_profile(member_id, receipt.version)
+    print(f"Confirmed profile version {receipt.version} of {member_id}.")
+
+
 @app.command("preview")
 @pass_client
 def preview_file(

@@ -57,5 +57,7 @@ def list_skills(client: Client, as_json: JsonOption = False) -> None:
     )
     for skill in skills:
         note = "small probe" if skill.sample_count < RECOMMENDED_PROBE_SAMPLES else ""
+        if skill.is_outdated:
+            note = "for an earlier model; register it again"
         table.add_row(skill.name, skill.owner_id or "(operator)", f"{skill.sample_count:,}", note)
     rich.print(table)

@@ -55,9 +55,7 @@ def regenerate_deployment(
             f"member_id={placement.agents[0].member_id!r} has nodes, which only a new deployment can generate"
         )
     previous_model = _load_previous_model(previous_directory)
-    model = complete_options(spec.model, previous_model.options)
-    model = pin_revision(model) if model.revision else replace(model, revision=previous_model.revision)
-    spec = replace(spec, model=model)
+    spec = replace(spec, model=complete_existing_model(spec.model, previous_model))
     credentials = DeploymentCredentials(
         service_authority=Authority.load(previous.ca_file, previous.directory / admin.SERVICE_CA_KEY_FILE),
         agent_authority=Authority.load(
@@ -91,6 +89,12 @@ def write_directories(
     _write_hosts(host_directories, spec, placement, credentials, genesis)
 
 
+def complete_existing_model(model: ModelSpec, previous: ModelSpec) -> ModelSpec:
+    """Return model with the default options and the revision that were added when previous was created."""
+    model = complete_options(model, previous.options)
+    return pin_revision(model) if model.revision else replace(model, revision=previous.revision)
+
+
 def _load_previous_model(previous_directory: Path) -> ModelSpec:
     models = _load_worker_models(previous_directory)
     return models[0] if models else asyncio.run(_fetch_model(previous_directory))
@@ -103,7 +107,8 @@ def _check_same_model(previous: ModelSpec, previous_directory: Path, output_dire
             if getattr(model, name) != getattr(previous, name):
                 raise InvalidInputError(
                     f"model.{name}={getattr(model, name)!r} differs from {getattr(previous, name)!r} in "
-                    f"{previous_directory}; workers start only with the ledger's model"
+                    f"{previous_directory}; workers start only with the ledger's model, "
+                    "so run `guildhall model change` first"
                 )
 
 

@@ -34,13 +34,13 @@ def create_genesis(
 ) -> Genesis:
     """Return the initial ledger content. certificate_serials maps each node_id of spec to its serial."""
     model = build_model(spec.model)
-    manifest = _create_manifest(spec, model)
-    validation, held_out_set = _load_validation_samples(spec)
+    manifest = create_manifest(spec, model)
+    validation, held_out_set = load_validation_samples(spec)
     held_out_sets = [held_out_set] if held_out_set else []
-    probes = _load_probes(spec, validation)
+    probes = load_probes(spec, validation)
     changes: list[events.Change] = [
-        events.CooperativeCreated(manifest, spec.policy, _hash_batch(validation)),
-        *(events.HeldOutSetReplaced(_hash_batch(batch)) for batch in held_out_sets),
+        events.CooperativeCreated(manifest, spec.policy, hash_batch(validation)),
+        *(events.HeldOutSetReplaced(hash_batch(batch)) for batch in held_out_sets),
         events.PayRulesScheduled(spec.pay_rules, manifest.first_month),
         events.PayRulesAdopted(manifest.first_month),
         events.RetentionChanged(spec.retention or RetentionPolicy()),
@@ -52,7 +52,7 @@ def create_genesis(
             if (size := member.get_verified_size())
         ),
         *(
-            events.SkillRegistered(skill.name, _hash_batch(probe), len(probe), skill.owner_id)
+            events.SkillRegistered(skill.name, hash_batch(probe), len(probe), skill.owner_id)
             for skill, probe in zip(spec.skills, probes, strict=True)
         ),
         *(events.ProfileEdited(member.member_id, 1, member.rules) for member in spec.members if member.rules),
@@ -67,7 +67,7 @@ def create_genesis(
     return Genesis(payload=payload, assets=assets)
 
 
-def _create_manifest(spec: CooperativeSpec, model: FlatModel) -> Manifest:
+def create_manifest(spec: CooperativeSpec, model: FlatModel) -> Manifest:
     # Both calls raise InvalidInputError for an unknown name.
     current_month = get_calendar_month(time.time(), spec.time_zone)
     get_minor_digits(spec.currency)
@@ -100,7 +100,7 @@ def _create_node_changes(
                     )
 
 
-def _load_validation_samples(spec: CooperativeSpec) -> tuple[Batch, Batch | None]:
+def load_validation_samples(spec: CooperativeSpec) -> tuple[Batch, Batch | None]:
     """Return the pool and the held-out set."""
     source = spec.validation
     if isinstance(source, FileSource):
@@ -112,14 +112,18 @@ def _load_validation_samples(spec: CooperativeSpec) -> tuple[Batch, Batch | None
     return samples[held_out_count:], samples[:held_out_count]
 
 
-def _load_probes(spec: CooperativeSpec, validation: Batch) -> list[Batch]:
+def load_probes(spec: CooperativeSpec, validation: Batch) -> list[Batch]:
     probes = [_load_samples(spec.model, skill.probe) for skill in spec.skills]
     for skill, probe in zip(spec.skills, probes, strict=True):
-        if shared_count := count_shared_samples(probe, validation):
-            raise InvalidInputError(
-                f"the probe of skill={skill.name!r} shares {shared_count} samples with the validation set"
-            )
+        require_disjoint_probe(skill.name, probe, validation)
     return probes
+
+
+def require_disjoint_probe(skill: str, probe: Batch, validation: Batch) -> None:
+    if shared_count := count_shared_samples(probe, validation):
+        raise InvalidInputError(
+            f"the probe of {skill=} shares {shared_count} samples with the validation set"
+        )
 
 
 def _load_samples(model: ModelSpec, source: SyntheticProbe | FileSource) -> Batch:
@@ -136,5 +140,5 @@ def _read_source(model: ModelSpec, source: FileSource) -> list[Example]:
     return [example for path in source.paths for example in read_examples(path, model)]
 
 
-def _hash_batch(batch: Batch) -> str:
+def hash_batch(batch: Batch) -> str:
     return compute_sha256(encode_batch(batch))

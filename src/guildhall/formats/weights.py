@@ -28,12 +28,18 @@ class Checkpoint:
 
 def encode_weights(weights: Vector, parameter_shapes: Mapping[str, tuple[int, ...]]) -> bytes:
     """Return weights as a safetensors file with one named tensor per parameter."""
-    tensors, offset = {}, 0
+    return safetensors.numpy.save(split_weights(weights, parameter_shapes))
+
+
+def split_weights(weights: Vector, parameter_shapes: Mapping[str, tuple[int, ...]]) -> dict[str, Vector]:
+    """Return a view of each parameter in weights."""
+    tensors = {}
+    offset = 0
     for name, shape in sorted(parameter_shapes.items()):
         size = math.prod(shape)
         tensors[name] = weights[offset : offset + size].reshape(shape)
         offset += size
-    return safetensors.numpy.save(tensors)
+    return tensors
 
 
 def decode_weights(data: bytes) -> Vector:

@@ -126,27 +126,42 @@ class Leadership:
         return events
 
     async def commit_steps(
-        self, epoch: int, previous_head: Head, head: Head, incarnations: Mapping[str, int]
+        self,
+        epoch: int,
+        previous_head: Head,
+        head: Head,
+        incarnations: Mapping[str, int],
+        added_event_count: int = 0,
     ) -> None:
         """Advance the head: the only commit point. incarnations names the replicas that stored the steps.
 
         After UnavailableError, call again with the same heads: the stored hash shows whether it committed.
         Raises FencedError if epoch is over, and ConflictError if the head is not previous_head or a replica
         has restarted since it acknowledged, in which case the payloads must be stored again.
+
+        The last added_event_count events of the steps are not in etcd; this transaction acknowledges them.
+        Readers find them in the records, like trimmed events. Raises ConflictError if the log has grown.
         """
         conditions = [_create_fence(epoch), ValueCondition(keys.HEAD, encode_stored_head(previous_head))]
         for name, incarnation in incarnations.items():
             conditions.append(ValueCondition(keys.INCARNATIONS + name, keys.encode_number(incarnation)))
+        writes = [Put(keys.HEAD, encode_stored_head(head))]
+        last_sequence = head.control_sequence - added_event_count
+        if added_event_count:
+            conditions.append(ValueCondition(keys.SEQUENCE, keys.encode_number(last_sequence)))
+            writes.append(Put(keys.SEQUENCE, keys.encode_number(head.control_sequence)))
         result = await self._store.run_transaction(
             conditions,
-            [Put(keys.HEAD, encode_stored_head(head)), control_log.create_event_trim(head.control_sequence)],
-            [Get(keys.EPOCH), Get(keys.HEAD)],
+            [*writes, control_log.create_event_trim(head.control_sequence)],
+            [Get(keys.EPOCH), Get(keys.HEAD), Get(keys.SEQUENCE)],
         )
         if result.succeeded or (current_head := keys.get_head(result)) == head:
             return
         _verify_epoch(result, epoch)
         if current_head != previous_head:
             raise ConflictError(f"previous_head={previous_head} is not the current head={current_head}")
+        if added_event_count and keys.decode_number(result, keys.SEQUENCE) != last_sequence:
+            raise ConflictError(f"another change was acknowledged after sequence={last_sequence}")
         raise ConflictError(f"a replica restarted after acknowledging with incarnations={dict(incarnations)}")
 
 

@@ -6,8 +6,8 @@ import dataclasses
 import numpy as np
 
 from guildhall.accounting.entries import decode_entries
-from guildhall.accounting.events import PolicyChanged
-from guildhall.accounting.records import Head, decode_record
+from guildhall.accounting.events import PolicyChanged, has_model_change
+from guildhall.accounting.records import CHECKPOINT_INTERVAL, Head, decode_record
 from guildhall.formats.weights import Checkpoint, Vector, decode_checkpoint, decode_weights
 from guildhall.learning.update import advance_checkpoint, advance_planner_state
 from guildhall.ledger.replica_client import ReplicaClient
@@ -51,7 +51,12 @@ async def load_training_state(replicas: ReplicaClient, head: Head, version: int)
             weights = next_weights
         return weights, checkpoint
 
-    return await asyncio.to_thread(replay_steps)
+    weights, checkpoint = await asyncio.to_thread(replay_steps)
+    if any(has_model_change(decode_record(record).events) for record in records):
+        # The steps from a model change to the next checkpoint commit together and apply nothing.
+        data = await replicas.get_checkpoint(head, start_version + CHECKPOINT_INTERVAL)
+        checkpoint = dataclasses.replace(checkpoint, second_moment=decode_checkpoint(data).second_moment)
+    return weights, checkpoint
 
 
 async def load_planner_state(replicas: ReplicaClient, head: Head) -> Checkpoint:

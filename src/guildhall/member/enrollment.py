@@ -9,6 +9,7 @@ from guildhall.config import AgentConfig, Disclosure, FileSource, TlsConfig, loa
 from guildhall.data.paths import require_data_files
 from guildhall.durable_files import PRIVATE_FILE_MODE, write_file_atomically
 from guildhall.errors import InvalidInputError, PermissionDeniedError
+from guildhall.model_config import replace_model
 from guildhall.output_directory import create_output_directory
 from guildhall.transport.certificates import create_key_and_request
 from guildhall.transport.node_credentials import (
@@ -91,6 +92,17 @@ def renew_node(client: Client, config: AgentConfig) -> NodeIdentity:
         certificate = client.renew_certificate(node.member_id, node.node_id, csr_pem, node.serial)
     replace_credentials(config.tls, key_pem, certificate.certificate_pem)
     return read_identity(config.tls.certificate_file)
+
+
+def update_node_model(client: Client, config_path: Path, model_factory: str | None = None) -> Path | None:
+    """Write the cooperative's current model to an agent configuration. Return replace_model's result.
+
+    model_factory must repeat a custom factory that the configuration does not name yet.
+    """
+    model = client.get_model_manifest(client.get_status().model_version)
+    if load_config(config_path, AgentConfig).model.factory != model.manifest.model.factory:
+        _require_trusted_factory(model.manifest.model, model_factory)
+    return replace_model(config_path, model.manifest.model, model.first_version)
 
 
 def _require_trusted_factory(spec: ModelSpec, model_factory: str | None) -> None:

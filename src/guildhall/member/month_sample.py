@@ -11,7 +11,7 @@ from guildhall.config import AgentConfig
 from guildhall.errors import ExpiredError, NotFoundError
 from guildhall.ledger.store.retention import list_sample_steps
 from guildhall.member.checks import Check
-from guildhall.member.recomputation import MissingNodeError
+from guildhall.member.recomputation import MissingNodeError, OtherModelError
 from guildhall.member.verification import verify_entry
 
 # Bounds the requests for a member that was rarely visited, or that passes few of its nodes.
@@ -33,7 +33,7 @@ def verify_month(
             continue
         try:
             checks = verify_entry(client, member_id, step, configs)
-        except (ExpiredError, MissingNodeError):
+        except (ExpiredError, MissingNodeError, OtherModelError):
             continue
         yield from (replace(check, name=f"step {step} {check.name}") for check in checks)
         verified_count += 1
@@ -42,7 +42,7 @@ def verify_month(
     if verified_count == 0:
         raise NotFoundError(
             f"none of {len(drawn_steps)} steps drawn from month={month} has both a retained model and a "
-            "visit to one of the given nodes"
+            "visit to one of the given nodes, with the model of their configurations"
         )
 
 

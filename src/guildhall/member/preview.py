@@ -74,9 +74,10 @@ def preview_draft(
     Totals start at 0 and cover only the evaluated updates.
     """
     validate_draft(client, draft)
-    recomputer = UpdateRecomputer(client, draft.member_id, configs)
     end_step = client.get_status().model_version
-    start_step = max(0, end_step - step_count)
+    model = client.get_model_manifest(end_step)
+    recomputer = UpdateRecomputer(client, draft.member_id, configs, model)
+    start_step = max(model.first_version, end_step - step_count)
     preview = Preview(start_step=start_step, end_step=end_step, vetoed_counts_by_rule=[0] * len(draft.rules))
     totals: MemberTotals = {}
     entries = client.iterate_entries(draft.member_id, start_step, end_step)

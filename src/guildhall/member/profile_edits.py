@@ -67,12 +67,14 @@ def get_contribution_period(client: Client, rules: Rules) -> int:
 
 def _get_visible_state(client: Client) -> ControlState:
     cooperative = client.get_cooperative()
-    skills = msgspec.convert(client.list_skills(), list[SkillRegistered], from_attributes=True)
+    listed_skills = client.list_skills()
+    skills = msgspec.convert(listed_skills, list[SkillRegistered], from_attributes=True)
     return ControlState(
         sequence=0,
         manifest=cooperative.manifest,
         policy=cooperative.policy,
         validation_set=cooperative.validation_set,
+        outdated_skills=tuple(skill.name for skill in listed_skills if skill.is_outdated),
         skills={skill.name: skill for skill in skills},
     )
 

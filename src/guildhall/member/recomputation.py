@@ -29,12 +29,19 @@ class MissingNodeError(InvalidInputError):
     """The step visited a node whose agent configuration was not given."""
 
 
+class OtherModelError(InvalidInputError):
+    """An agent configuration has another model than the step."""
+
+
 class UpdateRecomputer:
     """The model comes from the member's own configs, never from a factory that the service names."""
 
-    def __init__(self, client: Client, member_id: str, configs: Sequence[AgentConfig]) -> None:
+    def __init__(
+        self, client: Client, member_id: str, configs: Sequence[AgentConfig], model: schemas.ModelManifest
+    ) -> None:
         self._client = client
-        self.manifest = client.get_cooperative().manifest
+        self._first_version = model.first_version
+        self.manifest = model.manifest
         _validate_configs(configs, client.get_member(member_id), self.manifest.model_digest)
         self._configs = {config.name: config for config in configs}
         self._model = build_model(configs[0].model)
@@ -103,7 +110,8 @@ class UpdateRecomputer:
         return find_recorded_dataset(self._configs[node_id], sample_count, digest)
 
     def _create_evaluator(self, skill: str) -> LossEvaluator:
-        return LossEvaluator(self._model, decode_batch(self._client.download_probe(skill)))
+        probe = self._client.download_probe(skill, self._first_version)
+        return LossEvaluator(self._model, decode_batch(probe))
 
 
 def _validate_configs(configs: Sequence[AgentConfig], member: schemas.MemberInfo, model_digest: str) -> None:
@@ -115,7 +123,8 @@ def _validate_configs(configs: Sequence[AgentConfig], member: schemas.MemberInfo
         )
     for config in configs:
         if (digest := build_model(config.model).digest) != model_digest:
-            raise InvalidInputError(
+            raise OtherModelError(
                 f"the configuration of node_id={config.name!r} has model_digest={digest}; "
-                f"the cooperative has {model_digest}"
+                f"the cooperative has {model_digest} at that step. For a step before a model change, "
+                "give the copy that `guildhall node update-model` kept"
             )

@@ -41,7 +41,7 @@ def verify_entry(client: Client, member_id: str, step: int, configs: Sequence[Ag
         return [*checks, Check("verdict", "skipped", f"no update to recompute: reason={entry.reason}")]
     if not entry.path:
         return [*checks, _check_unvisited_entry(entry, rules)]
-    recomputer = UpdateRecomputer(client, member_id, configs)
+    recomputer = UpdateRecomputer(client, member_id, configs, client.get_model_manifest(step))
     # A late visit was requested under an earlier version than the one that filtered it.
     exclusion_version = entry.path[0].exclusion_version
     visit_rules = client.get_profile(member_id, exclusion_version).rules if exclusion_version else ()

@@ -34,7 +34,8 @@ class AgentAdmission:
         if manifest.model_digest != self._model_digest:
             raise IntegrityError(
                 f"the worker has model_digest={self._model_digest}; "
-                f"the ledger requires {manifest.model_digest}"
+                f"the ledger requires {manifest.model_digest}. "
+                "After `guildhall model change`, restart the worker with the configuration that it wrote"
             )
         if not is_same_output(manifest.reference_output, self._reference_output):
             raise IntegrityError(_CODE_MISMATCH_REASON)
@@ -73,7 +74,8 @@ class AgentAdmission:
         if session.hello.model_digest != self._model_digest:
             return (
                 f"model_digest={session.hello.model_digest} differs from the cooperative's "
-                f"{self._model_digest}: check the model, tasks and tokenizer in the agent's configuration"
+                f"{self._model_digest}: check the model, tasks and tokenizer in the agent's configuration. "
+                "If the cooperative has changed its model, run `guildhall node update-model` and restart"
             )
         if not is_same_output(session.hello.reference_output, self._reference_output):
             return _CODE_MISMATCH_REASON

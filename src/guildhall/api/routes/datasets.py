@@ -17,7 +17,7 @@ from guildhall.accounting.records import compute_sha256, decode_record
 from guildhall.accounting.validation_draw import get_draw_size
 from guildhall.api.access import PROFILE_READERS, can_access_member
 from guildhall.api.context import RequestContext
-from guildhall.api.operations import OperationGroup
+from guildhall.api.operations import OperationGroup, QueryNumber
 from guildhall.data.batch import Batch, count_labels, count_shared_samples, decode_batch, encode_batch
 from guildhall.data.examples import Example, encode_examples, encode_truncated_examples
 from guildhall.data.held_out import remove_held_out_samples
@@ -47,7 +47,12 @@ class _UncheckedAssetError(ConflictError):
 async def list_skills(context: RequestContext) -> list[schemas.Skill]:
     """List the skills. A member receives its own and the operator's."""
     skills = context.view.control.skills.values()
-    return [_describe_skill(skill) for skill in skills if _is_visible(context, skill)]
+    outdated_names = set(context.view.control.outdated_skills)
+    return [
+        _describe_skill(skill, skill.name in outdated_names)
+        for skill in skills
+        if _is_visible(context, skill)
+    ]
 
 
 @group.add_operation(
@@ -72,16 +77,24 @@ async def register_skill(context: RequestContext, name: str, body: schemas.Skill
     except ConflictError:
         if (await context.refresh_view()).control.skills.get(name) != skill:
             raise
-    return _describe_skill(skill)
+    return _describe_skill(skill, is_outdated=False)
 
 
 @group.add_operation("GET", "/v1/skills/{name}/probe", PROFILE_READERS, is_bulk=True)
-async def download_probe(context: RequestContext, name: str) -> bytes:
-    """Return a skill's tokenized samples as safetensors. Another member's skill gets 404."""
+async def download_probe(
+    context: RequestContext, name: str, model_version: QueryNumber | None = None
+) -> bytes:
+    """Return a skill's tokenized samples as safetensors. Another member's skill gets 404.
+
+    They are encoded for the model of model_version, by default the latest.
+    """
     skill = context.view.control.skills.get(name)
     if skill is None or not _is_visible(context, skill):
         raise NotFoundError(f"skill={name!r} does not exist or belongs to another member")
-    return await context.ledger.replicas.get_asset(skill.probe)
+    model = None if model_version is None else context.view.control.find_earlier_model(model_version)
+    if model and name not in model.probes:
+        raise NotFoundError(f"skill={name!r} has no probe for the model of {model_version=}")
+    return await context.ledger.replicas.get_asset(model.probes[name] if model else skill.probe)
 
 
 @group.add_operation("GET", "/v1/validation-set", ("operator", "auditor"), is_bulk=True)
@@ -181,6 +194,8 @@ async def _append_disjoint_samples(
     get_truncated_samples = functools.cache(lambda: encode_truncated_examples(model, examples))
 
     def require_checked_assets(control: ControlState) -> None:
+        if control.manifest.model != model:
+            raise ConflictError("the model changed while the examples were tokenized; repeat the request")
         if _list_counterparts(control, change).keys() - checked_assets:
             raise _UncheckedAssetError
 
@@ -253,5 +268,5 @@ def _is_visible(context: RequestContext, skill: SkillRegistered) -> bool:
     return skill.owner_id is None or can_access_member(context.caller, skill.owner_id)
 
 
-def _describe_skill(skill: SkillRegistered) -> schemas.Skill:
-    return msgspec.convert(skill, schemas.Skill, from_attributes=True)
+def _describe_skill(skill: SkillRegistered, is_outdated: bool) -> schemas.Skill:
+    return schemas.Skill(**msgspec.structs.asdict(skill), is_outdated=is_outdated)

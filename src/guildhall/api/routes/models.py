@@ -36,6 +36,13 @@ async def get_model(context: RequestContext, version: PathNumber) -> schemas.Mod
     return schemas.ModelVersion(version, record.weights_sha256, loss)
 
 
+@group.add_operation("GET", "/v1/models/{version}/manifest", READERS)
+async def get_model_manifest(context: RequestContext, version: PathNumber) -> schemas.ModelManifest:
+    """Return the definition of the model to which a committed version belongs."""
+    require_committed_step(context.view, version - 1)
+    return schemas.ModelManifest(*context.view.control.get_manifest(version))
+
+
 @group.add_operation("GET", "/v1/models/{version}/weights", READERS, is_bulk=True)
 async def download_weights(context: RequestContext, version: PathNumber) -> bytes:
     """Return the trainable parameters as safetensors, or 410 if the retention policy removed them."""

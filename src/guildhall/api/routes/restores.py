@@ -65,7 +65,7 @@ async def reinstate_credentials(
 async def confirm_profile(
     context: RequestContext, member_id: str, body: schemas.ProfileConfirmation
 ) -> Profile:
-    """Allow training under the current profile, after a restore. Idempotent; another version gets 409.
+    """Allow training after a restore or a model change. Idempotent; another version gets 409.
 
     An edit is no confirmation, because a program that edits the restored rules may not know the lost ones.
     """

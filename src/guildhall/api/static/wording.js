@@ -12,6 +12,7 @@ export const SKIP_CAUSES = {
   rule_error: "A rule could not be evaluated, so the update was withheld.",
   profile_cost: "The profile's probes are too large to evaluate in every step.",
   all_excluded: "The profile excludes the tasks of all samples that were drawn.",
+  model_change: "The operator changed the model, so the step visited nobody.",
   unconfirmed: "The member had not confirmed its profile.",
   unreviewed: "The operator had not reinstated the member since the ledger was restored.",
 };

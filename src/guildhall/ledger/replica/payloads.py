@@ -5,6 +5,7 @@ from collections.abc import Callable
 import numpy as np
 
 from guildhall.accounting.entries import decode_entries
+from guildhall.accounting.events import has_model_change
 from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.records import StepPayload, StepRecord, compute_sha256
 from guildhall.accounting.skill_totals import verify_skill_gains
@@ -33,7 +34,7 @@ def list_verified_blobs(record: StepRecord, payload: StepPayload) -> list[tuple[
 
 
 class PayloadVerifier:
-    """Keeps the projections of one cooperative and the latest decoded weights, which the next step needs."""
+    """Keeps the projections of one model and the latest decoded weights, which the next step needs."""
 
     def __init__(self) -> None:
         self._weights_sha256: str | None = None
@@ -53,14 +54,16 @@ class PayloadVerifier:
         verify_successor(parent.record, parent.head.hash, record)
         verify_entries(record, entries, state.control)
         verify_skill_gains(record.step, parent.skill_totals, state.control, entries)
-        is_cached = parent.record.weights_sha256 == self._weights_sha256
-        parent_vector = self._vector if is_cached else decode_weights(read_parent_weights())
+        manifest = state.control.manifest
         vector = decode_weights(weights)
-        if len(vector) != len(parent_vector):
+        if len(vector) != manifest.parameter_count:
             raise IntegrityError(
-                f"step={record.step} has parameter_count={len(vector)}; expected {len(parent_vector)}"
+                f"step={record.step} has parameter_count={len(vector)}; expected {manifest.parameter_count}"
             )
-        if self._fingerprinter is None:
-            self._fingerprinter = Fingerprinter(state.control.manifest.seed, len(parent_vector))
-        verify_fingerprints(self._fingerprinter, entries, parent_vector, vector)
+        if self._fingerprinter is None or self._fingerprinter.parameter_count != len(vector):
+            self._fingerprinter = Fingerprinter(manifest.seed, len(vector))
+        if not has_model_change(record.events):
+            is_cached = parent.record.weights_sha256 == self._weights_sha256
+            parent_vector = self._vector if is_cached else decode_weights(read_parent_weights())
+            verify_fingerprints(self._fingerprinter, entries, parent_vector, vector)
         self._weights_sha256, self._vector = record.weights_sha256, vector

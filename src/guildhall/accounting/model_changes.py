@@ -1,0 +1,52 @@
+"""What a change of the model keeps, and which rules it cannot carry over. See journal/model-changes.md."""
+
+from collections.abc import Container, Sequence
+
+from msgspec import Struct
+
+from guildhall.accounting.events import ModelChanged
+from guildhall.accounting.manifest import Manifest
+from guildhall.accounting.profiles import (
+    MaxTotalSkillGain,
+    MaxUpdateNorm,
+    Rule,
+    get_omitted_task_names,
+    get_skill_names,
+)
+from guildhall.errors import InvalidInputError
+
+PERMANENT_MANIFEST_FIELDS = ("name", "seed", "first_month", "time_zone", "currency")
+
+
+class EarlierModel(Struct, frozen=True, kw_only=True):
+    manifest: Manifest
+    # The first version of the next model.
+    end_version: int
+    # The SHA-256 of each skill's probe.
+    probes: dict[str, str]
+
+
+def require_same_cooperative(manifest: Manifest, next_manifest: Manifest) -> None:
+    for name in PERMANENT_MANIFEST_FIELDS:
+        if (value := getattr(next_manifest, name)) != (expected := getattr(manifest, name)):
+            raise InvalidInputError(f"a model change has {name}={value!r}; expected {expected!r}")
+
+
+def can_carry_rules(
+    rules: Sequence[Rule], manifest: Manifest, change: ModelChanged, outdated_skills: Container[str]
+) -> bool:
+    """Return whether rules, which were in force under manifest, restrict as much after change."""
+    if any(name in outdated_skills for name in get_skill_names(rules)):
+        return False
+    omitted_names = get_omitted_task_names(rules) & {task.name for task in manifest.model.tasks}
+    # Nodes start to use their unlabelled text, which can have the subject of an omitted task.
+    if omitted_names and change.manifest.model.has_masked_task and not manifest.model.has_masked_task:
+        return False
+    # The rows of a removed task or label can return under another task's name.
+    next_labels = {task.name: set(task.labels) for task in change.manifest.model.tasks}
+    for task in manifest.model.tasks:
+        is_intact = task.name in next_labels and next_labels[task.name].issuperset(task.labels)
+        if task.name in omitted_names and not is_intact:
+            return False
+    # A norm and a total, which is an allowance if negative, refer to the weights that were trained so far.
+    return change.keeps_weights or not any(isinstance(r, MaxUpdateNorm | MaxTotalSkillGain) for r in rules)

@@ -1,0 +1,85 @@
+"""guildhall model change"""
+
+import asyncio
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from guildhall.accounting.control import ControlState
+from guildhall.cli.options import YesOption
+from guildhall.cluster.admin import ADMIN_DIRECTORY, AdminDirectory
+from guildhall.cluster.host import Host
+from guildhall.cluster.layout import HOST_FILE
+from guildhall.cluster.spec import ClusterSpec
+from guildhall.config import ServiceConfig, load_config
+from guildhall.model_config import replace_model
+
+if TYPE_CHECKING:
+    from guildhall.cluster.model_change import ChangePlan
+
+
+def change_model(
+    directory: Annotated[Path, typer.Argument(help="A local cluster, or the output of `deploy generate`.")],
+    cooperative: Annotated[Path, typer.Option(help="A cooperative file with the new model.")],
+    reset_weights: Annotated[
+        bool, typer.Option("--reset-weights", help="Carry over no trained weights.")
+    ] = False,
+    is_confirmed: YesOption = False,
+) -> None:
+    """Move the running cooperative to another model. After an interruption, repeat the command.
+
+    Of the cooperative file, only the model, the validation samples and the operator's skills apply.
+    """
+    spec = load_config(cooperative, ClusterSpec)
+    config = AdminDirectory(directory / ADMIN_DIRECTORY).load_operator_config()
+    control = asyncio.run(_change_ledger(config, spec, reset_weights, is_confirmed))
+    print(f"The ledger has this model from version {control.first_model_version} on.")
+    for host_file in (*directory.glob(HOST_FILE), *sorted(directory.glob(f"hosts/*/{HOST_FILE}"))):
+        _update_host(Host(host_file.parent), control)
+    print("Members update each of their own nodes with: guildhall node update-model --config FILE")
+
+
+async def _change_ledger(
+    config: ServiceConfig, spec: ClusterSpec, reset_weights: bool, is_confirmed: bool
+) -> ControlState:
+    # Imported here, so that other commands do not load PyTorch.
+    from guildhall.cluster.model_change import ModelChange
+    from guildhall.ledger.client import LedgerClient
+
+    async with LedgerClient(config.topology, config.tls) as ledger:
+        view = await ledger.metadata.read_view()
+        change = await asyncio.to_thread(
+            ModelChange, spec, view.control.manifest, reset_weights=reset_weights
+        )
+        if change.is_committed:
+            print("The ledger needs no change.")
+            return view.control
+        view = await ledger.metadata.read_view()
+        _print_plan(await change.create_plan(ledger.replicas, view.head, view.control))
+    # The prompt blocks the event loop, so no connection may be open.
+    if not is_confirmed:
+        typer.confirm("Workers and nodes stop training until they have the new model. Continue?", abort=True)
+    async with LedgerClient(config.topology, config.tls) as ledger:
+        return await change.commit_change(ledger)
+
+
+def _print_plan(plan: "ChangePlan") -> None:
+    control = plan.control
+    withheld_ids = [each.member_id for each in control.list_enrolled_members() if each.needs_confirmation]
+    print(f"Parameters with trained values: {plan.carried_parameter_count:,} of {len(plan.weights):,}")
+    print(f"Skills to register again: {', '.join(control.outdated_skills) or 'none'}")
+    print(f"Members that must confirm their profile: {', '.join(withheld_ids) or 'none'}")
+
+
+def _update_host(host: Host, control: ControlState) -> None:
+    """Restart a process even if its file is current: an interrupted command may have written it."""
+    names = [*host.list_names("worker"), *host.list_names("agent")]
+    for name in names:
+        replace_model(host.get_config_path(name), control.manifest.model, control.first_model_version)
+    if running_names := [name for name in names if host.get_pid(name)]:
+        host.stop(running_names)
+        host.start_processes(running_names)
+        print(f"Restarted {len(running_names)} workers and agents of {host.directory}.")
+    elif names:
+        print(f"Updated {host.directory}. Start its workers and agents with the new files of config/.")

@@ -1,0 +1,91 @@
+import pytest
+from msgspec.structs import replace
+
+from guildhall.accounting import events, profiles
+from guildhall.accounting.manifest import Task
+from guildhall.accounting.records import decode_record
+from guildhall.accounting.verification import verify_entries
+from guildhall.errors import ConflictError, IntegrityError, InvalidInputError
+from tests.accounting.test_control import apply_changes
+from tests.support.replica_chain import Chain
+
+MEMBER_ID = "member-0"
+SKILL = events.SkillRegistered("own", "a" * 64, 8, MEMBER_ID)
+MANIFEST = Chain().control.manifest
+(TASK,) = MANIFEST.model.tasks
+
+
+def create_change(tasks=(TASK,), **fields):
+    change = events.ModelChanged(
+        manifest=replace(MANIFEST, model=replace(MANIFEST.model, tasks=tasks)),
+        validation_set="b" * 64,
+        held_out_set=None,
+        probes={"own": "c" * 64},
+        keeps_weights=True,
+    )
+    return replace(change, **fields)
+
+
+def apply_after_rule(rule, *changes):
+    return apply_changes(Chain().control, [SKILL, events.ProfileEdited(MEMBER_ID, 1, (rule,)), *changes])
+
+
+@pytest.mark.parametrize(
+    ("rule", "fields"),
+    [
+        (profiles.MaxSkillGain("own"), {"probes": {}}),
+        (profiles.MaxSkillLoss("own"), {"probes": {}}),
+        (profiles.MaxTotalSkillGain("own"), {"probes": {}}),
+        (profiles.MaxTotalSkillGain("own"), {"keeps_weights": False}),
+        (profiles.ExcludeTask(TASK.name), {"tasks": (TASK, Task("text", kind="masked-token"))}),
+        (profiles.MaxUpdateNorm(1), {"keeps_weights": False}),
+        (profiles.ExcludeTask(TASK.name), {"tasks": (replace(TASK, name="renamed"),)}),
+        (profiles.ExcludeTask(TASK.name), {"tasks": (replace(TASK, labels=(TASK.labels[0], "other")),)}),
+    ],
+)
+def test_only_a_rule_that_cannot_be_carried_over_withholds_its_member(rule, fields):
+    extension = create_change((Task("new", ("a", "b")), replace(TASK, labels=(*TASK.labels, "new"))))
+    assert not apply_after_rule(rule, extension).members[MEMBER_ID].withholding_reason
+    members = apply_after_rule(rule, create_change(**fields)).members
+    assert [name for name, member in members.items() if member.withholding_reason] == [MEMBER_ID]
+    assert members[MEMBER_ID].profile.rules == (rule,)
+
+
+def test_neither_readmission_nor_a_later_change_confirms_a_profile():
+    control = apply_after_rule(
+        profiles.MaxUpdateNorm(1),
+        events.MemberRemoved(MEMBER_ID),
+        create_change(keeps_weights=False),
+        create_change(),
+        events.MemberAdmitted(MEMBER_ID),
+    )
+    assert control.members[MEMBER_ID].withholding_reason
+
+
+def test_confirmation_needs_the_owner_to_register_an_outdated_skill_again():
+    control = apply_after_rule(profiles.MaxSkillGain("own"), create_change(probes={}))
+    confirmation = events.ProfileConfirmed(MEMBER_ID, 1)
+    with pytest.raises(InvalidInputError, match="earlier model"):
+        apply_changes(control, [confirmation])
+    with pytest.raises(InvalidInputError, match="no probe to carry over"):
+        apply_changes(control, [create_change()])
+    for owner_id in (None, "member-1"):
+        with pytest.raises(ConflictError, match="immutable"):
+            apply_changes(control, [replace(SKILL, owner_id=owner_id)])
+    control = apply_changes(control, [SKILL])
+    assert control.members[MEMBER_ID].withholding_reason
+    assert not apply_changes(control, [confirmation]).members[MEMBER_ID].withholding_reason
+    with pytest.raises(ConflictError, match="immutable"):
+        apply_changes(control, [SKILL])
+
+
+def test_change_of_the_currency_is_refused():
+    with pytest.raises(InvalidInputError, match="currency='EUR'"):
+        apply_after_rule(profiles.DenyAll(), create_change(manifest=replace(MANIFEST, currency="EUR")))
+
+
+def test_step_that_changes_the_model_may_apply_nothing():
+    chain = Chain()
+    record = decode_record(chain.append_step(create_change(probes={})).record)
+    with pytest.raises(IntegrityError, match="only skipped entries"):
+        verify_entries(record, chain.entries[-1], chain.control)
