@@ -122,6 +122,8 @@ def test_null_restores_unlimited_retention(run_command):
     ("command", "expected_message"),
     [
         ("training policy rate=1", "learning_rate"),
+        ("training policy task_weights.absent=2", "task_weights has unknown tasks"),
+        ("training policy task_weights.sentiment=0", "task_weights.sentiment=0 is invalid"),
         ("training policy learning_rate=nan", "learning_rate=nan is invalid"),
         ("training policy min_quota=9 max_quota=3", "min_quota=9 exceeds max_quota=3"),
         ("member admit Northern", "lower-case"),

@@ -103,10 +103,11 @@ def create_control(seed, scoring="direct"):
     return replace(control, skills=skills, validation_set=str(seed), held_out_set=str(seed))
 
 
-def compute_gains(pool, drawn_rows=None):
+def compute_gains(pool, drawn_rows=None, first_task_weight=1):
     samples = select_samples(pool, drawn_rows)
     losses = compute_losses(WEIGHTS.astype(np.float64), samples)
     gains = losses - [compute_losses((WEIGHTS + each).astype(np.float64), samples) for each in UPDATES]
+    gains *= np.where(samples.tasks == 0, first_task_weight, 1)
     return (gains * (drawn_rows.decode_weights() if drawn_rows else 1)).mean(axis=1)
 
 
@@ -139,6 +140,21 @@ async def test_repeated_step_is_scored_on_its_own_pool_and_draw(scoring, toleran
         expected = compute_gains(get_samples(seed, SAMPLE_COUNT), hosts[0].drawn_rows[draw])
         assert scores[0] == pytest.approx(expected, abs=tolerance)
         assert scores == [scores[0]] * host_count
+
+
+@pytest.mark.parametrize("draw", [None, ValidationDraw(1, 32), ValidationDraw(1, SAMPLE_COUNT)])
+@pytest.mark.parametrize(("scoring", "tolerance"), [("direct", 3e-8), ("sampled", 1e-5)])
+@run_async
+async def test_task_weight_multiplies_the_gain_on_that_task(draw, scoring, tolerance):
+    (host,) = create_hosts()
+    control = create_control(1, scoring)
+    policy = replace(control.policy, task_weights={control.manifest.model.tasks[0].name: 3.0})
+
+    scores = await host.compute_scores(replace(control, policy=policy), draw)
+
+    pool = get_samples(1, SAMPLE_COUNT)
+    assert scores == pytest.approx(compute_gains(pool, host.drawn_rows[draw], 3), abs=tolerance)
+    assert scores != pytest.approx(compute_gains(pool, host.drawn_rows[draw]), abs=tolerance)
 
 
 @run_async

@@ -21,7 +21,11 @@ SUBSET_DEFECTS = {
 def run_directory(tmp_path_factory):
     workload = create_test_workload(
         policy=TrainingPolicy(
-            target_batch_size=48, scoring="sampled", scoring_subset_size=16, validation_draw_size=32
+            target_batch_size=48,
+            scoring="sampled",
+            scoring_subset_size=16,
+            validation_draw_size=32,
+            task_weights={"sentiment": 2.0, "news-topic": 0.5},
         ),
         rules=RuleMix(member_fraction=0.5, probe_sample_count=16),
     )

@@ -6,6 +6,8 @@ from typing import Annotated, Literal
 import numpy as np
 from msgspec import UNSET, Meta, Struct, UnsetType
 
+from guildhall.errors import InvalidInputError
+
 Identifier = Annotated[str, Meta(pattern=r"^[a-z0-9][a-z0-9._-]{0,62}$(?!\n)")]
 Sha256 = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}$", max_length=64)]
 ScoringMethod = Literal["direct", "sampled"]
@@ -121,12 +123,24 @@ class TrainingPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     scoring_subset_size: Annotated[int, Meta(ge=1, le=1024)] = 64
     # Each step draws this many samples from the validation pool.
     validation_draw_size: Annotated[int, Meta(ge=2, le=65536)] = 1024
+    # By task name, a factor on the loss of that task's drawn samples, and so on the pay for lowering it.
+    # Other tasks have 1. Updates and the held-out loss do not depend on it.
+    task_weights: dict[str, Annotated[float, Meta(ge=0.001, le=100)]] = {}
     # A member whose rules have more probe samples in total contributes less often; see profile_cost.py.
     probe_sample_budget: Annotated[int, Meta(ge=64, le=1 << 17)] = 512
 
     def __post_init__(self) -> None:
         if self.min_quota > self.max_quota:
             raise ValueError(f"min_quota={self.min_quota} exceeds max_quota={self.max_quota}")
+
+    def __hash__(self) -> int:
+        """A policy is a cache key, and the generated method would fail on task_weights."""
+        return hash((self.target_batch_size, self.min_quota, self.max_quota, self.learning_rate))
+
+    def validate_task_names(self, model: ModelSpec) -> None:
+        names = [task.name for task in model.tasks]
+        if unknown_names := sorted(self.task_weights.keys() - names):
+            raise InvalidInputError(f"task_weights has unknown tasks={unknown_names}; the tasks are {names}")
 
 
 class RetentionPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -39,7 +39,7 @@ def resume_training(client: Client) -> None:
 @app.command("policy")
 @pass_client
 def configure_policy(client: Client, assignments: AssignmentsArgument = None) -> None:
-    """Show or change the training policy, for example: learning_rate=0.001."""
+    """Show or change the training policy, for example: learning_rate=0.001 task_weights.TASK=2."""
     policy = client.get_cooperative().policy
     if assignments:
         policy = client.set_policy(apply_assignments(policy, assignments))
@@ -65,6 +65,10 @@ def apply_assignments(policy: Policy, assignments: list[str]) -> Policy:
     fields = msgspec.structs.asdict(policy)
     for assignment in assignments:
         name, separator, value = assignment.partition("=")
+        table_name, _, key = name.partition(".")
+        if separator and key and isinstance(table := fields.get(table_name), dict):
+            fields[table_name] = {k: v for k, v in (table | {key: value}).items() if v != "null"}
+            continue
         if not separator or name not in fields:
             raise InvalidInputError(
                 f"{assignment!r} is not FIELD=VALUE with a field from: {', '.join(fields)}"

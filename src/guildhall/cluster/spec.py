@@ -81,6 +81,9 @@ class CooperativeSpec(Settings, frozen=True, kw_only=True):
     # Example: {"orchestrator": {"min_step_interval_seconds": 0.1}, "ledger-0": {"max_storage_bytes": 10**6}}.
     overrides: dict[str, dict[str, Any]] = {}
 
+    def __post_init__(self) -> None:
+        self.policy.validate_task_names(self.model)
+
 
 class ClusterSpec(CooperativeSpec, frozen=True, kw_only=True):
     """A cooperative with all processes on one host. They are named ledger-0, worker-1 and so on."""

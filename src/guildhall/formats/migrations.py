@@ -29,6 +29,7 @@ POLICY_MIGRATION = Migration(
         "probe_sample_budget": 512,
         # Has no effect until the cooperative adopts the pay rules of version 2.
         "validation_draw_size": 1024,
+        "task_weights": {},
     },
     removed=(),
 )

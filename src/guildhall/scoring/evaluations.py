@@ -6,6 +6,8 @@ import logging
 import math
 from collections.abc import Iterable
 
+import numpy as np
+
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.validation_draw import ValidationDraw, get_held_out_samples, is_held_out_loss_due
 from guildhall.dataplane.arena import ExpiredHandleError, Shared
@@ -47,7 +49,7 @@ class HostEvaluations:
     ) -> SharedBaseline:
         """Every host must call this for every step, in order, because the hosts divide the draw."""
         arena = self._scoring.arena
-        drawn = await self._sampler.draw_samples(control.validation_set, draw)
+        drawn = self._weight_tasks(control, await self._sampler.draw_samples(control.validation_set, draw))
         evaluation = await self._evaluate_draw(step, parent, drawn)
         drawn.report_losses(evaluation.losses)
         draw_weights = drawn.weights.value if drawn.weights else None
@@ -82,6 +84,13 @@ class HostEvaluations:
         pool = await self._scoring.load_asset(control.validation_set)
         job = self._queue.run_shared_job(Priority.NORMAL, jobs.sketch_pool, model, pool, step)
         return (await job).value
+
+    def _weight_tasks(self, control: ControlState, drawn: DrawnSamples) -> DrawnSamples:
+        if not (task_weights := control.policy.task_weights):
+            return drawn
+        factors = np.array([task_weights.get(task.name, 1.0) for task in control.manifest.model.tasks])
+        weights = factors[drawn.samples.value.tasks] * (drawn.weights.value if drawn.weights else 1.0)
+        return drawn._replace(weights=self._scoring.arena.share_value(weights))
 
     def _has_turn(self, step: int) -> bool:
         return step % self._collective.host_count == self._collective.host_index

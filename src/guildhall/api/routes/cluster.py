@@ -79,6 +79,7 @@ async def set_paused(context: RequestContext, body: schemas.PauseState) -> schem
 @group.add_operation("PUT", "/v1/training/policy", ("operator",))
 async def set_policy(context: RequestContext, body: TrainingPolicy) -> TrainingPolicy:
     """Replace the training policy from the next step that begins. An omitted field takes its default."""
+    body.validate_task_names(context.view.control.manifest.model)
     if body != context.view.control.policy:
         await context.append_change(events.PolicyChanged(body))
     return body

@@ -196,6 +196,12 @@ def create_step_inputs(
     subset = record.scoring_subset
     create_baseline = functools.partial(LossBaseline, manifest.model, weights, map_chunks=map_chunks)
     validation_set = read_drawn_samples(ledger, record)
+    task_weights = ledger.policies[step].task_weights
+    factors = np.array(
+        [task_weights.get(manifest.model.tasks[task].name, 1) for task in validation_set.tasks]
+    )
+    sample_weights = factors * list_sample_weights(record, len(validation_set))
+    half_weights = factors * list_half_weights(record, len(validation_set))
     skills = (skill for _, skill in ledger.select_changes(events.SkillRegistered))
     return StepInputs(
         manifest=manifest,
@@ -204,8 +210,8 @@ def create_step_inputs(
         weights=weights,
         traversed_weights=list(reversed(models)),
         second_moment=second_moment,
-        validation=create_baseline(validation_set, list_sample_weights(record, len(validation_set))),
-        half_difference=create_baseline(validation_set, list_half_weights(record, len(validation_set))),
+        validation=create_baseline(validation_set, sample_weights.tolist()),
+        half_difference=create_baseline(validation_set, half_weights.tolist()),
         scoring_subset=(
             create_baseline(validation_set[np.array(subset.indexes)], subset.sample_weights)
             if subset
