@@ -1,3 +1,5 @@
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -5,9 +7,11 @@ from msgspec.structs import replace
 from guildhall.agent.visits import VisitRunner
 from guildhall.config import SyntheticSource
 from guildhall.data.synthetic import SyntheticDataset
+from guildhall.dataplane.arena import Arena
 from guildhall.errors import InvalidInputError
 from guildhall.formats.wire.agent_messages import ForwardRequest, VisitIdentity, VisitKey
 from guildhall.models.factory import build_model
+from guildhall.worker.passes import VisitPasses
 from tests.support.masked_tokens import MASKED_SPEC
 
 SAMPLE_COUNT = 12
@@ -37,3 +41,20 @@ def test_reply_has_activations_and_labels_of_labelled_samples_only(task_weights)
 def test_split_visit_of_unlabelled_samples_is_refused():
     with pytest.raises(InvalidInputError, match="would disclose the masked tokens"):
         run_request((1, 1, 0), trunk_weights=None)
+
+
+@pytest.mark.parametrize(
+    ("changes", "message"),
+    [
+        ({"trunk_gradient": None}, "require encoder_gradient and trunk_gradient"),
+        ({"encoder_gradient": None}, "require encoder_gradient and trunk_gradient"),
+        ({"trunk_gradient": memoryview(bytes(4))}, "trunk_gradient has 4 bytes"),
+        ({"labels": memoryview(bytes(4))}, "labels has 4 bytes"),
+        ({"tasks": np.full(SAMPLE_COUNT, 3, np.int32).data}, "a task index is outside"),
+    ],
+)
+def test_worker_refuses_an_invalid_reply(changes, message):
+    passes = VisitPasses(build_model(MASKED_SPEC), Arena(), np.random.default_rng(0))
+    reply = replace(run_request((0, 1, 0)), **changes)
+    with pytest.raises(InvalidInputError, match=message):
+        passes.run_trunk(SimpleNamespace(row_count=SAMPLE_COUNT), reply, None, passes.allocate_gradient())

@@ -21,7 +21,9 @@ app = typer.Typer(add_completion=False, no_args_is_help=True, help="Register and
 def register_skill(
     client: Client,
     name: Annotated[str, typer.Argument(help="Unique in the cooperative, and permanent.")],
-    examples_file: Annotated[Path, typer.Argument(help="JSON Lines, CSV or Parquet with text, task, label.")],
+    examples_file: Annotated[
+        Path, typer.Argument(help="Rows with text, task and label, or unlabelled text.")
+    ],
     allow_small_probe: Annotated[
         bool,
         typer.Option("--allow-small-probe", help=f"Accept fewer than {RECOMMENDED_PROBE_SAMPLES} examples."),
