@@ -56,19 +56,21 @@ async def wait_for_recovery(driver):
             for replica in health.replicas
         )
 
+    def is_complete(step):
+        # A connected worker first warms up, and a scenario that ended then would never see it train again.
+        # Of more than two workers, some may get no member.
+        worker_names = {visit.worker for entry in step.entries for visit in entry.path}
+        return len(worker_names) >= 2 and all(
+            entry.status != "skipped" or entry.reason == "all_excluded" for entry in step.entries
+        )
+
     async def read_new_step():
         request = Request("step", "auditor", number=await driver.wait_for_new_steps(1) - 1)
         return await driver.session.fetch_response(request, Step)
 
     version = await driver.wait_for_new_steps(1)
     await poll_until(driver.get_health, is_healthy, "full health")
-    await poll_until(
-        read_new_step,
-        lambda step: all(
-            entry.status != "skipped" or entry.reason == "all_excluded" for entry in step.entries
-        ),
-        "a complete step",
-    )
+    await poll_until(read_new_step, is_complete, "a complete step")
 
 
 async def continue_through_faults(driver):
