@@ -68,12 +68,13 @@ the members now take turns with lag 1. On real clusters of 20 members with equal
 The last six average 96, but each half's pay moves as one. With `--alternate-lags` and draws by importance, the net
 score of odd members over 900 steps is 93, 125 and 92% of even members'. We did not measure a month.
 
-| With `--alternate-lags` | Steps 0-500 | 500-900 |
+| With `--alternate-lags` | Steps 0-500 | 1,000-1,500 |
 | --- | --- | --- |
 | Random or flipped labels, also with a probe | 0-9 | 0 |
 | 19 or 61 rows, repeated | 5-9 | 0-1 |
-| Two members with one dataset, together | 75-107 | 70-127 |
-| Overstated size; validation texts | 79-98 | 59-91 |
-| Scaled, negated or crafted gradients | 0-127 | 0-126 |
-| Honest hard data | 117-127 | 111-126 |
-| A node that never lags | 117-127 | 115-124 |
+| Two members with one dataset, together | 75-107 | 69-83 |
+| Overstated size; validation texts | 79-98 | 21-99 |
+| Scaled, negated or crafted gradients | 0-127 | 0-131 |
+| Honest hard data | 117-127 | 99-119 |
+| Honest late joiner | | 86-127 |
+| A node that never lags | 117-127 | 101-131 |
