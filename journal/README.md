@@ -73,3 +73,4 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Dataset index](dataset-index.md) | Positions instead of tokens, duplicates, appends, and why compressed files are copied |
 | [Exports and the dashboard](exports-and-dashboard.md) | A model class for transformers, pinned revisions, and the URL as the only selection |
 | [Warm-up and deadlines](warm-up-and-deadlines.md) | When a worker may train, limits that follow the model, and a budget for each member's delays |
+| [Model changes](model-changes.md) | One atomic commit up to a checkpoint, and which rules and weights carry over |
