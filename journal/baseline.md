@@ -1,6 +1,6 @@
 # Baseline
 
-The tag `baseline` is commit `1648494a94c9`: the complete system in eager PyTorch, with no tuning. Every later
+The baseline is commit `1648494a94c9`: the complete system in eager PyTorch, with no tuning. Every later
 speed result is compared with it.
 
 ## Figures
