@@ -129,3 +129,36 @@ The square-root law would make that 0.04% over 100,000, but the distance hardly 
 is not established. The draws move 50 times as much there, so a larger subset would gain nothing.
 
 Against float64, 2,000 scores at five models between steps 0 and 350 had a largest error of 3.7e-8.
+
+## A size that follows the learning rate
+
+With [draws by importance](validation-pool.md#draws-by-importance), every 13th member was scored directly and twice at each of
+four sizes, in each of 1,200 steps. A schedule takes each step's score from one size. Two trials differed by up to a factor of 2, so
+these distances are means over random signs of the steps' errors. `r` is the learning rate relative to its initial value.
+
+| Size | Mean, steps 0-1,000 | Reference, 0-1,000 | 700-1,200 | Little noise, 0-1,000 | 700-1,200 |
+| --- | --- | --- | --- | --- | --- |
+| 16 | 16 | 0.122% | 0.040% | 0.23% | 1.9% |
+| 32 | 32 | 0.082% | 0.030% | 0.15% | 1.5% |
+| 64 | 64 | 0.055% | 0.020% | 0.097% | 1.0% |
+| `64 r^2` | 25 | 0.074% | 0.040% | 0.15% | 1.9% |
+| **`64 r`, chosen** | 30 | 0.064% | 0.040% | **0.12%** | 1.9% |
+
+The square was expected to win, because the remainder is quadratic in the update, but it saves few samples for its error.
+**Little noise misses the target narrowly:** 0.12%, or 0.14% with steps 700 to 1,200 extrapolated to 100,000. A constant 64 would just
+meet it, but the pool moves seven times as much pay in steps 200 to 1,200. Scoring 230 updates took 0.58 CPU seconds with 64 samples
+and 0.20 with 16, on a busy machine. With 16, the largest float32 error of 2,760 subset loss changes at step 312 was 4.6e-8.
+
+**No bias was found.** In steps 200 to 1,200, the members' squared summed errors were 0.7 to 1.3 times their summed squared errors,
+where independent errors give 1, and the total error was within 2 standard errors of zero at every size. The distance stops
+falling when the pay does. With little noise, steps 200 to 450 have 85% of the error's variance and 82% of the net score. On the
+reference workload, where pay continues, the distance at size 64 fell from 0.22% over those steps to 0.052% over 1,000.
+
+Further importances, as the RMS error relative to the product's:
+
+| Importance | Error |
+| --- | --- |
+| Plus the remainders of two pilot updates, at 11 steps | 0.85 to 1.29 |
+| `1 - p` to the power 0.75 or 0.5 | 1.06 to 1.48 |
+| Offset of 30% | 1.02 to 1.04 |
+| `(p + 0.6) (1 - p)` | 0.91 before step 100, 1.03 to 1.08 later |
