@@ -8,6 +8,7 @@ import pytest
 
 from guildhall.cluster.local import LocalCluster
 from guildhall.errors import ExpiredError
+from guildhall.ledger.store.retention import SAMPLE_VERSION_COUNT
 from tests.support.cluster import wait_for_status, wait_for_steps
 from tests.support.docs import REPOSITORY_DIRECTORY, DocumentRunner
 from tests.support.waiting import wait_until
@@ -71,7 +72,8 @@ def test_operator_follows_the_runbook(tmp_path, runner):
         version = wait_for_steps(cluster, 3)
 
         runner.run_section("Free storage")
-        wait_until(lambda: is_expired(client, 1))
+        wait_until(lambda: is_expired(client, SAMPLE_VERSION_COUNT))
+        assert not is_expired(client, SAMPLE_VERSION_COUNT - 1)
 
         runner.run_section("Replace a replica's disk")
         wait_until(lambda: are_replicas_complete(client, version))
