@@ -11,9 +11,12 @@ def test_stale_steps_survive_the_loss_of_a_worker_and_of_the_leader(tmp_path):
     workload = create_test_workload(
         Fault(kind="kill", role="worker"),
         Fault(kind="pause", role="orchestrator"),
-        policy=TrainingPolicy(target_batch_size=48, max_staleness=2),
+        # Equally distant members lag only if all of them fit into max_stale_share.
+        policy=TrainingPolicy(target_batch_size=48, max_staleness=2, max_stale_share=0.95),
         cohorts=(
-            Cohort(member_count=5, nodes_per_member=2, latency_seconds=0.15),
+            Cohort(member_count=4, nodes_per_member=2, latency_seconds=0.15),
+            # A lag is relative to the step duration. This member's is 2 on a slow machine as well.
+            Cohort(name="remote", member_count=1, nodes_per_member=2, latency_seconds=0.6),
             Cohort(name="single", member_count=1, nodes_per_member=1),
         ),
     )
