@@ -38,6 +38,7 @@ from guildhall.testing.checks.reference_entries import (
 )
 from guildhall.testing.checks.reference_model import Vector64
 from guildhall.testing.checks.validation import (
+    has_rows_outside_the_pool,
     list_half_weights,
     list_sample_weights,
     read_drawn_samples,
@@ -104,7 +105,9 @@ class Recomputation:
         for step, frame in enumerate(step_frames, first_version):
             models.append(weights)
             next_weights = _load_weights(frame)
-            if step in steps:
+            if step in steps and has_rows_outside_the_pool(self._ledger, self._ledger.steps[step]):
+                self.result.violations.append(f"{step=} has drawn_rows outside its validation_set")
+            elif step in steps:
                 self._recompute_step(
                     create_step_inputs(self._ledger, step, models, second_moment, self._executor.map),
                     next_weights,

@@ -13,13 +13,19 @@ from guildhall.testing.checks.evidence import Check, Evidence
 from guildhall.testing.checks.ledger import ExportedLedger
 
 
+def has_rows_outside_the_pool(ledger: ExportedLedger, record: StepRecord) -> bool:
+    pool_size = len(decode_batch(ledger.assets[record.validation_set]))
+    row_differences = record.drawn_rows.row_differences if record.drawn_rows else ()
+    return not all(0 <= row < pool_size for row in accumulate(row_differences))
+
+
 def read_drawn_samples(ledger: ExportedLedger, record: StepRecord) -> Batch:
     pool = decode_batch(ledger.assets[record.validation_set])
+    if record.drawn_rows:
+        return pool[np.array(list(accumulate(record.drawn_rows.row_differences)))]
     draw = record.validation_draw
     if draw is None:
         return pool
-    if record.drawn_rows:
-        return pool[np.array(list(accumulate(record.drawn_rows.row_differences)))]
     order = sorted(range(len(pool)), key=lambda row: hash_counter(int.from_bytes(b"halves"), row))
     halves = order[: len(pool) // 2], order[len(pool) // 2 :]
     sample_count = min(draw.sample_count, len(pool))
