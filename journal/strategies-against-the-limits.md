@@ -31,8 +31,9 @@ These ran together, one member each. "Probe" is `max_skill_loss` on 256 correctl
 - 188, 169 and 121 are the rate limit itself. It is 120% of the median among members with a positive net score, which
   is far above the clean members' mean when their scores are this noisy.
 - Final accuracy was 94.8 to 95.5%, against 97.0 to 97.2% at the end of two runs without dishonest members.
-- With a new inspector every 50 steps, as after each failover or change of workers, 61 repeated rows earn 33% and 997
-  rows 102%, instead of 9% and 65%. Wrong labels stay at 1% (one seed, steps 0-500).
+- With a new inspector every 50 steps, as after each failover, 61 repeated rows earn 33% and 997
+  rows 102%, instead of 9% and 65%. Wrong labels stay at 1% (one seed, steps 0-500). Every epoch used to start a new one.
+  A leader now keeps it, and an undo log removes the aborted steps' samples, which are drawn again.
 
 ## Lowering another member's pay
 

@@ -39,17 +39,20 @@ class Driver:
         )
         head = Head(0, compute_sha256(genesis.record), control.sequence)
         snapshot = Snapshot(head, 0, PlannerState(checkpoint, control, {}))
-        pool = WorkerPool(1)
-        router = Router(Endpoint(name=name, host=name, port=1) for name in WORKER_NAMES)
+        self.pool = WorkerPool(1)
         topology = Topology(replicas=(), workers=(), round_trip_seconds=round_trip_seconds)
         self.pacer = Pacer(OrchestratorConfig(name="leader", tls=None, topology=topology, **settings))
-        self.pipeline = Pipeline(
-            snapshot, Membership(EPOCH, control, pool, router), self.pacer, lambda *_: None, random.Random(0)
-        )
         self.now = 10.0
         self.sent_messages = []
+        for name in WORKER_NAMES:
+            self.pool.add_connection(name, 0)
+        self.start_epoch(snapshot)
+
+    def start_epoch(self, snapshot):
+        router = Router(Endpoint(name=name, host=name, port=1) for name in WORKER_NAMES)
+        membership = Membership(EPOCH, snapshot.state.control, self.pool, router)
+        self.pipeline = Pipeline(snapshot, membership, self.pacer, lambda *_: None, random.Random(0))
         for index, name in enumerate(WORKER_NAMES):
-            pool.add_connection(name, 0)
             self.send_message(name, messages.WorkerStatus(EPOCH, 1, frozenset([f"member-{index}"]), ()))
         self.pipeline.membership.update_routes(self.now)
 

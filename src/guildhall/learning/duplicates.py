@@ -1,6 +1,7 @@
 """A locality-sensitive hash index that finds when, and from whom, a sample was last seen."""
 
 import functools
+from collections import deque
 from dataclasses import dataclass
 
 import numpy as np
@@ -24,6 +25,8 @@ MAX_DIFFERENT_BITS = 40
 TABLE_COUNT = SIGNATURE_BITS // 16
 TABLE_SIZE = 1 << 20
 HISTORY_SIZE = NOVELTY_WINDOW_STEPS * (SKETCHES_PER_STEP + VALIDATION_SKETCHES_PER_STEP)
+# How many of the latest steps revert_steps can undo.
+MAX_REVERTED_STEPS = 64
 # Odd and near TABLE_SIZE divided by the golden ratio, so the classes spread evenly over a table.
 _CLASS_STRIDE = 648_061
 _SIGHTING_DTYPE = np.dtype(
@@ -42,8 +45,18 @@ class Matches:
     is_validation: NDArray[np.bool_]
 
 
+@dataclass(frozen=True)
+class _Insertion:
+    """The rows and table slots that one step wrote, and the slots' earlier content."""
+
+    step: int
+    rows: Indexes
+    slots: Indexes
+    earlier_rows: IntArray
+
+
 class DuplicateIndex:
-    """Holds up to 120 MB."""
+    """Holds up to 130 MB."""
 
     def __init__(self) -> None:
         # A ring buffer. Row 0 is unused, so that 0 marks an empty slot of the tables.
@@ -51,6 +64,7 @@ class DuplicateIndex:
         self._sightings = np.zeros(HISTORY_SIZE + 1, _SIGHTING_DTYPE)
         self._tables = np.zeros(TABLE_COUNT * TABLE_SIZE, np.int32)
         self._sample_count = 0
+        self._undo_log: deque[_Insertion] = deque(maxlen=MAX_REVERTED_STEPS)
 
     def match_samples(
         self,
@@ -71,7 +85,7 @@ class DuplicateIndex:
         sightings["validation_expiry_step"] = sightings["expiry_step"] * (member_indexes == VALIDATION_INDEX)
         self._sightings.put(rows, sightings)
 
-        candidates = self._replace_candidates(signatures, class_indexes, rows)
+        candidates = self._replace_candidates(signatures, class_indexes, rows, step)
         differences = self._signatures.take(candidates, axis=0)
         differences ^= signatures[:, None].repeat(TABLE_COUNT, axis=1)
         # A reduction along a short axis is several times slower than adding its slices.
@@ -89,13 +103,22 @@ class DuplicateIndex:
             inherited_steps > step,
         )
 
+    def revert_steps(self, first_step: int) -> None:
+        """Remove the samples of first_step and all later steps, and restore the sightings that they hid."""
+        while self._undo_log and self._undo_log[-1].step >= first_step:
+            insertion = self._undo_log.pop()
+            self._tables.put(insertion.slots, insertion.earlier_rows)
+            self._sightings[insertion.rows] = 0
+            self._sample_count -= len(insertion.rows)
+
     def _replace_candidates(
-        self, signatures: NDArray[np.uint64], class_indexes: IntArray, rows: Indexes
+        self, signatures: NDArray[np.uint64], class_indexes: IntArray, rows: Indexes, step: int
     ) -> IntArray:
         """Store rows in each table. Return the other row that shares each slot, with shape [rows, tables]."""
         keys = signatures.view(np.uint16) + class_indexes.astype(np.int64)[:, None] * _CLASS_STRIDE
         slots = (keys & (TABLE_SIZE - 1)) + TABLE_SIZE * np.arange(TABLE_COUNT)
         earlier_rows = self._tables.take(slots)
+        self._undo_log.append(_Insertion(step, rows, slots, earlier_rows))
         self._tables.put(slots, rows.repeat(TABLE_COUNT))
         stored_rows = self._tables.take(slots)
         return np.where(stored_rows == rows[:, None], earlier_rows, stored_rows)

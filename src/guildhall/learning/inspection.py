@@ -22,7 +22,7 @@ FULL_NOVELTY_AGE_RATIO = 4
 class SampleInspector:
     """Its state is a cache: a new inspector finds fewer repeats and expects less agreement for a while.
 
-    Call add_sketches for each reduced step, and discard the inspector when steps are aborted. write_evidence
+    Call add_sketches for each reduced step, and revert_steps for those that are then aborted. write_evidence
     may follow at any time, with the entries of a later step, so no step needs to wait for a lookup.
     """
 
@@ -81,6 +81,16 @@ class SampleInspector:
                 column.dtype
             )
         self._evidence["copied_member_index"][member_indexes[is_copy]] = matches.member_indexes[is_copy]
+
+    def revert_steps(self, step_count: int) -> None:
+        """Forget the samples of the latest step_count steps, at most MAX_REVERTED_STEPS.
+
+        Those samples are drawn again and must not count as repeats. The moving averages keep them.
+        """
+        if step_count:
+            self._step_count -= step_count
+            self._index.revert_steps(self._step_count + 1)
+            self._evidence = create_entries(0)
 
     def write_evidence(self, entries: Entries) -> None:
         """Move the pending evidence about each applied member to its entry."""

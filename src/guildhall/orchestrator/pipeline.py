@@ -17,7 +17,6 @@ from guildhall.accounting.events import Event
 from guildhall.accounting.records import Head
 from guildhall.errors import IntegrityError
 from guildhall.formats.wire import step_messages as messages
-from guildhall.learning.inspection import SampleInspector
 from guildhall.orchestrator.assignment import Shards
 from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.pacing import Pacer
@@ -69,7 +68,7 @@ class Pipeline:
         self._pacer = pacer
         self._on_stage_end = on_stage_end
         self._draw_generator = draw_generator
-        self._inspector = SampleInspector()
+        self._inspector = self._pool.inspector_cache.start_epoch(committed.head)
         self._unpinned_events: list[Event] = []
         # The steps in flight, in order: _scored, then _pending.
         self._scored: deque[ScoredStep] = deque()
@@ -177,6 +176,7 @@ class Pipeline:
 
     def record_commit(self, group: Sequence[ScoredStep], committed: Snapshot) -> None:
         self._pool.record_commit()
+        self._pool.inspector_cache.record_commit(committed.head)
         self.committed = committed
         for _ in group:
             self._scored.popleft()
@@ -277,6 +277,7 @@ class Pipeline:
             self.abort_steps(self.next_step, f"the host of worker={host.worker_names[0]} is too slow")
         yield from self._start_step(now)
         self._inspector.add_sketches(step.get_sketches())
+        self._pool.inspector_cache.record_inspection(step.key.step)
 
     def _collect_scored_steps(self, now: float) -> None:
         """Draft records in step order, since each contains its parent's hash."""

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from guildhall.formats.wire.step_messages import WorkerStatus
 from guildhall.orchestrator.assignment import LoadModel
 from guildhall.orchestrator.delays import DelayBudget
+from guildhall.orchestrator.inspector_cache import InspectorCache
 from guildhall.orchestrator.lags import LagPlanner
 from guildhall.orchestrator.slow_hosts import SlowHostDetector
 from guildhall.orchestrator.warm_up import WARM_UP_SECONDS, WarmUpTracker
@@ -46,6 +47,7 @@ class WorkerPool:
         self.load_model = LoadModel()
         self.lag_planner = LagPlanner()
         self.delay_budget = DelayBudget()
+        self.inspector_cache = InspectorCache()
         self.slow_hosts = SlowHostDetector()
         self.warm_up = WarmUpTracker()
         # The reasons of the last two aborts since a step was committed.

@@ -1,0 +1,81 @@
+import dataclasses
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from guildhall.accounting.entries import decode_entries
+from guildhall.learning.duplicates import MAX_REVERTED_STEPS
+from tests.learning.test_inspection import read_rows, sketch_rows
+from tests.orchestrator.test_pipeline import WORKER_NAMES, Driver, create_update
+
+VISIT_SIZE = 100
+COMMITTED_STEP_COUNT = 40
+
+
+def reduce_step(driver, visit_index):
+    """Member 0 sends the rows of visit_index."""
+    key = driver.start_step()
+    sketches = sketch_rows(*read_rows(VISIT_SIZE * visit_index + np.arange(VISIT_SIZE)), 0)
+    driver.send_message("worker-0", replace(create_update(key, "worker-0"), sketches=sketches))
+    return driver.send_updates(key, WORKER_NAMES[1:])
+
+
+def commit_step(driver, visit_index):
+    """Return the entry of member 0, which has the evidence about the previous step."""
+    driver.send_scores(reduce_step(driver, visit_index))
+    [record] = driver.get_records()
+    driver.commit_group()
+    return decode_entries(record.entries)[0]
+
+
+def count_repeats(driver, visit_index):
+    commit_step(driver, visit_index)
+    entry = commit_step(driver, 0)
+    assert entry["compared_count"] == VISIT_SIZE
+    return entry["repeat_count"]
+
+
+@pytest.fixture
+def driver():
+    driver = Driver()
+    for visit_index in range(COMMITTED_STEP_COUNT):
+        commit_step(driver, visit_index)
+    return driver
+
+
+@pytest.mark.parametrize("aborted_visit_indexes", [[], [50, 51], [30, 30]])
+def test_repeat_of_a_committed_sample_is_found_in_the_next_epoch(driver, aborted_visit_indexes):
+    for visit_index in aborted_visit_indexes:
+        reduce_step(driver, visit_index)
+    driver.start_epoch(driver.pipeline.committed)
+
+    assert count_repeats(driver, 30) > 0.9 * VISIT_SIZE
+
+
+@pytest.mark.parametrize("aborted_count", [1, MAX_REVERTED_STEPS, MAX_REVERTED_STEPS + 1])
+def test_samples_of_aborted_steps_are_not_repeats(driver, aborted_count):
+    for _ in range(2):
+        for offset in range(aborted_count):
+            reduce_step(driver, COMMITTED_STEP_COUNT + offset)
+        driver.start_epoch(driver.pipeline.committed)
+
+    assert count_repeats(driver, COMMITTED_STEP_COUNT) == 0
+
+
+@pytest.mark.parametrize(("aborted_count", "expected_compared_count"), [(0, VISIT_SIZE), (1, 0)])
+def test_pending_evidence_covers_only_committed_steps(driver, aborted_count, expected_compared_count):
+    for _ in range(aborted_count):
+        reduce_step(driver, 30)
+    driver.start_epoch(driver.pipeline.committed)
+
+    entry = commit_step(driver, 50)
+
+    assert (entry["compared_count"], entry["repeat_count"]) == (expected_compared_count, 0)
+
+
+def test_inspector_is_replaced_at_a_head_that_its_pipeline_did_not_commit(driver):
+    committed = driver.pipeline.committed
+    driver.start_epoch(dataclasses.replace(committed, head=replace(committed.head, hash="other")))
+
+    assert count_repeats(driver, 30) == 0
