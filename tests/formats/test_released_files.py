@@ -11,10 +11,12 @@ import numpy as np
 import pytest
 
 from guildhall.accounting.audit import audit_export
+from guildhall.accounting.control import apply_events
 from guildhall.accounting.entries import Reason, Status, decode_entries
 from guildhall.accounting.export_format import StepFrame, read_export
 from guildhall.accounting.manifest import ModelSpec, TrainingPolicy
 from guildhall.accounting.records import compute_sha256, decode_record
+from guildhall.accounting.verification import verify_entries
 from guildhall.cluster.inventory import Inventory
 from guildhall.cluster.spec import CooperativeSpec
 from guildhall.config import (
@@ -31,6 +33,7 @@ from guildhall.data.batch import decode_batch, encode_batch
 from guildhall.data.sources import open_dataset
 from guildhall.data.synthetic import SYNTHETIC_TASKS
 from guildhall.data.tokenizer import HashingTokenizer
+from guildhall.errors import IntegrityError
 from guildhall.formats import migrations
 from guildhall.formats.weights import decode_checkpoint, decode_weights
 from guildhall.learning.planner import get_sample_indexes
@@ -241,6 +244,31 @@ def test_only_a_version_1_policy_gets_the_values_of_the_migration(
     assert (
         decode_record(msgspec.msgpack.encode(fields)).events[0].change.policy.max_quota == expected_max_quota
     )
+
+
+def verify_released_steps(directory, max_staleness, staleness):
+    """Return the final control state. The arguments replace the nonzero values in the stored records."""
+    store = StepStore(directory / "cluster/data/ledger-0")
+    control = None
+    for data in itertools.chain(*map(store.read_segment, range(3))):
+        fields = msgspec.msgpack.decode(data)
+        fields["staleness"] = fields["staleness"] and staleness
+        for policy in filter(None, (event["change"].get("policy") for event in fields["events"])):
+            policy["max_staleness"] = policy["max_staleness"] and max_staleness
+        record = decode_record(msgspec.msgpack.encode(fields))
+        control = apply_events(control, record.events)
+        verify_entries(record, decode_entries(record.entries), control)
+    return control
+
+
+def test_max_staleness_2_migrates_to_1_and_its_steps_verify(directory):
+    assert verify_released_steps(directory, max_staleness=2, staleness=2).policy.max_staleness == 1
+
+
+@pytest.mark.parametrize(("max_staleness", "staleness"), [(0, 1), (2, 3)])
+def test_released_step_beyond_max_staleness_is_refused(directory, max_staleness, staleness):
+    with pytest.raises(IntegrityError, match=f"{staleness=}; {max_staleness=}"):
+        verify_released_steps(directory, max_staleness, staleness)
 
 
 def test_removed_key_is_accepted_in_a_version_1_configuration(directory, tmp_path, monkeypatch):

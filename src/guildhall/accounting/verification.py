@@ -15,6 +15,7 @@ from guildhall.accounting.profiles import VETO_REASONS, DenyAll, get_omitted_tas
 from guildhall.accounting.records import GENESIS_STEP, StepRecord
 from guildhall.accounting.validation_draw import HALF_DIFFERENCE_DTYPE, get_draw_size, is_held_out_loss_due
 from guildhall.errors import IntegrityError
+from guildhall.formats.migrations import VERSION_1_MAX_STALENESS
 from guildhall.formats.weights import Vector
 
 # An enum attribute lookup costs more than the rest of an entry's check.
@@ -129,10 +130,12 @@ def _verify_lags(record: StepRecord, entries: Entries, policy: TrainingPolicy) -
     _verify_field(record, "staleness", int(entries["lag"].max(initial=0)))
     if not record.staleness:
         return
-    if record.staleness > min(policy.max_staleness, record.step):
-        raise IntegrityError(
-            f"step={record.step} has staleness={record.staleness}; max_staleness={policy.max_staleness}"
-        )
+    max_staleness = policy.max_staleness
+    # migrate_policy maps both nonzero values of format version 1 to 1.
+    if record.format_version == 1 and max_staleness:
+        max_staleness = VERSION_1_MAX_STALENESS
+    if record.staleness > min(max_staleness, record.step):
+        raise IntegrityError(f"step={record.step} has staleness={record.staleness}; {max_staleness=}")
     sample_counts = entries["sample_count"][entries["lag"] > 0]
     if not sample_counts.all():
         raise IntegrityError(f"step={record.step} has an entry with a lag but without a path")

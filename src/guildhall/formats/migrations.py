@@ -6,6 +6,8 @@ from typing import Any
 
 Fields = dict[str, Any]
 
+VERSION_1_MAX_STALENESS = 2
+
 
 @dataclass(frozen=True, kw_only=True)
 class Migration:
@@ -23,8 +25,8 @@ class Migration:
 # Lists every new field of TrainingPolicy, whose own defaults are those of a new cooperative.
 POLICY_MIGRATION = Migration(
     added={
-        # Release 0.1.0 applied max_staleness to whole steps. With its default of 0, this has no effect.
-        "max_stale_share": 0.5,
+        # Has no effect with max_staleness=0. Above 0.5, so that two unequal halves can lag in turn.
+        "max_stale_share": 0.6,
         # Release 0.1.0 had no budget, which let one profile stall every member.
         "probe_sample_budget": 512,
         # Has no effect until the cooperative adopts the pay rules of version 2.
@@ -45,7 +47,11 @@ CONFIG_MIGRATIONS = {
 def migrate_policy(owner: Fields) -> None:
     """Migrate the policy of owner, a version 1 change or control state, if it has one."""
     if "policy" in owner:
-        POLICY_MIGRATION.migrate_fields(owner["policy"])
+        policy = owner["policy"]
+        POLICY_MIGRATION.migrate_fields(policy)
+        # In version 1, all members lagged equally. Only 1 keeps that: 2 would underpay distant members.
+        if policy.get("max_staleness") == VERSION_1_MAX_STALENESS:
+            policy["max_staleness"] = 1
 
 
 def migrate_config(config: Fields) -> None:
