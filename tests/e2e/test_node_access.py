@@ -81,6 +81,7 @@ def test_node_without_consent_sends_nothing_and_says_why(cluster, tmp_path):
     config_path, output = enroll_node(cluster, "protected", tmp_path)
     expected_advice = "to consent, set disclosure"
     assert expected_advice in output
+    assert "a step with one applied member reveals" in output
     assert expected_advice in get_failures(run_preflight(load_config(config_path, AgentConfig)))["disclosure"]
     # A configuration of release 0.1.0 has no disclosure key.
     write_config(config_path, replace(load_config(config_path, AgentConfig), disclosure=None))

@@ -4,7 +4,8 @@ from guildhall.config import AgentConfig, Disclosure, SyntheticSource
 
 DISCLOSURE_RISK = (
     "training sends the service each sample's label and activations and each visit's gradient, "
-    "from which the operator can recover most words of the text (see docs/privacy.md)"
+    "from which the operator can recover most words of the text, and a step with one applied member reveals "
+    "that member's update to everyone who can download two model versions (see docs/privacy.md)"
 )
 NO_CONSENT_REASON = (
     f'with disclosure="protected", this node sends nothing about its data and earns no credit: '
