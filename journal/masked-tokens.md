@@ -26,6 +26,7 @@ pass for labelled members took 46 of 180 profiler samples of the experiment, and
 is CLINC150 (Larson et al., EMNLP 2019, CC BY 3.0) and its Wikipedia sentences (CC BY-SA). There are 30 labelled members, 20 with 480
 sentences each, 2 with uniformly random words, and 1 whose random words have natural frequencies. A third of the pool is sentences.
 The control has the same model and pool, and only the labelled members. The results are in [Models](../docs/models.md#unlabelled-text).
+The MiniLM runs add `--minilm --labelled-count 4 --clean-count 4 --random-count 1 --draw-size 128 --step-count 150`.
 
 - **The stand-in learns little besides word frequencies, it seems.** Its masked-token loss is 8.77 to 8.79 after 50 steps and then nearly flat.
   Frozen random embeddings of width 64 can raise only a few tokens' logits at once. A wider frozen output table was not tried.
