@@ -31,6 +31,8 @@ The MiniLM runs add `--minilm --labelled-count 4 --clean-count 4 --random-count 
 - **The stand-in learns little besides word frequencies, it seems.** Its masked-token loss is 8.77 to 8.79 after 50 steps and then nearly flat.
   Frozen random embeddings of width 64 can raise only a few tokens' logits at once. A wider frozen output table was not tried.
 - **Words with natural frequencies teach that too**, and earn 57 to 100% of real sentences' pay in the first 100 steps.
+- With MiniLM, a labelled member had a quota of 32 and a member with sentences 5. Real and shuffled text were paid equally because
+  both reached the rate limit; the net score of shuffled text was 73 to 87% of real text's, and that of uniform words negative.
 
 ## Disclosure
 
