@@ -46,6 +46,8 @@ def browser():
     arguments = [
         "--disable-gpu",
         "--disable-quic",
+        # A proxy would resolve names itself, and forward the browser's background requests.
+        "--no-proxy-server",
         "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
     ]
     with sync_playwright() as playwright:

@@ -18,7 +18,7 @@ def browser(tmp_path):
         port=0,
         headless=True,
         gecko_log=str(tmp_path / "firefox.log"),
-        prefs={"network.dns.disabled": True},
+        prefs={"network.dns.disabled": True, "network.proxy.type": 0},
     )
     try:
         # The cluster's own authority is not in the browser's trust store.
