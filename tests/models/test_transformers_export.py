@@ -61,6 +61,8 @@ def test_transformers_and_peft_predict_the_same_without_guildhall(tmp_path, monk
     write_model_export(directory, metadata, weights)
 
     monkeypatch.setenv("HF_MODULES_CACHE", str(tmp_path / "modules"))
+    # The base model is cached, but PEFT would still query the hub.
+    monkeypatch.setenv("HF_HUB_OFFLINE", "1")
     output = subprocess.check_output([sys.executable, "-c", USER_SCRIPT, directory, *TEXTS])
 
     expected = [Predictor(directory).classify_text(text, "stars").probabilities for text in TEXTS]
