@@ -17,7 +17,6 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Sample inspection](sample-inspection.md) | Finding repeats and wrong labels from activations |
 | [Fingerprints](fingerprints.md) | Detecting a dropped or doubled update without storing updates |
 | [Member recomputation](member-recomputation.md) | Previews and entry verification from a member's own data |
-| [Dataset index](dataset-index.md) | Random access to large JSON Lines, CSV and Parquet files |
 
 ## Ledger and API
 
@@ -64,6 +63,9 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Member isolation](member-isolation.md) | Requests charged by CPU time, and a budget of permanent records |
 | [Overload](overload.md) | Bounded queues, the index by member, and reads on slow disks |
 | [Service overhead](service-overhead.md) | The CPU time and latency of requests and commits |
+| [Host arena](host-arena.md) | Shared memory and one scoring queue, each change's gain, and the CPU roofline |
+| [Collective](collective.md) | The sum between hosts, and why the slowest host limits the rate |
+| [Late members](late-members.md) | Why constant lags underpaid distant members, and alternating halves |
 | [Relay tree](relay-tree.md) | Star against tree, and the serial part of a step |
 | [Step barrier](step-barrier.md) | A trace of one step on 256 cores, and the reorderings that gained nothing |
 | [Member assignment](member-assignment.md) | Equal member counts against measured costs and speeds |

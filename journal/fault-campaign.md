@@ -100,7 +100,7 @@ ledger was exported from the running cluster, 77 s after the last power loss of 
 ## Second campaign, after optimization
 
 Commit bd33288, on machines of the same sizes (8 cores for the client) with 4 workers per compute host, seed
-3640427132, 907 s. The method is that of [Fault tolerance](../docs/fault-tolerance.md).
+3640427132, 907 s. The method is that of the [third campaign](#third-campaign).
 Independent draws had been uneven, so each pair of host and fault occurred once in each of two
 shuffled rounds: 48 faults of one host, and 6 of several. Old, corrupt and empty disks were new, and the export began
 22 s after a power loss of all replicas.
@@ -140,7 +140,9 @@ or bounded staleness.
 ## Third campaign
 
 Commit 2f2161a, with the second campaign's machine sizes and kinds of fault, in a new order.
-[Fault tolerance](../docs/fault-tolerance.md) has every figure. The export now followed a final power loss of all replicas.
+Three core hosts ran the replicas, orchestrators and API servers, and six compute hosts the reference workload, for 915 s. Faults hit whole hosts, one at a time,
+for 5 or 6 s: kills, power loss, pauses, partitions in both or one direction, full disks, clock skew, and restarts on old, corrupt or empty disks.
+47 of 48 had a commit gap within 3 s. The export now followed a final power loss of all replicas.
 **No violation.** The only errors in the logs were the two reports of the etcd data that we had corrupted.
 
 | Largest commit gap, s | Second campaign | Third |

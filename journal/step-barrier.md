@@ -72,7 +72,7 @@ The long steps had one cause: a verdict near its limit was repeated in float64 f
 That held the last worker in half of the traced steps. [Repeating only the uncertain samples](veto-precision.md) removed
 most of it. With that, faster kernels and fan-out 6, one valid run with client traffic gave 8.6 steps/s.
 
-**That rate did not reproduce.** The [full series](../docs/scaling.md) at commit 2f2161a gave 6.8 to 7.1 steps/s on 256
+**That rate did not reproduce.** The full series at commit 2f2161a gave 6.8 to 7.1 steps/s on 256
 cores. The table compares its means with the series before this work. Each series had other machines and the versions did
 not alternate, so it shows neither a gain nor a loss at 256 cores.
 

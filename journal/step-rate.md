@@ -39,7 +39,7 @@ host. Three alternating 25 s runs on Zen 3, with one seed:
 | 2 | 390, 427, 382 | 15.9, 17.9, 15.4 | 1.3, 1.5, 1.2 |
 | 4 | 458, 469, 442 | 20.0, 20.4, 19.1 | 1.5, 1.4, 1.7 |
 
-These runs understated the cost. In the [final runs](../docs/performance.md) of 40 s, the gap was 2.2 to 3.1 mean steps,
+These runs understated the cost. In the final runs of 0.1.0, of 40 s each, the gap was 2.2 to 3.1 mean steps,
 against 1.3 to 1.9 for the first compiled version. Other changes lie between them, but our best explanation is that the kernel
 leaves a low-priority scorer on a busy core when no core is idle, and its jobs are repeated only after 0.5 s.
 
