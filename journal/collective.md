@@ -31,6 +31,7 @@ Those two changes were measured together; the unchanged median host suggests tha
 A host with steal was last in 38 of 60 steps although it had an ordinary share of the members, because its probes alone took
 71 ms. Balancing members cannot help it, so it is excluded. Steal moves between machines within minutes: on 8 hosts, one
 was excluded, another then had 40%, and that run gave 5.5 steps/s against 7.3 without the exclusion on a quieter minute.
+Disabling the exclusion there gave 6.3 and 5.9, and 0.1.0 between them 7.4, so it does not explain why 8 hosts gain nothing.
 
 | Without early visits / with them, one run each | Steps/s |
 | --- | --- |
