@@ -55,7 +55,7 @@ class WorkerHarness:
     """
 
     def __init__(self, member_ids=MEMBER_IDS, max_staleness=2):
-        self.sessions = SessionRegistry(LatencyTracker(1.0, 10.0))
+        self.sessions = SessionRegistry("worker-0", LatencyTracker(1.0, 10.0))
         self.admission = AgentAdmission(self.sessions, [], "model", ())
         self.core = WorkerCore(self.sessions, self.admission, "backend", "domain")
         self.shard = Shard(self.sessions)

@@ -19,7 +19,7 @@ def create_tracker(latency_seconds):
 def create_pending_session(latency):
     """Return a registry, and a session whose request was sent at time 0."""
     peer = PeerIdentity("node", "agent", "member-0", "serial")
-    registry = SessionRegistry(latency)
+    registry = SessionRegistry("worker-0", latency)
     session = AgentSession("link", peer, Hello("model", 1, "data"))
     list(registry.add_session(session))
     session.expect_reply(VISIT, ForwardReply, 0)
@@ -79,3 +79,11 @@ def test_replies_that_a_pause_delayed_do_not_disable_hedging():
     latency.update_typical_latency()
 
     assert latency.get_hedge_delay("member-0") < 0.2
+
+
+def test_visit_serials_differ_between_workers():
+    registries = [SessionRegistry(name, LatencyTracker(1.0, 10.0)) for name in ("worker-1", "worker-11")]
+
+    serials = {next(registry.visit_serials) for registry in registries for _ in range(20)}
+
+    assert len(serials) == 40

@@ -56,7 +56,7 @@ class WorkerServer:
     ) -> None:
         model = scoring.model
         self.sessions = SessionRegistry(
-            LatencyTracker(config.min_deadline_seconds, config.max_deadline_seconds)
+            config.name, LatencyTracker(config.min_deadline_seconds, config.max_deadline_seconds)
         )
         self._config = config
         self._replicas = replicas

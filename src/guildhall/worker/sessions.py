@@ -69,12 +69,13 @@ class AgentSession:
 class SessionRegistry:
     """Holds at most one session per node."""
 
-    def __init__(self, latency: LatencyTracker) -> None:
+    def __init__(self, worker_name: str, latency: LatencyTracker) -> None:
         self.latency = latency
         self.by_link: dict[Link, AgentSession] = {}
         # By member_id.
         self.paths: defaultdict[str, PathChooser] = defaultdict(PathChooser)
-        self.visit_serials = itertools.count()
+        # After a member moves, two workers can visit one node for the same step. Their keys must differ.
+        self.visit_serials = (f"{worker_name}/{index}" for index in itertools.count())
         self._next_measurement_times: dict[str, float] = {}
         self._measured_sessions: list[AgentSession] = []
         self._by_node: dict[tuple[str, str], AgentSession] = {}

@@ -84,7 +84,7 @@ VisitAction = Send | RequestForward | TrunkJob
 
 
 def create_visit_request(
-    plan: StepPlan, member: Member, model_version: int, step: int, serial: int
+    plan: StepPlan, member: Member, model_version: int, step: int, serial: str
 ) -> VisitRequest:
     """step is the one that the gradient is expected to join. serial must be unique within the epoch."""
     manifest = plan.control.manifest

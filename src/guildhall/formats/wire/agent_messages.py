@@ -22,7 +22,7 @@ class VisitIdentity(Struct, frozen=True, array_like=True):
     epoch: int
     # The step that the gradient is expected to join. It may join another.
     step: int
-    # Distinguishes the visits of one worker.
+    # Distinguishes the visits of an epoch, also those of different workers.
     serial: str
     # Visits for steps up to this far from step may be running on the same node.
     max_overlap: int = 0
