@@ -43,6 +43,9 @@ What remains:
 - A modified node could fail its early visits and so be fresh in every step. Only the settlement's limit on pay per sample
   bounds that gain.
 - A member up to 0.7 s slower than the typical one delays every second step, and is never [suspended](warm-up-and-deadlines.md).
+- Of 10,810 simulator seeds, nine commit no step with every member within 45 s of the last fault: 102325, 104779, 105212, 105292, 109266, 109926, 109968,
+  111604 and 112900. In the first three, two healthy members with round trips of 0.37 to 0.53 s are suspended in turn. This is not fixed.
+  Seed 112687 found that two workers could give their visits to one node the same key; a key now contains the worker's name.
 
 ## Deferral
 

@@ -90,9 +90,7 @@ def create_visit_request(
     manifest = plan.control.manifest
     return VisitRequest(
         # A deferred visit can still run when visits start for the steps up to max_staleness after it.
-        identity=VisitIdentity(
-            plan.message.key.epoch, step, str(serial), 2 * plan.control.policy.max_staleness
-        ),
+        identity=VisitIdentity(plan.message.key.epoch, step, serial, 2 * plan.control.policy.max_staleness),
         member=member,
         model_version=model_version,
         quota=plan.message.quotas[member.index],
