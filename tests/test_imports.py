@@ -11,7 +11,7 @@ SOURCE_DIRECTORY = Path(guildhall.__file__).parent
 # From the lowest layer to the highest. A module belongs to the component that is its longest prefix, and may
 # import only that component and those of lower layers.
 LAYERS = (
-    ("computation_runner", "durable_files", "errors", "exception_groups", "runtime", "tokens"),
+    ("computation_runner", "durable_files", "errors", "exception_groups", "runtime", "slices", "tokens"),
     ("formats",),
     ("accounting", "output_directory", "problems"),
     ("config",),

@@ -2,7 +2,6 @@
 
 import functools
 import importlib
-import itertools
 import re
 import unicodedata
 import zlib
@@ -14,6 +13,7 @@ from msgspec.structs import replace
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.errors import InvalidInputError
+from guildhall.slices import split_range
 
 
 class Tokenizer(Protocol):
@@ -42,8 +42,7 @@ def count_parts(token_count: int, max_length: int) -> int:
 def split_tokens(tokens: list[int], max_length: int) -> list[list[int]]:
     """Return parts of nearly equal length, because a short remainder would say nothing about its label."""
     part_count = count_parts(len(tokens), max_length)
-    bounds = [len(tokens) * index // part_count for index in range(part_count + 1)]
-    return [tokens[start:end] for start, end in itertools.pairwise(bounds)]
+    return [tokens[part] for part in split_range(0, len(tokens), part_count)]
 
 
 class HashingTokenizer:

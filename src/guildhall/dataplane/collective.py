@@ -6,7 +6,6 @@ sends the total to its region's hosts. That is two hops in one region, and one l
 """
 
 import asyncio
-import itertools
 from collections.abc import Collection, Sequence
 from typing import Any, NamedTuple, cast
 
@@ -17,6 +16,7 @@ from guildhall.dataplane.peers import PeerNetwork
 from guildhall.errors import IntegrityError
 from guildhall.formats.wire.peer_messages import Topic, VectorSlice
 from guildhall.formats.wire.step_messages import HostLayout
+from guildhall.slices import split_range
 
 # A smaller slice costs more in messages than it saves in its owner's bandwidth.
 MIN_SLICE_BYTES = 64 << 10
@@ -57,13 +57,11 @@ class Collective:
         does not contribute are ignored.
         """
         senders = {self._names[index] for index in contributors or range(self.host_count)}
-        size = len(term.vector)
         slice_count = max(1, min(term.vector.nbytes // MIN_SLICE_BYTES, max(map(len, self._regions))))
-        boundaries = [size * index // slice_count for index in range(slice_count + 1)]
         total = np.empty_like(term.vector)
         slices = [
-            (first_owner_index + index, Topic(self._epoch, step, f"{name}/{index}"), slice(start, end))
-            for index, (start, end) in enumerate(itertools.pairwise(boundaries))
+            (first_owner_index + index, Topic(self._epoch, step, f"{name}/{index}"), elements)
+            for index, elements in enumerate(split_range(0, len(total), slice_count))
         ]
         async with asyncio.TaskGroup() as tasks:
             for owner_index, topic, elements in slices:

@@ -21,6 +21,7 @@ from guildhall.data.batch import Batch, Indexes
 from guildhall.data.hashing import hash_counter
 from guildhall.formats.weights import Vector
 from guildhall.learning.vectors import compute_dot_product
+from guildhall.slices import split_range
 
 # Stored draws are expanded with this key, so it must never change.
 HALVES_KEY = 0x68616C766573
@@ -63,12 +64,8 @@ def expand_draw(draw: ValidationDraw, pool_size: int) -> Indexes:
 def split_draw(sample_count: int, parts_per_half: int = 1) -> list[slice]:
     """Return consecutive nonempty parts of a draw's samples, none of which spans both halves."""
     middle = sample_count // 2
-    boundaries = {
-        start + (end - start) * index // parts_per_half
-        for start, end in ((0, middle), (middle, sample_count))
-        for index in range(parts_per_half + 1)
-    }
-    return [slice(start, end) for start, end in itertools.pairwise(sorted(boundaries))]
+    parts = split_range(0, middle, parts_per_half) + split_range(middle, sample_count, parts_per_half)
+    return [part for part in parts if part.start < part.stop]
 
 
 class DrawTotals:

@@ -90,12 +90,11 @@ class LagPlanner:
         A stale gradient has a much lower score, so only equal turns give equal pay. With the slow members in
         one half, only every second step waits for them.
         """
-        order = np.argsort(-durations, kind="stable")
-        is_slow = np.zeros(len(quotas), bool)
-        is_slow[order] = 2 * np.cumsum(quotas[order]) - quotas[order] <= quotas.sum()
         if len(self._is_slow) != len(quotas) or step % REGROUPING_INTERVAL_STEPS == FIRST_REGROUPING_STEP:
-            self._is_slow = is_slow
-            has_slow_member = durations.max(initial=0) > _get_slow_threshold(durations[~is_slow])
+            order = np.argsort(-durations, kind="stable")
+            self._is_slow = np.zeros(len(quotas), bool)
+            self._is_slow[order] = 2 * np.cumsum(quotas[order]) - quotas[order] <= quotas.sum()
+            has_slow_member = durations.max(initial=0) > _get_slow_threshold(durations[~self._is_slow])
             self._is_alternating = (
                 has_slow_member or int(np.count_nonzero(quotas)) >= MIN_MEMBERS_FOR_EARLY_VISITS
             )

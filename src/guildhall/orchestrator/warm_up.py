@@ -79,9 +79,9 @@ class WarmUpTracker:
         if not self.progress:
             self._admit_workers(warming)
 
-    def _admit_joining_workers(self, warming: Mapping[str, WorkerStatus], now: float) -> None:
+    def _admit_joining_workers(self, names: Iterable[str], now: float) -> None:
         """Every admission costs an epoch, so workers that are ready wait briefly for the others."""
-        end_times = {name: self._growths[name].get_end_time() for name, status in warming.items()}
+        end_times = {name: self._growths[name].get_end_time() for name in names}
         if now >= min(max(end_times.values()), min(end_times.values()) + WARM_UP_SECONDS):
             self._admit_workers(name for name, end_time in end_times.items() if end_time <= now)
 

@@ -22,6 +22,7 @@ from guildhall.scoring.draws import DrawnSamples, PoolSampler
 from guildhall.scoring.jobs import SharedBaseline, SharedProbe
 from guildhall.scoring.pipes import Priority
 from guildhall.scoring.service import ScoringService
+from guildhall.slices import split_range
 
 # A host that evaluates part of a draw sends gradients, so a small model's draw is divided among few hosts.
 MIN_DRAW_JOBS_PER_HOST = 4
@@ -151,5 +152,4 @@ class HostEvaluations:
 
     def _split_rows(self, row_count: int) -> list[range]:
         part_count = max(1, round(row_count / self._scoring.samples_per_job))
-        boundaries = [row_count * index // part_count for index in range(part_count + 1)]
-        return list(itertools.starmap(range, itertools.pairwise(boundaries)))
+        return [range(part.start, part.stop) for part in split_range(0, row_count, part_count)]

@@ -170,8 +170,8 @@ class Shard:
     def _can_defer(self, plan: StepPlan) -> bool:
         return bool(self._awaited) and all(each.can_defer(plan) for each in self._awaited.values())
 
-    def _admit_stale_visits(self, plan: StepPlan) -> int:
-        """Discard the earlier visits that exceed the bounds of plan. Return how many more samples may lag."""
+    def _admit_stale_visits(self, plan: StepPlan) -> None:
+        """Discard the earlier visits that exceed the bounds of plan."""
         quotas = plan.message.quotas
         unplanned: list[tuple[MemberVisits, int]] = []
         for member_id, member_visits in self.members.items():
@@ -186,7 +186,6 @@ class Shard:
                 member_visits.visits.clear()
             elif member_visits.visits:
                 spare_count -= quota
-        return spare_count
 
     def _collect_gradient(self, member_id: str, now: float) -> Iterator[ShardAction]:
         member_visits = self._awaited.get(member_id)

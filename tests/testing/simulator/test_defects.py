@@ -199,7 +199,7 @@ def filter_late_gradients_with_the_profile_of_their_visit(monkeypatch):
 
 
 def keep_gradients_beyond_the_lag_bounds(monkeypatch):
-    monkeypatch.setattr(Shard, "_admit_stale_visits", lambda *_: 1000)
+    monkeypatch.setattr(Shard, "_admit_stale_visits", lambda *_: None)
     monkeypatch.setattr(payloads, "verify_entries", lambda *_: None)
 
 
