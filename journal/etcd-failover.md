@@ -37,7 +37,7 @@ The ledger paused until the third returned, because the restarted disk may be ol
 | --- | --- |
 | Trust the disk if its inode and boot ID are unchanged | Not a proof: a file system snapshot keeps both. |
 | Leave the last log position with a peer at shutdown | Covers no crash. |
-| **Evict the absent replica** | Chosen. Its member is replaced with one that never starts, so both others acknowledge every entry, and the one that keeps running proves it. |
+| Evict the absent replica | Built in 334c789, and deleted again; see below. Its member is replaced with one that never starts, so both others acknowledge every entry, and the one that keeps running proves it. |
 | Also let the evicted replica recover with either survivor | Unsafe: with an old disk, it could do so with each in turn. |
 
 Transactions resumed 2.7 to 3.8 s after the restart, in 6 trials. The costs: an evicted replica needed 1.2 to 6.1 s to rejoin, and needs
@@ -50,3 +50,13 @@ With immediate eviction, 2,500 simulation seeds (3,933 evictions, 467 recoveries
 evicted member keeps running, and 1 if a recovery does not check the log's membership. One seed first failed to recover, because the
 model's removed members kept running; real ones exit, and the model now does too. Safety does not depend on that exit: without it, 400 seeds
 (601 evictions, 61 recoveries by two replicas) lost no entry.
+
+### Why eviction was deleted
+
+We had listed the moving pause as a cost, but it breaks a guarantee. Pause C for 25 s, resume it and pause B: two of three replicas
+ran with intact memory, and nothing committed. A safe return does not exist. Eviction helps only because it stops B and C from
+committing without A. If they may, then A and a restarted B cannot tell an idle ledger from one in which B and C committed and B lost
+that entry. A protocol for three replicas can survive either the moving pause or the restart during an absence, never both.
+
+**We keep the guarantee.** Five replicas survive both faults, and `down` refuses the restart that would pause three. The deletion
+removed about 170 lines from the guard.

@@ -39,7 +39,6 @@ class ModelCluster:
             return []
         self.election_count += 1
         log = (*leader.member_log, get_first_term(split_cluster_id(self.cluster_id)[1]) + self.election_count)
-        leader.simulation.member_ids_by_term[log[-1]] = frozenset(self.member_ids.values())
         receivers = [node for node in members if node is leader or _is_delivered(node, generator)]
         for node in receivers:
             node.store_log(log)

@@ -8,15 +8,10 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, replace
 
 from guildhall.config import ReplicaEndpoint, Topology
-from guildhall.ledger.etcd.generations import (
-    create_first_members,
-    derive_member_id,
-    get_first_term,
-    split_cluster_id,
-)
+from guildhall.ledger.etcd.generations import derive_member_id, get_first_term, split_cluster_id
 from guildhall.ledger.etcd.guard import Guard, Inspect, Register, RunMember
 from guildhall.ledger.etcd.membership import MAX_STEP_COUNT, AddMember, plan_replacement_step
-from guildhall.ledger.etcd.messages import GetStatus, Phase, Report
+from guildhall.ledger.etcd.messages import Phase, Report
 from tests.support.etcd_model import BOOTSTRAP_LOG, ModelCluster, get_position
 
 TICK_SECONDS = 0.1
@@ -61,7 +56,6 @@ class Node:
         incarnation = f"{self.name}{self.simulation.tick}"
         self.guard = Guard(self.simulation.topology, self.name, incarnation, self.disk.promised_generation)
         self.pollers = [self._poll_peer(peer) for peer in self.simulation.nodes.values()]
-        self.pollers.append(self._evict_absent_replicas())
 
     def kill_process(self):
         self.guard = self.member = None
@@ -108,9 +102,7 @@ class Node:
         yield from range(self.simulation.generator.randrange(3))
         if isinstance(task, Inspect):
             error = None if self._promise_generation(task.round_id.generation) else "disk full"
-            position = get_position(self.disk.log)
-            member_ids = self.simulation.member_ids_by_term.get(position and position.term, frozenset())
-            self.guard.handle_report(Report(position, error, member_ids=member_ids))
+            self.guard.handle_report(Report(get_position(self.disk.log), error))
         elif isinstance(task, Register | RunMember):
             if self._promise_generation(split_cluster_id(task.cluster_id)[1]):
                 yield from (
@@ -126,30 +118,16 @@ class Node:
 
     def _register_member(self, task):
         peer = self.simulation.nodes[task.peer.name]
-        if member_id := (yield from self._replace_member(self.name, peer, task.cluster_id)):
-            self.simulation.event_counts["registration"] += 1
-            self.guard.handle_registration(task.cluster_id, member_id)
-
-    def _evict_absent_replicas(self):
-        while True:
-            yield
-            task = self.guard.task
-            if replica := self.guard.find_evictable_replica():
-                member_id = yield from self._replace_member(replica.name, self, task.cluster_id)
-                if member_id and self.guard.task is task:
-                    self.simulation.event_counts["eviction"] += 1
-                    self.guard.handle_eviction(replica.name, member_id)
-
-    def _replace_member(self, name, peer, cluster_id):
         for _ in range(MAX_STEP_COUNT):
             membership = yield from self._call_peer(peer, Node._read_membership)
             if membership is None:
-                break
-            step = plan_replacement_step(name, self.simulation.nodes, membership)
+                return
+            step = plan_replacement_step(self.name, self.simulation.nodes, membership)
             result = yield from self._call_peer(peer, Node._commit_step, step)
-            if step == AddMember(name) and result and result[0] == cluster_id and result[1]:
-                return result[1]
-        return None
+            if step == AddMember(self.name) and result and result[0] == task.cluster_id and result[1]:
+                self.simulation.event_counts["registration"] += 1
+                self.guard.handle_registration(*result)
+                return
 
     def _read_membership(self):
         cluster = self.simulation.commit_entry(self)
@@ -157,11 +135,7 @@ class Node:
 
     def _commit_step(self, step):
         cluster = self.simulation.commit_entry(self)
-        if cluster is None:
-            return None
-        member_id = cluster.apply_step(step)
-        self.simulation.member_ids_by_term[self.member_log[-1]] = frozenset(cluster.member_ids.values())
-        return cluster.cluster_id, member_id
+        return cluster and (cluster.cluster_id, cluster.apply_step(step))
 
     def _run_member(self, task):
         started_member_ids = self.simulation.get_cluster(task.cluster_id).started_member_ids
@@ -170,11 +144,7 @@ class Node:
         self.member, self.member_log = task, ()
         if task.seeded_replicas:
             self.simulation.event_counts["generation"] += 1
-            self.simulation.event_counts["reduced_generation"] += bool(self._answer_poll(GetStatus()).vacancy)
-            term = get_first_term(split_cluster_id(task.cluster_id)[1])
-            member_ids = create_first_members(task.cluster_id, task.seeded_replicas)
-            self.simulation.member_ids_by_term[term] = frozenset(member_ids)
-            self.store_log((*self.disk.log, term))
+            self.store_log((*self.disk.log, get_first_term(split_cluster_id(task.cluster_id)[1])))
         ticks_since_commit = REQUEST_TIMEOUT_TICKS
         while self.member and not self.simulation.is_removal_reported(self):
             ticks_since_commit = 0 if self.simulation.commit_entry(self) else ticks_since_commit + 1
@@ -191,8 +161,6 @@ class GuardSimulation:
         self.nodes = {replica.name: Node(self, replica.name) for replica in self.topology.replicas}
         self.tick = 0
         self.event_counts = Counter()
-        # The members at the end of a log, by the term of its last entry.
-        self.member_ids_by_term = {}
         self._clusters = {}
         self._committed_log = BOOTSTRAP_LOG
         self._scheduled_actions = defaultdict(list)

@@ -2,7 +2,7 @@ from collections import Counter
 
 import pytest
 
-from guildhall.ledger.etcd import eviction, guard, recovery
+from guildhall.ledger.etcd import guard, recovery
 from guildhall.ledger.etcd.membership import AddMember, RemoveMember
 from tests.support import etcd_simulation
 from tests.support.etcd_simulation import FAULTS, GuardSimulation, IsolatingSimulation
@@ -43,21 +43,6 @@ def test_simulation_detects_concurrent_removals(monkeypatch):
         run_seeds(range(500), replica_count=5)
 
 
-def test_recoveries_without_an_evicted_replica_lose_no_entry(monkeypatch):
-    monkeypatch.setattr(eviction, "EVICTION_DELAY", 0)
+def test_isolation_that_moves_between_replicas_loses_no_entry():
     event_counts = run_seeds(range(50), 3, IsolatingSimulation)
-    assert event_counts["eviction"] > event_counts["reduced_generation"] > 5, event_counts
-
-
-def test_simulation_detects_an_eviction_that_leaves_the_member_running(monkeypatch):
-    replace_member = etcd_simulation.Node._replace_member
-
-    def keep_evicted_member(node, name, peer, cluster_id):
-        if name != node.name:
-            return node.simulation.get_cluster(cluster_id).member_ids.get(name)
-        return (yield from replace_member(node, name, peer, cluster_id))
-
-    monkeypatch.setattr(eviction, "EVICTION_DELAY", 0)
-    monkeypatch.setattr(etcd_simulation.Node, "_replace_member", keep_evicted_member)
-    with pytest.raises(AssertionError, match="an entry was lost"):
-        run_seeds(range(500), 3, IsolatingSimulation)
+    assert event_counts["registration"] > 50 and event_counts["generation"] > 50, event_counts

@@ -26,6 +26,8 @@ from tests.support.etcd import (
 )
 from tests.support.waiting import wait_until_async
 
+# Longer than every timeout of the guard.
+LONG_PAUSE_SECONDS = 25
 MARKER = b"a value that occurs nowhere else"
 
 
@@ -310,16 +312,11 @@ async def test_replacement_at_a_new_address_is_not_evicted_by_the_old_machine(cl
 
 
 @with_etcd_cluster()
-async def test_two_replicas_restart_in_turn_with_damaged_disks_after_evicting_the_third(cluster):
-    with cluster.pause_replicas(1):
-        cluster.save_disk(1)
+async def test_replica_returns_from_a_long_pause_as_another_is_paused(cluster):
+    """A majority runs at all times, and none of its members has restarted."""
     with cluster.pause_replicas(2):
-        for index, damage_disk in [(1, cluster.restore_disk), (0, cluster.erase_disk)]:
-            await cluster.wait_for_output(1 - index, "ledger-2 is evicted")
-            await cluster.increment_counter()
-            cluster.kill_replicas(index)
-            damage_disk(index)
-            await cluster.start_and_wait(index)
-    await cluster.wait_until_serving(2)
-    cluster.kill_replicas(0)
+        await asyncio.sleep(LONG_PAUSE_SECONDS)
+        await cluster.increment_counter()
+        cluster.signal_replica(1, signal.SIGSTOP)
+    await cluster.increment_counter()
     assert await cluster.read_counter() == 2

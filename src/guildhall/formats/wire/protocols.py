@@ -16,4 +16,4 @@ ORCHESTRATOR_PROTOCOL = WireProtocol("orchestrator-worker", 2)
 PEER_PROTOCOL = WireProtocol("worker-worker", 2)
 # Increment both with REPLICA_DIRECTORY_FORMAT, so that a replica of an earlier release receives no data.
 REPLICA_PROTOCOL = WireProtocol("replica", 2)
-GUARD_PROTOCOL = WireProtocol("etcd guard", 2)
+GUARD_PROTOCOL = WireProtocol("etcd guard", 3)

@@ -14,12 +14,9 @@ starts a new generation from the longest log.
 import itertools
 from dataclasses import dataclass, field
 
-from msgspec.structs import replace
-
 from guildhall.config import ReplicaEndpoint, Topology
 from guildhall.errors import InvalidInputError
-from guildhall.ledger.etcd.eviction import EvictionState
-from guildhall.ledger.etcd.generations import create_cluster_id, derive_member_id, split_cluster_id
+from guildhall.ledger.etcd.generations import derive_member_id, split_cluster_id
 from guildhall.ledger.etcd.messages import (
     GetStatus,
     GuardRequest,
@@ -29,7 +26,6 @@ from guildhall.ledger.etcd.messages import (
     RoundId,
     StartGeneration,
     Status,
-    Vacancy,
 )
 from guildhall.ledger.etcd.recovery import (
     RecoveryBlockedError,
@@ -109,7 +105,6 @@ class Guard:
         self._promised_generation = promised_generation
         self._statuses: dict[str, Status] = {}
         self._round: RecoveryRound | None = None
-        self._eviction = EvictionState(topology, name)
         self._failure_count = 0
         self._outage_duration = 0.0
         self._recoverable_duration = 0.0
@@ -131,8 +126,6 @@ class Guard:
             report=self._report,
             is_coordinating=self._round is not None,
             replicas=self._topology.replicas,
-            absent_name=self._eviction.absent_name,
-            vacancy=self._eviction.vacancy,
         )
 
     def get_request(self, name: str) -> GuardRequest:
@@ -148,19 +141,9 @@ class Guard:
             self._round.handle_response(name, request, status)
 
     def handle_report(self, report: Report) -> None:
-        if report.position and isinstance(self.task, Inspect):
+        self._report: Report | None = report
+        if report.position:
             self._promised_generation = max(self._promised_generation, report.position.generation)
-            generation = self.task.round_id.generation
-            self._eviction.extend_vacancy(create_cluster_id(report.position.ledger_id, generation))
-        self._report: Report | None = replace(report, vacancy=self._eviction.vacancy)
-
-    def find_evictable_replica(self) -> ReplicaEndpoint | None:
-        """While it runs a member, the caller registers one for this replica and calls handle_eviction."""
-        name = self._eviction.find_evictable_name(self._statuses)
-        return self._replicas[name] if name and self.phase is Phase.SERVING else None
-
-    def handle_eviction(self, name: str, member_id: int) -> None:
-        self._eviction.add_vacancy(Vacancy(name, frozenset({member_id})))
 
     def handle_registration(self, cluster_id: int, member_id: int) -> None:
         self._promised_generation = max(self._promised_generation, split_cluster_id(cluster_id)[1])
@@ -184,7 +167,6 @@ class Guard:
     def advance_time(self, seconds: float) -> None:
         duration = seconds / self._topology.failure_timeout_seconds
         self._task_duration += duration
-        self._eviction.advance_time(duration, self._statuses, self.phase)
         if self._round:
             self._round.advance_time(seconds)
             self._round = None if self._round.is_finished else self._round
@@ -216,22 +198,13 @@ class Guard:
         is_current = request.nonce == self._nonce and request.round_id.generation > self._promised_generation
         if is_current and self.phase is not Phase.SERVING:
             self._promised_generation = request.round_id.generation
-            self._eviction.join_round(request.excluded_name)
             self._begin_task(Inspect(request.round_id), Phase.STOPPED)
 
     def _get_stopped_names(self) -> list[str]:
         return [name for name, status in self._statuses.items() if status.phase is Phase.STOPPED]
 
     def _is_quorum_lost(self) -> bool:
-        stopped_count = len(self._get_stopped_names()) + bool(self._find_evicted_name())
-        return len(self._replicas) - stopped_count < self._topology.quorum_size
-
-    def _find_evicted_name(self) -> str | None:
-        """Return the only unreachable replica, if another one holds its vacancy."""
-        for status in self._statuses.values():
-            if status.vacancy and self._replicas.keys() - self._statuses.keys() == {status.vacancy.name}:
-                return status.vacancy.name
-        return None
+        return len(self._replicas) - len(self._get_stopped_names()) < self._topology.quorum_size
 
     def _get_serving_clusters(self) -> dict[str, int]:
         """Return the cluster ID of each replica that commits, ignoring statuses that must be outdated."""
@@ -271,20 +244,18 @@ class Guard:
 
     def _can_coordinate(self) -> bool:
         has_coordinator = self._round or any(status.is_coordinating for status in self._statuses.values())
-        return bool(self._has_enough_participants() or self._find_evicted_name()) and not has_coordinator
+        return self._has_enough_participants() and not has_coordinator
 
     def _get_round_delay(self) -> float:
         delay = ROUND_DELAY if self._is_quorum_lost() else STALL_TIMEOUT * self._backoff_factor
         rank = sum(name < self.replica.name for name in self._get_stopped_names())
-        awaits_replica = len(self._statuses) < len(self._replicas) and not self._find_evicted_name()
-        return delay + RANK_DELAY * rank + ABSENCE_DELAY * awaits_replica
+        return delay + RANK_DELAY * rank + ABSENCE_DELAY * (len(self._statuses) < len(self._replicas))
 
     def _begin_round(self) -> None:
         self._failure_count += not self._is_quorum_lost()
         generation = 1 + max(status.promised_generation for status in self._statuses.values())
         nonces = {name: status.nonce for name, status in self._statuses.items()}
-        round_id = RoundId(generation, next(self._nonces))
-        self._round = RecoveryRound(self._topology, round_id, nonces, self._find_evicted_name())
+        self._round = RecoveryRound(self._topology, RoundId(generation, next(self._nonces)), nonces)
 
     def _update_pause_reason(self, duration: float, *, is_available: bool) -> None:
         self._outage_duration = 0.0 if is_available else self._outage_duration + duration

@@ -8,8 +8,6 @@ from dataclasses import replace
 from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
-import msgspec
-
 from guildhall.config import LedgerConfig, ReplicaEndpoint
 from guildhall.errors import ConflictError, IntegrityError, UnavailableError
 from guildhall.ledger.etcd.gateway import FIRST_KEY, Gateway, create_session, format_address, get_client_url
@@ -52,15 +50,15 @@ class MemberRunner:
 
     async def inspect_storage(self, task: Inspect) -> Report:
         log = await self._run_on_disk(self._storage.read_log)
-        report = Report(log.position, member_ids=log.get_member_ids()) if log else Report(None)
+        position = log.position if log else None
         try:
             await self._run_on_disk(self._storage.prepare_generation, task.round_id.generation)
             # Until any member can have a snapshot, a seed rebuilds the database from its checksummed log.
             if log and log.position.generation and log.position.index >= SNAPSHOT_ENTRY_COUNT:
-                return await self._inspect_database(log, report, task.round_id.generation)
+                return await self._inspect_database(log, task.round_id.generation)
         except (OSError, UnavailableError) as error:
-            return msgspec.structs.replace(report, storage_error=str(error))
-        return report
+            return Report(position, storage_error=str(error))
+        return Report(position)
 
     async def register_member(self, task: Register) -> int:
         """Return the new member ID. A replica that cannot write fails before it changes the membership."""
@@ -74,21 +72,9 @@ class MemberRunner:
         await self._run_on_disk(self._storage.prepare_generation, generation)
         # A replaced machine that returns with its old address and data must not evict its replacement.
         allow_address_change = task.is_address_known or log is None
-        return await self._replace_member(task, self._replica, allow_address_change=allow_address_change)
-
-    async def evict_replica(self, cluster_id: int, replica: ReplicaEndpoint) -> int:
-        """Replace the member of another replica, and return the new member ID, which must never start."""
-        timeout_seconds = MAX_BACKOFF_FACTOR * self._config.topology.failure_timeout_seconds
-        task = Register(self._replica, cluster_id, is_address_known=False, timeout_seconds=timeout_seconds)
-        # A replica that has moved is unreachable only at its old address.
-        return await self._replace_member(task, replica, allow_address_change=False)
-
-    async def _replace_member(
-        self, task: Register, replica: ReplicaEndpoint, *, allow_address_change: bool
-    ) -> int:
         async with create_session(create_tls_context(self._config.tls, is_server=False)) as session:
             gateway = Gateway(session, get_client_url(task.peer), task.timeout_seconds)
-            replacement = MemberReplacement(gateway, self._config.topology, replica, task.cluster_id)
+            replacement = MemberReplacement(gateway, self._config.topology, self._replica, task.cluster_id)
             return await replacement.register_member(allow_address_change=allow_address_change)
 
     async def run_member(
@@ -118,7 +104,7 @@ class MemberRunner:
                     has_committed.set()
                 await process.monitor_exit(PROBE_INTERVAL_SECONDS if is_committed else PROBE_RETRY_SECONDS)
 
-    async def _inspect_database(self, log: RaftLog, report: Report, generation: int) -> Report:
+    async def _inspect_database(self, log: RaftLog, generation: int) -> Report:
         directory = await self._run_on_disk(self._storage.create_scratch_directory, isolate_log(log))
         try:
             revision_sums = await verify_database(self._binary, directory)
@@ -127,9 +113,7 @@ class MemberRunner:
             await self._run_on_disk(self._storage.prepare_generation, generation)
             logger.error("the etcd database is corrupt: %s", error)
             return Report(None)
-        return msgspec.structs.replace(
-            report, revision_sums=revision_sums, last_indexes=log.get_last_indexes()
-        )
+        return Report(log.position, revision_sums=revision_sums, last_indexes=log.get_last_indexes())
 
     def _create_directory(self, task: RunMember) -> Path:
         self._storage.prepare_generation(split_cluster_id(task.cluster_id)[1])

@@ -15,13 +15,6 @@ class RoundId(Struct, frozen=True):
     nonce: str
 
 
-class Vacancy(Struct, frozen=True):
-    """Members of the evicted replica called name, which no process will ever start."""
-
-    name: str
-    member_ids: frozenset[int]
-
-
 class Report(Struct, frozen=True):
     """What a replica found on its disk after it stopped its member."""
 
@@ -35,10 +28,6 @@ class Report(Struct, frozen=True):
     revision_sums: dict[int, int] = {}
     # The log's last index in each term since its snapshot.
     last_indexes: dict[int, int] = {}
-    # The members at the end of the log.
-    member_ids: frozenset[int] = frozenset()
-    # Set only by a supervisor that has run since the eviction; see eviction.py.
-    vacancy: Vacancy | None = None
 
 
 class Phase(Enum):
@@ -61,9 +50,6 @@ class Status(Struct, frozen=True, kw_only=True):
     report: Report | None
     is_coordinating: bool
     replicas: tuple[ReplicaEndpoint, ...]
-    # The attributes of EvictionState.
-    absent_name: str | None = None
-    vacancy: Vacancy | None = None
 
 
 class GetStatus(Struct, frozen=True, tag=True):
@@ -75,8 +61,6 @@ class JoinRound(Struct, frozen=True, tag=True):
 
     round_id: RoundId
     nonce: str
-    # An evicted replica that takes no part in the round.
-    excluded_name: str | None = None
 
 
 class ConfirmRound(Struct, frozen=True, tag=True):

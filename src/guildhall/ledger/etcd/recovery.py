@@ -45,16 +45,14 @@ def check_participants(topology: Topology, names: Collection[str]) -> None:
 
 def choose_seed(topology: Topology, reports: Mapping[str, Report]) -> tuple[str, LogPosition]:
     """Return a replica whose log holds every committed entry. Raises RecoveryBlockedError."""
+    check_participants(topology, reports)
     positions = _exclude_corrupt_databases(reports, _get_comparable_positions(reports))
     needed_names = _join_names(_get_other_names(topology, positions))
-    if not _is_vacancy_proven(reports, positions):
-        check_participants(topology, reports)
-        if len(positions) < topology.quorum_size:
-            raise RecoveryBlockedError(
-                f"a safe recovery needs this ledger's data on {topology.quorum_size} replicas, but it is "
-                f"absent or corrupt on {needed_names}: reattach their disks, or initialize or restore every "
-                "replica"
-            )
+    if len(positions) < topology.quorum_size:
+        raise RecoveryBlockedError(
+            f"a safe recovery needs this ledger's data on {topology.quorum_size} replicas, but it is absent "
+            f"or corrupt on {needed_names}: reattach their disks, or initialize or restore every replica"
+        )
     last_position = max(positions.values())
     if last_position.generation == 0 and needed_names:
         raise RecoveryBlockedError(
@@ -66,15 +64,6 @@ def choose_seed(topology: Topology, reports: Mapping[str, Report]) -> tuple[str,
         causes = _join_names(f"{name} ({error})" for name, error in errors.items())
         raise RecoveryBlockedError(f"recovery needs working storage on {causes}")
     return min(seed_names), last_position
-
-
-def _is_vacancy_proven(reports: Mapping[str, Report], positions: Mapping[str, LogPosition]) -> bool:
-    """Return whether one replica has acknowledged every entry: each quorum since an eviction included it."""
-    vacancies = [vacancy for name in positions if (vacancy := reports[name].vacancy)]
-    return any(
-        vacancy.member_ids & reports[max(positions, key=positions.__getitem__)].member_ids
-        for vacancy in vacancies
-    )
 
 
 def _exclude_corrupt_databases(
@@ -129,14 +118,7 @@ class RecoveryRound:
     earlier generation can commit after it. nonces holds each participant's Status.nonce.
     """
 
-    def __init__(
-        self,
-        topology: Topology,
-        round_id: RoundId,
-        nonces: Mapping[str, str],
-        excluded_name: str | None = None,
-    ) -> None:
-        self._excluded_name = excluded_name
+    def __init__(self, topology: Topology, round_id: RoundId, nonces: Mapping[str, str]) -> None:
         self._topology = topology
         self._round_id = round_id
         self._nonces = dict(nonces)
@@ -153,7 +135,7 @@ class RecoveryRound:
         if name not in self._nonces:
             return GetStatus()
         if self._decision is None:
-            return JoinRound(self._round_id, self._nonces[name], self._excluded_name)
+            return JoinRound(self._round_id, self._nonces[name])
         return ConfirmRound(self._round_id) if self._unconfirmed_names else self._decision
 
     def handle_response(self, name: str, request: GuardRequest, status: Status | None) -> None:

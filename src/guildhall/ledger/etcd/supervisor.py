@@ -54,7 +54,6 @@ class EtcdSupervisor:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._serve_peers())
                 tasks.create_task(self._advance_clock())
-                tasks.create_task(self._evict_absent_replicas())
                 for replica in self._config.topology.replicas:
                     if replica.name != self._config.name:
                         tasks.create_task(self._poll_peer(replica))
@@ -109,20 +108,6 @@ class EtcdSupervisor:
             if self._guard.pause_reason not in (None, previous_reason):
                 logger.warning("%s", self._guard.pause_reason)
             await asyncio.sleep(self._tick_seconds)
-
-    async def _evict_absent_replicas(self) -> None:
-        while True:
-            await asyncio.sleep(SERVING_POLL_INTERVAL_SECONDS)
-            task = self._guard.task
-            if not (isinstance(task, RunMember) and (replica := self._guard.find_evictable_replica())):
-                continue
-            try:
-                member_id = await self._runner.evict_replica(task.cluster_id, replica)
-            except GuildhallError as error:
-                logger.debug("the eviction of %s is postponed: %s", replica.name, error)
-                continue
-            if self._guard.task is task:
-                self._guard.handle_eviction(replica.name, member_id)
 
     async def _execute_task(self, task: Task) -> None:
         """Pass the results of task to the guard, unless the guard has begun another task meanwhile."""
