@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from guildhall.data.formats import FORMATS, find_format
+from guildhall.data.tables import TableFinder
 from guildhall.errors import InvalidInputError
 
 # Hidden files, Spark's _SUCCESS and _temporary, and the lock files of spreadsheets.
@@ -22,7 +23,10 @@ class FileListing:
 
 
 def list_data_files(paths: Sequence[Path]) -> FileListing:
-    """List each file once: in the order of paths, and by name within a directory or pattern."""
+    """List each file once: in the order of paths, and by name within a directory or pattern.
+
+    The files of a table format are left out, and the table is listed as a problem.
+    """
     listing = FileListing()
     for path in paths:
         file_count = len(listing.files)
@@ -37,7 +41,10 @@ def list_data_files(paths: Sequence[Path]) -> FileListing:
         if len(listing.files) == file_count:
             cause = f"has no {', '.join(FORMATS)} file" if matches else "does not exist and matches no file"
             listing.problems.append(f"{path}: {cause}")
-    listing.files = list(dict.fromkeys(listing.files))
+    finder = TableFinder()
+    table_problems = {file: finder.find_problem(file) for file in listing.files}
+    listing.files = [file for file, problem in table_problems.items() if problem is None]
+    listing.problems[:0] = dict.fromkeys(filter(None, table_problems.values()))
     return listing
 
 
