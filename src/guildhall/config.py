@@ -18,7 +18,7 @@ Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 PositiveInt = Annotated[int, msgspec.Meta(ge=1)]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=86400)]
 # Who may see a node's activations, labels and gradients: nobody, or the operator's service.
-Disclosure = Literal["protected", "operator"]
+Disclosure = Literal["protected", "operator", "members"]
 
 
 class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -177,7 +177,7 @@ class AgentConfig(Settings, frozen=True, kw_only=True):
     data_directory: Path
     # Workers of this region are preferred. All nodes of a member should name the same one.
     region: Region = ""
-    # None is "protected", except for synthetic data. Read it with data.consent.get_disclosure.
+    # None is "protected", or "members" for synthetic data. Read it with data.consent.get_disclosure.
     disclosure: Disclosure | None = None
     # Both disclose the text to the service; see docs/privacy.md. Enable them only for public data.
     allow_token_activations: bool = False

@@ -26,7 +26,7 @@ from tests.support.members import get_failures, run_agent_process, write_risk_ex
 from tests.support.training import create_training_spec, wait_for_entry
 from tests.support.waiting import wait_until
 
-MEMBER_IDS = ("protected", "renewing", "expiring", "revoked")
+MEMBER_IDS = ("protected", "withdrawing", "renewing", "expiring", "revoked")
 
 
 @pytest.fixture(scope="module")
@@ -81,7 +81,7 @@ def test_node_without_consent_sends_nothing_and_says_why(cluster, tmp_path):
     config_path, output = enroll_node(cluster, "protected", tmp_path)
     expected_advice = "to consent, set disclosure"
     assert expected_advice in output
-    assert "a step with one applied member reveals" in output
+    assert "the operator can recover most words" in output
     assert expected_advice in get_failures(run_preflight(load_config(config_path, AgentConfig)))["disclosure"]
     # A configuration of release 0.1.0 has no disclosure key.
     write_config(config_path, replace(load_config(config_path, AgentConfig), disclosure=None))
@@ -92,6 +92,28 @@ def test_node_without_consent_sends_nothing_and_says_why(cluster, tmp_path):
     with cluster.create_client("protected") as client:
         assert client.get_member("protected").nodes["archive"].dataset_digest == ""
         assert {entry.status for entry in client.iterate_entries("protected")} == {"skipped"}
+
+
+def test_running_agent_obeys_each_saved_configuration(cluster, tmp_path):
+    config_path, _ = enroll_node(cluster, "withdrawing", tmp_path, "--disclosure", "members")
+    consenting_text = config_path.read_text()
+    withdrawals = {
+        "to consent, set disclosure": consenting_text.replace('"members"', '"protected"'),
+        "until its configuration is corrected": consenting_text.replace('"members"', "protected"),
+    }
+    with run_agent_process(config_path, tmp_path / "log") as agent:
+        for expected_message, text in withdrawals.items():
+            config_path.write_text(consenting_text)
+            wait_for_entry(cluster, "withdrawing", start_step=wait_for_steps(cluster, 1))
+            config_path.write_text(text)
+            # Replies that were sent before the save can join the steps that are in progress.
+            first_step = wait_for_steps(cluster, 3)
+            wait_for_steps(cluster, 5)
+            with cluster.create_client("withdrawing") as client:
+                entries = list(client.iterate_entries("withdrawing", first_step))
+            assert {entry.status for entry in entries} == {"skipped"}
+            wait_until(lambda message=expected_message: message in (tmp_path / "log").read_text())
+            assert psutil.Process(agent.pid).net_connections() == []
 
 
 def test_agent_renews_a_due_certificate_and_trains_with_the_new_one(cluster, tmp_path):

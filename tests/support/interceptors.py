@@ -42,9 +42,9 @@ def is_faulty_step(step):
     return step % 25 == 24
 
 
-def run_faulty_agent(config):
+def run_faulty_agent(config_path):
     """Inject the fault that the agent's member_id names."""
-    member_id = config.name.removesuffix("-node-0")
+    member_id = config_path.stem.removesuffix("-node-0")
 
     async def intercept_reply(request, reply):
         if member_id == "duplicating":
@@ -58,10 +58,10 @@ def run_faulty_agent(config):
             return [replace(reply, **{field: corrupt_field(getattr(reply, field))})]
         return [reply]
 
-    run_agent(config, intercept_reply)
+    run_agent(config_path, intercept_reply)
 
 
-def run_distant_agent(config):
+def run_distant_agent(config_path):
     """Delay the replies of DISTANT_MEMBER_ID, and log the sample_start of each of its local visits."""
 
     async def intercept_reply(request, reply):
@@ -70,15 +70,15 @@ def run_distant_agent(config):
         await asyncio.sleep(DISTANT_ROUND_TRIP_SECONDS)
         return [reply]
 
-    run_agent(config, intercept_reply if config.name.startswith(DISTANT_MEMBER_ID) else None)
+    run_agent(config_path, intercept_reply if config_path.stem.startswith(DISTANT_MEMBER_ID) else None)
 
 
-def run_jittering_agent(config):
+def run_jittering_agent(config_path):
     """Delay each reply by a random time, so that the arrival order differs from step to step."""
-    generator = random.Random(config.name)
+    generator = random.Random(config_path.stem)
 
     async def intercept_reply(request, reply):
         await asyncio.sleep(generator.uniform(0, 0.03))
         return [reply]
 
-    run_agent(config, intercept_reply)
+    run_agent(config_path, intercept_reply)

@@ -2,7 +2,10 @@
 
 import asyncio
 import logging
+from collections.abc import Sequence
+from pathlib import Path
 
+from guildhall.agent.config_file import ConfigChangedError, ConfigFile
 from guildhall.agent.datasets import serve_datasets
 from guildhall.agent.renewal import run_until_renewal
 from guildhall.agent.service import AgentService, ReplyInterceptor
@@ -12,12 +15,14 @@ from guildhall.computation_runner import ComputationRunner
 from guildhall.config import AgentConfig
 from guildhall.data.consent import NO_CONSENT_REASON, get_disclosure
 from guildhall.data.sources import Dataset
+from guildhall.errors import GuildhallError
+from guildhall.formats.wire.step_messages import Message
 from guildhall.models.disclosure import check_disclosure
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
 from guildhall.runtime import configure_process, run_until_signal
 
-CONSENT_WARNING_INTERVAL_SECONDS = 3600.0
+IDLE_WARNING_INTERVAL_SECONDS = 3600.0
 
 logger = logging.getLogger(__name__)
 
@@ -29,39 +34,68 @@ def preload_agent(config: AgentConfig) -> None:
     warm_up_agent(model)
 
 
-def run_agent(config: AgentConfig, intercept_reply: ReplyInterceptor | None = None) -> None:
+def run_agent(config_path: Path, intercept_reply: ReplyInterceptor | None = None) -> None:
+    """Run under the saved content of config_path. No reply is sent under content that has been replaced."""
+    config_file = ConfigFile(config_path)
+    config = config_file.load_config()
     configure_process(config.name)
+    # At the start, a refused model ends the process.
+    _prepare_model(config)
+
+    async def check_reply(request: Message, reply: Message) -> Sequence[Message]:
+        messages = await intercept_reply(request, reply) if intercept_reply else [reply]
+        config_file.require_unchanged()
+        return messages
+
+    run_until_signal(_follow_config(config_file, check_reply))
+
+
+def _prepare_model(config: AgentConfig) -> FlatModel | None:
+    """Return None if the node does not consent to training."""
     if get_disclosure(config) == "protected":
-        run_until_signal(_serve_protected_agent(config))
-        return
+        return None
     model = build_model(config.model)
     check_disclosure(model, config.allow_token_activations, config.allow_embedding_gradients)
     prepare_passes(model)
-    run_until_signal(_serve_agent(config, model, intercept_reply))
+    return model
 
 
-async def _serve_protected_agent(config: AgentConfig) -> None:
-    """Open no session: a visit reveals the text, and Hello already identifies the dataset."""
-    while True:
-        await run_until_renewal(config, _log_missing_consent())
-
-
-async def _log_missing_consent() -> None:
-    while True:
-        logger.warning("%s", NO_CONSENT_REASON)
-        await asyncio.sleep(CONSENT_WARNING_INTERVAL_SECONDS)
-
-
-async def _serve_agent(
-    config: AgentConfig, model: FlatModel, intercept_reply: ReplyInterceptor | None
-) -> None:
+async def _follow_config(config_file: ConfigFile, check_reply: ReplyInterceptor) -> None:
     computations = ComputationRunner()
+    while True:
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(config_file.poll_changes())
+                await _serve_saved_config(config_file, computations, check_reply)
+        except* ConfigChangedError:
+            logger.info("the configuration file changed; all sessions are closed, and it is loaded again")
+
+
+async def _serve_saved_config(
+    config_file: ConfigFile, computations: ComputationRunner, check_reply: ReplyInterceptor
+) -> None:
+    try:
+        config = config_file.load_config()
+        model = _prepare_model(config)
+    except GuildhallError as error:
+        await _log_periodically(f"this node sends nothing until its configuration is corrected: {error}")
+        return
+    if model is None:
+        # Open no session: a visit reveals the text, and Hello already identifies the dataset.
+        while True:
+            await run_until_renewal(config, _log_periodically(NO_CONSENT_REASON))
     sample_seconds = warm_up_agent(model)
 
     async def serve_dataset(dataset: Dataset) -> None:
         while True:
             logger.info("serving sample_count=%d, dataset_digest=%s", dataset.sample_count, dataset.digest)
             runner = VisitRunner(model, dataset, config.region, sample_seconds)
-            await run_until_renewal(config, AgentService(config, runner, computations, intercept_reply).run())
+            await run_until_renewal(config, AgentService(config, runner, computations, check_reply).run())
 
     await serve_datasets(config, serve_dataset)
+
+
+async def _log_periodically(message: str) -> None:
+    while True:
+        logger.warning("%s", message)
+        await asyncio.sleep(IDLE_WARNING_INTERVAL_SECONDS)

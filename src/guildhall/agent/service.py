@@ -6,10 +6,13 @@ import logging
 import time
 from collections.abc import Awaitable, Callable, Sequence
 
+from msgspec.structs import replace
+
 from guildhall.agent.connector import Connector
 from guildhall.agent.visits import VisitRunner
 from guildhall.computation_runner import MAX_INLINE_SECONDS, ComputationRunner
 from guildhall.config import AgentConfig, Endpoint
+from guildhall.data.consent import get_disclosure
 from guildhall.data.sources import DatasetChangedError
 from guildhall.errors import GuildhallError
 from guildhall.formats.wire.agent_messages import (
@@ -57,9 +60,8 @@ class AgentService:
             await self._connector.run()
 
     async def _serve_worker(self, endpoint: Endpoint) -> None:
-        with contextlib.closing(
-            await connect_to_worker(endpoint, self._config.tls, self._runner.hello)
-        ) as connection:
+        hello = replace(self._runner.hello, discloses_to_members=get_disclosure(self._config) == "members")
+        with contextlib.closing(await connect_to_worker(endpoint, self._config.tls, hello)) as connection:
             while True:
                 request = await receive_request(connection)
                 if isinstance(request, Route):

@@ -11,7 +11,7 @@ from guildhall.cli.member import show_member
 from guildhall.cli.options import JsonOption, YesOption
 from guildhall.client import Client
 from guildhall.config import AgentConfig, Disclosure, load_config
-from guildhall.data.consent import DISCLOSURE_RISK, NO_CONSENT_REASON
+from guildhall.data.consent import DISCLOSURE_RISKS, NO_CONSENT_REASON
 from guildhall.member import enrollment
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, help="Enroll, check, renew and revoke nodes.")
@@ -43,7 +43,8 @@ def enroll_node(
         Disclosure,
         typer.Option(
             help="operator: consent to the service seeing this node's activations, labels and gradients, "
-            "which reveal its words. protected: never send them."
+            "which reveal its words. members: also train in steps that are too small to hide those words "
+            "from the other members. protected: never send them."
         ),
     ] = "protected",
 ) -> None:
@@ -62,7 +63,7 @@ def enroll_node(
     if disclosure == "protected":
         print(f"Note: {NO_CONSENT_REASON}.")
     else:
-        print(f"This node consents to disclosure: {DISCLOSURE_RISK}.")
+        print(f"This node consents to disclosure: {DISCLOSURE_RISKS[disclosure]}.")
 
 
 @app.command("preflight")
@@ -113,7 +114,7 @@ def renew_node(client: Client, config_file: ConfigOption) -> None:
 def update_model(client: Client, config_file: ConfigOption, model_factory: FactoryOption = None) -> None:
     """After a model change, write the cooperative's model to a node's configuration."""
     if copy_path := enrollment.update_node_model(client, config_file, model_factory):
-        print(f"Updated {config_file}; restart its agent. Keep {copy_path} to verify earlier entries.")
+        print(f"Updated {config_file}; a running agent loads it. Keep {copy_path} to verify earlier entries.")
     else:
         print(f"{config_file} already has the cooperative's model.")
     print(f"Tasks: {', '.join(task.name for task in load_config(config_file, AgentConfig).model.tasks)}")

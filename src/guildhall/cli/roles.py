@@ -9,8 +9,11 @@ import typer
 from guildhall.config import Settings, load_config
 
 
-def create_role_app(role: str, config_type: type[Settings], help_text: str) -> typer.Typer:
-    """Return a group whose run command imports and calls guildhall.ROLE.main.run_ROLE."""
+def create_role_app(role: str, config_type: type[Settings] | None, help_text: str) -> typer.Typer:
+    """Return a group whose run command imports and calls guildhall.ROLE.main.run_ROLE.
+
+    That function receives the file as config_type, or its path if config_type is None.
+    """
     # The callback keeps Typer from collapsing a group that has one command.
     app = typer.Typer(help=help_text, callback=lambda: None, add_completion=False, no_args_is_help=True)
 
@@ -19,7 +22,7 @@ def create_role_app(role: str, config_type: type[Settings], help_text: str) -> t
         config: Annotated[Path, typer.Option(help="The process's TOML configuration file.")],
     ) -> None:
         """Run one process in the foreground until SIGTERM or SIGINT."""
-        settings = load_config(config, config_type)
-        pkgutil.resolve_name(f"guildhall.{role}.main:run_{role}")(settings)
+        argument = load_config(config, config_type) if config_type else config
+        pkgutil.resolve_name(f"guildhall.{role}.main:run_{role}")(argument)
 
     return app

@@ -59,7 +59,7 @@ class Host(HostLayout):
     ) -> list[str]:
         """Start each of names (default: all) that is not running, and return the names started.
 
-        run_agent is the "module:function" that each forked agent calls with its AgentConfig. Services run as
+        run_agent is the "module:function" that each forked agent calls with its config path. Services run as
         `python -m MAIN_MODULE ROLE run --config FILE`.
         """
         self.log_directory.mkdir(exist_ok=True)

@@ -59,7 +59,7 @@ def fork_agents(host: HostLayout, names: Sequence[str], entry_point: str) -> Non
         write_pid_file(host.get_pid_path(name), pid)
 
 
-def run_forked_agent(host: HostLayout, name: str, run_agent: Callable[[AgentConfig], None]) -> NoReturn:
+def run_forked_agent(host: HostLayout, name: str, run_agent: Callable[[Path], None]) -> NoReturn:
     exit_code = 1
     try:
         with host.get_log_path(name).open("ab") as log_file:
@@ -68,7 +68,7 @@ def run_forked_agent(host: HostLayout, name: str, run_agent: Callable[[AgentConf
         # A step wakes hundreds of agents at once. They must not delay the services on the same host.
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
         os.nice(AGENT_NICENESS)
-        run_agent(load_config(host.get_config_path(name), AgentConfig))
+        run_agent(host.get_config_path(name))
         exit_code = 0
     except Exception:
         traceback.print_exc()

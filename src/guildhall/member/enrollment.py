@@ -42,6 +42,7 @@ def enroll_node(
     token comes last, after every file has been created. model_factory must repeat the cooperative's factory
     if that is a custom one. replace_existing allows taking over a node_id that has a valid certificate.
     disclosure="operator" consents to the service seeing the node's activations, labels and gradients.
+    "members" also consents to steps that are too small to hide its words from the other members.
     """
     token = client.get_identity()
     if token.role != "enrollment" or token.member_id is None:

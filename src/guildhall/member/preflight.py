@@ -11,7 +11,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from guildhall.config import AgentConfig, Endpoint, FileSource, TlsConfig
-from guildhall.data.consent import NO_CONSENT_REASON, get_disclosure
+from guildhall.data.consent import DISCLOSURE_RISKS, NO_CONSENT_REASON, get_disclosure
 from guildhall.data.file_dataset import FileDataset
 from guildhall.data.index.indexer import choose_process_count
 from guildhall.data.index.report import describe_usage, list_problems, require_samples
@@ -86,7 +86,7 @@ def _check_model(config: AgentConfig) -> str:
 
 
 def _check_disclosure(config: AgentConfig) -> str:
-    if get_disclosure(config) == "protected":
+    if (disclosure := get_disclosure(config)) == "protected":
         raise PermissionDeniedError(NO_CONSENT_REASON)
     model = build_model(config.model)
     settings = {
@@ -96,8 +96,8 @@ def _check_disclosure(config: AgentConfig) -> str:
     check_disclosure(model, **settings)
     summary = (
         f"sends a task, a label and activations of shape {list(model.cut_shape)} per sample, "
-        f"and {model.encoder_parameter_count:,} gradient values per visit, "
-        "from which the operator can recover most words"
+        f"and {model.encoder_parameter_count:,} gradient values per visit; "
+        f'with disclosure="{disclosure}", {DISCLOSURE_RISKS[disclosure]}'
     )
     warnings = [f"{name}=true can reveal the text" for name, is_enabled in settings.items() if is_enabled]
     return "; ".join([summary, *warnings])

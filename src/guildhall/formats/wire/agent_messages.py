@@ -49,6 +49,8 @@ class Hello(Message, frozen=True):
     region: Region = ""
     # Whether the agent accepts ForwardRequest.trunk_weights.
     can_run_trunk: bool = False
+    # Whether the node's updates may be applied in a step that is too small to hide its words from members.
+    discloses_to_members: bool = False
 
 
 class SignedRenewal(Struct, frozen=True):

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Sequence
+from pathlib import Path
 
 import numpy as np
 from msgspec.structs import replace
@@ -52,11 +53,12 @@ class ReplyFaults:
         return replace(reply, encoder_gradient=gradient.data)
 
 
-def run_workload_agent(config: AgentConfig) -> None:
+def run_workload_agent(config_path: Path) -> None:
+    config = load_config(config_path, AgentConfig)
     host_directory = get_host_directory()
     workload = load_config(host_directory / WORKLOAD_FILE, Workload)
     state = HookState()
     if workload.faults:
         state = register_process(host_directory, config.name)
         install_clock_hook(state)
-    run_agent(config, ReplyFaults(workload, config.name, state).intercept_reply)
+    run_agent(config_path, ReplyFaults(workload, config.name, state).intercept_reply)
