@@ -1,12 +1,17 @@
-"""Agents of release 0.1.0 keep working. tests/e2e/test_upgrade.py sends their Hello to a worker."""
+"""Agents of every release keep working. tests/e2e/test_upgrade.py sends their Hello to a worker."""
 
 import msgspec
 import pytest
 
-from guildhall.formats.wire.agent_messages import MessageFromAgent, MessageToAgent
+from guildhall.formats.wire.agent_messages import (
+    CertificateRenewed,
+    MessageFromAgent,
+    MessageToAgent,
+    RenewCertificate,
+)
 from guildhall.formats.wire.protocols import AGENT_PROTOCOL
 from guildhall.transport.connection import encode_frame
-from tests.support.released import EXPECTED
+from tests.support.released import list_cases
 
 
 def remove_additions(value, released):
@@ -18,17 +23,18 @@ def remove_additions(value, released):
     return value
 
 
-@pytest.mark.parametrize("name", EXPECTED["agent_frames"])
-def test_recorded_frame_decodes_and_its_current_encoding_suits_a_released_agent(name):
-    released_frame = bytes.fromhex(EXPECTED["agent_frames"][name]["frame"])
+@pytest.mark.parametrize(("release", "name"), list_cases("agent_frames"), ids=str)
+def test_recorded_frame_decodes_and_its_current_encoding_suits_a_released_agent(release, name):
+    released_frame = bytes.fromhex(release.expected["agent_frames"][name]["frame"])
     released_fields = msgspec.msgpack.decode(released_frame[5:])
 
-    message = msgspec.msgpack.decode(released_frame[5:], type=MessageFromAgent | MessageToAgent)
+    message_type = MessageFromAgent | MessageToAgent | RenewCertificate | CertificateRenewed
+    message = msgspec.msgpack.decode(released_frame[5:], type=message_type)
     frame = encode_frame(message, AGENT_PROTOCOL)
     fields = msgspec.msgpack.decode(frame[5:])
 
     assert type(message).__name__ == name
-    assert set(message.__struct_fields__) >= set(EXPECTED["agent_frames"][name]["fields"])
+    assert set(message.__struct_fields__) >= set(release.expected["agent_frames"][name]["fields"])
     assert frame[:5] == released_frame[:1] + (len(frame) - 5).to_bytes(4, "big")
     # A released agent refuses unknown fields in the endpoints of a Route.
     assert (fields if name == "Route" else remove_additions(fields, released_fields)) == released_fields

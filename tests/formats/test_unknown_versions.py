@@ -40,7 +40,7 @@ from guildhall.ledger.upgrade import upgrade_data_directory
 from guildhall.member.profile_file import read_draft
 from guildhall.models.export import read_model_export
 from guildhall.testing.memory_store import MemoryStore
-from tests.support.released import extract_files, read_files
+from tests.support.released import RELEASE_0_1, read_files
 
 # It shares no other field with today's formats.
 LATER_FIELDS = {"format_version": 9}
@@ -61,7 +61,7 @@ def expect_refusal(
 
 @pytest.fixture
 def replica_directory(tmp_path):
-    extract_files(tmp_path, f"{REPLICA_DIRECTORY}/store", f"{REPLICA_DIRECTORY}/etcd/promise")
+    RELEASE_0_1.extract_files(tmp_path, f"{REPLICA_DIRECTORY}/store", f"{REPLICA_DIRECTORY}/etcd/promise")
     return tmp_path / REPLICA_DIRECTORY
 
 
@@ -175,7 +175,7 @@ def test_scrub_and_repair_leave_a_later_sealed_segment_unchanged(replica_directo
 
 
 def test_later_backup_is_neither_restored_nor_updated(tmp_path):
-    extract_files(tmp_path, "backup")
+    RELEASE_0_1.extract_files(tmp_path, "backup")
     (tmp_path / "backup/manifest").write_bytes(encode_frames([LATER_DOCUMENT]))
 
     with expect_refusal(tmp_path):
@@ -212,14 +212,14 @@ def test_no_process_writes_to_etcd_under_a_later_head(tmp_path):
     ],
 )
 def test_later_toml_file_is_refused(tmp_path, name, read_file):
-    extract_files(tmp_path, name)
+    RELEASE_0_1.extract_files(tmp_path, name)
     (tmp_path / name).write_text("later_key = true\nformat_version = 9\n")
     with expect_refusal(tmp_path):
         read_file(tmp_path / name)
 
 
 def test_later_genesis_file_is_refused(tmp_path):
-    extract_files(tmp_path, "cluster/host.toml")
+    RELEASE_0_1.extract_files(tmp_path, "cluster/host.toml")
     host = HostLayout(tmp_path / "cluster")
     host.genesis_file.write_bytes(LATER_DOCUMENT)
     with expect_refusal(tmp_path):
@@ -233,7 +233,7 @@ def test_later_export_is_refused(tmp_path):
 
 
 def test_later_dataset_index_is_not_replaced(tmp_path):
-    extract_files(tmp_path, "open.jsonl", "cluster/config/open-node-0.toml")
+    RELEASE_0_1.extract_files(tmp_path, "open.jsonl", "cluster/config/open-node-0.toml")
     config = load_config(tmp_path / "cluster/config/open-node-0.toml", AgentConfig)
     open_dataset(config.data, config.model, tmp_path / "index")
     [marker] = tmp_path.glob("index/*/format-version-*")

@@ -1,4 +1,4 @@
-"""The files that release 0.1.0 wrote, and the values that it read from them."""
+"""The files that each release wrote, and the values that it read from them."""
 
 import json
 import os
@@ -18,40 +18,60 @@ from guildhall.cluster.ports import allocate_ports
 from guildhall.ledger.etcd.wal import SEGMENT_BYTES
 from guildhall.transport.certificates import write_secret
 
-FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures" / "version-1"
-EXPECTED = json.loads((FIXTURE_DIRECTORY / "expected.json").read_text())
+FIXTURES_DIRECTORY = Path(__file__).parents[1] / "fixtures"
 PORT_PATTERN = re.compile(r"(?<=port = )[0-9]+|(?<=127\.0\.0\.1:)[0-9]+")
 
 
-def extract_files(directory, *prefixes):
-    """Extract the files whose names start with one of prefixes, or all files."""
-    with tarfile.open(FIXTURE_DIRECTORY / "files.tar.xz") as archive:
-        members = (member for member in archive if member.name.startswith(prefixes or ""))
-        for member in members:
-            path = directory / member.name
-            path.parent.mkdir(parents=True, exist_ok=True)
-            path.write_bytes(archive.extractfile(member).read())
-    for path in directory.rglob("*.wal"):
-        os.truncate(path, SEGMENT_BYTES)
-    for path in directory.rglob("*.toml"):
-        path.write_text(path.read_text().replace("/FIXTURE", str(directory)))
+class Release:
+    def __init__(self, name, format_version):
+        self.name = name
+        self.format_version = format_version
+        self.directory = FIXTURES_DIRECTORY / f"version-{format_version}"
+        self.expected = json.loads((self.directory / "expected.json").read_text())
+        self.model_version = self.expected["model"]["version"]
+
+    def __str__(self):
+        return self.name
+
+    def extract_files(self, directory, *prefixes):
+        """Extract the files whose names start with one of prefixes, or all files."""
+        with tarfile.open(self.directory / "files.tar.xz") as archive:
+            members = (member for member in archive if member.name.startswith(prefixes or ""))
+            for member in members:
+                path = directory / member.name
+                path.parent.mkdir(parents=True, exist_ok=True)
+                path.write_bytes(archive.extractfile(member).read())
+        for path in directory.rglob("*.wal"):
+            os.truncate(path, SEGMENT_BYTES)
+        for path in directory.rglob("*.toml"):
+            path.write_text(path.read_text().replace("/FIXTURE", str(directory)))
+
+    def extract_cluster(self, directory):
+        """Return the stopped cluster, with free ports and with certificates that are valid today."""
+        self.extract_files(directory)
+        texts = {path: path.read_text() for path in directory.rglob("*.toml")}
+        old_ports = {port for text in texts.values() for port in PORT_PATTERN.findall(text)}
+        new_ports = dict(zip(old_ports, allocate_ports(len(old_ports)), strict=True))
+        for path, text in texts.items():
+            path.write_text(PORT_PATTERN.sub(lambda match: str(new_ports[match[0]]), text))
+        reissue_certificates(directory)
+        return LocalCluster(directory / "cluster")
 
 
-def extract_cluster(directory):
-    """Return the stopped cluster, with free ports and with certificates that are valid today."""
-    extract_files(directory)
-    texts = {path: path.read_text() for path in directory.rglob("*.toml")}
-    old_ports = {port for text in texts.values() for port in PORT_PATTERN.findall(text)}
-    new_ports = dict(zip(old_ports, allocate_ports(len(old_ports)), strict=True))
-    for path, text in texts.items():
-        path.write_text(PORT_PATTERN.sub(lambda match: str(new_ports[match[0]]), text))
-    reissue_certificates(directory)
-    return LocalCluster(directory / "cluster")
+RELEASE_0_1 = Release("0.1.0", format_version=1)
+RELEASE_0_2 = Release("0.2.0", format_version=2)
+RELEASES = (RELEASE_0_1, RELEASE_0_2)
+
+
+def list_cases(name):
+    """Return a pair of a release and a key for each key of that release's expected[name]."""
+    return [(release, key) for release in RELEASES for key in release.expected[name]]
 
 
 def reissue_certificates(directory):
     """Give each certificate a new key and validity period. The ledger names the serials, so those stay."""
-    files = {path: x509.load_pem_x509_certificates(path.read_bytes()) for path in directory.rglob("*.crt")}
+    paths = [*directory.rglob("*.crt"), *directory.rglob("*.pem")]
+    files = {path: x509.load_pem_x509_certificates(path.read_bytes()) for path in paths}
     subjects = {certificate.subject for certificates in files.values() for certificate in certificates}
     keys = {subject: ec.generate_private_key(ec.SECP256R1()) for subject in subjects}
     start_time = datetime.now(UTC) - timedelta(days=1)
@@ -73,11 +93,15 @@ def reissue_certificates(directory):
         key_pem = keys[certificates[0].subject].private_bytes(
             Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()
         )
-        write_secret(path.with_suffix(".key"), key_pem.decode())
+        if path.suffix == ".pem":
+            path.write_bytes(key_pem + path.read_bytes())
+            path.chmod(0o600)
+        else:
+            write_secret(path.with_suffix(".key"), key_pem.decode())
 
 
 def assert_released_values(actual, expected):
-    """Assert that actual has every value of expected. It may have fields that release 0.1.0 lacked."""
+    """Assert that actual has every value of expected. It may have fields that the release lacked."""
 
     def select_fields(value, template):
         if isinstance(template, dict):
