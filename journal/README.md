@@ -64,6 +64,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Overload](overload.md) | Bounded queues, the index by member, and reads on slow disks |
 | [Service overhead](service-overhead.md) | The CPU time and latency of requests and commits |
 | [Host arena](host-arena.md) | Shared memory and one scoring queue, each change's gain, and the CPU roofline |
+| [Worker failures](worker-failures.md) | Results that outlive their scorer, forks beside a thread, and descriptor reserves |
 | [Collective](collective.md) | The sum between hosts, and why the slowest host limits the rate |
 | [Late members](late-members.md) | Why constant lags underpaid distant members, and alternating halves |
 | [Relay tree](relay-tree.md) | Star against tree, and the serial part of a step |

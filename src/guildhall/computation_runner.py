@@ -1,9 +1,10 @@
 """Runs a process's tensor computations one at a time, without delaying its heartbeats."""
 
 import asyncio
+import contextlib
 import math
 import time
-from collections.abc import Callable, Hashable
+from collections.abc import AsyncIterator, Callable, Hashable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, TypeVar
 
@@ -35,6 +36,14 @@ class ComputationRunner:
                 await asyncio.sleep(0)
                 self._yield_time = time.monotonic()
             return self.run_inline(kind, compute)
+
+    @contextlib.asynccontextmanager
+    async def pause_thread(self) -> AsyncIterator[None]:
+        """Within this context the thread runs no computation, so it holds none of their locks."""
+        async with self._lock:
+            if self._thread_result:
+                await asyncio.wait([asyncio.wrap_future(self._thread_result)])
+            yield
 
     @property
     def is_thread_idle(self) -> bool:

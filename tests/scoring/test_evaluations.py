@@ -22,6 +22,7 @@ from guildhall.formats.wire.step_messages import HostLayout
 from guildhall.learning.validation_pool import select_samples
 from guildhall.scoring.assets import create_asset_loader
 from guildhall.scoring.evaluations import HostEvaluations
+from guildhall.scoring.jobs import evaluate_skill_rule
 from guildhall.scoring.rules import RuleEvaluator
 from guildhall.scoring.scores import score_updates
 from guildhall.scoring.service import ScoringService
@@ -47,6 +48,7 @@ class InlineQueue:
 
     def __init__(self):
         self._arena = Arena()
+        self.shared_results = []
 
     def run_job(self, priority, function, *arguments):
         result = asyncio.get_running_loop().create_future()
@@ -54,7 +56,11 @@ class InlineQueue:
         return result
 
     def run_shared_job(self, priority, function, *arguments):
-        return self.run_job(priority, lambda *values: self._arena.share_value(function(*values)), *arguments)
+        def share_result(*values):
+            self.shared_results.append(self._arena.share_value(function(*values)))
+            return Shared(self.shared_results[-1].handle)
+
+        return self.run_job(priority, share_result, *arguments)
 
 
 class Host:
@@ -194,6 +200,38 @@ async def test_update_is_blocked_only_while_its_probe_is_unavailable(rule):
     (host,) = create_hosts()
     for host.has_replicas, expected_reason in [(False, Reason.RULE_ERROR), (True, Reason.NONE)]:
         assert (await host.evaluate_rule(create_control(1), rule, UPDATES[0])).reason == expected_reason
+
+
+@pytest.mark.parametrize("samples_per_job", [4, SAMPLE_COUNT])
+@run_async
+async def test_probes_and_baseline_outlive_the_scorer_that_computed_them(monkeypatch, samples_per_job):
+    monkeypatch.setattr(ScoringService, "samples_per_job", samples_per_job)
+    (host,) = create_hosts()
+    control = create_control(1)
+    probes = await host.evaluations.evaluate_probes(control, host.parent, ["first"])
+    baseline = await host.evaluations.create_baseline(control, 0, host.parent, None)
+    evaluator = RuleEvaluator(host.scoring, host.parent, probes)
+    update = host.arena.share_value(UPDATES[0])
+
+    host.scoring.queue.shared_results.clear()
+
+    verdict = await evaluator.evaluate_rules(update, [MaxSkillGain("first", 100)], {}, {})
+    (result,) = await score_updates(host.scoring, host.parent, baseline, [update])
+    assert verdict.status == Status.APPLIED
+    expected_gain = compute_gains(get_samples(1, SAMPLE_COUNT))[0]
+    assert result.score / SCORE_UNITS_PER_LOSS == pytest.approx(expected_gain, abs=1e-8)
+
+
+@run_async
+async def test_lost_probe_is_not_recorded_as_a_rule_error():
+    (host,) = create_hosts()
+    (probe,) = (await host.evaluations.evaluate_probes(create_control(1), host.parent, ["first"])).values()
+    released_handle = host.arena.share_value(probe.result.value).handle
+    probe = probe._replace(result=Shared(released_handle))
+    update = host.arena.share_value(UPDATES[0])
+
+    with pytest.raises(ExpiredHandleError):
+        evaluate_skill_rule(get_flat_model(), host.parent, probe, update, MaxSkillGain("first", 100), 0, {})
 
 
 @run_async

@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import errno
 import os
+import resource
 import signal
+import threading
 import time
 from unittest.mock import Mock
 
@@ -12,22 +14,28 @@ import numpy as np
 import psutil
 import pytest
 
-from guildhall.dataplane.arena import Arena
+from guildhall.computation_runner import ComputationRunner
+from guildhall.dataplane.arena import Arena, ExpiredHandleError
 from guildhall.errors import GuildhallError, InvalidInputError
+from guildhall.models.flat import _FORWARD_LOCK
 from guildhall.scoring.pipes import Priority, open_job_pipes
 from guildhall.scoring.queue import ScoringQueue
 from guildhall.scoring.supervisor import supervise_scorers
 from tests.support.coroutines import run_async
+from tests.support.waiting import wait_until
 
 TIMEOUT_SECONDS = 20
+LOCKS = {"forward": _FORWARD_LOCK, "library": threading.Lock()}
 
 
 @contextlib.asynccontextmanager
-async def start_queue(directory, scorer_count=2):
+async def start_queue(directory, scorer_count=2, runner=None):
     """Start one worker's queue and scorers. Half of scorer_count serve background jobs."""
     pipes = open_job_pipes(directory, "model")
     queue = ScoringQueue(Arena(), pipes)
-    tasks = asyncio.gather(queue.run(), supervise_scorers(None, pipes, scorer_count))
+    tasks = asyncio.gather(
+        queue.run(), supervise_scorers(None, pipes, scorer_count, runner or ComputationRunner())
+    )
     try:
         async with asyncio.timeout(TIMEOUT_SECONDS):
             yield queue
@@ -73,6 +81,27 @@ def raise_error(_, error):
 
 def create_bytes(_, size):
     return bytes(size)
+
+
+def acquire_lock(_, name):
+    with LOCKS[name]:
+        return "result"
+
+
+def create_pid_vector(_):
+    return np.full(9, os.getpid())
+
+
+def exhaust_first_scorer_memory(_, marker_path):
+    with contextlib.suppress(FileExistsError):
+        marker_path.touch(exist_ok=False)
+        raise MemoryError
+    return "result"
+
+
+def kill_process(pid):
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: psutil.Process(pid).status() == psutil.STATUS_ZOMBIE)
 
 
 def spin_in_background(_):
@@ -139,6 +168,64 @@ async def test_only_scorer_is_replaced_if_it_is_paused_while_idle(tmp_path):
 
 
 @run_async
+async def test_job_is_repeated_if_its_scorer_exits_before_the_result_is_read(tmp_path):
+    async with start_queue(tmp_path) as queue:
+        pid = await queue.run_job(Priority.NORMAL, get_pid)
+        job = queue.run_shared_job(Priority.NORMAL, create_pid_vector)
+        # The event loop reads no reply until the scorer has answered, started the next job and exited.
+        queue.run_job(Priority.NORMAL, append_line, tmp_path / "log", "next")
+        wait_until((tmp_path / "log").exists)
+        kill_process(pid)
+
+        assert (await job).value[0] == await queue.run_job(Priority.NORMAL, get_pid) != pid
+
+
+@run_async
+async def test_job_is_repeated_if_its_scorer_runs_out_of_memory(tmp_path):
+    async with start_queue(tmp_path) as queue:
+        assert (
+            await queue.run_job(Priority.NORMAL, exhaust_first_scorer_memory, tmp_path / "marker") == "result"
+        )
+
+
+@pytest.mark.parametrize("lock_name", LOCKS)
+@run_async
+async def test_replacement_scorer_inherits_no_lock_of_a_computation(tmp_path, lock_name):
+    runner = ComputationRunner()
+
+    def hold_lock():
+        with LOCKS[lock_name]:
+            os.kill(pid, signal.SIGKILL)
+            time.sleep(0.6)
+
+    async with start_queue(tmp_path, runner=runner) as queue:
+        pid = await queue.run_job(Priority.NORMAL, get_pid)
+
+        await runner.run_computation(None, hold_lock)
+
+        assert await queue.run_job(Priority.NORMAL, acquire_lock, lock_name) == "result"
+
+
+@run_async
+async def test_queue_and_scorers_recover_from_a_period_without_descriptors(tmp_path):
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    async with start_queue(tmp_path) as queue:
+        pid = await queue.run_job(Priority.NORMAL, get_pid)
+        job = queue.run_job(Priority.NORMAL, append_line, tmp_path / "log", "long", 0.5)
+        wait_until((tmp_path / "log").exists)
+
+        resource.setrlimit(resource.RLIMIT_NOFILE, (3, limits[1]))
+        try:
+            os.kill(pid, signal.SIGKILL)
+            await asyncio.sleep(0.7)
+        finally:
+            resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+
+        await job
+        assert await queue.run_job(Priority.NORMAL, get_pid) != pid
+
+
+@run_async
 async def test_job_that_kills_every_scorer_fails_alone(tmp_path, monkeypatch):
     monkeypatch.setattr("guildhall.scoring.queue.MAX_SUBMISSIONS", 2)
     async with start_queue(tmp_path) as queue:
@@ -186,6 +273,7 @@ async def test_background_scorer_runs_on_a_kernel_without_the_idle_policy(tmp_pa
     ("function", "argument", "expected_type", "expected_text"),
     [
         (raise_error, InvalidInputError("bad token"), InvalidInputError, "bad token"),
+        (raise_error, ExpiredHandleError("lost input"), ExpiredHandleError, "lost input"),
         (raise_error, RuntimeError("long " * 5000), GuildhallError, "RuntimeError"),
         (create_bytes, 5000, GuildhallError, "must be returned in shared memory"),
     ],

@@ -163,6 +163,6 @@ def test_handshake_that_outlasts_the_server_is_closed(link):
         with contextlib.closing(writer), contextlib.suppress(ConnectionResetError):
             await writer.start_tls(link.client_context, server_hostname=link.endpoint.host)
             await asyncio.wait_for(reader.read(), TIMEOUT_SECONDS / 2)
-        assert reader.at_eof() or reader.exception()
+            assert reader.at_eof()
 
     uvloop.run(run_scenario())

@@ -20,6 +20,7 @@ from guildhall.accounting.profiles import (
     Rule,
 )
 from guildhall.accounting.skill_totals import MemberTotals, get_allowed_gain
+from guildhall.errors import IntegrityError
 from guildhall.formats.weights import Vector
 from guildhall.learning.vectors import compute_norm
 from guildhall.learning.verdict import PASSED, Verdict
@@ -70,6 +71,9 @@ def evaluate_rule(update: Vector, rule: Rule, rule_index: int, context: RuleCont
     """Return the verdict of one rule. Rules are independent, so they may be evaluated in parallel."""
     try:
         return _decide_rule(update, rule, rule_index, context)
+    except (IntegrityError, MemoryError):
+        # The process lost an input or lacks memory, which says nothing about the update or the rule.
+        raise
     except Exception as error:
         # The model is user code that may raise anything, and no failure may let an update pass.
         logger.warning("rule_index=%d cannot be evaluated: %r", rule_index, error)

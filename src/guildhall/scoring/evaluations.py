@@ -5,6 +5,7 @@ import itertools
 import logging
 import math
 from collections.abc import Iterable
+from typing import TypeVar
 
 import numpy as np
 
@@ -23,6 +24,8 @@ from guildhall.scoring.jobs import SharedBaseline, SharedProbe
 from guildhall.scoring.pipes import Priority
 from guildhall.scoring.service import ScoringService
 from guildhall.slices import split_range
+
+T = TypeVar("T")
 
 # A host that evaluates part of a draw sends gradients, so a small model's draw is divided among few hosts.
 MIN_DRAW_JOBS_PER_HOST = 4
@@ -57,7 +60,7 @@ class HostEvaluations:
         subset = choose_scoring_subset(control, step, drawn.samples.value, evaluation.losses, draw_weights)
         arguments = parent, drawn.samples, arena.share_value(evaluation), subset, drawn.weights
         baseline = await self._queue.run_shared_job(Priority.NORMAL, jobs.create_baseline, *arguments)
-        return SharedBaseline(drawn.samples, baseline, drawn.rows)
+        return SharedBaseline(drawn.samples, self._copy_result(baseline), drawn.rows)
 
     async def compute_held_out_loss(
         self, control: ControlState, step: int, model: Shared[ModelState]
@@ -85,6 +88,12 @@ class HostEvaluations:
         pool = await self._scoring.load_asset(control.validation_set)
         job = self._queue.run_shared_job(Priority.NORMAL, jobs.sketch_pool, model, pool, step)
         return (await job).value
+
+    def _copy_result(self, result: Shared[T]) -> Shared[T]:
+        """Return a copy in this worker's segment, which other processes can read after the scorer exits."""
+        copy = self._scoring.arena.share_value(result.value)
+        # copy.value is result.value, whose arrays are views of the scorer's slot.
+        return Shared(copy.handle, lease=copy)
 
     def _weight_tasks(self, control: ControlState, drawn: DrawnSamples) -> DrawnSamples:
         if not (task_weights := control.policy.task_weights):
@@ -115,7 +124,7 @@ class HostEvaluations:
             logger.warning("cannot evaluate skill=%s: %s", skill, error)
             return None
         if len(parts) == 1:
-            return SharedProbe(samples, parts[0])
+            return SharedProbe(samples, self._copy_result(parts[0]))
         result = merge_probe_results([part.value for part in parts])
         return SharedProbe(samples, self._scoring.arena.share_value(result))
 

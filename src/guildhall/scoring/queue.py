@@ -14,7 +14,7 @@ from typing import Any, TypeVar
 import psutil
 from prometheus_client import Counter, Gauge
 
-from guildhall.dataplane.arena import Arena, Shared
+from guildhall.dataplane.arena import Arena, ExpiredHandleError, Shared
 from guildhall.dataplane.descriptors import share_descriptor
 from guildhall.errors import GuildhallError
 from guildhall.scoring.pipes import REPLY_HEADER, Job, Priority, Reply, encode_job_record
@@ -75,7 +75,11 @@ class ScoringQueue:
     def run_shared_job(
         self, priority: Priority, function: Callable[..., T], *arguments: object
     ) -> asyncio.Future[Shared[T]]:
-        """Like run_job, for a result with arrays."""
+        """Like run_job, for a result with arrays.
+
+        The result is in the scorer's segment. This process has mapped it, but no other process can once the
+        scorer has exited, so pass them only a copy.
+        """
         return self._create_job(priority, Job(function, arguments, self._reply_pipe, shares_result=True))
 
     async def run(self) -> None:
@@ -88,7 +92,9 @@ class ScoringQueue:
                 ACTIVE_JOBS.set(len(self._pending))
                 for priority in Priority:
                     self._write_records(priority)
-                self._check_jobs()
+                # Reading /proc fails while the process has no unused descriptor.
+                with contextlib.suppress(OSError):
+                    self._check_jobs()
         finally:
             loop.remove_reader(self._reply_reader)
 
@@ -133,7 +139,12 @@ class ScoringQueue:
         if reply.error:
             pending.result.set_exception(reply.error)
         elif pending.job.value.shares_result:
-            pending.result.set_result(Shared(reply.result.handle, lease=pending.job))
+            # If the scorer exited before this process mapped its segment, _check_jobs repeats the job.
+            with contextlib.suppress(ExpiredHandleError):
+                result: Shared[Any] = Shared(reply.result.handle, lease=pending.job)
+                # The cached value keeps the segment mapped.
+                _ = result.value
+                pending.result.set_result(result)
         else:
             pending.result.set_result(reply.result)
 

@@ -22,6 +22,8 @@ from guildhall.scoring.pipes import JOB_RECORD, REPLY_HEADER, Job, Reply, decode
 BACKGROUND_NICENESS = 19
 # A reply must not exceed PIPE_BUF, or it could interleave with another scorer's.
 MAX_ERROR_CHARACTERS = 500
+# The types that submitters distinguish. Any other exception arrives as a GuildhallError.
+RELAYED_ERRORS = (InvalidInputError, ExpiredHandleError)
 
 logger = logging.getLogger(__name__)
 
@@ -59,12 +61,15 @@ class _Scorer:
             reply = Reply(
                 token, self._share_result(shared_job, result) if job.shares_result else result, None
             )
+        except MemoryError:
+            # The scorer exits, so the job is repeated as if the kernel had killed it.
+            raise
         except Exception as error:
             # The model is user code that may raise anything. So may a job whose inputs were released.
             shared_job.verify()
             if not isinstance(error, GuildhallError):
                 logger.exception("job=%s failed", job.function.__name__)
-            error_type = InvalidInputError if isinstance(error, InvalidInputError) else GuildhallError
+            error_type = next((each for each in RELAYED_ERRORS if isinstance(error, each)), GuildhallError)
             reply = Reply(token, None, error_type(repr(error)[:MAX_ERROR_CHARACTERS]))
         # The submitter has exited, or is paused with a full pipe and will repeat the job.
         with contextlib.suppress(OSError):

@@ -10,38 +10,54 @@ from collections.abc import Mapping
 
 import psutil
 
+from guildhall.computation_runner import ComputationRunner
 from guildhall.models.flat import FlatModel
 from guildhall.scoring.pipes import Priority
 from guildhall.scoring.scorer import run_scorer
 
 RESTART_DELAY_SECONDS = 0.2
+START_RETRY_SECONDS = 1.0
 STOP_CHECK_INTERVAL_SECONDS = 0.5
 _BACKGROUND_NAME = "background scorer"
 
 logger = logging.getLogger(__name__)
 
 
-async def supervise_scorers(model: FlatModel, job_pipes: Mapping[Priority, int], scorer_count: int) -> None:
+async def supervise_scorers(
+    model: FlatModel, job_pipes: Mapping[Priority, int], scorer_count: int, runner: ComputationRunner
+) -> None:
     """Run until cancelled. Half of the scorers, rounded up, have each scheduling priority.
 
     There are two kinds because a process cannot raise its own priority again.
+    runner must own the only other thread of this process that runs a model.
     """
     kinds = [False, True] * math.ceil(scorer_count / 2)
-    await asyncio.gather(*(_supervise_scorer(model, job_pipes, is_background) for is_background in kinds))
+    await asyncio.gather(
+        *(_supervise_scorer(model, job_pipes, is_background, runner) for is_background in kinds)
+    )
 
 
 def list_background_pids() -> list[int | None]:
     return [child.pid for child in multiprocessing.active_children() if child.name == _BACKGROUND_NAME]
 
 
-async def _supervise_scorer(model: FlatModel, job_pipes: Mapping[Priority, int], is_background: bool) -> None:
+async def _supervise_scorer(
+    model: FlatModel, job_pipes: Mapping[Priority, int], is_background: bool, runner: ComputationRunner
+) -> None:
     loop = asyncio.get_running_loop()
     priorities = [Priority.BACKGROUND] if is_background else [Priority.URGENT, Priority.NORMAL]
     arguments = model, [job_pipes[priority] for priority in priorities], is_background, os.getpid()
     while True:
         process = multiprocessing.get_context("fork").Process(target=run_scorer, args=arguments, daemon=True)
         process.name = _BACKGROUND_NAME if is_background else "scorer"
-        process.start()
+        try:
+            # A child inherits the locks and swapped parameters of a running computation, but not its thread.
+            async with runner.pause_thread():
+                process.start()
+        except OSError as error:
+            logger.error("cannot start a scorer: %s", error)
+            await asyncio.sleep(START_RETRY_SECONDS)
+            continue
         has_exited = asyncio.Event()
         loop.add_reader(process.sentinel, has_exited.set)
         try:
@@ -60,6 +76,6 @@ async def _wait_for_failure(pid: int | None, has_exited: asyncio.Event) -> None:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(STOP_CHECK_INTERVAL_SECONDS):
                 await has_exited.wait()
-        with contextlib.suppress(psutil.Error):
+        with contextlib.suppress(psutil.Error, OSError):
             is_stopped = psutil.Process(pid).status() == psutil.STATUS_STOPPED
             stopped_check_count = stopped_check_count + 1 if is_stopped else 0

@@ -20,6 +20,7 @@ import msgspec
 from guildhall.config import Endpoint
 from guildhall.errors import UnavailableError
 from guildhall.formats.wire.protocols import WireProtocol
+from guildhall.transport.listener import get_descriptor_ceiling, open_listener
 from guildhall.transport.proxy import open_tunnel
 from guildhall.transport.tls import PeerIdentity, get_peer_identity
 
@@ -27,7 +28,6 @@ FRAME_HEADER = struct.Struct(">BI")
 HEARTBEATS_PER_TIMEOUT = 4
 # Reading from the socket pauses while this many messages wait for receive_message.
 MAX_QUEUED_MESSAGES = 64
-LISTEN_BACKLOG = 4096
 INITIAL_RECEIVE_BUFFER_BYTES = 1 << 20
 
 logger = logging.getLogger(__name__)
@@ -141,6 +141,11 @@ class Connection(asyncio.Protocol):
             return
         self._channel = self._channels[self.peer.role]
         if tcp_socket := transport.get_extra_info("socket"):
+            # Agents leave a second reserve, so that services can connect however many agents there are.
+            if self.peer.role == "agent" and tcp_socket.fileno() >= get_descriptor_ceiling(reserve_count=2):
+                logger.error("refused node_id=%s: raise LimitNOFILE or `ulimit -n`", self.peer.name)
+                self.close("too few file descriptors are unused")
+                return
             _tune_socket(tcp_socket)
         # The first heartbeat lets a peer with another protocol version name the mismatch.
         self._send_heartbeat()
@@ -277,9 +282,7 @@ async def serve_connections(
 
     serving: asyncio.Future[None] = asyncio.Future()
     tasks: dict[Connection, asyncio.Task[None]] = {}
-    server = await asyncio.get_running_loop().create_server(
-        lambda: Connection(channels, start_handler), host, port, ssl=context, backlog=LISTEN_BACKLOG
-    )
+    server = await open_listener(lambda: Connection(channels, start_handler), host, port, context)
     try:
         await serving
     finally:

@@ -46,5 +46,5 @@ async def _serve_worker(config: WorkerConfig, model: FlatModel) -> None:
         server = WorkerServer(config, scoring, passes, replicas, backend, get_sharing_domain())
         CONNECTED_AGENTS.set_function(lambda: len(server.sessions.by_link))
         await asyncio.gather(
-            supervise_scorers(model, job_pipes, config.scorer_count), queue.run(), server.run()
+            supervise_scorers(model, job_pipes, config.scorer_count, server.runner), queue.run(), server.run()
         )

@@ -58,6 +58,7 @@ class WorkerServer:
         self.sessions = SessionRegistry(
             config.name, LatencyTracker(config.min_deadline_seconds, config.max_deadline_seconds)
         )
+        self.runner = ComputationRunner()
         self._config = config
         self._replicas = replicas
         self._admission = AgentAdmission(
@@ -71,7 +72,7 @@ class WorkerServer:
             models=ModelStore(replicas),
             scoring=scoring,
             passes=passes,
-            runner=ComputationRunner(),
+            runner=self.runner,
         )
         self._trainer: EpochTrainer | None = None
         self._loading: asyncio.Task[None] | None = None

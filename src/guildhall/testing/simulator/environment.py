@@ -60,6 +60,7 @@ def virtualize_environment(scheduler: Scheduler) -> Iterator[None]:
         patch.dict(os.environ, {BACKEND_VARIABLE: "simulated"}),
         patch("os.fsync", _simulate_fsync),
         patch("ssl.SSLContext"),
+        patch("guildhall.transport.connection.open_listener", _open_listener),
         _replace_constants(),
         _schedule_garbage_collection(scheduler),
         _report_logged_exceptions(),
@@ -117,6 +118,12 @@ def _report_logged_exceptions() -> Iterator[None]:
         yield
     finally:
         logger.removeHandler(handler)
+
+
+async def _open_listener(
+    create_protocol: Callable[[], asyncio.Protocol], host: str, port: int, _: object
+) -> object:
+    return await asyncio.get_running_loop().create_server(create_protocol, host, port)
 
 
 def _get_cpu_seconds() -> float:

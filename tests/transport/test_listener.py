@@ -1,0 +1,99 @@
+"""A server process with few file descriptors, and more connections than it has descriptors."""
+
+import asyncio
+import contextlib
+import multiprocessing
+import os
+import resource
+import socket
+
+import msgspec
+import pytest
+import uvloop
+
+from guildhall.formats.wire.protocols import WireProtocol
+from guildhall.transport.connection import Channel, ConnectionClosedError, open_connection, serve_connections
+from tests.support.coroutines import run_async
+from tests.support.waiting import wait_until
+
+DESCRIPTOR_LIMIT = 128
+FILE_COUNT = 8
+TIMEOUT_SECONDS = 20
+
+
+class OpenedFiles(msgspec.Struct):
+    count: int
+
+
+CHANNEL = Channel(WireProtocol("test", 1), msgspec.msgpack.Decoder(OpenedFiles), idle_timeout_seconds=600)
+
+
+async def open_files(connection):
+    with contextlib.ExitStack() as stack:
+        files = [stack.enter_context(open(os.devnull)) for _ in range(FILE_COUNT)]
+    connection.send_message(OpenedFiles(len(files)))
+    await connection.receive_message()
+
+
+def run_server(link):
+    os.closerange(3, resource.getrlimit(resource.RLIMIT_NOFILE)[0])
+    resource.setrlimit(resource.RLIMIT_NOFILE, (DESCRIPTOR_LIMIT, DESCRIPTOR_LIMIT))
+    channels = dict.fromkeys(["api", "agent"], CHANNEL)
+    uvloop.run(
+        serve_connections(link.endpoint.host, link.endpoint.port, link.server_context, channels, open_files)
+    )
+
+
+def is_listening(endpoint):
+    with socket.socket() as client_socket:
+        return client_socket.connect_ex((endpoint.host, endpoint.port)) == 0
+
+
+@pytest.fixture
+def server(link, monkeypatch):
+    monkeypatch.setattr("guildhall.transport.listener.MIN_HANDSHAKE_SECONDS", 0.5)
+    process = multiprocessing.get_context("fork").Process(target=run_server, args=(link,))
+    process.start()
+    try:
+        wait_until(lambda: is_listening(link.endpoint))
+        yield link
+    finally:
+        process.kill()
+        process.join()
+
+
+async def connect_client(server, context, stack):
+    """Return whether the server accepted the connection and could still open files."""
+    try:
+        connection = await open_connection(server.endpoint, context, "ledger", CHANNEL, TIMEOUT_SECONDS)
+        stack.callback(connection.close)
+        return await connection.receive_message() == OpenedFiles(FILE_COUNT)
+    except ConnectionClosedError:
+        return False
+
+
+@run_async
+async def test_unfinished_handshakes_do_not_exclude_a_client(server):
+    with contextlib.ExitStack() as stack:
+        for _ in range(DESCRIPTOR_LIMIT + 10):
+            stack.enter_context(socket.create_connection((server.endpoint.host, server.endpoint.port)))
+
+        assert await connect_client(server, server.client_context, stack)
+
+
+@run_async
+async def test_burst_above_the_limit_on_handshakes_is_served(server):
+    with contextlib.ExitStack() as stack:
+        clients = [connect_client(server, server.client_context, stack) for _ in range(DESCRIPTOR_LIMIT // 3)]
+
+        assert all(await asyncio.gather(*clients))
+
+
+@run_async
+async def test_agents_leave_descriptors_for_services_and_files(server):
+    agent_context = server.create_client_context("node", "agent")
+    with contextlib.ExitStack() as stack:
+        results = [await connect_client(server, agent_context, stack) for _ in range(DESCRIPTOR_LIMIT)]
+
+        assert DESCRIPTOR_LIMIT // 2 < sum(results) < DESCRIPTOR_LIMIT
+        assert await connect_client(server, server.client_context, stack)
