@@ -6,7 +6,9 @@ from unittest.mock import patch
 import pytest
 
 from guildhall.accounting.entries import Reason, decode_entries
+from guildhall.accounting.events import NodeDataChanged
 from guildhall.formats.wire.step_messages import WorkerStatus
+from guildhall.ledger.genesis import create_genesis_payload
 from guildhall.orchestrator.warm_up import MAX_WARM_UP_SECONDS, WARM_UP_SECONDS, WarmUpTracker
 from guildhall.schemas import WarmUp
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
@@ -88,6 +90,51 @@ def test_offline_member_delays_the_first_step_only_briefly(cluster):
     start_processes(cluster, cluster.list_hosts("agent")[1:])
 
     assert measure_commit_gap(cluster, 1) < WARM_UP_SECONDS + 1
+
+
+@pytest.fixture
+def new_cluster(monkeypatch):
+    """No agent runs, and the genesis has no sizes, as when all nodes read files."""
+
+    def create_genesis_without_sizes(changes, *arguments, **options):
+        changes = [change for change in changes if not isinstance(change, NodeDataChanged)]
+        return create_genesis_payload(changes, *arguments, **options)
+
+    monkeypatch.setattr("guildhall.testing.simulator.agent.SLOW_COMPUTATION_PROBABILITY", 0)
+    monkeypatch.setattr(
+        "guildhall.testing.simulator.model.create_genesis_payload", create_genesis_without_sizes
+    )
+    with simulate_cluster(Scheduler(seed=1), SHAPE) as cluster:
+        kill_processes(cluster, cluster.list_hosts("agent"))
+        cluster.scheduler.advance_time(3)
+        yield cluster
+
+
+def test_step_0_waits_for_the_members_that_are_indexing(new_cluster):
+    agent_names = new_cluster.list_hosts("agent")
+
+    start_processes(new_cluster, agent_names[:2])
+    new_cluster.scheduler.advance_time(4 * WARM_UP_SECONDS)
+    assert new_cluster.checker.model_version == 0
+    assert new_cluster.get_leader().status.warm_up == WarmUp("members", 2, 10)
+    start_processes(new_cluster, agent_names[2:-1], interval_seconds=2 * WARM_UP_SECONDS)
+    start_processes(new_cluster, agent_names[-1:])
+
+    assert measure_commit_gap(new_cluster, 1) < 2
+    record = next(record for record in new_cluster.checker.records if record.step == 0)
+    assert decode_entries(record.entries)["sample_count"].all()
+
+
+def test_member_that_never_reports_a_size_delays_only_step_0(new_cluster):
+    agent_names = new_cluster.list_hosts("agent")[1:]
+    start_processes(new_cluster, agent_names)
+    assert new_cluster.scheduler.run_until(lambda: new_cluster.checker.model_version > 0, 62)
+
+    restart_without_agents(new_cluster)
+    new_cluster.scheduler.advance_time(3)
+    start_processes(new_cluster, agent_names)
+
+    assert measure_commit_gap(new_cluster, 1) < WARM_UP_SECONDS
 
 
 @pytest.mark.parametrize("name", ["worker-0", "worker-3"])

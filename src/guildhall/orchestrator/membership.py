@@ -121,7 +121,8 @@ class Membership:
             if quota and self.control.members[member_id].index not in warm_up.absent_member_indexes
         )
         statuses = {name: self.pool.statuses[name] for name in self._readiness}
-        warm_up.update_workers(statuses, self._router.workers.keys(), expected_ids, now)
+        members = self.control.members.values()
+        warm_up.update_workers(statuses, self._router.workers.keys(), expected_ids, now, members)
         return self._readiness.keys() - warm_up.warming_names
 
     def _compute_routes(self) -> None:
