@@ -53,6 +53,8 @@ class Visit(NamedTuple):
 
 
 Decoder = Callable[[Visit], set[int]]
+# Receives a summed gradient by parameter name.
+GradientDecoder = Callable[[dict[str, Tensor]], set[int]]
 
 
 def load_sentences(spec: ModelSpec, split: slice) -> Batch:
@@ -162,7 +164,7 @@ def create_standin_decoder(model: FlatModel, weights: Vector) -> Decoder:
     return decode_visit
 
 
-def create_lora_decoder(model: FlatModel) -> Decoder:
+def create_lora_decoder(model: FlatModel) -> GradientDecoder:
     """Each row of the gradient of a first-layer lora_A is a combination of the visit's input embeddings."""
     table = model.module.get_submodule("encoder.backbone.embeddings").state_dict()
     gain = table["LayerNorm.weight"]
@@ -180,17 +182,18 @@ def create_lora_decoder(model: FlatModel) -> Decoder:
     projection = projection @ create_whitening_matrix(embeddings @ projection)
     atoms = embeddings @ projection
 
-    def decode_visit(visit: Visit) -> set[int]:
-        rows = [
-            value
-            for name, value in visit.encoder_gradient.items()
-            if ".layer.0." in name and "lora_A" in name
-        ]
+    def decode_gradient(gradient: dict[str, Tensor]) -> set[int]:
+        rows = [value for name, value in gradient.items() if ".layer.0." in name and "lora_A" in name]
         columns = (torch.cat(rows) @ projection).T
         mixtures = (columns @ create_whitening_matrix(columns)).T
         return select_atoms(atoms, mixtures, max_count=2 * atoms.shape[1] // 3)
 
-    return decode_visit
+    return decode_gradient
+
+
+def create_minilm_decoder(model: FlatModel) -> Decoder:
+    decode_gradient = create_lora_decoder(model)
+    return lambda visit: decode_gradient(visit.encoder_gradient)
 
 
 def measure_recovery(
@@ -200,7 +203,7 @@ def measure_recovery(
     model = build_model(SPECS[model_name])
     weights = train_weights(model)
     decode_visit = (
-        create_standin_decoder(model, weights) if model_name == "standin" else create_lora_decoder(model)
+        create_standin_decoder(model, weights) if model_name == "standin" else create_minilm_decoder(model)
     )
     sentences = load_sentences(model.spec, PRIVATE_SENTENCES)
     # Punctuation and the tokenizer's special tokens can be guessed, so they do not count.

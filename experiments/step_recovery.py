@@ -1,0 +1,241 @@
+"""Measures what a member learns of a step's text from two consecutive model versions and the optimizer state.
+
+The observer also has the model and public text of the same kind. It uses no language model, so the results
+are lower bounds.
+"""
+
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import astuple
+from pathlib import Path
+from typing import Any, Literal
+
+import numpy as np
+import torch
+import typer
+from torch import Tensor
+
+from experiments.datasets import ClincSupply
+from experiments.word_recovery import (
+    GradientDecoder,
+    create_lora_decoder,
+    create_whitening_matrix,
+    select_atoms,
+)
+from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.data.batch import Batch
+from guildhall.formats.weights import Vector
+from guildhall.learning.traversal import run_visit
+from guildhall.learning.update import (
+    MomentTransition,
+    advance_second_moment,
+    build_update,
+    compute_scale,
+    create_second_moment,
+)
+from guildhall.models.factory import build_model
+from guildhall.models.flat import FlatModel
+
+ModelName = Literal["standin", "minilm", "minilm-all-layers"]
+MINILM_FIELDS: dict[str, Any] = {
+    "factory": "huggingface",
+    "tokenizer": "sentence-transformers/all-MiniLM-L6-v2",
+    "vocabulary_size": 30522,
+}
+TRAINING_MEMBER_COUNT = 4
+TRAINING_QUOTA = 16
+# The most frequent tokens of the public text can be guessed, so they do not count.
+COMMON_TOKEN_COUNT = 200
+OCCURRENCES_PER_ATOM = 8
+CANDIDATE_COUNT = 16
+
+
+class Training:
+    """A model version and its optimizer state, under the product's update rule."""
+
+    def __init__(self, model: FlatModel, policy: TrainingPolicy, validation: Batch) -> None:
+        self.model = model
+        self.policy = policy
+        self.weights = model.initial_weights.copy()
+        gradient = run_visit(model, self.weights, validation) / np.float32(len(validation))
+        self.second_moment = create_second_moment(gradient)
+
+    def compute_next_weights(self, batch: Batch, quota: int) -> Vector:
+        """Each run of quota rows of batch is one member's visit."""
+        scale = compute_scale(self.policy, self.second_moment)
+        total = np.zeros_like(self.weights)
+        for start in range(0, len(batch), quota):
+            gradient = run_visit(self.model, self.weights, batch[start : start + quota])
+            total += build_update(gradient, scale, self.policy, self.policy.learning_rate, quota, len(batch))
+        return self.weights + total
+
+    def commit_step(self, batch: Batch, quota: int) -> None:
+        next_weights = self.compute_next_weights(batch, quota)
+        transition = MomentTransition(self.policy, self.policy.learning_rate, len(batch), len(batch))
+        self.second_moment = advance_second_moment(self.second_moment, self.weights, next_weights, transition)
+        self.weights = next_weights
+
+    def infer_gradient(self, next_weights: Vector) -> Tensor:
+        """Return a multiple of the step's summed gradient, from values that every member can download."""
+        scale = compute_scale(self.policy, self.second_moment)
+        return torch.tensor((self.weights - next_weights) / scale).double()
+
+
+def draw_batch(source: Batch, count: int, generator: np.random.Generator) -> Batch:
+    return source[generator.choice(len(source), count, replace=False)]
+
+
+def generate_contexts(public: Batch, vocabulary_size: int, generator: np.random.Generator) -> Iterator[Batch]:
+    """Yield public samples with half of their inner tokens replaced, until each token has occurred often."""
+    remaining_count = OCCURRENCES_PER_ATOM * vocabulary_size
+    while remaining_count > 0:
+        batch = public[generator.integers(len(public), size=256)]
+        positions = np.arange(batch.tokens.shape[1])
+        is_inner = (positions > 0) & (positions < batch.lengths[:, None] - 1)
+        is_replaced = is_inner & (generator.random(is_inner.shape) < 0.5)
+        count = int(is_replaced.sum())
+        tokens = np.arange(remaining_count, remaining_count - count, -1) % vocabulary_size
+        batch.tokens[is_replaced] = generator.permutation(tokens)
+        remaining_count -= count
+        yield batch
+
+
+def create_layer_decoder(
+    training: Training, layer_names: list[str], public: Batch, generator: np.random.Generator
+) -> GradientDecoder:
+    """The layers share their input, and each row of their gradients is a combination of those inputs.
+
+    A token's atom is its mean input to these layers.
+    """
+    model = training.model
+    inputs: list[Tensor] = []
+    layer: Any = model.module.get_submodule(layer_names[0])
+    atoms = torch.zeros(model.spec.vocabulary_size, layer.in_features, dtype=torch.float64)
+    counts = torch.zeros(model.spec.vocabulary_size)
+    with torch.no_grad(), layer.register_forward_pre_hook(lambda _, arguments: inputs.append(arguments[0])):
+        for batch in generate_contexts(public, model.spec.vocabulary_size, generator):
+            model.run_encoder(torch.tensor(training.weights), batch)
+            mask = batch.create_mask()
+            tokens = torch.tensor(batch.tokens[mask]).long()
+            atoms.index_add_(0, tokens, inputs.pop()[torch.tensor(mask)].double())
+            counts += torch.bincount(tokens, minlength=len(counts))
+    atoms /= counts[:, None]
+    projection = create_whitening_matrix(atoms)
+    atoms = atoms @ projection
+
+    def decode_gradient(gradient: dict[str, Tensor]) -> set[int]:
+        columns = (torch.cat([gradient[f"{name}.weight"] for name in layer_names]) @ projection).T
+        mixtures = (columns @ create_whitening_matrix(columns)).T
+        return select_atoms(atoms, mixtures, max_count=2 * atoms.shape[1] // 3)
+
+    return decode_gradient
+
+
+def create_decoder(
+    model_name: ModelName, training: Training, public: Batch, generator: np.random.Generator
+) -> GradientDecoder:
+    if model_name == "minilm-all-layers":
+        return create_lora_decoder(training.model)
+    if model_name == "standin":
+        layer_names = ["encoder.blocks.0.feed_forward_output"]
+    else:
+        prefix = "encoder.backbone.encoder.layer.3.attention.self"
+        layer_names = [f"{prefix}.{name}.lora_A.default" for name in ("query", "value")]
+    return create_layer_decoder(training, layer_names, public, generator)
+
+
+def score_candidates(training: Training, gradient: Tensor, candidates: Batch) -> list[float]:
+    """Return how well the gradient of each candidate agrees with gradient.
+
+    Each weight matrix is whitened on both sides, so that directions which all samples share count little.
+    """
+    model = training.model
+    matrices = {index: part for index, part in enumerate(model.split_weights(gradient)) if part.ndim == 2}
+    polar_factors = {}
+    for index, matrix in matrices.items():
+        left, values, right = torch.linalg.svd(matrix, full_matrices=False)
+        is_significant = values > 1e-4 * values[0]
+        polar_factors[index] = left[:, is_significant] @ right[is_significant]
+    scores = []
+    for row in range(len(candidates)):
+        parts = model.split_weights(
+            torch.tensor(run_visit(model, training.weights, candidates[row : row + 1]))
+        )
+        scores.append(
+            sum(
+                float((parts[index] * factor).sum() / parts[index].norm().clamp(min=1e-30))
+                for index, factor in polar_factors.items()
+            )
+        )
+    return scores
+
+
+def create_supply(model_name: ModelName, clinc_directory: Path) -> ClincSupply:
+    if model_name == "standin":
+        return ClincSupply(0, {}, clinc_directory, 1)
+    options: dict[str, Any] = {"pretrained_dropout": False}
+    if model_name == "minilm":
+        options["adapted_layer_count"] = 3
+    return ClincSupply(0, options, clinc_directory, 1, **MINILM_FIELDS)
+
+
+def list_tokens(batch: Batch) -> list[int]:
+    tokens: list[int] = batch.tokens[batch.create_mask()].tolist()
+    return tokens
+
+
+def measure_step_recovery(
+    model_name: ModelName,
+    clinc_directory: Path,
+    groups: list[str],
+    training_step_count: int = 300,
+    trial_count: int = 10,
+    single_newcomer: bool = False,
+) -> None:
+    """Print what the observer recovers from a step of each of groups, such as 8x32: members x quota.
+
+    With single_newcomer, only one member's text is new to the model, and only its tokens count.
+    chance_count is the number of listed tokens that occur in as many other private samples.
+    """
+    supply = create_supply(model_name, clinc_directory)
+    dataset = supply.draw_dataset([1] * len(supply.spec.tasks))
+    public = dataset.read_batch(np.arange(dataset.sample_count))
+    model, generator = build_model(supply.spec), supply.generator
+    policy = TrainingPolicy(learning_rate=0.003 if model_name == "standin" else 0.001)
+    training = Training(model, policy, supply.probe)
+    for _ in range(training_step_count):
+        batch = draw_batch(public, TRAINING_MEMBER_COUNT * TRAINING_QUOTA, generator)
+        training.commit_step(batch, TRAINING_QUOTA)
+    decode_gradient = create_decoder(model_name, training, public, generator)
+    common_tokens = {token for token, _ in Counter(list_tokens(public)).most_common(COMMON_TOKEN_COUNT)}
+
+    for group in groups:
+        member_count, quota = map(int, group.split("x"))
+        private_count = quota if single_newcomer else member_count * quota
+        counts = np.zeros(4)
+        present_scores, absent_scores = [], []
+        for _ in range(trial_count):
+            private, unrelated = (draw_batch(supply.held_out, private_count, generator) for _ in range(2))
+            peers = draw_batch(public, member_count * quota - private_count, generator)
+            batch = Batch(*map(np.concatenate, zip(astuple(private), astuple(peers), strict=True)))
+            gradient = training.infer_gradient(training.compute_next_weights(batch, quota))
+            parameters = dict(zip(model.parameter_shapes, model.split_weights(gradient), strict=True))
+            decoded = decode_gradient(parameters) - common_tokens
+            expected = set(list_tokens(private)) - common_tokens
+            chance_tokens = decoded.intersection(list_tokens(unrelated))
+            counts += len(decoded & expected), len(chance_tokens), len(decoded), len(expected)
+            absent = draw_batch(supply.pool, CANDIDATE_COUNT, generator)
+            present_scores += score_candidates(training, gradient, private[:CANDIDATE_COUNT])
+            absent_scores += score_candidates(training, gradient, absent)
+        correct_count, chance_count, decoded_count, expected_count = counts / trial_count
+        membership_auc = np.mean(np.array(present_scores)[:, None] > np.array(absent_scores))
+        print(
+            f"group={group} decoded_count={decoded_count:.1f} correct_count={correct_count:.1f} "
+            f"chance_count={chance_count:.1f} recall={correct_count / expected_count:.3f} "
+            f"membership_auc={membership_auc:.2f}",
+            flush=True,
+        )
+
+
+if __name__ == "__main__":
+    typer.run(measure_step_recovery)
