@@ -128,7 +128,7 @@ def main() -> None:
         spec = create_synthetic_spec(
             2, 1, validation=SyntheticValidation(sample_count=128), overrides=overrides
         )
-        member = MemberSpec(member_id=MEMBER_ID, nodes=(FileSource(paths=(path,)),), disclosure="operator")
+        member = MemberSpec(member_id=MEMBER_ID, nodes=(FileSource(paths=(path,)),), disclosure="members")
         spec = replace(spec, members=(*spec.members, member))
         with (
             LocalCluster.create(Path(directory, "cluster"), spec) as cluster,

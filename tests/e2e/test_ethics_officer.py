@@ -39,7 +39,7 @@ def cluster(tmp_path_factory):
         MemberSpec(
             member_id="clinic",
             nodes=(write_risk_examples(directory / "records.csv", 200),),
-            disclosure="operator",
+            disclosure="members",
         ),
     )
     with run_cluster(directory / "cluster", replace(spec, members=members)) as cluster:

@@ -117,7 +117,7 @@ def test_running_agent_obeys_each_saved_configuration(cluster, tmp_path):
 
 
 def test_agent_renews_a_due_certificate_and_trains_with_the_new_one(cluster, tmp_path):
-    config_path, _ = enroll_node(cluster, "renewing", tmp_path, "--disclosure", "operator")
+    config_path, _ = enroll_node(cluster, "renewing", tmp_path, "--disclosure", "members")
     config = load_config(config_path, AgentConfig)
     old_node = shorten_certificate(cluster, config, timedelta(days=100))
     old_key_line = config.tls.key_file.read_text().splitlines()[2]
@@ -149,7 +149,7 @@ def test_revoked_node_cannot_renew(cluster, tmp_path):
 
 
 def test_session_ends_at_expiry_and_both_sides_name_the_cause(cluster, tmp_path):
-    config_path, _ = enroll_node(cluster, "expiring", tmp_path, "--disclosure", "operator")
+    config_path, _ = enroll_node(cluster, "expiring", tmp_path, "--disclosure", "members")
     config = load_config(config_path, AgentConfig)
     token_file = cluster.admin.get_token_file("expiring")
     with run_agent_process(config_path, tmp_path / "log"), cluster.create_client("expiring") as client:

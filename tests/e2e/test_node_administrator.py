@@ -92,6 +92,8 @@ def test_administrator_follows_the_documentation(cluster, tmp_path):
         "/etc/guildhall-agent": config_path.parent,
         "/var/lib/guildhall-agent": tmp_path / "state",
         "/srv/data": tmp_path,
+        # This cooperative is smaller than the minimum group.
+        "--disclosure operator": "--disclosure members",
     }
     write_risk_examples(tmp_path / "tickets.csv", 345)
     runner = create_member_runner(PAGE, tmp_path, cluster, "clinic", replacements)
@@ -140,7 +142,7 @@ def test_agent_with_another_members_identity_is_refused(cluster, tmp_path, is_au
         tls=save_tls_config(credentials, tmp_path, "node", config.tls.ca_file),
         data=write_risk_examples(tmp_path / "data.csv", 50),
         data_directory=tmp_path / "index",
-        disclosure="operator",
+        disclosure="members",
     )
     write_config(tmp_path / "agent.toml", config)
     expected_message = (
@@ -164,7 +166,7 @@ def test_preflight_with_another_model_fails_and_preserves_the_index(cluster, tmp
         config,
         data=write_risk_examples(tmp_path / "data.csv", 9),
         data_directory=tmp_path,
-        disclosure="operator",
+        disclosure="members",
     )
     assert get_failures(run_preflight(config)) == {}
     (index_file,) = tmp_path.glob("*/catalog")

@@ -29,7 +29,7 @@ def cluster(tmp_path_factory):
         MemberSpec(
             member_id="insurer",
             nodes=(write_risk_examples(directory / "records.csv", 200),),
-            disclosure="operator",
+            disclosure="members",
             rules=(MaxTotalSkillGain(TASK),),
         ),
     )

@@ -77,9 +77,10 @@ def send_released_hello(release, config):
 
 
 def test_released_cluster_opens_whole_and_continues(release, cluster, tmp_path):
-    if release is RELEASE_0_1:
-        for path in map(cluster.get_config_path, cluster.list_names("agent")):
-            path.write_text('disclosure = "operator"\n' + path.read_text())
+    for path in map(cluster.get_config_path, cluster.list_names("agent")):
+        path.write_text(
+            'disclosure = "members"\n' + path.read_text().replace('disclosure = "operator"\n', "")
+        )
     cluster.start()
 
     with cluster.create_client("operator") as operator, cluster.create_client("treasurer") as treasurer:

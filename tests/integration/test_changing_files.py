@@ -20,7 +20,7 @@ def cluster(tmp_path_factory):
         MemberSpec(
             member_id=name,
             nodes=(write_risk_examples(directory / f"{name}.csv", 100),),
-            disclosure="operator",
+            disclosure="members",
         )
         for name in ("growing", "damaged")
     ]

@@ -39,7 +39,7 @@ def test_cluster_trains_on_files_and_follows_a_changed_file(tmp_path):
         MemberSpec(
             member_id=extension,
             nodes=(write_reviews(tmp_path / f"reviews.{extension}", 100),),
-            disclosure="operator",
+            disclosure="members",
         )
         for extension in ("jsonl", "csv", "parquet")
     )

@@ -55,7 +55,7 @@ def cluster_and_run(tmp_path_factory):
     ]
     rules = {"limited": (MaxSkillGain("prose"),), "excluded": (ExcludeTask("text"),)}
     members = tuple(
-        MemberSpec(member_id=name, nodes=(source,), disclosure="operator", rules=rules.get(name, ()))
+        MemberSpec(member_id=name, nodes=(source,), disclosure="members", rules=rules.get(name, ()))
         for name, source in zip(MEMBER_IDS, sources, strict=True)
     )
     spec = create_training_spec(

@@ -39,5 +39,5 @@ def data_files(tmp_path):
 @pytest.fixture
 def config(client, data_files, tmp_path):
     return load_config(
-        enroll_node(client, "first", tmp_path / "node", data_files, disclosure="operator"), AgentConfig
+        enroll_node(client, "first", tmp_path / "node", data_files, disclosure="members"), AgentConfig
     )
