@@ -15,9 +15,9 @@ from guildhall.accounting.control import Member, apply_events
 from guildhall.accounting.discounts import compute_discounts
 from guildhall.accounting.entries import Entries, Reason, Status, create_entries
 from guildhall.accounting.events import Change, Event
-from guildhall.accounting.profile_cost import is_throttled
 from guildhall.accounting.profiles import get_skill_names
 from guildhall.accounting.quotas import allocate_batch
+from guildhall.accounting.schedule import find_reason_without_visit
 from guildhall.accounting.skill_totals import SkillTotals, advance_skill_totals
 from guildhall.data.batch import Batch
 from guildhall.data.masking import find_labelled_rows
@@ -210,10 +210,9 @@ class ShardRunner:
         self, member: Member, entry: np.void, plan: StepPlan, baselines: dict[str, SkillBaseline]
     ) -> FilterResult:
         """Also write the path to entry."""
-        if not plan.quotas[member.member_id]:
-            return FilterResult(Verdict(Status.SKIPPED, Reason.NO_DATA))
-        if is_throttled(plan.control, member, plan.step):
-            return FilterResult(Verdict(Status.SKIPPED, Reason.PROFILE_COST))
+        reason = find_reason_without_visit(plan.control, member, plan.step)
+        if reason not in (Reason.NONE, Reason.DENY_ALL):
+            return FilterResult(Verdict(Status.SKIPPED, reason))
         node = next(iter(member.nodes.values()))
         cursors = plan.checkpoint.cursors
         entry["node_index"] = node.index

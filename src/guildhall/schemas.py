@@ -208,7 +208,7 @@ class Visit(Struct, frozen=True, kw_only=True):
     sample_count: int
     attempt: int
     worker: str
-    # The version at which the gradient was computed. It is below the entry's step if the gradient was late.
+    # The version at which the gradient was computed. Before release 0.3.0, it could be below the step.
     model_version: int
     # The rows that the node omitted, and the profile version whose exclude_task rules selected them.
     excluded_count: int = 0
@@ -220,8 +220,8 @@ class Entry(Struct, frozen=True, kw_only=True):
 
     status is applied, vetoed or skipped. An applied entry has a fingerprint, a score in units of 1e-9 loss
     and a null reason. A vetoed entry has the rejecting rule's type as reason, its rule_index in the profile
-    and its measurement. A skipped entry has the reason absent, late, invalid, no_data, rule_error,
-    profile_cost or all_excluded. path is empty when no visit completed.
+    and its measurement. A skipped entry has one of the reasons that docs/slow-members.md lists.
+    path is empty when no visit completed.
     """
 
     step: int
@@ -238,6 +238,8 @@ class Entry(Struct, frozen=True, kw_only=True):
     skill_gains: tuple[int, ...] = ()
     # The thousandths by which the pay rules shrank the update.
     discount: int = 0
+    # A distant member is visited in the steps that are multiples of this, for that many times its quota.
+    period: int = 1
 
 
 class EntryPage(Struct, frozen=True, kw_only=True):

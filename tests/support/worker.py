@@ -2,6 +2,8 @@
 
 from collections import deque
 
+from guildhall.worker.latency import LatencyTracker
+
 from guildhall.accounting import events
 from guildhall.accounting.control import apply_events
 from guildhall.accounting.manifest import Manifest, ModelSpec, Task, TrainingPolicy
@@ -12,7 +14,6 @@ from guildhall.transport.tls import PeerIdentity
 from guildhall.worker.actions import Send
 from guildhall.worker.admission import AgentAdmission
 from guildhall.worker.core import WorkerCore
-from guildhall.worker.latency import LatencyTracker
 from guildhall.worker.plan import StepPlan
 from guildhall.worker.sessions import AgentSession, SessionRegistry
 from guildhall.worker.shard import FilterJob, Shard

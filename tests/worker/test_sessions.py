@@ -1,8 +1,8 @@
 import pytest
+from guildhall.worker.latency import LatencyTracker
 
 from guildhall.formats.wire.agent_messages import ForwardReply, Hello, VisitFailed, VisitIdentity, VisitKey
 from guildhall.transport.tls import PeerIdentity
-from guildhall.worker.latency import LatencyTracker
 from guildhall.worker.sessions import AgentSession, SessionRegistry
 
 VISIT = VisitKey(VisitIdentity(1, 0, "0"), 0)

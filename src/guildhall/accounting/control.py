@@ -31,7 +31,7 @@ from guildhall.formats.entries import MAX_TOTAL_RULE_COUNT
 
 MAX_NODES_PER_MEMBER = 64
 MAX_SKILLS_PER_MEMBER = 32
-# Bounds the delay of a step that evaluates the profile. profile_cost.py bounds how often that occurs.
+# Bounds the delay of a step that evaluates the profile. schedule.py bounds how often that occurs.
 MAX_PROBE_SAMPLES_PER_PROFILE = 8192
 
 

@@ -49,6 +49,10 @@ class Reason(enum.IntEnum):
     ALL_EXCLUDED = 11
     EXCLUDE_TASK = 12
     MAX_TOTAL_SKILL_GAIN = 13
+    NOT_DUE = 14
+    SLOW_NODES = 15
+    UNRESPONSIVE = 16
+    NODE_ERROR = 17
     UNCONFIRMED = 20
     UNREVIEWED = 21
     MODEL_CHANGE = 22
@@ -63,6 +67,10 @@ SKIP_REASONS = frozenset(
         Reason.RULE_ERROR,
         Reason.PROFILE_COST,
         Reason.ALL_EXCLUDED,
+        Reason.NOT_DUE,
+        Reason.SLOW_NODES,
+        Reason.UNRESPONSIVE,
+        Reason.NODE_ERROR,
         Reason.UNCONFIRMED,
         Reason.UNREVIEWED,
         Reason.MODEL_CHANGE,

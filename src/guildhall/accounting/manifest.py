@@ -13,6 +13,7 @@ Sha256 = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}$", max_length=64)]
 ScoringMethod = Literal["direct", "sampled"]
 
 MAX_STALENESS = 8
+MAX_PERIOD = 1024
 
 # Unlike a digest, FlatModel.reference_output differs between CPU types by float32 rounding.
 ReferenceOutput = Annotated[tuple[float, ...], Meta(max_length=256)]
@@ -98,12 +99,11 @@ class TrainingPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     target_batch_size: Annotated[int, Meta(ge=1, le=1 << 24)] = 4096
     min_quota: Annotated[int, Meta(ge=1, le=65535)] = 2
     max_quota: Annotated[int, Meta(ge=1, le=65535)] = 32
-    # A gradient may join a step up to this many versions after the model at which it was computed, and such
-    # gradients may supply this fraction of a step's batch. 0 gives lossless training. With 1, all members lag
-    # equally often. A larger value lets distant members lag in every step, so that no step waits for them.
-    # That is off because they then earn a fraction of nearby members' pay. Turn it on only if the step rate
-    # matters more than their pay; see journal/late-members.md.
-    max_staleness: Annotated[int, Meta(ge=0, le=MAX_STALENESS)] = 1
+    # A distant member is visited once in at most this many steps, for that many times its quota. With 1,
+    # every step waits for every member.
+    max_period: Annotated[int, Meta(ge=1, le=MAX_PERIOD)] = 128
+    # These two bound the lags in records of format versions 1 and 2. Later records have no lags.
+    max_staleness: Annotated[int, Meta(ge=0, le=MAX_STALENESS)] = 0
     max_stale_share: Annotated[float, Meta(ge=0, le=1)] = 0.6
     # The optimizer divides by learning_rate and epsilon in float32, so neither may round to zero.
     learning_rate: Annotated[float, Meta(ge=1e-12, le=10)] = 0.003
@@ -126,7 +126,7 @@ class TrainingPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     # By task name, a factor on the loss of that task's drawn samples, and so on the pay for lowering it.
     # Other tasks have 1. Updates and the held-out loss do not depend on it.
     task_weights: dict[str, Annotated[float, Meta(ge=0.001, le=100)]] = {}
-    # A member whose rules have more probe samples in total contributes less often; see profile_cost.py.
+    # A member whose rules have more probe samples in total contributes less often; see schedule.py.
     probe_sample_budget: Annotated[int, Meta(ge=64, le=1 << 17)] = 512
 
     def __post_init__(self) -> None:

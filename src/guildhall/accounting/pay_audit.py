@@ -1,4 +1,4 @@
-"""Reproduces the quotas, discounts and rate limits of an export from its events and earlier entries."""
+"""Reproduces the periods, quotas, discounts and rate limits of an export from its earlier records."""
 
 from collections.abc import Iterable, Sequence
 
@@ -6,14 +6,16 @@ import numpy as np
 
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.discounts import compute_discounts
-from guildhall.accounting.entries import Entries
+from guildhall.accounting.entries import Entries, Reason
 from guildhall.accounting.events import PayRulesAdopted
 from guildhall.accounting.months import Month, get_month_of_step
 from guildhall.accounting.quotas import QUOTA_CHANGES, allocate_batch
 from guildhall.accounting.records import GENESIS_STEP, StepRecord
+from guildhall.accounting.schedule import compute_step_quotas, find_illegal_period_changes
 from guildhall.accounting.settlement import Settlement
 from guildhall.accounting.standings import advance_standings
 from guildhall.errors import IntegrityError
+from guildhall.formats.entries import get_periods
 
 
 class PayAuditor:
@@ -22,6 +24,8 @@ class PayAuditor:
     def __init__(self, genesis: ControlState) -> None:
         self._allocation = allocate_batch(genesis)
         self._standings = np.zeros(0)
+        # Those of the previous step, by member index.
+        self._periods = np.ones(0, np.int64)
         # Both by the first step that pinned the adoption.
         self._rules = {GENESIS_STEP: genesis.pay_rules}
         self._first_months: dict[int, str] = {}
@@ -35,6 +39,7 @@ class PayAuditor:
             if isinstance(change, PayRulesAdopted):
                 self._rules[record.step] = control.pay_rules
                 self._first_months[record.step] = change.first_month
+        self._verify_periods(record.step, entries, control)
         if control.pay_rules:
             self._verify_quotas(record, entries)
         discounts = compute_discounts(control.pay_rules, self._allocation, self._standings)
@@ -58,15 +63,39 @@ class PayAuditor:
                     f"max_rate_percent={settlement.max_rate_percent}; expected {expected}"
                 )
 
+    def _verify_periods(self, step: int, entries: Entries, control: ControlState) -> None:
+        indexes = entries["member_index"]
+        periods = get_periods(entries)
+        added_count = len(control.members) - len(self._periods)
+        previous_periods = np.pad(self._periods, (0, added_count), constant_values=1)[indexes]
+        self._periods = np.ones(len(control.members), np.int64)
+        self._periods[indexes] = periods
+        # A model change ends every period.
+        if (entries["reason"] == Reason.MODEL_CHANGE).any():
+            return
+        is_too_long = (periods > control.policy.max_period) & (step % periods == 0)
+        for row in [
+            *find_illegal_period_changes(previous_periods, periods, step),
+            *np.flatnonzero(is_too_long),
+        ]:
+            raise IntegrityError(
+                f"{step=}: entry of member_id={list(self._allocation.quotas)[row]!r} has "
+                f"period={periods[row]} after period={previous_periods[row]}; "
+                f"max_period={control.policy.max_period}"
+            )
+
     def _verify_quotas(self, record: StepRecord, entries: Entries) -> None:
         quotas = self._allocation.quotas
         if record.batch_size != sum(quotas.values()):
             raise IntegrityError(
                 f"step={record.step} has batch_size={record.batch_size}; expected {sum(quotas.values())}"
             )
-        for row in np.flatnonzero(entries["sample_count"] > list(quotas.values())):
+        step_quotas = compute_step_quotas(
+            np.fromiter(quotas.values(), np.int64), get_periods(entries), record.step
+        )
+        for row in np.flatnonzero(entries["sample_count"] > step_quotas):
             member_id = list(quotas)[row]
             raise IntegrityError(
                 f"step={record.step}: entry of {member_id=} has sample_count={entries['sample_count'][row]} "
-                f"with quota={quotas[member_id]}"
+                f"with quota={step_quotas[row]}"
             )

@@ -43,7 +43,7 @@ class StepRecord(Struct, frozen=True, kw_only=True):
     events: tuple[Event, ...]
     # Unix time on the orchestrator's clock, for display only.
     timestamp: float
-    # The largest lag of the entries. Filters and scores always use model version step.
+    # The largest lag of the entries, which is 0 from format version 3 on.
     staleness: int = 0
     batch_size: int
     learning_rate: float

@@ -9,12 +9,13 @@ from guildhall.accounting.entries import SKIP_REASONS, Entries, Reason, Status
 from guildhall.accounting.epochs import get_generation
 from guildhall.accounting.events import LedgerRestored, ModelChanged
 from guildhall.accounting.fingerprints import Fingerprinter, compute_tolerance
-from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.profile_cost import is_throttled
+from guildhall.accounting.manifest import MAX_PERIOD, TrainingPolicy
 from guildhall.accounting.profiles import VETO_REASONS, DenyAll, get_omitted_task_names
 from guildhall.accounting.records import GENESIS_STEP, StepRecord
+from guildhall.accounting.schedule import find_reason_without_visit
 from guildhall.accounting.validation_draw import HALF_DIFFERENCE_DTYPE, get_draw_size, is_held_out_loss_due
 from guildhall.errors import IntegrityError
+from guildhall.formats.entries import get_periods
 from guildhall.formats.migrations import VERSION_1_MAX_STALENESS
 from guildhall.formats.weights import Vector
 
@@ -60,12 +61,7 @@ def verify_entries(record: StepRecord, entries: Entries, control: ControlState) 
     for member, violation in zip(members, violations, strict=True):
         if violation:
             raise IntegrityError(f"step={record.step}: entry of member_id={member.member_id!r} {violation}")
-    for row in np.flatnonzero(entries["reason"] == Reason.PROFILE_COST):
-        if not is_throttled(control, members[row], record.step):
-            raise IntegrityError(
-                f"step={record.step}: entry of member_id={members[row].member_id!r} is skipped for "
-                "profile_cost in a step in which its profile contributes"
-            )
+    _verify_schedule(record.step, entries, members, control)
     if record.format_version > 1 and entries["is_migrated"].any():
         raise IntegrityError(f"step={record.step} has is_migrated in format_version={record.format_version}")
     _verify_exclusions(record.step, entries, members)
@@ -95,6 +91,22 @@ def verify_fingerprints(
             f"the fingerprints of {len(fingerprints)} applied entries differ from the change of the weights "
             f"by residual={residual:.3g}; tolerance={tolerance:.3g}"
         )
+
+
+def _verify_schedule(step: int, entries: Entries, members: list[Member], control: ControlState) -> None:
+    if (exponent := int(entries["period_exponent"].max(initial=0))) >= MAX_PERIOD.bit_length():
+        raise IntegrityError(f"{step=} has period_exponent={exponent}; the longest period is {MAX_PERIOD}")
+    periods = get_periods(entries)
+    is_unscheduled = np.isin(entries["reason"], (Reason.NOT_DUE, Reason.PROFILE_COST)) | (step % periods > 0)
+    for row in np.flatnonzero(is_unscheduled).tolist():
+        period = int(periods[row])
+        reason = find_reason_without_visit(control, members[row], step, period)
+        if entries["reason"][row] != reason or entries["sample_count"][row]:
+            raise IntegrityError(
+                f"{step=}: entry of member_id={members[row].member_id!r} with {period=} has "
+                f"reason={Reason(entries['reason'][row]).name.lower()} and "
+                f"sample_count={entries['sample_count'][row]}; the schedule gives {reason.name.lower()}"
+            )
 
 
 def _verify_model_change(record: StepRecord, entries: Entries) -> None:
@@ -130,7 +142,7 @@ def _verify_lags(record: StepRecord, entries: Entries, policy: TrainingPolicy) -
     _verify_field(record, "staleness", int(entries["lag"].max(initial=0)))
     if not record.staleness:
         return
-    max_staleness = policy.max_staleness
+    max_staleness = policy.max_staleness if record.format_version < 3 else 0
     # migrate_policy maps both nonzero values of format version 1 to 1.
     if record.format_version == 1 and max_staleness:
         max_staleness = VERSION_1_MAX_STALENESS

@@ -17,6 +17,7 @@ from guildhall.data.sources import DatasetChangedError
 from guildhall.errors import GuildhallError
 from guildhall.formats.wire.agent_messages import (
     BackwardRequest,
+    ForwardReply,
     ForwardRequest,
     Ping,
     Pong,
@@ -73,7 +74,10 @@ class AgentService:
     async def _answer_request(
         self, connection: Connection, request: ForwardRequest | BackwardRequest | Ping
     ) -> None:
+        start_time = time.monotonic()
         reply = await self._compute_reply(request)
+        if isinstance(reply, ForwardReply):
+            reply = replace(reply, busy_seconds=time.monotonic() - start_time)
         for message in await self._intercept_reply(request, reply) if self._intercept_reply else [reply]:
             connection.send_message(message)
         self._request_limit.release()

@@ -41,7 +41,7 @@ def prepare_passes(model: FlatModel) -> None:
 
 
 class VisitRunner:
-    """A node is visited once per step, so a forward pass supersedes all but those of overlapping steps."""
+    """A node is visited once per step, so a forward pass supersedes the previous one."""
 
     def __init__(
         self, model: FlatModel, dataset: Dataset, region: str, sample_seconds: float = math.inf
@@ -89,11 +89,7 @@ class VisitRunner:
         if len(find_masked_rows(self._model.spec, batch.tasks)):
             raise InvalidInputError("a request without trunk_weights would disclose the masked tokens")
         forward_pass = EncoderPass(self._model, weights, batch, request.dropout_seed)
-        self._forward_passes = {
-            visit: other_pass
-            for visit, other_pass in self._forward_passes.items()
-            if visit.identity.overlaps_visit(request.visit.identity)
-        } | {request.visit: forward_pass}
+        self._forward_passes = {request.visit: forward_pass}
         return ForwardReply(request.visit, forward_pass.activations.data, batch.tasks.data, batch.labels.data)
 
     def _run_local(self, request: ForwardRequest, weights: Vector, batch: Batch) -> ForwardReply:

@@ -13,7 +13,16 @@ ENTRIES_PER_CHUNK = 50
 
 _STATUS_NAMES = {status.value: status.name.lower() for status in Status}
 _REASON_NAMES = {reason.value: reason.name.lower() for reason in Reason if reason != Reason.NONE}
-_VERDICT_COLUMNS = ["status", "reason", "profile_version", "score", "rule_index", "measurement", "discount"]
+_VERDICT_COLUMNS = [
+    "status",
+    "reason",
+    "profile_version",
+    "score",
+    "rule_index",
+    "measurement",
+    "discount",
+    "period_exponent",
+]
 _PATH_COLUMNS = [
     "node_index",
     "sample_start",
@@ -52,7 +61,7 @@ def _describe_chunk(entries: Entries, origins: Iterable[tuple[int, Member, str]]
     )
     described = []
     for (step, member, worker), verdict, path, fingerprint, gains in zip(origins, *columns, strict=True):
-        status, reason, profile_version, score, rule_index, measurement, discount = verdict
+        status, reason, profile_version, score, rule_index, measurement, discount, period_exponent = verdict
         entry = Entry(
             step=step,
             member_id=member.member_id,
@@ -66,6 +75,7 @@ def _describe_chunk(entries: Entries, origins: Iterable[tuple[int, Member, str]]
             measurement=measurement if status == Status.VETOED else None,
             skill_gains=tuple(gains) if any(gains) else (),
             discount=discount,
+            period=1 << period_exponent,
         )
         described.append(entry)
     return described

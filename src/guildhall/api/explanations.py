@@ -12,7 +12,12 @@ from guildhall.transport.certificates import get_serial_expiry
 
 SKIP_CAUSES = {
     "absent": "no node was connected. Start the agent, or run `guildhall node preflight` on its machine.",
-    "late": "its nodes missed the deadline or kept delaying steps. Check their load and network latency.",
+    "late": "no node answered the visit in time. Check the nodes' load and network connection.",
+    "unresponsive": "its nodes have not answered in time since they missed a visit. Check their load and "
+    "network connection.",
+    "slow_nodes": "its nodes compute too slowly to be visited in every step. Give them more processor time.",
+    "node_error": "its nodes could not complete the visit. The agent's log has the cause.",
+    "not_due": "its nodes are distant, so it supplies all of its samples in fewer, larger visits.",
     "invalid": "a node's reply was malformed or not finite. Run `guildhall node preflight` on its machine.",
     "no_data": "no node had usable data. Run `guildhall node data` on their machines.",
     "rule_error": "a profile rule could not be evaluated, so the update was withheld. Tell the operator.",

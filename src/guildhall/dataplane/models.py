@@ -3,7 +3,6 @@
 import contextlib
 from typing import NamedTuple
 
-from guildhall.accounting.manifest import MAX_STALENESS
 from guildhall.accounting.records import Head
 from guildhall.dataplane.arena import ExpiredHandleError, Shared
 from guildhall.formats.weights import Vector
@@ -39,9 +38,7 @@ class ModelStore:
             raise ExpiredHandleError(f"the worker has no model version={key.version} of epoch={key.epoch}")
         return self._models[key]
 
-    def release_models(self, committed_version: int) -> None:
-        """Keep the versions at which the gradients of uncommitted steps may be computed."""
-        oldest_version = committed_version - MAX_STALENESS
+    def release_models(self, oldest_version: int) -> None:
         self._models = {key: model for key, model in self._models.items() if key.version >= oldest_version}
 
     def discard_other_models(self, committed_key: ModelKey) -> None:

@@ -1,8 +1,10 @@
 """Connections between workers, and the messages that have arrived on them."""
 
 import asyncio
+import contextlib
 import ssl
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Coroutine, Iterable
+from typing import Any
 
 import msgspec
 
@@ -19,21 +21,31 @@ from guildhall.transport.connection import (
 
 # A handshake takes several round trips, and an epoch's first step starts one with every other host at once.
 CONNECT_TIMEOUT_FACTOR = 3
+RECONNECT_DELAY_SECONDS = 0.5
 
 
 class PeerNetwork:
-    """Connects on demand. Messages are not sent again, so on_failure(name, reason) must end the epoch."""
+    """Connects on demand, and after a failure until the peer is reachable again.
+
+    on_link_change receives the peer's name and the reason of a failure, or None once it is reachable again.
+    Messages are not sent again, so a failure must end the epoch.
+    """
 
     def __init__(
-        self, name: str, topology: Topology, context: ssl.SSLContext, on_failure: Callable[[str, str], None]
+        self,
+        name: str,
+        topology: Topology,
+        context: ssl.SSLContext,
+        on_link_change: Callable[[str, str | None], None],
     ) -> None:
+        self.unreachable_names: set[str] = set()
         self.name = name
         self.channel = Channel(
             PEER_PROTOCOL, msgspec.msgpack.Decoder(PeerMessage), topology.failure_timeout_seconds
         )
         self._endpoints = {endpoint.name: endpoint for endpoint in topology.workers}
         self._context = context
-        self._on_failure = on_failure
+        self._on_link_change = on_link_change
         self._connections: dict[str, Connection] = {}
         # The frames that wait for each connection that is being opened.
         self._unsent_frames: dict[str, list[bytearray]] = {}
@@ -55,9 +67,7 @@ class PeerNetwork:
                 self._unsent_frames[name].append(frame)
             else:
                 self._unsent_frames[name] = [frame]
-                task = asyncio.create_task(self._connect_to_peer(name))
-                self._connection_tasks.add(task)
-                task.add_done_callback(self._connection_tasks.discard)
+                self._start_task(self._connect_to_peer(name))
 
     async def receive_message(self, sender: str, topic: Topic) -> PeerMessage:
         try:
@@ -79,10 +89,13 @@ class PeerNetwork:
         self._connections[name] = connection
         for frame in self._unsent_frames.pop(name, []):
             connection.send_frame(frame)
+        if name in self.unreachable_names:
+            self.unreachable_names.remove(name)
+            self._on_link_change(name, None)
         try:
             await connection.dispatch_messages(lambda message: self._deliver_message(name, message))
         except ConnectionClosedError as error:
-            self._on_failure(name, str(error))
+            self._record_failure(name, error)
             raise
         finally:
             connection.close()
@@ -90,16 +103,39 @@ class PeerNetwork:
                 del self._connections[name]
 
     async def _connect_to_peer(self, name: str) -> None:
-        timeout_seconds = CONNECT_TIMEOUT_FACTOR * self.channel.idle_timeout_seconds
         try:
-            await self.serve_peer(
-                await open_connection(
-                    self._endpoints[name], self._context, "worker", self.channel, timeout_seconds
-                )
-            )
+            await self.serve_peer(await self._open_connection(name))
         except ConnectionClosedError as error:
             if self._unsent_frames.pop(name, None):
-                self._on_failure(name, str(error))
+                self._record_failure(name, error)
+
+    async def _open_connection(self, name: str) -> Connection:
+        timeout_seconds = CONNECT_TIMEOUT_FACTOR * self.channel.idle_timeout_seconds
+        return await open_connection(
+            self._endpoints[name], self._context, "worker", self.channel, timeout_seconds
+        )
+
+    def _record_failure(self, name: str, error: ConnectionClosedError) -> None:
+        if name not in self.unreachable_names:
+            self.unreachable_names.add(name)
+            self._start_task(self._reconnect_to_peer(name))
+        self._on_link_change(name, str(error))
+
+    async def _reconnect_to_peer(self, name: str) -> None:
+        while name in self.unreachable_names:
+            try:
+                connection = await self._open_connection(name)
+            except ConnectionClosedError:
+                await asyncio.sleep(RECONNECT_DELAY_SECONDS)
+                continue
+            with contextlib.suppress(ConnectionClosedError):
+                await self.serve_peer(connection)
+            return
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        task = asyncio.create_task(coroutine)
+        self._connection_tasks.add(task)
+        task.add_done_callback(self._connection_tasks.discard)
 
     def _deliver_message(self, sender: str, message: PeerMessage) -> None:
         if not (future := self._get_future(message.topic, sender)).done():

@@ -34,7 +34,7 @@ ENTRY_DTYPE = np.dtype(
         ("sample_count", "<u2"),
         ("attempt", "u1"),
         ("worker_index", "<u2"),
-        # The gradient was computed at model version step - lag. Zero when no visit completed.
+        # The gradient was computed at model version step - lag. Zero from record format version 3 on.
         ("lag", "u1"),
         # The update was multiplied by 1 - discount / DISCOUNT_SCALE before it was filtered.
         ("discount", "<u2"),
@@ -63,8 +63,11 @@ ENTRY_DTYPE = np.dtype(
         ("skill_gains", "<i8", (MAX_TOTAL_RULE_COUNT,)),
         # 1 if the entry was stored in version 1.
         ("is_migrated", "u1"),
+        # The member's period is 2 ** period_exponent; see accounting.schedule.
+        ("period_exponent", "u1"),
     ]
 )
+_VERSION_2_DTYPE = np.dtype(ENTRY_DTYPE.descr[: (ENTRY_DTYPE.names or ()).index("period_exponent")])
 _VERSION_1_DTYPE = np.dtype(
     [
         ("member_index", "<u4"),
@@ -99,6 +102,10 @@ def count_used_samples(entries: Entries) -> NDArray[np.uint16]:
     return np.asarray(entries["sample_count"] - entries["excluded_count"])
 
 
+def get_periods(entries: Entries) -> NDArray[np.int64]:
+    return 1 << entries["period_exponent"].astype(np.int64)
+
+
 def encode_entries(entries: Entries) -> bytes:
     columns = b"".join(entries[name].tobytes() for name in ENTRY_DTYPE.names or ())
     return _HEADER + zlib.compress(columns, level=1)
@@ -107,8 +114,9 @@ def encode_entries(entries: Entries) -> bytes:
 def decode_entries(data: bytes) -> Entries:
     """Return ENTRY_DTYPE rows, whichever version data has."""
     if data.startswith(_MAGIC) and len(data) >= len(_HEADER):
-        ENTRIES_FORMAT.check_version(data[len(_MAGIC)])
-        return _decode_columns(data[len(_HEADER) :], ENTRY_DTYPE)
+        version = data[len(_MAGIC)]
+        ENTRIES_FORMAT.check_version(version)
+        return _decode_columns(data[len(_HEADER) :], _VERSION_2_DTYPE if version == 2 else ENTRY_DTYPE)
     entries = _decode_columns(data, _VERSION_1_DTYPE)
     for name, value in _VERSION_1_VALUES.items():
         entries[name] = value

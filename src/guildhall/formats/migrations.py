@@ -25,13 +25,15 @@ class Migration:
 # Lists every new field of TrainingPolicy, whose own defaults are those of a new cooperative.
 POLICY_MIGRATION = Migration(
     added={
-        # Has no effect with max_staleness=0. Above 0.5, so that two unequal halves can lag in turn.
+        # Bounds no record of version 1.
         "max_stale_share": 0.6,
         # Release 0.1.0 had no budget, which let one profile stall every member.
         "probe_sample_budget": 512,
         # Has no effect until the cooperative adopts the pay rules of version 2.
         "validation_draw_size": 1024,
         "task_weights": {},
+        # Periods keep every gradient fresh and every member's quota, so they suit any earlier policy.
+        "max_period": 128,
     },
     removed=(),
 )

@@ -6,8 +6,8 @@ import msgspec
 
 from guildhall.accounting.control import ControlState, validate_rules
 from guildhall.accounting.events import SkillRegistered
-from guildhall.accounting.profile_cost import compute_contribution_period
 from guildhall.accounting.profiles import Profile, Rule, Rules, get_skill_names
+from guildhall.accounting.schedule import compute_profile_interval
 from guildhall.client import Client
 from guildhall.errors import ConflictError, InvalidInputError, UnavailableError
 from guildhall.member.profile_file import ProfileDraft
@@ -62,7 +62,7 @@ def validate_draft(client: Client, draft: ProfileDraft) -> None:
 
 def get_contribution_period(client: Client, rules: Rules) -> int:
     """Return N such that valid rules let their member contribute in one of every N steps."""
-    return compute_contribution_period(_get_visible_state(client), rules)
+    return compute_profile_interval(_get_visible_state(client), rules)
 
 
 def _get_visible_state(client: Client) -> ControlState:

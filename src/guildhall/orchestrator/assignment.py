@@ -8,7 +8,7 @@ import numpy as np
 
 from guildhall.accounting.control import ControlState, Member
 from guildhall.accounting.entries import Entries, Status
-from guildhall.accounting.profile_cost import compute_contribution_period
+from guildhall.accounting.schedule import compute_profile_interval
 from guildhall.transport.routes import Readiness, Route
 
 # Costs are in units of one visit; see journal/member-assignment.md.
@@ -22,8 +22,6 @@ MAX_SPEED_RATIO = 2.0
 IMPROVEMENT_PASS_COUNT = 3
 # The first step of a new assignment cannot be planned ahead, so the slowest worker must gain this fraction.
 MIN_IMPROVEMENT = 0.08
-# A member that merely takes its turn at early visits lags in fewer consecutive steps.
-MIN_LATE_STEP_COUNT = 4
 
 Shards = dict[str, list[str]]
 
@@ -34,7 +32,6 @@ class LoadModel:
     def __init__(self) -> None:
         # By member index.
         self._pass_rates = np.ones(0)
-        self._late_step_counts = np.zeros(0, np.int64)
         self._seconds_per_cost: dict[str, float] = {}
 
     def record_entries(self, entries: Entries) -> None:
@@ -43,23 +40,16 @@ class LoadModel:
         self._pass_rates[indexes] += SMOOTHING * (
             (entries["status"] == Status.APPLIED) - self._pass_rates[indexes]
         )
-        self._late_step_counts[indexes] = (self._late_step_counts[indexes] + 1) * (entries["lag"] > 0)
 
     def record_shard(self, name: str, cost: float, cpu_seconds: float) -> None:
         seconds_per_cost = cpu_seconds / (SHARD_COST + cost)
         average = self._seconds_per_cost.get(name, seconds_per_cost)
         self._seconds_per_cost[name] = average + SMOOTHING * (seconds_per_cost - average)
 
-    def list_late_members(self, control: ControlState) -> set[str]:
-        """Return the members whose visits span steps. Call estimate_costs first."""
-        is_late = (self._late_step_counts >= MIN_LATE_STEP_COUNT).tolist()
-        return {member_id for member_id, member in control.members.items() if is_late[member.index]}
-
     def estimate_costs(self, control: ControlState) -> dict[str, float]:
         """Return the expected cost of visiting, filtering and scoring each member."""
         new_rates = np.ones(max(0, len(control.members) - len(self._pass_rates)))
         self._pass_rates = np.concatenate([self._pass_rates, new_rates])
-        self._late_step_counts = np.pad(self._late_step_counts, (0, len(new_rates)))
         scoring_costs = (SCORING_COSTS[control.policy.scoring] * self._pass_rates).tolist()
         return {
             member_id: 1 + _estimate_rule_cost(control, member) + scoring_costs[member.index]
@@ -78,7 +68,7 @@ class LoadModel:
 
 def _estimate_rule_cost(control: ControlState, member: Member) -> float:
     rules = member.profile.rules
-    return RULE_COST * len(rules) / compute_contribution_period(control, rules)
+    return RULE_COST * len(rules) / compute_profile_interval(control, rules)
 
 
 def list_candidates(
@@ -107,13 +97,11 @@ def assign_members(
     costs: Mapping[str, float],
     slowdowns: Mapping[str, float],
     previous_shards: Shards,
-    late_member_ids: Set[str] = frozenset(),
 ) -> Shards:
     """Return the nonempty shards in name order, each with its members in the order of candidates.
 
     Coordinate descent on the sum of slowdown * load ** 2, which is least when all workers take equally long.
     It starts from previous_shards, because a member's new worker must discover its slow nodes again.
-    A member in late_member_ids moves only if it must, because a step would wait for its new visits.
     """
     # An unassigned member counts toward each of its candidates in equal parts.
     assigned = dict(candidates)
@@ -123,8 +111,7 @@ def assign_members(
     for member_id, names in assigned.items():
         for name in names:
             loads[name] += costs[member_id] / len(names)
-    movable_ids = [each for each in candidates if each not in late_member_ids or len(assigned[each]) > 1]
-    for member_id in IMPROVEMENT_PASS_COUNT * sorted(movable_ids, key=costs.__getitem__, reverse=True):
+    for member_id in IMPROVEMENT_PASS_COUNT * sorted(candidates, key=costs.__getitem__, reverse=True):
         cost = costs[member_id]
         for name in assigned[member_id]:
             loads[name] -= cost / len(assigned[member_id])

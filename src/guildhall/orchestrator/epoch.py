@@ -65,7 +65,7 @@ class EpochRunner:
         while not await self._follow_control_log(is_broadcast=False):
             await asyncio.sleep(RETRY_DELAY_SECONDS)
         pool = self._connections.pool
-        pool.start_epoch(self._get_time())
+        pool.start_epoch(self.membership.epoch, self._get_time())
         self._connections.send_messages(self.membership.initialize_workers(pool.connected_names))
         self._connections.listener = self
         try:

@@ -151,13 +151,11 @@ class Membership:
         candidates = list_candidates(
             self._warm_routes,
             self._readiness,
-            list_dedicated_coordinators(hosts),
+            list_dedicated_coordinators(hosts) | self.pool.slow_hosts.list_excluded_workers(now),
             self.pool.member_regions,
             self._router.worker_regions,
         )
-        shards = assign_members(
-            candidates, costs, slowdowns, self.shards, load_model.list_late_members(self.control)
-        )
+        shards = assign_members(candidates, costs, slowdowns, self.shards)
         # A warm worker without members is included too, so that giving it some later needs no new epoch.
         names = self._warm_names
         self.needs_other_workers = bool(self.hosts) and not names <= self.worker_names

@@ -2,7 +2,6 @@
 
 import math
 from collections import deque
-from statistics import median_low
 
 from guildhall.config import OrchestratorConfig
 
@@ -28,8 +27,6 @@ class Pacer:
         # A plan is sent while at most this many earlier steps are unreduced. It covers the plan's transit.
         self.max_steps_ahead = 2 if config.topology.spans_regions else 1
         self._config = config
-        self._reduction_time: float | None = None
-        self._step_durations: deque[float] = deque(maxlen=RATE_WINDOW_SIZE)
         self._begin_time = -math.inf
         self._is_productive = False
         self._completion_times: deque[float] = deque(maxlen=RATE_WINDOW_SIZE)
@@ -51,22 +48,14 @@ class Pacer:
     def record_begin(self, now: float) -> None:
         self._begin_time = now
 
-    def record_reduction(self, now: float, *, is_productive: bool) -> None:
+    def record_reduction(self, *, is_productive: bool) -> None:
         """Note that a step has all of its entries, and whether it applied an update."""
         self._is_productive = is_productive
-        if self._reduction_time is not None:
-            self._step_durations.append(now - self._reduction_time)
-        self._reduction_time = now
-
-    def get_step_seconds(self) -> float | None:
-        """Return the typical time from one model to the next, if it is known."""
-        return median_low(self._step_durations) if self._step_durations else None
 
     def record_abort(self) -> None:
         """Return to the minimum depth: later traversals would preempt the scoring of the first new step."""
         self._is_productive = False
         self._completion_times.clear()
-        self._reduction_time = None
 
     def record_completion(self, now: float) -> None:
         self._completion_times.append(now)

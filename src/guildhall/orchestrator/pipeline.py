@@ -20,7 +20,7 @@ from guildhall.formats.wire import step_messages as messages
 from guildhall.orchestrator.assignment import Shards
 from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.pacing import Pacer
-from guildhall.orchestrator.plans import build_assignments, build_plan
+from guildhall.orchestrator.plans import Planner, build_assignments
 from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.step import PendingStep, Pin, PlannerState
 from guildhall.schemas import WarmUp
@@ -67,7 +67,7 @@ class Pipeline:
         self._pool = membership.pool
         self._pacer = pacer
         self._on_stage_end = on_stage_end
-        self._draw_generator = draw_generator
+        self._planner = Planner(membership, committed.state.period_exponents, draw_generator)
         self._inspector = self._pool.inspector_cache.start_epoch(committed.head)
         self._unpinned_events: list[Event] = []
         # The steps in flight, in order: _scored, then _pending.
@@ -78,6 +78,7 @@ class Pipeline:
         self._assigned_shards: Shards = {}
         # When a worker last delivered a result, or a step started with none outstanding.
         self._progress_time = 0.0
+        self._reduction_time: float | None = None
 
     @property
     def steps_in_flight(self) -> int:
@@ -135,19 +136,19 @@ class Pipeline:
     def handle_message(self, name: str, message: messages.WorkerMessage, now: float) -> Iterator[Send]:
         is_training = name in self.membership.worker_names
         match message:
-            case messages.WorkerStatus() if message.epoch == self.membership.epoch:
+            case messages.WorkerStatus():
                 self._pool.record_status(name, message, self.committed.epoch, now)
             case messages.EpochFailed() if message.epoch == self.membership.epoch and is_training:
-                self.fail_worker(self._pool.find_failed_worker(name, message.peer_name), message.reason, now)
-            case messages.ShardUpdate() | messages.ShardScores() | messages.RequestDeferral() if is_training:
+                self.fail_worker(message.peer_name or name, message.reason, now)
+            case messages.ShardUpdate() | messages.ShardScores() if is_training:
                 if step := next((step for step in self._pending if step.key == message.key), None):
                     yield from self._handle_result(name, step, message, now)
 
     def fail_worker(self, name: str, reason: str, now: float) -> None:
         """Abort the unscored steps if the worker trains in this epoch, because all workers depend on it."""
         if name in self.membership.worker_names and not self.membership.failed_names:
-            self._pool.record_failure(name, now)
-            self._pool.failure_reasons.append(description := f"worker={name} failed: {reason}")
+            description = f"worker={name} failed: {reason}"
+            self._pool.record_failure(name, description, now)
             self.membership.failed_names.add(name)
             self.abort_steps(self.next_step - len(self._pending), description)
 
@@ -185,7 +186,7 @@ class Pipeline:
         self,
         name: str,
         step: PendingStep,
-        message: messages.ShardUpdate | messages.ShardScores | messages.RequestDeferral,
+        message: messages.ShardUpdate | messages.ShardScores,
         now: float,
     ) -> Iterator[Send]:
         self._pacer.record_result_interval(now - self._progress_time)
@@ -194,14 +195,12 @@ class Pipeline:
             match message:
                 case messages.ShardUpdate():
                     step.record_update(name, message)
-                    self._pool.slow_hosts.record_shard(name, message.wait_seconds)
+                    self._pool.slow_hosts.record_shard(name, message.visit_seconds)
                     self._pool.load_model.record_shard(
                         name, self.membership.shard_costs[name], message.cpu_seconds
                     )
                 case messages.ShardScores():
                     step.record_scores(name, message)
-                case messages.RequestDeferral() if step.grant_deferral(name, message.member_count):
-                    yield Send((name,), messages.GrantDeferral(step.key))
         except IntegrityError as error:
             self.fail_worker(name, str(error), now)
         if step.has_all_entries and not step.result and step in self._pending:
@@ -242,13 +241,8 @@ class Pipeline:
 
     def _send_plan(self, pin: Pin, now: float) -> Send:
         membership = self.membership
-        plan = build_plan(
-            membership,
-            self.next_step,
-            committed_version=self.committed.head.model_version,
-            reduced=self._get_reduced_state(),
-            step_seconds=self._pacer.get_step_seconds(),
-            draw_generator=self._draw_generator,
+        plan = self._planner.build_plan(
+            self.next_step, self.committed.head.model_version, self._get_reduced_state()
         )
         if not self._pending:
             self._progress_time = now
@@ -261,20 +255,14 @@ class Pipeline:
     def _reduce_step(self, step: PendingStep, now: float) -> Iterator[Send]:
         """Each worker sends its entries in step order, so the parent is already reduced."""
         self._on_stage_end(step.key.step, "traversal")
-        visit_seconds, wait_seconds = step.reduce_shards(self._get_reduced_state()[1], self._inspector)
-        member_indexes = step.entries["member_index"]
-        self._pool.lag_planner.record_visits(member_indexes, visit_seconds)
-        self._pool.delay_budget.record_step(member_indexes, visit_seconds, wait_seconds, now)
+        visits = step.reduce_shards(self._get_reduced_state()[1], self._inspector)
+        self._pool.durations.record_step(visits, self._reduction_time and now - self._reduction_time)
+        self._reduction_time = now
         is_absent = step.entries["reason"] == Reason.ABSENT
-        self._pool.warm_up.absent_member_indexes = set(member_indexes[is_absent].tolist())
-        self._pacer.record_reduction(
-            now, is_productive=bool((step.entries["status"] == Status.APPLIED).any())
-        )
+        self._pool.warm_up.absent_member_indexes = set(step.entries["member_index"][is_absent].tolist())
+        self._pacer.record_reduction(is_productive=bool((step.entries["status"] == Status.APPLIED).any()))
         self._on_stage_end(step.key.step, "reduce")
-        if not self.abort_reason and (
-            host := self._pool.slow_hosts.exclude_slow_host(self.membership.hosts, now)
-        ):
-            self.abort_steps(self.next_step, f"the host of worker={host.worker_names[0]} is too slow")
+        self._pool.slow_hosts.record_step(self.membership.hosts, now)
         yield from self._start_step(now)
         self._inspector.add_sketches(step.get_sketches())
         self._pool.inspector_cache.record_inspection(step.key.step)

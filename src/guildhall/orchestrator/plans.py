@@ -5,51 +5,99 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from guildhall.accounting.control import ControlState
 from guildhall.accounting.discounts import compute_discounts
+from guildhall.accounting.entries import Reason
+from guildhall.accounting.schedule import compute_step_quotas, find_reason_without_visit
 from guildhall.accounting.validation_draw import create_draw
 from guildhall.formats.wire.step_messages import AssignMembers, MemberState, StartStep, StepKey
 from guildhall.learning.update import get_learning_rate
+from guildhall.orchestrator.durations import Integers
 from guildhall.orchestrator.membership import Membership
+from guildhall.orchestrator.periods import choose_periods, compute_intervals
 from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.step import PlannerState
 
+# A local visit saves a round trip but moves more bytes. It is used from this round trip on, if that is also
+# this fraction of a step.
+MIN_LOCAL_SECONDS = 0.025
+MIN_LOCAL_STEP_FRACTION = 0.2
+# Stands in for the step's duration until one is measured. It only scales the periods that are kept.
+UNKNOWN_STEP_SECONDS = 1.0
 
-def build_plan(
-    membership: Membership,
-    step: int,
-    *,
-    committed_version: int,
-    reduced: tuple[int, PlannerState],
-    step_seconds: float | None,
-    draw_generator: random.Random,
-) -> StartStep:
-    """reduced is the latest model version whose entries are known, with its state."""
-    control = membership.control
-    allocation = membership.allocation
-    reduced_version, reduced_state = reduced
-    quotas, discounts = np.zeros((2, len(control.members)), np.int64)
-    quotas[allocation.member_indexes] = list(allocation.quotas.values())
-    discounts[allocation.member_indexes] = compute_discounts(
-        control.pay_rules, allocation, reduced_state.checkpoint.standings, step - reduced_version
-    )
-    delay_budget = membership.pool.delay_budget
-    lag_plan = membership.pool.lag_planner.plan_lags(
-        step, quotas, control.policy, step_seconds, delay_budget.list_erratic_members()
-    )
-    return StartStep(
-        key=StepKey(membership.epoch, step),
-        control_sequence=control.sequence,
-        committed_version=committed_version,
-        learning_rate=get_learning_rate(control.policy, step),
-        validation_draw=create_draw(control, draw_generator),
-        quotas=tuple(quotas.tolist()),
-        discounts=tuple(discounts.tolist()),
-        lags=lag_plan.lags,
-        spare_stale_share=lag_plan.spare_stale_share,
-        early_visit_counts=lag_plan.early_visit_counts,
-        typical_visit_seconds=delay_budget.typical_visit_seconds,
-        suspended_indexes=delay_budget.list_suspended_members(),
-    )
+
+class Planner:
+    """Plans the consecutive steps of one epoch. period_exponents are those of the last committed step."""
+
+    def __init__(
+        self, membership: Membership, period_exponents: bytes, draw_generator: random.Random
+    ) -> None:
+        self._membership = membership
+        self._estimate = membership.pool.durations
+        self._period_exponents = period_exponents
+        self._draw_generator = draw_generator
+
+    def build_plan(self, step: int, committed_version: int, reduced: tuple[int, PlannerState]) -> StartStep:
+        """reduced is the latest model version whose entries are known, with its state."""
+        control = self._membership.control
+        allocation = self._membership.allocation
+        indexes = allocation.member_indexes
+        estimate = self._estimate
+        estimate.add_members(len(control.members))
+        step_seconds = estimate.step_seconds or UNKNOWN_STEP_SECONDS
+        reduced_version, reduced_state = reduced
+
+        base_quotas = np.fromiter(allocation.quotas.values(), np.int64)
+        periods = np.ones(len(control.members), np.int64)
+        periods[indexes] = self._choose_periods(step, base_quotas, step_seconds)
+        self._period_exponents = np.log2(periods).astype(np.uint8).tobytes()
+        quotas, discounts = np.zeros((2, len(control.members)), np.int64)
+        quotas[indexes] = compute_step_quotas(base_quotas, periods[indexes], step)
+        discounts[indexes] = compute_discounts(
+            control.pay_rules, allocation, reduced_state.checkpoint.standings, step - reduced_version
+        )
+        slow_intervals = compute_intervals(estimate.overrun_seconds / periods, step_seconds)
+        min_local_seconds = max(MIN_LOCAL_SECONDS, MIN_LOCAL_STEP_FRACTION * estimate.step_seconds)
+        return StartStep(
+            key=StepKey(self._membership.epoch, step),
+            control_sequence=control.sequence,
+            committed_version=committed_version,
+            learning_rate=get_learning_rate(control.policy, step),
+            validation_draw=create_draw(control, self._draw_generator),
+            batch_size=int(base_quotas.sum()),
+            typical_visit_seconds=estimate.typical_visit_seconds,
+            reasons=bytes(_list_reasons(control, step, periods, slow_intervals)),
+            quotas=tuple(quotas.tolist()),
+            discounts=tuple(discounts.tolist()),
+            period_exponents=self._period_exponents,
+            local_flags=((estimate.round_trip_seconds >= min_local_seconds) | (periods > 1)).tobytes(),
+            visit_seconds=tuple(estimate.estimate_visit_seconds(periods).tolist()),
+        )
+
+    def _choose_periods(self, step: int, quotas: Integers, step_seconds: float) -> Integers:
+        control = self._membership.control
+        estimate = self._estimate
+        indexes = self._membership.allocation.member_indexes
+        exponents = np.frombuffer(self._period_exponents.ljust(len(control.members), b"\0"), np.uint8)
+        is_known = estimate.is_round_trip_reliable & (estimate.step_seconds > 0)
+        return choose_periods(
+            step,
+            quotas,
+            np.left_shift(1, exponents[indexes], dtype=np.int64),
+            np.where(is_known, estimate.round_trip_seconds, np.nan)[indexes],
+            step_seconds,
+            control.policy.max_period,
+        )
+
+
+def _list_reasons(
+    control: ControlState, step: int, periods: Integers, slow_intervals: Integers
+) -> list[Reason]:
+    members = zip(control.members.values(), periods.tolist(), slow_intervals.tolist(), strict=True)
+    return [
+        find_reason_without_visit(control, member, step, period, interval)
+        for member, period, interval in members
+    ]
 
 
 def build_assignments(membership: Membership, step: int, parent: PlannerState) -> Iterator[Send]:

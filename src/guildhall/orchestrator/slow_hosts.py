@@ -1,7 +1,7 @@
 """Finds hosts for which every step waits, such as virtual machines with CPU steal. No I/O.
 
-Fewer members do not help such a host, because it still evaluates the probes and owns slices of the sum.
-See journal/collective.md.
+Such a host keeps its slices of the sum, but its members move to the other workers of their routes, and with
+them its probes. That needs no new epoch. See journal/collective.md.
 """
 
 from collections import defaultdict
@@ -16,8 +16,6 @@ MAX_DURATION_RATIO = 1.5
 # A region may lose one host in this many, so that the others' additional load stays below the gain.
 HOSTS_PER_EXCLUSION = 6
 EXCLUSION_SECONDS = 120.0
-# Agents need this long to replace the excluded host in their routes.
-MIN_EXCLUSION_INTERVAL_SECONDS = 2.0
 
 
 class SlowHostDetector:
@@ -28,16 +26,15 @@ class SlowHostDetector:
         self._durations: defaultdict[str, list[float]] = defaultdict(list)
         self._step_count = 0
         self._exclusion_end_times: dict[HostLayout, float] = {}
-        self._next_exclusion_time = 0.0
 
     def start_window(self) -> None:
         self._durations.clear()
         self._step_count = 0
 
-    def record_shard(self, worker_name: str, wait_seconds: Sequence[float]) -> None:
-        """See ShardUpdate.wait_seconds."""
-        if wait_seconds:
-            self._durations[worker_name].append(max(wait_seconds))
+    def record_shard(self, worker_name: str, visit_seconds: Sequence[float]) -> None:
+        """The median leaves out the members that are slow on any host."""
+        if durations := [seconds for seconds in visit_seconds if seconds]:
+            self._durations[worker_name].append(median(durations))
 
     def list_excluded_workers(self, now: float) -> set[str]:
         self._exclusion_end_times = {
@@ -45,28 +42,27 @@ class SlowHostDetector:
         }
         return {name for host in self._exclusion_end_times for name in host.worker_names}
 
-    def exclude_slow_host(self, hosts: Sequence[HostLayout], now: float) -> HostLayout | None:
-        """Call this after all shards of a step are recorded. A result requires a new epoch."""
+    def record_step(self, hosts: Sequence[HostLayout], now: float) -> None:
+        """Call this after all shards of a step are recorded."""
         self._step_count += 1
-        if self._step_count < WINDOW_STEP_COUNT or now < self._next_exclusion_time:
-            return None
-        # The median ignores single stalls, which a new epoch would not prevent.
+        if self._step_count < WINDOW_STEP_COUNT:
+            return
+        # The median ignores single stalls.
         durations = {
             host: median(
                 [seconds for name in host.worker_names for seconds in self._durations[name]] or [0.0]
             )
             for host in hosts
+            if host not in self._exclusion_end_times
         }
         self.start_window()
-        slowest = max(hosts, key=durations.__getitem__)
+        if not durations:
+            return
+        slowest = max(durations, key=durations.__getitem__)
         region_durations = [
             seconds for host, seconds in durations.items() if seconds and host.region == slowest.region
         ]
         excluded_count = sum(host.region == slowest.region for host in self._exclusion_end_times)
-        if excluded_count >= (len(region_durations) + excluded_count) // HOSTS_PER_EXCLUSION:
-            return None
-        if durations[slowest] <= MAX_DURATION_RATIO * median(region_durations):
-            return None
-        self._exclusion_end_times[slowest] = now + EXCLUSION_SECONDS
-        self._next_exclusion_time = now + MIN_EXCLUSION_INTERVAL_SECONDS
-        return slowest
+        has_spare_host = excluded_count < (len(region_durations) + excluded_count) // HOSTS_PER_EXCLUSION
+        if has_spare_host and durations[slowest] > MAX_DURATION_RATIO * median(region_durations):
+            self._exclusion_end_times[slowest] = now + EXCLUSION_SECONDS

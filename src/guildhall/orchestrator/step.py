@@ -4,7 +4,6 @@ from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.typing import NDArray
 
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.entries import Status
@@ -13,14 +12,12 @@ from guildhall.accounting.records import CHECKPOINT_INTERVAL, StepRecord
 from guildhall.accounting.skill_totals import SkillTotals, advance_skill_totals
 from guildhall.accounting.validation_draw import HALF_DIFFERENCE_DTYPE
 from guildhall.errors import IntegrityError
-from guildhall.formats.entries import ENTRY_DTYPE, create_entries, encode_entries
+from guildhall.formats.entries import ENTRY_DTYPE, create_entries, encode_entries, get_periods
 from guildhall.formats.weights import Checkpoint, encode_checkpoint
 from guildhall.formats.wire.step_messages import HostResult, ShardScores, ShardUpdate, StartStep, StepDraft
 from guildhall.learning.inspection import SampleInspector
 from guildhall.learning.update import advance_planner_state
-
-# A step defers at most this fraction of its members, rounded down.
-MAX_DEFERRED_FRACTION = 0.008
+from guildhall.orchestrator.durations import Visits
 
 
 @dataclass(frozen=True)
@@ -32,6 +29,8 @@ class PlannerState:
     # The control state that the step which produced this version pinned.
     control: ControlState
     skill_totals: SkillTotals
+    # Those of that step, by member index. A missing member has 0.
+    period_exponents: bytes = b""
 
 
 @dataclass(frozen=True)
@@ -65,8 +64,6 @@ class PendingStep:
         self._updates: dict[str, ShardUpdate] = {}
         self._scores: dict[str, ShardScores] = {}
         self._host_results: list[HostResult] = []
-        self._deferring_workers: set[str] = set()
-        self._deferral_allowance = int(MAX_DEFERRED_FRACTION * sum(map(len, shards.values())))
 
     @property
     def has_all_entries(self) -> bool:
@@ -84,13 +81,6 @@ class PendingStep:
     def count_results(self) -> int:
         """Each worker sends two."""
         return len(self._updates) + len(self._scores)
-
-    def grant_deferral(self, name: str, member_count: int) -> bool:
-        if name in self._deferring_workers or member_count > self._deferral_allowance:
-            return False
-        self._deferring_workers.add(name)
-        self._deferral_allowance -= member_count
-        return True
 
     def record_update(self, name: str, message: ShardUpdate) -> None:
         if len(message.entries) != (expected_size := len(self._shards[name]) * ENTRY_DTYPE.itemsize):
@@ -116,10 +106,8 @@ class PendingStep:
             self._host_results.append(result)
         self._scores[name] = message
 
-    def reduce_shards(
-        self, parent: PlannerState, inspector: SampleInspector
-    ) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-        """Set entries and result, and return each entry's visit_seconds and wait_seconds."""
+    def reduce_shards(self, parent: PlannerState, inspector: SampleInspector) -> Visits:
+        """Set entries and result, and return the measured visits."""
         updates = [self._updates[name] for name in self._shards]
         # np.concatenate compares the fields of every pair of arrays, which takes longer than the copy.
         entries = np.frombuffer(bytearray().join(update.entries for update in updates), ENTRY_DTYPE)
@@ -132,10 +120,20 @@ class PendingStep:
             advance_planner_state(parent.checkpoint, self.entries),
             control,
             advance_skill_totals(parent.skill_totals, control, self.entries),
+            self._plan.period_exponents,
         )
         visit_seconds = np.array([seconds for update in updates for seconds in update.visit_seconds])
-        wait_seconds = np.array([seconds for update in updates for seconds in update.wait_seconds])
-        return visit_seconds[order], wait_seconds[order]
+        round_trips = np.array([seconds for update in updates for seconds in update.round_trip_seconds])
+        rows = np.flatnonzero(visit_seconds)
+        member_indexes = entries["member_index"][rows].astype(np.int64)
+        return Visits(
+            member_indexes=member_indexes,
+            worker_indexes=entries["worker_index"][rows].astype(np.int64),
+            periods=get_periods(entries)[rows],
+            quotas=np.array(self._plan.quotas, np.int64)[member_indexes],
+            visit_seconds=visit_seconds[rows],
+            round_trip_seconds=round_trips[rows],
+        )
 
     def get_sketches(self) -> bytes:
         return b"".join(self._updates[name].sketches for name in self._shards)
@@ -163,8 +161,7 @@ class PendingStep:
             control_sequence=control.sequence,
             events=self._pin.events,
             timestamp=self._pin.unix_time,
-            staleness=int(self.entries["lag"].max(initial=0)),
-            batch_size=sum(self._plan.quotas),
+            batch_size=self._plan.batch_size,
             learning_rate=self._plan.learning_rate,
             scoring=control.policy.scoring,
             validation_set=control.validation_set,

@@ -6,6 +6,9 @@ from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import TypeVar
 
+import numpy as np
+
+from guildhall.accounting.entries import decode_entries
 from guildhall.accounting.records import Head, chain_records, create_head, decode_record
 from guildhall.config import Topology
 from guildhall.errors import ConflictError, IntegrityError, UnavailableError
@@ -86,14 +89,19 @@ class LedgerWriter:
 
     async def _read_snapshot(self, head: Head) -> Snapshot:
         version = head.model_version
-        state, checkpoint, (record,) = await asyncio.gather(
+        state, checkpoint, (encoded_record,) = await asyncio.gather(
             self._replicas.get_state(head, version),
             load_planner_state(self._replicas, head),
             self._replicas.get_records(head, version - 1, version),
         )
-        return Snapshot(
-            head, decode_record(record).epoch, PlannerState(checkpoint, state.control, state.skill_totals)
+        record = decode_record(encoded_record)
+        entries = decode_entries(record.entries)
+        period_exponents = np.zeros(len(state.control.members), np.uint8)
+        period_exponents[entries["member_index"]] = entries["period_exponent"]
+        planner_state = PlannerState(
+            checkpoint, state.control, state.skill_totals, period_exponents.tobytes()
         )
+        return Snapshot(head, record.epoch, planner_state)
 
     async def _call_replicas(self, call: Callable[[], Awaitable[T]]) -> T:
         loop = asyncio.get_running_loop()

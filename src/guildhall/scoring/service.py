@@ -23,6 +23,10 @@ class ScoringService:
     load_asset: AssetLoader
 
     @functools.cached_property
+    def sample_multiplication_count(self) -> int:
+        """An upper estimate for the forward pass of one sample."""
+        return max(1, count_dense_parameters(self.model.module) * self.model.spec.sequence_length)
+
+    @property
     def samples_per_job(self) -> int:
-        sample_cost = max(1, count_dense_parameters(self.model.module) * self.model.spec.sequence_length)
-        return max(MIN_SAMPLES_PER_JOB, MULTIPLICATIONS_PER_JOB // sample_cost)
+        return max(MIN_SAMPLES_PER_JOB, MULTIPLICATIONS_PER_JOB // self.sample_multiplication_count)

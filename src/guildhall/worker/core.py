@@ -1,6 +1,6 @@
 """Which orchestrator a worker follows, which agents it admits, and what it reports about them. No I/O."""
 
-from collections.abc import Iterator, Set
+from collections.abc import Callable, Set
 
 from msgspec.structs import replace
 
@@ -13,7 +13,7 @@ from guildhall.worker.sessions import SessionRegistry
 
 
 class WorkerCore:
-    """now is a monotonic time in seconds. The driver calls handle_tick every few milliseconds.
+    """now is a monotonic time in seconds. The driver calls handle_tick several times a second.
 
     planned_member_ids are the members that a step which has already begun may still visit.
     """
@@ -28,6 +28,7 @@ class WorkerCore:
         self.trained_epoch = 0
         self._earlier_trained_epoch = 0
         self._is_loading = True
+        self._unreachable_peers: frozenset[str] = frozenset()
         self._sessions = sessions
         self._admission = admission
         self._backend = backend
@@ -59,11 +60,16 @@ class WorkerCore:
             return []
         return self._reject_unauthorized_agents(self.control, planned_member_ids)
 
-    def handle_tick(self, now: float, planned_member_ids: Set[str]) -> Iterator[Send | Reject]:
+    def record_unreachable_peers(self, names: Set[str]) -> list[Send]:
+        self._unreachable_peers = frozenset(names)
+        self._sessions.invalidate_status()
+        return self._send_status()
+
+    def handle_tick(self, now: float, list_planned_member_ids: Callable[[], Set[str]]) -> list[Send | Reject]:
+        rejections = []
         if self.control and self._has_leaving_members:
-            yield from self._reject_unauthorized_agents(self.control, planned_member_ids)
-        yield from self._sessions.ping_nodes(now)
-        yield from self._send_status()
+            rejections = self._reject_unauthorized_agents(self.control, list_planned_member_ids())
+        return [*rejections, *self._sessions.ping_failed_nodes(now), *self._send_status()]
 
     def _reject_unauthorized_agents(
         self, control: ControlState, planned_member_ids: Set[str]
@@ -73,16 +79,18 @@ class WorkerCore:
         self._has_leaving_members = bool(leaving_ids)
         return list(self._admission.reject_unauthorized_agents(control, leaving_ids))
 
-    def _send_status(self) -> Iterator[Send]:
-        if self.leader_link is not None and self.control and self._sessions.is_status_stale:
-            status = self._sessions.build_status(self.epoch, self.control)
-            status = replace(
-                status,
-                backend=self._backend,
-                sharing_domain=self._sharing_domain,
-                trained_epoch=self._earlier_trained_epoch,
-                is_loading=self._is_loading,
-            )
-            if status != self._sent_status:
-                self._sent_status = status
-                yield Send(self.leader_link, status)
+    def _send_status(self) -> list[Send]:
+        if self.leader_link is None or not self.control or not self._sessions.is_status_stale:
+            return []
+        status = replace(
+            self._sessions.build_status(self.epoch, self.control),
+            backend=self._backend,
+            sharing_domain=self._sharing_domain,
+            trained_epoch=self._earlier_trained_epoch,
+            is_loading=self._is_loading,
+            unreachable_peers=self._unreachable_peers,
+        )
+        if status == self._sent_status:
+            return []
+        self._sent_status = status
+        return [Send(self.leader_link, status)]

@@ -4,13 +4,14 @@ import asyncio
 import functools
 import logging
 import math
+import time
 from collections.abc import Iterable
 from typing import cast
 
 import msgspec
 
 from guildhall.accounting.control import ControlState
-from guildhall.accounting.manifest import MAX_STALENESS, Manifest
+from guildhall.accounting.manifest import Manifest
 from guildhall.computation_runner import ComputationRunner
 from guildhall.config import WorkerConfig
 from guildhall.dataplane.models import ModelStore
@@ -27,15 +28,19 @@ from guildhall.worker.actions import Reject, Send
 from guildhall.worker.admission import AgentAdmission
 from guildhall.worker.certificates import LINGER_SECONDS, CertificateGuard
 from guildhall.worker.core import WorkerCore
-from guildhall.worker.latency import LatencyTracker
 from guildhall.worker.passes import VisitPasses
 from guildhall.worker.sessions import AgentSession, SessionRegistry
+from guildhall.worker.timers import TimerSettings
 from guildhall.worker.training import Components, EpochTrainer
 
-TICK_SECONDS = 0.01
+TICK_SECONDS = 0.05
 HELLO_TIMEOUT_SECONDS = 30.0
 FRAME_OVERHEAD_BYTES = 1 << 16
 FLOAT32_BYTES = 4
+# A node that has stopped reading is disconnected once this many requests to it are unsent.
+MAX_UNSENT_REQUESTS = 8
+# A forward and a backward pass need this long on a slow core, for each multiplication of the forward pass.
+SECONDS_PER_MULTIPLICATION = 1e-10
 # Only a coordinator reads assets, so the first worker of a host loads them in advance, as does its successor.
 PRELOADING_WORKERS_PER_HOST = 2
 
@@ -55,9 +60,7 @@ class WorkerServer:
         sharing_domain: str,
     ) -> None:
         model = scoring.model
-        self.sessions = SessionRegistry(
-            config.name, LatencyTracker(config.min_deadline_seconds, config.max_deadline_seconds)
-        )
+        self.sessions = SessionRegistry()
         self.runner = ComputationRunner()
         self._config = config
         self._replicas = replicas
@@ -68,7 +71,12 @@ class WorkerServer:
         client_context = create_tls_context(config.tls, is_server=False)
         self._components = Components(
             sessions=self.sessions,
-            peers=PeerNetwork(config.name, config.topology, client_context, self._handle_peer_failure),
+            timer_settings=TimerSettings(
+                config.min_deadline_seconds,
+                config.max_deadline_seconds,
+                SECONDS_PER_MULTIPLICATION * scoring.sample_multiplication_count,
+            ),
+            peers=PeerNetwork(config.name, config.topology, client_context, self._handle_link_change),
             models=ModelStore(replicas),
             scoring=scoring,
             passes=passes,
@@ -78,7 +86,6 @@ class WorkerServer:
         self._loading: asyncio.Task[None] | None = None
         self._uploads: set[asyncio.Task[None]] = set()
         self._certificates = CertificateGuard(config, self._handle_connection)
-        self._get_time = asyncio.get_running_loop().time
         self._agent_channel = Channel(
             AGENT_PROTOCOL,
             msgspec.msgpack.Decoder(agent_messages.MessageFromAgent | agent_messages.RenewCertificate),
@@ -113,10 +120,7 @@ class WorkerServer:
     async def _run_ticks(self) -> None:
         while True:
             await asyncio.sleep(TICK_SECONDS)
-            now = self._get_time()
-            self._perform_actions(self._core.handle_tick(now, self._list_planned_member_ids()))
-            if self._trainer:
-                self._trainer.perform_actions(self._trainer.shard.handle_tick(now))
+            self._perform_actions(self._core.handle_tick(time.monotonic(), self._list_planned_member_ids))
 
     async def _handle_connection(self, connection: Connection) -> None:
         if connection.peer.role == "worker":
@@ -138,32 +142,29 @@ class WorkerServer:
         if not isinstance(hello, agent_messages.Hello):
             raise ProtocolError(f"node_id={connection.peer.name!r} sent {type(hello).__name__} before Hello")
         session = AgentSession(connection, connection.peer, hello)
+        is_invalid = False
         try:
             self._perform_actions(self._admission.admit_agent(session, self._core.control))
             await connection.dispatch_messages(functools.partial(self._handle_agent_message, session))
         except ProtocolError:
-            if self._trainer:
-                self._trainer.perform_actions(
-                    self._trainer.shard.handle_protocol_error(session, self._get_time())
-                )
+            is_invalid = True
             raise
         finally:
             self.sessions.remove_session(connection)
+            if trainer := self._trainer:
+                now = time.monotonic()
+                trainer.perform_actions(trainer.shard.handle_disconnect(session, now, is_invalid=is_invalid))
 
     def _handle_agent_message(self, session: AgentSession, message: step_messages.Message) -> None:
-        now = self._get_time()
+        now = time.monotonic()
         if isinstance(message, agent_messages.RenewCertificate):
             raise ProtocolError(f"node_id={session.peer.name!r} sent RenewCertificate after Hello")
         if session.link not in self.sessions.by_link:
             return
         if isinstance(message, agent_messages.Pong):
             self.sessions.record_pong(session, max(0.0, now - message.send_time))
-        elif (
-            isinstance(message, agent_messages.VisitReply)
-            and self.sessions.accept_reply(session, message, now)
-            and self._trainer
-        ):
-            self._trainer.perform_actions(self._trainer.shard.handle_reply(session, message, now))
+        elif isinstance(message, agent_messages.VisitReply) and (trainer := self._trainer):
+            trainer.perform_actions(trainer.shard.handle_reply(session, message, now))
 
     async def _serve_orchestrator(self, connection: Connection) -> None:
         try:
@@ -232,9 +233,11 @@ class WorkerServer:
             self._trainer.stop_training()
             self._trainer = None
 
-    def _handle_peer_failure(self, name: str, reason: str) -> None:
-        if self._trainer:
-            self._trainer.handle_peer_failure(name, reason)
+    def _handle_link_change(self, name: str, failure_reason: str | None) -> None:
+        """The status precedes EpochFailed, so that the leader knows the link when it chooses new workers."""
+        self._perform_actions(self._core.record_unreachable_peers(self._components.peers.unreachable_names))
+        if self._trainer and failure_reason is not None:
+            self._trainer.handle_peer_failure(name, failure_reason)
 
     def _list_planned_member_ids(self) -> set[str]:
         return self._trainer.list_planned_member_ids() if self._trainer else set()
@@ -249,7 +252,7 @@ class WorkerServer:
             channel.max_frame_bytes, FLOAT32_BYTES * value_count + FRAME_OVERHEAD_BYTES
         )
         request_bytes = FLOAT32_BYTES * model.parameter_count + channel.max_frame_bytes
-        channel.max_buffered_bytes = (MAX_STALENESS + 1) * request_bytes
+        channel.max_buffered_bytes = MAX_UNSENT_REQUESTS * request_bytes
 
     def _perform_actions(self, actions: Iterable[Send | Reject]) -> None:
         for action in actions:

@@ -1,55 +1,45 @@
 """The agents connected to a worker: their authorization, data and responsiveness. No I/O."""
 
-import itertools
 import math
-from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from guildhall.accounting.control import ControlState, Node
 from guildhall.accounting.events import NodeDataChanged
-from guildhall.formats.wire.agent_messages import Hello, Ping, VisitFailed, VisitKey, VisitReply
+from guildhall.formats.wire.agent_messages import Hello, Ping
 from guildhall.formats.wire.step_messages import WorkerStatus
 from guildhall.transport.tls import PeerIdentity
 from guildhall.worker.actions import Link, Reject, Send
-from guildhall.worker.latency import LatencyTracker
-from guildhall.worker.paths import PathChooser
 
 PING_INTERVAL_SECONDS = 1.0
-ROUND_TRIP_INTERVAL_SECONDS = 2.0
 MAX_BACKOFF_EXPONENT = 6
-# More than the visits of one member that can run at once, so only abandoned requests are forgotten.
-MAX_UNANSWERED_REQUESTS = 32
 
 
 @dataclass(eq=False)
 class AgentSession:
+    """A node is pinged only after a request to it has missed a timer, to find out when it has recovered."""
+
     link: Link
     peer: PeerIdentity
     hello: Hello
-    # A lower bound on the node's current latency, or 0 if it is not slow.
-    delay_seconds: float = 0.0
-    # An excluded node is not visited until it answers a ping in time.
-    is_excluded: bool = False
-    consecutive_timeout_count: int = 0
+    # How long its latest answer to a ping took. Infinite from a hedged request until the next answer.
+    ping_seconds: float = 0.0
     next_ping_time: float = 0.0
-    # The type of the expected reply and the send time of the latest unanswered requests, oldest first.
-    requests: dict[VisitKey, tuple[type, float]] = field(default_factory=dict)
-    # When the oldest ping was sent that no answer has followed; infinite if there is none.
-    ping_time: float = math.inf
+    # The timeout of a request that failed. The node is not visited until it answers a ping within that time.
+    missed_timeout_seconds: float | None = None
+    consecutive_timeout_count: int = 0
 
-    def expect_reply(self, key: VisitKey, reply_type: type, now: float) -> None:
-        self.requests[key] = reply_type, now
-        if len(self.requests) > MAX_UNANSWERED_REQUESTS:
-            del self.requests[next(iter(self.requests))]
-
-    def get_waiting_seconds(self, key: VisitKey, now: float) -> float:
-        """Return for how long the request of key has been unanswered, or 0 if there is none."""
-        return now - self.requests[key][1] if key in self.requests else 0.0
+    @property
+    def has_failed(self) -> bool:
+        return self.missed_timeout_seconds is not None
 
     def send_ping(self, now: float) -> Send:
-        self.ping_time, self.next_ping_time = min(self.ping_time, now), now + PING_INTERVAL_SECONDS
-        return Send(self.link, Ping(now, self.is_excluded))
+        self.next_ping_time = now + PING_INTERVAL_SECONDS
+        return Send(self.link, Ping(now, self.has_failed))
+
+    def record_hedge(self, now: float) -> Send:
+        self.ping_seconds = math.inf
+        return self.send_ping(now)
 
     def find_node(self, control: ControlState) -> Node | None:
         """Return the node that control enrolls under this session's certificate."""
@@ -69,17 +59,10 @@ class AgentSession:
 class SessionRegistry:
     """Holds at most one session per node."""
 
-    def __init__(self, worker_name: str, latency: LatencyTracker) -> None:
-        self.latency = latency
+    def __init__(self) -> None:
         self.by_link: dict[Link, AgentSession] = {}
-        # By member_id.
-        self.paths: defaultdict[str, PathChooser] = defaultdict(PathChooser)
-        # After a member moves, two workers can visit one node for the same step. Their keys must differ.
-        self.visit_serials = (f"{worker_name}/{index}" for index in itertools.count())
-        self._next_measurement_times: dict[str, float] = {}
-        self._measured_sessions: list[AgentSession] = []
         self._by_node: dict[tuple[str, str], AgentSession] = {}
-        self._slow_sessions: dict[Link, AgentSession] = {}
+        self._failed_sessions: dict[Link, AgentSession] = {}
         # Set when build_status may give a new result.
         self.is_status_stale = True
 
@@ -95,7 +78,7 @@ class SessionRegistry:
         session = self.by_link.pop(link, None)
         if session:
             del self._by_node[session.peer.member_id, session.peer.name]
-            self._slow_sessions.pop(link, None)
+            self._failed_sessions.pop(link, None)
             self.is_status_stale = True
         return session
 
@@ -106,78 +89,25 @@ class SessionRegistry:
             return session
         return None
 
-    def choose_local_visit(self, session: AgentSession) -> bool:
-        member_id = session.peer.member_id
-        round_trip_seconds = self.latency.get_round_trip(member_id)
-        return session.hello.can_run_trunk and self.paths[member_id].choose_local_visit(round_trip_seconds)
-
-    def accept_reply(self, session: AgentSession, reply: VisitReply, now: float) -> bool:
-        """Return whether reply is the first answer to a request of session, and record its latency."""
-        request = session.requests.get(reply.visit)
-        if request is None or type(reply) not in (request[0], VisitFailed):
-            return False
-        latency_seconds = session.get_waiting_seconds(reply.visit, now)
-        del session.requests[reply.visit]
-        session.ping_time = math.inf
-        member_id = session.peer.member_id
-        self.latency.record_latency(member_id, latency_seconds)
-        if not session.is_excluded:
-            self.record_delay(session, latency_seconds)
-        if now >= self._next_measurement_times.get(member_id, 0.0):
-            self._next_measurement_times[member_id] = now + ROUND_TRIP_INTERVAL_SECONDS
-            self._measured_sessions.append(session)
-        return True
-
-    def is_overdue(self, session: AgentSession, waiting_seconds: float, now: float) -> bool:
-        """Return whether to hedge a request. Before any measurement, only a ping reveals a stopped node."""
-        latency = self.latency
-        if not latency.is_measured and now - session.ping_time > latency.min_deadline_seconds:
-            return True
-        return waiting_seconds > latency.get_hedge_delay(session.peer.member_id)
-
-    def is_timed_out(self, session: AgentSession, waiting_seconds: float, now: float) -> bool:
-        """Return whether a request has failed. An unanswered ping shortens the deadline."""
-        timeout_seconds = self.latency.get_deadline(session.peer.member_id)
-        if now - session.ping_time > self.latency.ping_timeout_seconds:
-            timeout_seconds = min(timeout_seconds, self.latency.get_silence_timeout())
-        return waiting_seconds > timeout_seconds
-
-    def record_pong(self, session: AgentSession, round_trip_seconds: float) -> None:
-        """Exclude the node while consecutive answers take longer than min_deadline_seconds."""
-        session.ping_time = math.inf
-        self.latency.record_round_trip(session.peer.member_id, round_trip_seconds)
-        limit_seconds = self.latency.min_deadline_seconds
-        was_slow = session.is_excluded or session.delay_seconds > limit_seconds
-        self._set_exclusion(session, is_excluded=was_slow and round_trip_seconds > limit_seconds)
-        self.record_delay(session, round_trip_seconds)
-
-    def record_delay(self, session: AgentSession, delay_seconds: float) -> None:
-        session.delay_seconds = delay_seconds
-        if session.link in self.by_link:
-            self._slow_sessions[session.link] = session
-
-    def record_timeout(self, session: AgentSession, now: float) -> None:
-        """Exclude the node until it answers a ping; consecutive timeouts delay that ping exponentially."""
-        # The overlapping visits of one node time out together, which counts once.
-        if session.is_excluded:
-            return
-        self._set_exclusion(session, is_excluded=True)
-        self.record_delay(session, session.delay_seconds)
+    def record_timeout(self, session: AgentSession, timeout_seconds: float, now: float) -> None:
+        """Consecutive timeouts delay the node's next ping exponentially, because each cost a step a wait."""
         exponent = min(session.consecutive_timeout_count, MAX_BACKOFF_EXPONENT)
         session.next_ping_time = now + PING_INTERVAL_SECONDS * (2**exponent - 1)
         session.consecutive_timeout_count += 1
+        session.missed_timeout_seconds = timeout_seconds
+        if session.link in self.by_link:
+            self._failed_sessions[session.link] = session
+            self.is_status_stale = True
 
-    def ping_nodes(self, now: float) -> Iterator[Send]:
-        """Ping the slow nodes until they recover, and a node of each member to measure its round trip."""
-        while self._measured_sessions:
-            yield self._measured_sessions.pop().send_ping(now)
-        for link, session in list(self._slow_sessions.items()):
-            hedge_seconds = self.latency.get_hedge_delay(session.peer.member_id)
-            if not session.is_excluded and session.delay_seconds < hedge_seconds:
-                session.delay_seconds = 0.0
-                del self._slow_sessions[link]
-            elif now >= session.next_ping_time:
-                yield session.send_ping(now)
+    def record_pong(self, session: AgentSession, ping_seconds: float) -> None:
+        session.ping_seconds = ping_seconds
+        if session.missed_timeout_seconds is not None and ping_seconds < session.missed_timeout_seconds:
+            session.missed_timeout_seconds = None
+            del self._failed_sessions[session.link]
+            self.is_status_stale = True
+
+    def ping_failed_nodes(self, now: float) -> list[Send]:
+        return [each.send_ping(now) for each in self._failed_sessions.values() if now >= each.next_ping_time]
 
     def invalidate_status(self) -> None:
         self.is_status_stale = True
@@ -193,12 +123,8 @@ class SessionRegistry:
             if node and not session.has_data_of(node):
                 change = NodeDataChanged(member_id, node.node_id, hello.sample_count, hello.dataset_digest)
                 data_changes.append(change)
-            elif node and node.sample_count and not session.is_excluded:
+            elif node and node.sample_count and not session.has_failed:
                 ready_member_ids.add(member_id)
         return WorkerStatus(
             epoch, len(self.by_link), frozenset(ready_member_ids), tuple(data_changes), member_regions=regions
         )
-
-    def _set_exclusion(self, session: AgentSession, *, is_excluded: bool) -> None:
-        self.is_status_stale |= is_excluded != session.is_excluded
-        session.is_excluded = is_excluded

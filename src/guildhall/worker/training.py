@@ -27,6 +27,7 @@ from guildhall.worker.passes import VisitPasses
 from guildhall.worker.plan import StepPlan
 from guildhall.worker.sessions import SessionRegistry
 from guildhall.worker.shard import Decision, Shard, ShardAction
+from guildhall.worker.timers import TimerSettings
 from guildhall.worker.updates import ShardUpdates
 
 T = TypeVar("T")
@@ -38,6 +39,7 @@ class Components:
     """The parts of a worker that outlive an epoch."""
 
     sessions: SessionRegistry
+    timer_settings: TimerSettings
     peers: PeerNetwork
     models: ModelStore
     scoring: ScoringService
@@ -55,7 +57,7 @@ class EpochTrainer:
         components: Components,
         send_to_leader: Callable[[messages.Message], None],
     ) -> None:
-        self.shard = Shard(components.sessions)
+        self.shard = Shard(components.sessions, components.timer_settings)
         self._epoch = epoch
         self._components = components
         self._send_to_leader = send_to_leader
@@ -65,14 +67,8 @@ class EpochTrainer:
         if self._host.is_coordinator:
             collective = Collective(epoch, start.hosts, components.peers)
             self._coordinator = HostCoordinator(self._host, collective, components.scoring)
-        self._collector = GradientCollector(
-            self.shard,
-            components.passes,
-            components.runner,
-            self._get_model,
-            send_to_leader,
-            self._start_task,
-        )
+        # Set while a step is collecting.
+        self._collector: GradientCollector | None = None
         # The plans that have arrived, from that of the collecting step on.
         self._plans: deque[StepPlan] = deque()
         self._next_planned_step = start.head.model_version
@@ -88,7 +84,7 @@ class EpochTrainer:
     def stop_training(self) -> None:
         """Discard the uncompleted steps, and every gradient, since its model may be aborted."""
         self._is_stopped = True
-        self.shard.assign_members(())
+        self._collector = None
         self._plans.clear()
         for task in self._tasks:
             task.cancel()
@@ -98,7 +94,7 @@ class EpochTrainer:
         if not self._plans:
             return set()
         assigned_ids = (state.member_id for each in self._assignments.values() for state in each.members)
-        return {*self.shard.members, *assigned_ids}
+        return {*self.shard.member_ids, *assigned_ids}
 
     def handle_message(self, message: messages.TrainingMessage, control: ControlState) -> None:
         """control is the worker's current state."""
@@ -109,9 +105,6 @@ class EpochTrainer:
                 self._assignments[first_step] = message
             case messages.StartStep(key) if key.step == self._next_planned_step:
                 self._add_plan(StepPlan(message, control))
-            case messages.GrantDeferral(key):
-                self.shard.handle_deferral_grant(key.step)
-                self.perform_actions(())
 
     def handle_peer_failure(self, name: str, reason: str) -> None:
         if name in self._peer_names:
@@ -119,7 +112,7 @@ class EpochTrainer:
 
     def perform_actions(self, actions: Iterable[ShardAction]) -> None:
         """actions is the result of a handler of shard."""
-        if not self._is_stopped:
+        if self._collector:
             try:
                 self._collector.perform_actions(actions)
             except Exception as error:
@@ -162,8 +155,13 @@ class EpochTrainer:
             self._start_task(coordinator.share_probes(plan, parent, self._host_member_ids))
             self._start_task(coordinator.share_next_model(plan, parent.value))
         evaluator = self._start_task(self._receive_probes(plan.step, parent))
-        updates = ShardUpdates(plan, parent, evaluator, self._components.scoring, self._components.passes)
-        decisions = await self._collector.collect_step(plan, updates)
+        components = self._components
+        updates = ShardUpdates(plan, parent, evaluator, components.scoring, components.passes)
+        self._collector = GradientCollector(
+            self.shard, parent, updates, components.passes, components.runner, self._start_task
+        )
+        decisions = await self._collector.collect_step(plan)
+        self._collector = None
         (await evaluator).verify_inputs()
         self._host.send_to_coordinator(
             plan.step, SHARD_SUM, ShardSum(updates.total, updates.applied_sample_count)
@@ -171,7 +169,6 @@ class EpochTrainer:
 
         # The host's cores would be idle from here until the next model arrives.
         self._plans.popleft()
-        self.perform_actions(self.shard.start_early_visits(plan, asyncio.get_running_loop().time()))
         self._send_entries(plan, updates, decisions)
         if coordinator:
             self._start_task(coordinator.share_baseline(plan, parent))
@@ -186,8 +183,10 @@ class EpochTrainer:
             key=plan.message.key,
             entries=updates.create_entries(decisions).tobytes(),
             sketches=updates.sketch_applied_samples(decisions),
-            visit_seconds=tuple(each.attempt.duration_seconds if each.attempt else 0.0 for each in decisions),
-            wait_seconds=tuple(each.wait_seconds for each in decisions),
+            visit_seconds=tuple(each.visit_seconds for each in decisions),
+            round_trip_seconds=tuple(
+                each.attempt.round_trip_seconds if each.attempt else 0.0 for each in decisions
+            ),
             cpu_seconds=self._reported_cpu_seconds - previous_cpu_seconds,
         )
         self._send_to_leader(message)
@@ -225,9 +224,6 @@ class EpochTrainer:
         model = await self._host.receive_value(version, MODEL)
         self._components.models.add_model(ModelKey(self._epoch, version), model)
         return model
-
-    def _get_model(self, version: int) -> Shared[ModelState]:
-        return self._components.models.get_model(ModelKey(self._epoch, version))
 
     def _start_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         task = asyncio.create_task(coroutine)

@@ -94,6 +94,7 @@ class ShardUpdates:
             entry["member_index"] = member.index
             entry["profile_version"] = member.profile.version
             entry["discount"] = self._plan.message.discounts[member.index]
+            entry["period_exponent"] = self._plan.message.period_exponents[member.index]
             entry["trunk_norm"] = self._trunk_norms.get(member.index, 0.0)
             if decision.verdict:
                 record_filter_result(entry, self._results.get(member.index) or FilterResult(decision.verdict))
@@ -102,10 +103,9 @@ class ShardUpdates:
                 entry["attempt"] = attempt.key.attempt
                 entry["sample_start"] = attempt.sample_start
                 entry["sample_count"] = attempt.sample_count
-                entry["lag"] = self._plan.step - attempt.request.model_version
                 if excluded_count := attempt.sample_count - attempt.row_count:
                     entry["excluded_count"] = excluded_count
-                    entry["exclusion_version"] = attempt.request.member.profile.version
+                    entry["exclusion_version"] = member.profile.version
         return entries
 
     def sketch_applied_samples(self, decisions: Sequence[Decision]) -> bytes:

@@ -1,12 +1,12 @@
-"""One visit to a member: node choice, hedging, deadlines and duplicate suppression. No I/O.
+"""One step's visit to a member: node choice, hedging, timeouts and duplicate suppression. No I/O.
 
 A split attempt passes through RequestForward, ForwardReply, TrunkJob, BackwardRequest and BackwardReply. In a
 local attempt, the ForwardReply already has the encoder's gradient, so it ends with the TrunkJob. The first
 attempt to end completes the visit, and the others are dropped.
 """
 
-import itertools
-from collections.abc import Callable, Iterator
+import math
+from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -16,6 +16,7 @@ from guildhall.formats.wire.agent_messages import (
     BackwardReply,
     BackwardRequest,
     ForwardReply,
+    VisitFailed,
     VisitIdentity,
     VisitKey,
     VisitReply,
@@ -25,23 +26,25 @@ from guildhall.learning.planner import derive_visit_seed, order_nodes
 from guildhall.worker.actions import Send
 from guildhall.worker.plan import StepPlan
 from guildhall.worker.sessions import AgentSession, SessionRegistry
+from guildhall.worker.timers import Timers
 
 TASK_INDEX_BYTES = 4
 
 
 @dataclass(frozen=True, slots=True)
 class VisitRequest:
-    """What all attempts of a visit ask for. member has the profile under which the visit started."""
+    """What all attempts of a visit ask for. member has the profile that the step pinned."""
 
     identity: VisitIdentity
     member: Member
-    model_version: int
     quota: int
+    period: int
     permutation_seed: int
     dropout_seed: int
     excluded_tasks: tuple[int, ...]
+    prefers_local_visit: bool
     # Any range of a node may contain unlabelled text, whose masked tokens must stay there.
-    requires_local_visit: bool = False
+    requires_local_visit: bool
 
 
 @dataclass(eq=False, slots=True)
@@ -55,19 +58,22 @@ class Attempt:
     sample_start: int
     sample_count: int
     is_local: bool
-    start_time: float
+    # Of the unanswered request; infinite while the worker runs the trunk.
+    request_time: float
+    reply_type: type[ForwardReply | BackwardReply] = ForwardReply
     is_hedged: bool = False
+    # See ShardUpdate.
+    round_trip_seconds: float = 0.0
     # The samples that the node used. Only an exclusion makes them fewer than sample_count.
     row_count: int = 0
     # The driver's result of the TrunkJob.
     trunk_result: Any = None
     encoder_gradient: memoryview | None = None
-    duration_seconds: float = 0.0
 
 
 @dataclass(slots=True)
 class RequestForward:
-    """Send the ForwardRequest of attempt, with the weights of its model version."""
+    """Send the ForwardRequest of attempt, with the weights of the step's parent model."""
 
     attempt: Attempt
 
@@ -83,20 +89,18 @@ class TrunkJob:
 VisitAction = Send | RequestForward | TrunkJob
 
 
-def create_visit_request(
-    plan: StepPlan, member: Member, model_version: int, step: int, serial: str
-) -> VisitRequest:
-    """step is the one that the gradient is expected to join. serial must be unique within the epoch."""
+def create_visit_request(plan: StepPlan, member: Member) -> VisitRequest:
     manifest = plan.control.manifest
+    message = plan.message
     return VisitRequest(
-        # A deferred visit can still run when visits start for the steps up to max_staleness after it.
-        identity=VisitIdentity(plan.message.key.epoch, step, serial, 2 * plan.control.policy.max_staleness),
+        identity=VisitIdentity(message.key.epoch, plan.step, ""),
         member=member,
-        model_version=model_version,
-        quota=plan.message.quotas[member.index],
+        quota=message.quotas[member.index],
+        period=1 << message.period_exponents[member.index],
         permutation_seed=manifest.seed,
-        dropout_seed=derive_visit_seed(manifest.seed, model_version, member.index),
+        dropout_seed=derive_visit_seed(manifest.seed, plan.step, member.index),
         excluded_tasks=list_excluded_tasks(manifest.model, member.profile.rules),
+        prefers_local_visit=bool(message.local_flags[member.index]),
         requires_local_visit=manifest.model.has_masked_task,
     )
 
@@ -104,141 +108,161 @@ def create_visit_request(
 class Visit:
     """Once is_finished, it has a gradient in completed_attempt, or else a skip_reason.
 
-    get_cursor returns the first sample of a node that neither an entry nor another visit has used.
+    cursors has the first unused sample of each node, by node index.
     """
 
     def __init__(
-        self, request: VisitRequest, sessions: SessionRegistry, get_cursor: Callable[[Node], int]
+        self, request: VisitRequest, timers: Timers, sessions: SessionRegistry, cursors: Mapping[int, int]
     ) -> None:
         self.request = request
+        self.timers = timers
         # Also set with a skip_reason that concerns the samples, so that the entry moves the cursor past them.
         self.completed_attempt: Attempt | None = None
         self.skip_reason: Reason | None = None
-        # Whether an attempt has taken clearly longer than usual.
-        self.is_overdue = False
+        self.start_time = 0.0
         self._sessions = sessions
-        self._get_cursor = get_cursor
-        self._member_id = request.member.member_id
+        self._cursors = cursors
         self._untried_nodes = order_nodes(request.permutation_seed, request.identity.step, request.member)
-        self._attempts: dict[VisitKey, Attempt] = {}
-        self._attempt_indexes = itertools.count()
+        self._attempts: list[Attempt] = []
+        self._attempt_count = 0
 
     @property
     def is_finished(self) -> bool:
         return self.completed_attempt is not None or self.skip_reason is not None
 
-    def list_attempts(self) -> list[Attempt]:
-        """Return the attempts whose samples may still appear in an entry."""
-        return [self.completed_attempt] if self.completed_attempt else list(self._attempts.values())
+    def start_visit(self, now: float) -> list[VisitAction]:
+        self.start_time = now
+        actions = self._start_attempt(Reason.ABSENT, now)
+        if self.skip_reason and any(map(self._find_session, self._untried_nodes)):
+            self.skip_reason = Reason.UNRESPONSIVE
+        return actions
 
-    def start_visit(self, now: float) -> Iterator[VisitAction]:
-        is_connected = any(self._sessions.find_session(self._member_id, node) for node in self._untried_nodes)
-        return self._start_attempt(Reason.LATE if is_connected else Reason.ABSENT, now)
-
-    def skip_member(self, reason: Reason) -> None:
-        self._attempts.clear()
-        self.skip_reason = reason
-
-    def handle_reply(self, session: AgentSession, reply: VisitReply, now: float) -> Iterator[VisitAction]:
-        """reply must be the first that SessionRegistry.accept_reply accepted for its request."""
-        attempt = self._attempts.get(reply.visit)
-        if attempt is None or attempt.session is not session:
-            return
-        if isinstance(reply, ForwardReply):
-            attempt.row_count = attempt.sample_count
-            if self.request.excluded_tasks:
-                attempt.row_count = min(attempt.sample_count, reply.tasks.nbytes // TASK_INDEX_BYTES)
-            attempt.encoder_gradient = reply.encoder_gradient
-            if attempt.row_count:
-                yield TrunkJob(attempt, reply)
-            else:
-                self._complete_attempt(attempt, now, Reason.ALL_EXCLUDED)
-        elif isinstance(reply, BackwardReply):
-            attempt.encoder_gradient = reply.encoder_gradient
-            self._complete_attempt(attempt, now)
-        else:
-            yield from self._replace_attempt(attempt, Reason.NO_DATA, now)
+    def handle_reply(self, session: AgentSession, reply: VisitReply, now: float) -> list[VisitAction]:
+        """Ignores any reply but the first to an unanswered request of session."""
+        attempt = self._find_attempt(session)
+        if attempt is None or attempt.key != reply.visit or attempt.request_time == math.inf:
+            return []
+        if isinstance(reply, VisitFailed):
+            return self._replace_attempt(attempt, Reason.NODE_ERROR, now)
+        if not isinstance(reply, attempt.reply_type):
+            return []
+        attempt.encoder_gradient = reply.encoder_gradient
+        if isinstance(reply, BackwardReply):
+            return self._complete_attempt(attempt)
+        # The lower bound distinguishes a measurement from none.
+        attempt.round_trip_seconds = max(1e-6, now - attempt.request_time - reply.busy_seconds)
+        attempt.request_time = math.inf
+        attempt.row_count = attempt.sample_count
+        if self.request.excluded_tasks:
+            attempt.row_count = min(attempt.sample_count, reply.tasks.nbytes // TASK_INDEX_BYTES)
+        if not attempt.row_count:
+            return self._complete_attempt(attempt, Reason.ALL_EXCLUDED)
+        return [TrunkJob(attempt, reply)]
 
     def handle_trunk_result(
         self, attempt: Attempt, cut_gradient: memoryview | None, now: float
-    ) -> Iterator[Send]:
+    ) -> list[VisitAction]:
         """cut_gradient is None if the ForwardReply was invalid."""
-        if self._attempts.get(attempt.key) is not attempt:
-            return
+        if attempt not in self._attempts:
+            return []
         if cut_gradient is None:
-            self._complete_attempt(attempt, now, Reason.INVALID)
-        elif attempt.encoder_gradient is not None:
-            self._complete_attempt(attempt, now)
-        else:
-            attempt.session.expect_reply(attempt.key, BackwardReply, now)
-            yield Send(attempt.session.link, BackwardRequest(attempt.key, cut_gradient))
+            return self._complete_attempt(attempt, Reason.INVALID)
+        if attempt.encoder_gradient is not None:
+            return self._complete_attempt(attempt)
+        attempt.reply_type = BackwardReply
+        attempt.request_time = now
+        return [Send(attempt.session.link, BackwardRequest(attempt.key, cut_gradient))]
 
-    def check_attempts(self, now: float) -> Iterator[VisitAction]:
-        """Replace attempts whose node disconnected or missed its deadline, and hedge slow ones."""
-        sessions = self._sessions
-        for attempt in list(self._attempts.values()):
-            session = attempt.session
-            elapsed_seconds = session.get_waiting_seconds(attempt.key, now)
-            if session.link not in sessions.by_link:
-                yield from self._replace_attempt(attempt, Reason.ABSENT, now)
-            elif sessions.is_timed_out(session, elapsed_seconds, now):
-                sessions.record_timeout(session, now)
-                yield from self._replace_attempt(attempt, Reason.LATE, now)
-            elif not attempt.is_hedged and sessions.is_overdue(session, elapsed_seconds, now):
-                attempt.is_hedged = self.is_overdue = True
-                sessions.record_delay(session, elapsed_seconds)
-                yield from self._start_attempt(Reason.LATE, now)
-                yield session.send_ping(now)
+    def handle_disconnect(self, session: AgentSession, now: float, *, is_invalid: bool) -> list[VisitAction]:
+        """is_invalid means that session sent an oversized or malformed frame."""
+        if (attempt := self._find_attempt(session)) is None:
+            return []
+        if not is_invalid:
+            return self._replace_attempt(attempt, Reason.ABSENT, now)
+        self._attempts.clear()
+        self.skip_reason = Reason.INVALID
+        return []
 
-    def _complete_attempt(self, attempt: Attempt, now: float, skip_reason: Reason | None = None) -> None:
+    def get_timer_time(self) -> float:
+        """Return when handle_timers is due next, if no reply arrives."""
+        hedge_seconds, timeout_seconds = self.timers
+        return min(
+            (
+                each.request_time + (timeout_seconds if each.is_hedged else hedge_seconds)
+                for each in self._attempts
+            ),
+            default=math.inf,
+        )
+
+    def handle_timers(self, now: float) -> list[VisitAction]:
+        actions: list[VisitAction] = []
+        for attempt in list(self._attempts):
+            if not attempt.is_hedged and now >= attempt.request_time + self.timers.hedge_seconds:
+                attempt.is_hedged = True
+                actions += self._start_attempt(Reason.LATE, now)
+                actions.append(attempt.session.record_hedge(now))
+            elif now >= attempt.request_time + self.timers.timeout_seconds:
+                self._sessions.record_timeout(attempt.session, self.timers.timeout_seconds, now)
+                actions += self._replace_attempt(attempt, Reason.LATE, now)
+        return actions
+
+    def _find_attempt(self, session: AgentSession) -> Attempt | None:
+        return next((attempt for attempt in self._attempts if attempt.session is session), None)
+
+    def _find_session(self, node: Node) -> AgentSession | None:
+        return self._sessions.find_session(self.request.member.member_id, node)
+
+    def _complete_attempt(self, attempt: Attempt, skip_reason: Reason | None = None) -> list[VisitAction]:
         self._attempts.clear()
         self.completed_attempt = attempt
         self.skip_reason = skip_reason
         attempt.session.consecutive_timeout_count = 0
-        if skip_reason is None:
-            attempt.duration_seconds = now - attempt.start_time
-            paths = self._sessions.paths[self._member_id]
-            paths.record_visit(attempt.duration_seconds, is_local=attempt.is_local)
+        return []
 
-    def _replace_attempt(self, attempt: Attempt, reason: Reason, now: float) -> Iterator[VisitAction]:
-        del self._attempts[attempt.key]
-        if not attempt.is_hedged or not self._attempts:
-            yield from self._start_attempt(reason, now)
+    def _replace_attempt(self, attempt: Attempt, reason: Reason, now: float) -> list[VisitAction]:
+        """A hedged attempt already has its replacement, unless that has failed too."""
+        self._attempts.remove(attempt)
+        return [] if attempt.is_hedged and self._attempts else self._start_attempt(reason, now)
 
-    def _start_attempt(self, skip_reason: Reason, now: float) -> Iterator[VisitAction]:
+    def _start_attempt(self, skip_reason: Reason, now: float) -> list[VisitAction]:
         """Visit the next node. With no node left and no attempt running, skip the member for skip_reason."""
-        if (choice := self._choose_node()) is None:
+        choice, pings = self._choose_node(now)
+        if choice is None:
             if not self._attempts:
-                self.skip_member(skip_reason)
-            return
+                self.skip_reason = skip_reason
+            return pings
         node, session = choice
-        self._untried_nodes.remove(node)
+        request = self.request
         attempt = Attempt(
-            request=self.request,
-            key=VisitKey(self.request.identity, next(self._attempt_indexes)),
+            request=request,
+            key=VisitKey(request.identity, self._attempt_count),
             node=node,
             session=session,
-            sample_start=self._get_cursor(node),
-            sample_count=min(self.request.quota, node.sample_count),
-            is_local=self.request.requires_local_visit or self._sessions.choose_local_visit(session),
-            start_time=now,
+            sample_start=self._cursors.get(node.index, 0),
+            sample_count=min(request.quota, request.period * node.sample_count),
+            is_local=request.requires_local_visit
+            or (request.prefers_local_visit and session.hello.can_run_trunk),
+            request_time=now,
         )
-        self._attempts[attempt.key] = attempt
-        session.expect_reply(attempt.key, ForwardReply, now)
-        if not self._sessions.latency.is_measured:
-            yield session.send_ping(now)
-        yield RequestForward(attempt)
+        self._untried_nodes.remove(node)
+        self._attempts.append(attempt)
+        self._attempt_count += 1
+        return [RequestForward(attempt), *pings]
 
-    def _choose_node(self) -> tuple[Node, AgentSession] | None:
-        """Return the first untried node that is fast, or else the fastest within the deadline."""
-        latency = self._sessions.latency
+    def _choose_node(self, now: float) -> tuple[tuple[Node, AgentSession] | None, list[VisitAction]]:
+        """Return the first untried node that answers promptly, or else the least slow usable one.
+
+        Also return pings to the slow nodes that precede it, so that they are used again once they recover.
+        """
         slow_choices = []
+        pings: list[VisitAction] = []
         for node in self._untried_nodes:
-            session = self._sessions.find_session(self._member_id, node)
-            if session is None or session.is_excluded:
+            session = self._find_session(node)
+            if session is None or session.has_failed:
                 continue
-            if not session.delay_seconds or session.delay_seconds < latency.get_hedge_delay(self._member_id):
-                return node, session
-            if session.delay_seconds <= latency.get_deadline(self._member_id):
-                slow_choices.append((node, session))
-        return min(slow_choices, key=lambda choice: choice[1].delay_seconds, default=None)
+            if session.ping_seconds <= self.timers.hedge_seconds:
+                return (node, session), pings
+            slow_choices.append((node, session))
+            if now >= session.next_ping_time:
+                pings.append(session.send_ping(now))
+        return min(slow_choices, key=lambda choice: choice[1].ping_seconds, default=None), pings

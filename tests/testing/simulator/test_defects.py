@@ -6,6 +6,7 @@ import re
 
 import numpy as np
 import pytest
+from guildhall.worker.members import MemberVisits
 from msgspec.structs import replace
 
 from guildhall.dataplane import models
@@ -23,7 +24,6 @@ from guildhall.testing.simulator.faults import Fault, Phase
 from guildhall.testing.simulator.loop import Scheduler, ViolationError
 from guildhall.testing.simulator.run import run_scenario
 from guildhall.worker import updates
-from guildhall.worker.members import MemberVisits
 from guildhall.worker.passes import VisitPasses
 from guildhall.worker.shard import Shard
 from guildhall.worker.training import EpochTrainer

@@ -6,7 +6,11 @@ const DISCOUNT_SCALE = 1000;
 
 export const SKIP_CAUSES = {
   absent: "No node was connected.",
-  late: "No node answered before the deadline.",
+  late: "No node answered the visit in time.",
+  unresponsive: "No node has answered in time since it missed a visit.",
+  slow_nodes: "The nodes compute too slowly to be visited in every step.",
+  node_error: "No node could complete the visit.",
+  not_due: "The member is distant, so it supplied this step's samples in an earlier, larger visit.",
   invalid: "The node's reply was malformed or not finite.",
   no_data: "No node had usable data.",
   rule_error: "A rule could not be evaluated, so the update was withheld.",

@@ -20,16 +20,9 @@ Pem = Annotated[str, Meta(max_length=4096)]
 
 class VisitIdentity(Struct, frozen=True, array_like=True):
     epoch: int
-    # The step that the gradient is expected to join. It may join another.
     step: int
-    # Distinguishes the visits of an epoch, also those of different workers.
+    # Always empty. Agents of earlier releases require it.
     serial: str
-    # Visits for steps up to this far from step may be running on the same node.
-    max_overlap: int = 0
-
-    def overlaps_visit(self, other: "VisitIdentity") -> bool:
-        distance = abs(self.step - other.step)
-        return self.epoch == other.epoch and 0 < distance <= max(self.max_overlap, other.max_overlap)
 
 
 class VisitKey(Struct, frozen=True, array_like=True):
@@ -82,6 +75,8 @@ class ForwardReply(Message, frozen=True):
     encoder_gradient: memoryview | None = None
     # The rest of the gradient. Set if a sample is unlabelled, because the worker then cannot compute it.
     trunk_gradient: memoryview | None = None
+    # From the request's arrival until this reply. The worker attributes the rest of its wait to distance.
+    busy_seconds: Annotated[float, Meta(ge=0)] = 0.0
 
 
 class BackwardReply(Message, frozen=True):
@@ -129,7 +124,7 @@ class BackwardRequest(Message, frozen=True):
 
 
 class Ping(Message, frozen=True):
-    """Measures whether a slow node has recovered. Pong echoes send_time."""
+    """Measures whether a node that missed a timer has recovered. Pong echoes send_time."""
 
     send_time: float
     # Whether the worker has stopped visiting the node, because it answers too late.

@@ -12,8 +12,8 @@ class WireProtocol:
 # Members upgrade their agents independently of the service, so this link changes only by optional fields
 # and by messages that the agent has asked for.
 AGENT_PROTOCOL = WireProtocol("agent-worker", 1)
-ORCHESTRATOR_PROTOCOL = WireProtocol("orchestrator-worker", 2)
-PEER_PROTOCOL = WireProtocol("worker-worker", 2)
+ORCHESTRATOR_PROTOCOL = WireProtocol("orchestrator-worker", 3)
+PEER_PROTOCOL = WireProtocol("worker-worker", 3)
 # Increment both with REPLICA_DIRECTORY_FORMAT, so that a replica of an earlier release receives no data.
-REPLICA_PROTOCOL = WireProtocol("replica", 2)
+REPLICA_PROTOCOL = WireProtocol("replica", 3)
 GUARD_PROTOCOL = WireProtocol("etcd guard", 3)

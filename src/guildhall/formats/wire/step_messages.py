@@ -1,8 +1,8 @@
 """Messages between the orchestrator and workers. The orchestrator dials. No message contains a tensor.
 
 A worker serves only the connection that delivered the highest StartEpoch. The order within an epoch is
-StartEpoch, WorkerStatus, StartTraining and AssignMembers, and then for each step StartStep, ShardUpdate,
-ShardScores, StoreSteps and StoreResult. The failure of any worker in StartTraining ends the epoch.
+StartEpoch, StartTraining and AssignMembers, and then for each step StartStep, ShardUpdate, ShardScores,
+StoreSteps and StoreResult. The failure of any worker in StartTraining ends the epoch.
 """
 
 from msgspec import Struct
@@ -94,23 +94,18 @@ class StartStep(Message, frozen=True):
     committed_version: int
     learning_rate: float
     validation_draw: ValidationDraw | None
-    # These four are indexed by member index.
+    batch_size: int
+    # The median of the members' visit durations, or 0 if the leader has measured none.
+    typical_visit_seconds: float
+    # The rest is indexed by member index. A reason is Reason.NONE if the step visits the member.
+    reasons: bytes
     quotas: tuple[int, ...]
     discounts: tuple[int, ...]
-    # Nonzero if the member's gradient in this step is planned to be stale.
-    lags: bytes
-    # For how many of the following steps the member's visits start at this step's parent, or have started.
-    early_visit_counts: bytes
-    # Of the samples of a worker's members with lag 0, the fraction that may be stale all the same.
-    spare_stale_share: float
-    # The median over all members, from which deadlines derive. 0 if it is unknown.
-    typical_visit_seconds: float = 0.0
-    # The indexes of the members that are skipped as late, because they have delayed too many steps.
-    suspended_indexes: frozenset[int] = frozenset()
-
-
-class GrantDeferral(Message, frozen=True):
-    key: StepKey
+    period_exponents: bytes
+    # Nonzero if the member's visit is local.
+    local_flags: bytes
+    # How long the member's visit is expected to take, or 0 if that is unknown.
+    visit_seconds: tuple[float, ...]
 
 
 class StoreSteps(Message, frozen=True):
@@ -140,13 +135,8 @@ class WorkerStatus(Message, frozen=True):
     trained_epoch: int = 0
     # Whether it is still loading the assets that its first step needs.
     is_loading: bool = False
-
-
-class RequestDeferral(Message, frozen=True):
-    """The shard waits only for member_count overdue visits, and asks to leave them to a later step."""
-
-    key: StepKey
-    member_count: int
+    # The workers to which it has lost its connection, and has not connected again.
+    unreachable_peers: frozenset[str] = frozenset()
 
 
 class ShardUpdate(Message, frozen=True):
@@ -155,10 +145,10 @@ class ShardUpdate(Message, frozen=True):
     entries: bytes
     # The concatenated sketches of the applied updates.
     sketches: bytes
-    # For each entry, the duration of its visit; 0 without one.
+    # For each entry, the time until its visit completed or timed out; 0 if neither occurred.
     visit_seconds: tuple[float, ...]
-    # For each entry, how long the step waited for its visit.
-    wait_seconds: tuple[float, ...]
+    # For each entry, the part of the visit's first exchange in which the node was not busy, or 0.
+    round_trip_seconds: tuple[float, ...]
     # The worker's CPU time since its previous ShardUpdate.
     cpu_seconds: float
 
@@ -208,6 +198,6 @@ class StoreResult(Message, frozen=True):
     error_message: str = ""
 
 
-TrainingMessage = AssignMembers | StartStep | GrantDeferral
+TrainingMessage = AssignMembers | StartStep
 OrchestratorMessage = StartEpoch | UpdateControl | UpdateRoutes | StartTraining | TrainingMessage | StoreSteps
-WorkerMessage = WorkerStatus | RequestDeferral | ShardUpdate | ShardScores | EpochFailed | StoreResult
+WorkerMessage = WorkerStatus | ShardUpdate | ShardScores | EpochFailed | StoreResult

@@ -78,16 +78,24 @@ class SimulatedAgent:
                     is_slow = self._random.random() < SLOW_COMPUTATION_PROBABILITY
                     max_seconds = MAX_SLOW_COMPUTATION_SECONDS if is_slow else MAX_COMPUTATION_SECONDS
                     delay_seconds = self._random.uniform(0, max_seconds)
-                    self._process.call_later(delay_seconds, self._answer_request, connection, request)
+                    self._process.call_later(
+                        delay_seconds, self._answer_request, connection, request, delay_seconds
+                    )
 
     def _answer_request(
-        self, connection: Connection, request: messages.ForwardRequest | messages.BackwardRequest
+        self,
+        connection: Connection,
+        request: messages.ForwardRequest | messages.BackwardRequest,
+        busy_seconds: float,
     ) -> None:
         if isinstance(request, messages.ForwardRequest):
             self._check_request(request)
             if self._is_old_release:
                 request = replace(request, excluded_tasks=())
         try:
-            connection.send_message(self._runner.run_request(request))
+            reply: messages.VisitReply = self._runner.run_request(request)
         except NotFoundError:
-            connection.send_message(messages.VisitFailed(request.visit))
+            reply = messages.VisitFailed(request.visit)
+        if isinstance(reply, messages.ForwardReply) and not self._is_old_release:
+            reply = replace(reply, busy_seconds=busy_seconds)
+        connection.send_message(reply)

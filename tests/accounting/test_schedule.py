@@ -1,8 +1,8 @@
 import pytest
+from guildhall.accounting.profile_cost import compute_contribution_period, is_throttled
 
 from guildhall.accounting.events import PolicyChanged, ProfileEdited, SkillRegistered
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.profile_cost import compute_contribution_period, is_throttled
 from guildhall.accounting.profiles import MaxSkillGain, MaxUpdateNorm
 from tests.accounting.test_control import apply_changes
 from tests.support.replica_chain import Chain

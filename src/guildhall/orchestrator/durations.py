@@ -1,0 +1,134 @@
+"""The leader's estimate of how long visits and steps take. No I/O. See journal/periods.md.
+
+A visit's duration has two parts. The round trip is what the node does not account for as its own busy time.
+It is the same for a visit of any size, so a period spreads it over several steps. The rest grows with size.
+"""
+
+from collections import deque
+from statistics import median_low
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+Floats = NDArray[np.float64]
+Integers = NDArray[np.int64]
+
+# The estimates use this many of a member's latest visits, and of the latest steps.
+RECENT_COUNT = 5
+# Fewer visits, such as the first ones of cold processes, say too little about a member's distance.
+MIN_VISIT_COUNT = 3
+# A member's nodes are slow if its latest visit overran, and MIN_VISIT_COUNT of this many did.
+OVERRUN_HISTORY_LENGTH = 32
+# Apart from its round trip, a visit may take this many typical visits of its size, and the margin.
+ALLOWANCE_FACTOR = 3.0
+ALLOWANCE_MARGIN_SECONDS = 0.15
+# These bound the expected duration, and with it the time for which one member can make a step wait.
+MAX_ROUND_TRIP_SECONDS = 2.0
+MAX_ALLOWANCE_COUNT = 3.0
+
+
+class Visits(NamedTuple):
+    """A step's visits that completed or timed out. The last two fields are described in ShardUpdate."""
+
+    member_indexes: Integers
+    worker_indexes: Integers
+    periods: Integers
+    # In this step.
+    quotas: Integers
+    visit_seconds: Floats
+    round_trip_seconds: Floats
+
+
+class DurationEstimate:
+    """Outlives epochs. Its arrays are indexed by member index, and 0 stands for an unknown value."""
+
+    def __init__(self) -> None:
+        # The median over the latest step's visits.
+        self.typical_visit_seconds = 0.0
+        # The least of the recent measurements, because the others include the worker's own queueing.
+        self.round_trip_seconds = np.zeros(0)
+        self.is_round_trip_reliable = np.zeros(0, bool)
+        # By how much the visits of a member with slow nodes exceed their allowance.
+        self.overrun_seconds = np.zeros(0)
+        # Without the round trip, and for a visit of period 1.
+        self._work_seconds = np.zeros(0)
+        self._typical_work_seconds = 0.0
+        self._round_trip_history = np.zeros((0, RECENT_COUNT))
+        self._work_history = np.zeros((0, RECENT_COUNT))
+        self._overrun_history = np.zeros((0, OVERRUN_HISTORY_LENGTH))
+        self._step_durations: deque[float] = deque(maxlen=RECENT_COUNT)
+
+    @property
+    def step_seconds(self) -> float:
+        """How long a step takes that waits for no distant member."""
+        return median_low(self._step_durations or [0.0])
+
+    def add_members(self, member_count: int) -> None:
+        """Extend every array to member_count."""
+        for name, array in vars(self).items():
+            if isinstance(array, np.ndarray) and len(array) < member_count:
+                padding = np.zeros((member_count - len(array), *array.shape[1:]), array.dtype)
+                setattr(self, name, np.concatenate([array, padding]))
+
+    def estimate_visit_seconds(self, periods: Integers) -> Floats:
+        # Queueing varies from step to step, so no member is expected to be faster than the typical one.
+        work_seconds = np.maximum(self._work_seconds * periods, self._typical_work_seconds)
+        return np.asarray((self.round_trip_seconds + work_seconds) * (self._work_seconds > 0))
+
+    def record_step(self, visits: Visits, step_seconds: float | None) -> None:
+        """step_seconds is the time since the previous step had all of its entries, if that is known."""
+        indexes = visits.member_indexes
+        if not len(indexes):
+            return
+        is_measured = visits.round_trip_seconds > 0
+        self._record_round_trips(indexes[is_measured], visits.round_trip_seconds[is_measured])
+        round_trips = self.round_trip_seconds[indexes]
+        work_seconds = np.maximum(visits.visit_seconds - round_trips, 1e-6)
+        if is_measured.any():
+            self.typical_visit_seconds = _compute_median(visits.visit_seconds[is_measured])
+            self._typical_work_seconds = _compute_median(work_seconds[is_measured])
+        allowances = self._compute_allowances(visits, work_seconds)
+        history = _append_column(
+            self._work_history,
+            indexes,
+            np.minimum(work_seconds, MAX_ALLOWANCE_COUNT * allowances) / visits.periods,
+        )
+        # Sorting puts the unknown values first, so this is the median of the others.
+        ranks = RECENT_COUNT - 1 - np.count_nonzero(history, axis=1) // 2
+        self._work_seconds[indexes] = np.sort(history)[np.arange(len(indexes)), ranks]
+        history = _append_column(self._overrun_history, indexes, np.maximum(0, work_seconds - allowances))
+        self.overrun_seconds[indexes] = np.minimum(history[:, -1], np.sort(history)[:, -MIN_VISIT_COUNT])
+        if step_seconds is not None:
+            # A step waits for the part of the longest round trip that exceeds half of its own duration.
+            longest_seconds = float(np.max(round_trips + self.overrun_seconds[indexes]))
+            own_seconds = min(step_seconds, 2 * (step_seconds - longest_seconds))
+            self._step_durations.append(max(own_seconds, self.typical_visit_seconds))
+
+    def _record_round_trips(self, indexes: Integers, seconds: Floats) -> None:
+        history = _append_column(self._round_trip_history, indexes, seconds)
+        self.round_trip_seconds[indexes] = history.min(
+            axis=1, where=history > 0, initial=MAX_ROUND_TRIP_SECONDS
+        )
+        self.is_round_trip_reliable[indexes] = history[:, -MIN_VISIT_COUNT] > 0
+
+    def _compute_allowances(self, visits: Visits, work_seconds: Floats) -> Floats:
+        """A worker that stalls delays all of its visits, which is not the fault of their members."""
+        order = np.lexsort((work_seconds, visits.worker_indexes))
+        counts = np.bincount(visits.worker_indexes)
+        medians = work_seconds[order][np.cumsum(counts) - 1 - counts // 2]
+        typical_seconds = np.maximum(
+            self._typical_work_seconds, (medians * (counts > 1))[visits.worker_indexes]
+        )
+        sizes = np.maximum(1, visits.quotas / _compute_median(visits.quotas))
+        return np.asarray(ALLOWANCE_FACTOR * typical_seconds * sizes + ALLOWANCE_MARGIN_SECONDS)
+
+
+def _append_column(history: Floats, indexes: Integers, values: Floats) -> Floats:
+    """Shift values into the rows at indexes, and return those rows."""
+    history[indexes] = rows = np.column_stack([history[indexes, 1:], values])
+    return rows
+
+
+def _compute_median(values: Floats | Integers) -> float:
+    return float(np.sort(values)[(len(values) - 1) // 2])

@@ -1,0 +1,62 @@
+"""The two timers of a request to a node: after the first it is hedged, and after the second it fails. No I/O.
+
+Both scale with the leader's estimate of the visit's duration, so they hold for any model.
+"""
+
+from typing import NamedTuple
+
+from guildhall.formats.wire.step_messages import StartStep
+
+# In expected visits. A split visit has two requests, so each takes about half of one.
+LOCAL_HEDGE_FACTOR = 1.4
+SPLIT_HEDGE_FACTOR = 1.1
+HEDGE_MARGIN_SECONDS = 0.005
+# A request fails once it exceeds the expected visit by this many typical visits, or by min_deadline_seconds.
+TIMEOUT_FACTOR = 3.0
+# Stands in for the round trip of a member without an estimate.
+UNKNOWN_ROUND_TRIP_SECONDS = 0.25
+
+
+class Timers(NamedTuple):
+    hedge_seconds: float
+    timeout_seconds: float
+
+
+class TimerSettings:
+    """Outlives epochs, because a new leader has no estimates.
+
+    sample_seconds bounds the time that one core needs for a sample. In a cluster's first step, the whole
+    batch at that speed stands in for the typical visit, until record_half_of_visits replaces it.
+    """
+
+    def __init__(
+        self, min_deadline_seconds: float, max_deadline_seconds: float, sample_seconds: float
+    ) -> None:
+        self.is_measured = False
+        self._min_deadline_seconds = min_deadline_seconds
+        self._max_deadline_seconds = max_deadline_seconds
+        self._sample_seconds = sample_seconds
+        self._typical_seconds = 0.0
+
+    def start_step(self, plan: StartStep) -> None:
+        self.is_measured |= plan.typical_visit_seconds > 0
+        if self.is_measured:
+            self._typical_seconds = plan.typical_visit_seconds or self._typical_seconds
+        else:
+            self._typical_seconds = plan.batch_size * self._sample_seconds
+
+    def record_half_of_visits(self, elapsed_seconds: float) -> None:
+        """Call this if not is_measured, when half of the worker's visits of the step have finished."""
+        self._typical_seconds = elapsed_seconds
+
+    def compute_timers(self, expected_seconds: float, *, is_local: bool) -> Timers:
+        """expected_seconds is the member's element of StartStep.visit_seconds."""
+        typical_seconds = self._typical_seconds
+        expected_seconds = expected_seconds or typical_seconds + UNKNOWN_ROUND_TRIP_SECONDS
+        hedge_factor = LOCAL_HEDGE_FACTOR if is_local else SPLIT_HEDGE_FACTOR
+        timeout_seconds = max(self._max_deadline_seconds, (1 + TIMEOUT_FACTOR) * typical_seconds)
+        if self.is_measured:
+            slack_seconds = max(self._min_deadline_seconds, TIMEOUT_FACTOR * typical_seconds)
+            timeout_seconds = min(timeout_seconds, expected_seconds + slack_seconds)
+        hedge_seconds = hedge_factor * expected_seconds + HEDGE_MARGIN_SECONDS
+        return Timers(min(hedge_seconds, timeout_seconds), timeout_seconds)
