@@ -6,7 +6,6 @@ import pytest
 from msgspec.structs import replace
 
 from guildhall.accounting.control import apply_events
-from guildhall.accounting.manifest import MAX_STALENESS
 from guildhall.accounting.records import Head, compute_sha256, decode_record
 from guildhall.dataplane.arena import Arena, ExpiredHandleError, Shared
 from guildhall.dataplane.models import ModelKey, ModelState, ModelStore
@@ -93,10 +92,10 @@ async def test_error_of_the_replicas_is_returned(error_type):
     assert (result.error_message, result.incarnations) == ("cause", {})
 
 
-def test_models_are_kept_while_a_late_gradient_may_need_them():
+def test_only_models_before_the_oldest_version_are_released():
     models = create_models()
 
-    models.release_models(2 + MAX_STALENESS)
+    models.release_models(2)
 
     assert models.get_model(ModelKey(EPOCH, 2)).value.weights[0] == 2
     with pytest.raises(ExpiredHandleError):

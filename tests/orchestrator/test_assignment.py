@@ -50,15 +50,6 @@ def test_larger_shard_does_not_count_as_slowness():
     assert model.estimate_slowdowns() == dict.fromkeys(NAMES, 1)
 
 
-def test_late_member_moves_only_if_its_worker_is_no_candidate():
-    costs = dict.fromkeys("abcd", 1)
-    candidates = dict.fromkeys("abc", NAMES) | {"d": ["second"]}
-
-    shards = assign_members(candidates, costs, {}, {"first": list(costs)}, set(costs))
-
-    assert shards == {"first": list("abc"), "second": ["d"]}
-
-
 @pytest.mark.parametrize(
     ("first_count", "assigned_count", "is_expected"), [(51, 100, False), (60, 100, True), (50, 99, True)]
 )

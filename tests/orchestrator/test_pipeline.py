@@ -155,14 +155,6 @@ def test_member_moves_only_after_the_parent_is_reduced_and_takes_its_cursor_alon
     assert (assignment.first_step, [state.cursors for state in assignment.members]) == (1, [{0: 4}, {2: 4}])
 
 
-def test_deferrals_are_granted_once_per_worker_and_within_the_allowance(monkeypatch):
-    monkeypatch.setattr("guildhall.orchestrator.step.MAX_DEFERRED_FRACTION", 0.7)
-    driver = Driver()
-    request = messages.RequestDeferral(driver.start_step(), 1)
-
-    assert [len(driver.send_message(name, request)) for name in ["worker-0", *WORKER_NAMES]] == [1, 0, 1, 0]
-
-
 def test_steps_commit_in_order_and_in_groups_of_bounded_size(monkeypatch):
     driver = Driver()
     first, second = driver.fill_pipeline()

@@ -11,7 +11,7 @@ def run_steps(detector, durations, step_count):
         indexes = [index for index in range(len(durations)) if f"worker-{index}" not in excluded_names]
         for index in indexes:
             detector.record_shard(f"worker-{index}", [0.0, durations[index]])
-        detector.exclude_slow_host([HostLayout((f"worker-{index}",)) for index in indexes], now)
+        detector.record_step([HostLayout((f"worker-{index}",)) for index in range(len(durations))], now)
     return detector.list_excluded_workers(step_count)
 
 

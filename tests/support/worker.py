@@ -2,11 +2,10 @@
 
 from collections import deque
 
-from guildhall.worker.latency import LatencyTracker
-
 from guildhall.accounting import events
 from guildhall.accounting.control import apply_events
 from guildhall.accounting.manifest import Manifest, ModelSpec, Task, TrainingPolicy
+from guildhall.accounting.schedule import find_reason_without_visit
 from guildhall.formats.wire import agent_messages as messages
 from guildhall.formats.wire.step_messages import MemberState, StartEpoch, StartStep, StepKey
 from guildhall.learning.verdict import PASSED
@@ -17,6 +16,7 @@ from guildhall.worker.core import WorkerCore
 from guildhall.worker.plan import StepPlan
 from guildhall.worker.sessions import AgentSession, SessionRegistry
 from guildhall.worker.shard import FilterJob, Shard
+from guildhall.worker.timers import TimerSettings
 from guildhall.worker.visits import RequestForward, TrunkJob
 
 EMPTY = memoryview(b"")
@@ -25,13 +25,14 @@ NODE_IDS = ("first", "second")
 ARCHIVE_LINKS = frozenset(("archive", node_id) for node_id in NODE_IDS)
 QUOTA = 3
 TICK_SECONDS = 0.01
+VISIT_SECONDS = 0.05
 
 
 def get_initial_cursor(node):
     return 10 * (node.index + 1)
 
 
-def create_control(member_ids, max_staleness=2):
+def create_control(member_ids):
     manifest = Manifest(
         name="test",
         model=ModelSpec(tasks=(Task("task", ("no", "yes")),)),
@@ -40,7 +41,7 @@ def create_control(member_ids, max_staleness=2):
         seed=1,
         first_month="2030-01",
     )
-    changes = [events.CooperativeCreated(manifest, TrainingPolicy(max_staleness=max_staleness), "0" * 64)]
+    changes = [events.CooperativeCreated(manifest, TrainingPolicy(), "0" * 64)]
     for member_id in member_ids:
         changes.append(events.MemberAdmitted(member_id))
         for node_id in NODE_IDS:
@@ -55,11 +56,12 @@ class WorkerHarness:
     A link is (member_id, node_id). A silent agent's requests wait in unanswered for answer_requests.
     """
 
-    def __init__(self, member_ids=MEMBER_IDS, max_staleness=2):
-        self.sessions = SessionRegistry("worker-0", LatencyTracker(1.0, 10.0))
+    def __init__(self, member_ids=MEMBER_IDS, sample_seconds=0.001):
+        self.sessions = SessionRegistry()
+        self.timer_settings = TimerSettings(1.0, 10.0, sample_seconds)
         self.admission = AgentAdmission(self.sessions, [], "model", ())
         self.core = WorkerCore(self.sessions, self.admission, "backend", "domain")
-        self.shard = Shard(self.sessions)
+        self.shard = Shard(self.sessions, self.timer_settings)
         self.now = 0.0
         self.step = -1
         self.reply_count = 1
@@ -67,9 +69,7 @@ class WorkerHarness:
         self.silent_links = set()
         self.unanswered = deque()
         self.actions = []
-        self.perform_actions(
-            self.core.start_epoch("leader", StartEpoch(1, create_control(member_ids, max_staleness)))
-        )
+        self.perform_actions(self.core.start_epoch("leader", StartEpoch(1, create_control(member_ids))))
         for member_id in member_ids:
             for node_id in NODE_IDS:
                 self.connect_agent((member_id, node_id), member_id, node_id, f"{member_id}-{node_id}")
@@ -84,15 +84,20 @@ class WorkerHarness:
 
     def connect_agent(self, link, member_id, node_id, serial, hello=None):
         peer = PeerIdentity(node_id, "agent", member_id, serial)
-        session = AgentSession(link, peer, hello or messages.Hello("model", 100, "data"))
+        session = AgentSession(link, peer, hello or messages.Hello("model", 100, "data", can_run_trunk=True))
         self.perform_actions(self.admission.admit_agent(session, self.core.control))
+
+    def disconnect_agent(self, link, *, is_invalid=False):
+        session = self.sessions.remove_session(link)
+        self.perform_actions(self.shard.handle_disconnect(session, self.now, is_invalid=is_invalid))
 
     def append_change(self, change):
         event = events.Event(self.core.control.sequence + 1, change)
         self.perform_actions(self.core.update_control((event,), self._list_planned_member_ids()))
 
     def create_plan(self, step, **fields):
-        member_count = len(self.core.control.members)
+        control = self.core.control
+        member_count = len(control.members)
         defaults = {
             "key": StepKey(self.core.epoch, step),
             "control_sequence": self.core.control.sequence,
@@ -101,9 +106,14 @@ class WorkerHarness:
             "validation_draw": None,
             "quotas": (QUOTA,) * member_count,
             "discounts": (0,) * member_count,
-            "lags": bytes(member_count),
-            "spare_stale_share": 0.0,
-            "early_visit_counts": fields.get("lags", bytes(member_count)),
+            "period_exponents": bytes(member_count),
+            "local_flags": bytes(member_count),
+            "batch_size": QUOTA * member_count,
+            "typical_visit_seconds": VISIT_SECONDS,
+            "visit_seconds": (VISIT_SECONDS,) * member_count,
+            "reasons": bytes(
+                find_reason_without_visit(control, each, step) for each in control.members.values()
+            ),
         }
         return StepPlan(StartStep(**defaults | fields), self.core.control)
 
@@ -111,7 +121,8 @@ class WorkerHarness:
         """Start the next step. fields replace those of its StartStep."""
         self.actions.clear()
         self.step += 1
-        self.perform_actions(self.shard.start_step(self.create_plan(self.step, **fields), self.now))
+        for member in self.shard.start_step(self.create_plan(self.step, **fields)):
+            self.perform_actions(self.shard.start_visit(member, self.now))
 
     def finish_step(self):
         """Return the decisions by member_id."""
@@ -126,8 +137,8 @@ class WorkerHarness:
     def advance_time(self, seconds):
         for _ in range(round(seconds / TICK_SECONDS)):
             self.now += TICK_SECONDS
-            self.perform_actions(self.core.handle_tick(self.now, self._list_planned_member_ids()))
-            self.perform_actions(self.shard.handle_tick(self.now))
+            self.perform_actions(self.core.handle_tick(self.now, self._list_planned_member_ids))
+            self.perform_actions(self.shard.handle_timers(self.now))
 
     def list_actions(self, kind):
         return [action for action in self.actions if isinstance(getattr(action, "message", action), kind)]
@@ -172,8 +183,8 @@ class WorkerHarness:
         for _ in range(self.reply_count):
             if isinstance(reply, messages.Pong):
                 self.sessions.record_pong(session, self.now - reply.send_time)
-            elif self.sessions.accept_reply(session, reply, self.now):
+            else:
                 self.perform_actions(self.shard.handle_reply(session, reply, self.now))
 
     def _list_planned_member_ids(self):
-        return set() if self.shard.is_complete else set(self.shard.members)
+        return set() if self.shard.is_complete else set(self.shard.member_ids)

@@ -15,7 +15,7 @@ class SlowAgentHarness(WorkerHarness):
     """exchange_seconds has one value per member."""
 
     def __init__(self, exchange_seconds, ping_seconds=0.1):
-        super().__init__(MEMBER_IDS)
+        super().__init__(MEMBER_IDS, sample_seconds=sorted(exchange_seconds)[1] / 2)
         self.ping_seconds = ping_seconds
         self._exchange_seconds = dict(zip(MEMBER_IDS, exchange_seconds, strict=True))
         self._scheduled_replies = []
@@ -35,12 +35,20 @@ class SlowAgentHarness(WorkerHarness):
         return list(self.finish_step().values())
 
 
+UNMEASURED = {"typical_visit_seconds": 0, "visit_seconds": (0,) * 4}
+
+
 @pytest.mark.parametrize("seconds", [0.5, 3, 15])
 def test_no_healthy_visit_is_hedged_or_skipped(seconds):
-    worker = SlowAgentHarness([ratio * seconds for ratio in (0.4, 1, 1.3, 2)])
+    exchange_seconds = [ratio * seconds for ratio in (0.4, 1, 1.3, 2)]
+    worker = SlowAgentHarness(exchange_seconds)
+    measured = {
+        "typical_visit_seconds": 2 * seconds,
+        "visit_seconds": [2 * each for each in exchange_seconds],
+    }
     # The first step has no measurement, and the third is that of a new leader.
-    for typical_visit_seconds in (0, 2 * seconds, 0):
-        decisions = worker.run_step(typical_visit_seconds=typical_visit_seconds)
+    for fields in (UNMEASURED, measured, UNMEASURED):
+        decisions = worker.run_step(**fields)
 
         assert [decision.verdict for decision in decisions] == [PASSED] * 4
         assert len(worker.list_actions(RequestForward)) == 4
@@ -51,20 +59,22 @@ def test_stopped_node_is_hedged_within_the_minimum_deadline_in_the_first_step():
     worker = SlowAgentHarness([0.01] * 4)
     worker.silent_links = {(member_id, "first") for member_id in MEMBER_IDS}
 
-    assert [decision.verdict for decision in worker.run_step()] == [PASSED] * 4
+    assert [decision.verdict for decision in worker.run_step(**UNMEASURED)] == [PASSED] * 4
     assert worker.now < 1.2
 
 
 def test_member_that_answers_only_pings_delays_the_first_step_by_one_deadline():
     worker = SlowAgentHarness([0.01, 0.01, 0.01, 1000])
 
-    assert [decision.verdict.reason for decision in worker.run_step()] == [Reason.NONE] * 3 + [Reason.LATE]
+    assert [decision.verdict.reason for decision in worker.run_step(**UNMEASURED)] == [Reason.NONE] * 3 + [
+        Reason.LATE
+    ]
     assert worker.now < 10.5
 
 
-@pytest.mark.parametrize(("ping_seconds", "max_step_seconds"), [(4, 1.3), (0.01, 2.5)])
+@pytest.mark.parametrize(("ping_seconds", "max_step_seconds"), [(4, 1.7), (0.01, 1.7)])
 def test_first_step_of_a_joining_worker_has_the_deadlines_of_the_cluster(ping_seconds, max_step_seconds):
     worker = SlowAgentHarness([0.01, 0.01, 0.01, 4], ping_seconds)
 
-    assert worker.run_step(typical_visit_seconds=0.03)[-1].verdict.reason == Reason.LATE
+    assert worker.run_step(**UNMEASURED | {"typical_visit_seconds": 0.03})[-1].verdict.reason == Reason.LATE
     assert worker.now < max_step_seconds

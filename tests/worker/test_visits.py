@@ -3,11 +3,11 @@ import pytest
 from guildhall.accounting import events
 from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxSkillGain
-from guildhall.formats.wire.agent_messages import BackwardRequest, VisitFailed
+from guildhall.formats.wire.agent_messages import BackwardRequest, ForwardReply, Pong, VisitFailed
 from guildhall.formats.wire.step_messages import StartEpoch, WorkerStatus
 from guildhall.worker.shard import FilterJob, Shard
-from guildhall.worker.visits import TrunkJob
-from tests.support.worker import ARCHIVE_LINKS, MEMBER_IDS, QUOTA, get_initial_cursor
+from guildhall.worker.visits import RequestForward, TrunkJob
+from tests.support.worker import ARCHIVE_LINKS, EMPTY, MEMBER_IDS, QUOTA, get_initial_cursor
 
 
 def list_reasons(decisions):
@@ -16,10 +16,9 @@ def list_reasons(decisions):
 
 @pytest.mark.parametrize("is_local", [False, True])
 def test_duplicate_replies_count_once(worker, is_local):
-    worker.sessions.choose_local_visit = lambda *_: is_local
     worker.reply_count = 3
 
-    assert list_reasons(worker.run_step()) == [Reason.NONE] * 2
+    assert list_reasons(worker.run_step(local_flags=bytes([is_local] * 2))) == [Reason.NONE] * 2
     assert len(worker.list_actions(TrunkJob)) == len(worker.list_actions(FilterJob)) == 2
     assert len(worker.list_actions(BackwardRequest)) == (0 if is_local else 2)
 
@@ -45,7 +44,7 @@ def test_silent_member_is_skipped_without_waiting_again_and_returns_after_a_ping
     worker.advance_time(1.5)
     assert list_reasons(worker.finish_step()) == [Reason.LATE, Reason.NONE]
     assert worker.list_actions(WorkerStatus)[-1].message.ready_member_ids == {"clinic"}
-    assert list_reasons(worker.run_step()) == [Reason.LATE, Reason.NONE]
+    assert list_reasons(worker.run_step()) == [Reason.UNRESPONSIVE, Reason.NONE]
 
     worker.silent_links = set()
     worker.advance_time(1.5)
@@ -58,8 +57,7 @@ def test_member_is_absent_once_its_last_node_disconnects(worker):
     worker.start_step()
     for _ in ARCHIVE_LINKS:
         assert not worker.shard.is_complete
-        worker.sessions.remove_session(worker.list_attempts("archive")[-1].session.link)
-        worker.advance_time(0.01)
+        worker.disconnect_agent(worker.list_attempts("archive")[-1].session.link)
 
     assert list_reasons(worker.finish_step()) == [Reason.ABSENT, Reason.NONE]
 
@@ -106,7 +104,7 @@ def test_reply_of_an_aborted_epoch_does_not_join_the_repeated_step(worker):
     worker.start_step()
     aborted_reply = worker.unanswered.pop()
     worker.core.start_epoch("successor", StartEpoch(2, worker.core.control))
-    worker.shard = Shard(worker.sessions)
+    worker.shard = Shard(worker.sessions, worker.timer_settings)
     worker.assign_members(MEMBER_IDS)
     worker.step -= 1
     worker.start_step()
@@ -119,7 +117,7 @@ def test_reply_of_an_aborted_epoch_does_not_join_the_repeated_step(worker):
     assert worker.finish_step()["archive"].attempt.key.identity.epoch == 2
 
 
-def test_expensive_profile_is_visited_only_once_per_period(worker):
+def test_expensive_profile_is_visited_only_once_per_interval(worker):
     worker.append_change(events.SkillRegistered("large", "1" * 64, 1024, "clinic"))
     worker.append_change(events.ProfileEdited("clinic", 1, (MaxSkillGain("large"),)))
     for step in range(1, 9):
@@ -127,3 +125,101 @@ def test_expensive_profile_is_visited_only_once_per_period(worker):
         expected_reason = Reason.NONE if is_contributing else Reason.PROFILE_COST
         assert list_reasons(worker.run_step()) == [Reason.NONE, expected_reason]
         assert len(worker.list_attempts("clinic")) == is_contributing
+
+
+def test_member_whose_nodes_all_fail_has_a_reason_of_its_own(worker):
+    worker.silent_links = ARCHIVE_LINKS
+    worker.start_step()
+    for _ in ARCHIVE_LINKS:
+        attempt = worker.list_attempts("archive")[-1]
+        worker.deliver_reply(attempt.session.link, VisitFailed(attempt.key))
+
+    assert list_reasons(worker.finish_step()) == [Reason.NODE_ERROR, Reason.NONE]
+
+
+def test_malformed_frame_skips_only_its_member(worker):
+    worker.silent_links = ARCHIVE_LINKS
+    worker.start_step()
+
+    worker.disconnect_agent(worker.list_attempts("archive")[0].session.link, is_invalid=True)
+
+    assert list_reasons(worker.finish_step()) == [Reason.INVALID, Reason.NONE]
+
+
+def test_hedged_node_is_avoided_until_it_answers_a_ping_promptly(worker):
+    slow_link = ("archive", "first")
+    worker.silent_links = {slow_link}
+    for _ in range(10):
+        worker.start_step()
+        worker.advance_time(0.1)
+        worker.finish_step()
+    assert {worker.run_step()["archive"].attempt.node.node_id for _ in range(10)} == {"second"}
+
+    worker.silent_links = set()
+    worker.advance_time(1)
+
+    assert {worker.run_step()["archive"].attempt.node.node_id for _ in range(20)} == {"first", "second"}
+
+
+def test_failed_node_stays_unused_while_its_pings_exceed_the_timeout(worker):
+    worker.silent_links = ARCHIVE_LINKS
+    worker.start_step()
+    worker.advance_time(3)
+    worker.finish_step()
+
+    for link in ARCHIVE_LINKS:
+        worker.deliver_reply(link, Pong(worker.now - 1.5))
+
+    assert list_reasons(worker.run_step()) == [Reason.UNRESPONSIVE, Reason.NONE]
+
+
+def test_node_that_answers_only_pings_costs_ever_fewer_timeouts(worker):
+    worker.disconnect_agent(("archive", "second"))
+    send_reply = worker.send_reply
+
+    def drop_visit_replies(link, reply):
+        if link[0] != "archive" or isinstance(reply, Pong):
+            send_reply(link, reply)
+
+    worker.send_reply = drop_visit_replies
+    reasons = []
+    while worker.now < 100:
+        worker.start_step()
+        worker.advance_time(1.2)
+        reasons.append(worker.finish_step()["archive"].verdict.reason)
+
+    assert reasons.count(Reason.LATE) == 7
+
+
+def test_distant_member_is_visited_first_and_locally_for_its_whole_period(worker):
+    decisions = worker.run_step(
+        quotas=(QUOTA, 150),
+        period_exponents=bytes([0, 1]),
+        local_flags=bytes([0, 1]),
+        visit_seconds=(0.5, 0.3),
+    )
+
+    assert worker.list_actions(RequestForward)[0].attempt is decisions["clinic"].attempt
+    # A node of 100 samples could have supplied that many in each of the period's two steps.
+    assert (decisions["clinic"].attempt.is_local, decisions["clinic"].attempt.sample_count) == (True, 150)
+
+
+def test_round_trip_excludes_the_time_for_which_the_node_was_busy(worker):
+    worker.silent_links = ARCHIVE_LINKS
+    worker.start_step(visit_seconds=(1.0, 1.0), local_flags=bytes([1, 1]))
+    (attempt,) = worker.list_attempts("archive")
+    worker.advance_time(0.5)
+
+    reply = ForwardReply(attempt.key, EMPTY, EMPTY, EMPTY, EMPTY, busy_seconds=0.2)
+    worker.deliver_reply(attempt.session.link, reply)
+
+    decision = worker.finish_step()["archive"]
+    assert (decision.visit_seconds, attempt.round_trip_seconds) == pytest.approx((0.5, 0.3))
+
+
+def test_consecutive_visits_use_adjacent_samples(worker):
+    ends = {}
+    for _ in range(10):
+        attempt = worker.run_step()["archive"].attempt
+        assert attempt.sample_start == ends.get(attempt.node.index, attempt.sample_start)
+        ends[attempt.node.index] = attempt.sample_start + attempt.sample_count

@@ -1,0 +1,96 @@
+import numpy as np
+import pytest
+
+from guildhall.accounting.schedule import compute_step_quotas, find_illegal_period_changes
+from guildhall.orchestrator.durations import DurationEstimate, Visits
+from guildhall.orchestrator.periods import MAX_WAIT_SHARE, choose_periods
+
+STEP_SECONDS = 0.1
+MEMBER_COUNT = 400
+QUOTAS = np.full(MEMBER_COUNT, 10)
+ONES = np.ones(MEMBER_COUNT, np.int64)
+
+
+def create_round_trips(distant_seconds):
+    return np.pad(distant_seconds, (0, MEMBER_COUNT - len(distant_seconds)), constant_values=0.001)
+
+
+def choose_final_periods(distant_seconds, step_seconds=STEP_SECONDS, max_period=128):
+    return choose_periods(0, QUOTAS, ONES, create_round_trips(distant_seconds), step_seconds, max_period)
+
+
+@pytest.mark.parametrize("seconds", [0.07, 0.3, 0.55, 0.9, 1.0])
+def test_period_is_the_shortest_that_bounds_the_wait(seconds):
+    periods = choose_final_periods([seconds])
+
+    share = (seconds - STEP_SECONDS / 2) / (periods[0] * STEP_SECONDS)
+    assert MAX_WAIT_SHARE / 2 < share <= MAX_WAIT_SHARE
+    assert set(periods[1:]) == {1}
+
+
+def test_nearby_member_has_no_period_however_short_the_steps_are():
+    assert set(choose_final_periods([0.05], step_seconds=0.001)) == {1}
+
+
+def test_equally_distant_members_have_no_period():
+    assert set(choose_final_periods(np.linspace(0.3, 0.32, MEMBER_COUNT))) == {1}
+
+
+def test_policy_limits_the_period():
+    assert [choose_final_periods([0.9], max_period=limit)[0] for limit in (1, 6, 8)] == [1, 4, 8]
+
+
+def test_new_leader_keeps_the_periods_until_it_has_measurements():
+    periods = choose_final_periods([0.9, 0.3, 0.12])
+    assert (choose_periods(256, QUOTAS, periods, np.full(MEMBER_COUNT, np.nan), 1.0, 128) == periods).all()
+
+
+@pytest.mark.parametrize("distant_count", [1, 30, 150, 390])
+def test_changing_round_trips_never_change_the_batch_or_a_period_midway(distant_count):
+    generator = np.random.default_rng(distant_count)
+    periods = ONES
+    for step in range(1, 600):
+        if step % 37 == 1:
+            round_trips = create_round_trips(generator.lognormal(-1.5, 1, distant_count))
+        previous_periods = periods
+        periods = choose_periods(step, QUOTAS, periods, round_trips, STEP_SECONDS, 128)
+
+        assert not len(find_illegal_period_changes(previous_periods, periods, step))
+        assert compute_step_quotas(QUOTAS, periods, step).sum() == QUOTAS.sum()
+
+
+def record_steps(first_visits, worker_indexes=(0, 0, 0, 0), other_seconds=0.04):
+    """first_visits has the duration and the round trip of each visit of the first of four members."""
+    estimate = DurationEstimate()
+    estimate.add_members(4)
+    for seconds, round_trip in first_visits:
+        visit_seconds = np.array([seconds, other_seconds, 0.04, 0.04])
+        round_trips = np.array([round_trip, 0.001, 0.001, 0.001])
+        visits = Visits(
+            np.arange(4), np.array(worker_indexes), ONES[:4], QUOTAS[:4], visit_seconds, round_trips
+        )
+        estimate.record_step(visits, seconds + 0.02)
+    return estimate
+
+
+def test_distance_is_the_least_recent_round_trip_and_is_no_overrun():
+    estimate = record_steps([(0.95, 0.92), (0.93, 0.9), (1.1, 1.07)])
+
+    assert (estimate.round_trip_seconds[0], estimate.is_round_trip_reliable[0]) == (0.9, True)
+    assert not estimate.overrun_seconds.any()
+    assert estimate.step_seconds < 0.2
+    assert estimate.estimate_visit_seconds(ONES[:4]) == pytest.approx([0.94, 0.04, 0.04, 0.04], abs=0.002)
+
+
+@pytest.mark.parametrize(
+    ("durations", "is_slow"),
+    [([1, 1], False), ([1, 1, 1], True), ([1, 0.04, 1, 0.04, 1], True), ([1, 1, 1, 0.04], False)],
+)
+def test_nodes_are_slow_after_three_overruns_until_a_prompt_visit(durations, is_slow):
+    estimate = record_steps([(seconds, 0.001) for seconds in durations])
+    assert estimate.overrun_seconds.astype(bool).tolist() == [is_slow, False, False, False]
+
+
+def test_stalls_of_a_worker_are_not_attributed_to_its_members():
+    estimate = record_steps([(1, 0.001)] * 5, worker_indexes=(0, 0, 2, 2), other_seconds=1)
+    assert not estimate.overrun_seconds.any()
