@@ -3,11 +3,14 @@
 import numpy as np
 import pytest
 
+from guildhall.accounting.export_format import read_export
 from guildhall.data.batch import Batch, decode_batch
 from guildhall.data.sources import open_dataset
 from guildhall.formats.weights import decode_weights
 from guildhall.learning.planner import get_sample_indexes
 from guildhall.models.factory import build_model
+from guildhall.testing.checks.ledger import ExportedLedger
+from guildhall.testing.checks.reference_schedule import replay_schedule
 from tests.support.centralized import (
     CentralizedModel,
     CentralizedOptimizer,
@@ -38,6 +41,8 @@ class RecordedRun:
                 skill.name: decode_batch(client.download_probe(skill.name)) for skill in spec.skills
             }
             profile_keys = {(entry.member_id, entry.profile_version) for entry in self.list_entries()}
+            client.download_export(export_path := cluster.directory / "replay-export", weights_from=None)
+            self._records = ExportedLedger(read_export(export_path)).records
             self._rules = {key: client.get_profile(*key).rules for key in profile_keys}
         self._datasets = {
             node_id: open_dataset(source, spec.model, cluster.directory / "replay-cache")
@@ -67,7 +72,7 @@ class RecordedRun:
 
     def verify_steps(self):
         """Recompute every update serially, and assert every path, verdict, score and model version."""
-        self._verify_paths()
+        assert list(replay_schedule(self._records)) == []
         optimizer = self.create_optimizer()
         for step in self.steps:
             updates = [self._verify_entry(step, entry, optimizer) for entry in step.entries]
@@ -81,23 +86,14 @@ class RecordedRun:
                 step.step, change, len(self.read_samples(applied_entries)) / step.batch_size
             )
 
-    def _verify_paths(self):
-        """No sample of a node is used twice, and only a discarded early visit may leave some unused."""
-        cursors = {}
-        for visit in (visit for entry in self.list_entries() for visit in entry.path):
-            gap = visit.sample_start - cursors.get(visit.node_id, 0)
-            assert gap == 0 or (gap > 0 and self.spec.policy.max_staleness), visit
-            cursors[visit.node_id] = visit.sample_start + visit.sample_count
-
     def _verify_entry(self, step, entry, optimizer):
         """Return the entry's contribution to the next model version."""
         if not entry.path or entry.status == "skipped":
             assert entry.status != "applied" and entry.score == 0, entry
             return 0
         reference, weights, batch = self.reference, self.weights[step.step], self.read_samples([entry])
-        version = entry.path[0].model_version
-        assert 0 <= step.step - version <= self.spec.policy.max_staleness, entry
-        gradient = reference.sum_gradients(self.weights[version], batch)
+        assert entry.path[0].model_version == step.step, entry
+        gradient = reference.sum_gradients(weights, batch)
         update = optimizer.compute_update(step.step, gradient, len(batch), step.batch_size)
         update *= 1 - entry.discount / 1000
         rules = self._rules[entry.member_id, entry.profile_version]

@@ -1,5 +1,7 @@
 """The history checker, the audit and the recomputation detect defects introduced into a real run."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -50,9 +52,7 @@ def run_directory(tmp_path_factory):
         await driver.wait_for_new_steps(60)
 
     workload = create_test_workload(
-        policy=TrainingPolicy(
-            target_batch_size=48, scoring="direct", validation_draw_size=32, max_staleness=0
-        ),
+        policy=TrainingPolicy(target_batch_size=48, scoring="direct", validation_draw_size=32),
         stragglers=Stragglers(absent_fraction=0, delayed_fraction=0),
         rules=RuleMix(member_fraction=0.5, probe_sample_count=16),
         traffic=Traffic(reads_per_second=30, edits_per_second=5),
@@ -101,27 +101,43 @@ def record_subset_under_direct_scoring(run):
     run.record = replace(run.record, scoring_subset=ScoringSubset((0, 1), (0.5, 0.5)))
 
 
-@expect_detection("check_staleness_follows_the_pinned_policy", "audit", "recomputation")
-def record_lag_under_lossless_traversal(run):
+@expect_detection("check_gradients_are_fresh", "audit")
+def record_lag(run):
+    pin_change(run, PolicyChanged(replace(run.ledger.policies[-1], max_staleness=1)))
     run.entries["lag"][run.list_applied_indexes()[0]] = 1
     run.record = replace(run.record, staleness=1)
 
 
-@expect_detection("check_staleness_follows_the_pinned_policy", "audit")
-def exceed_the_stale_share(run):
-    pin_change(run, PolicyChanged(replace(run.ledger.policies[-1], max_staleness=1, max_stale_share=0.01)))
-    record_lag_under_lossless_traversal(run)
-
-
 @expect_detection("check_samples_are_used_once")
-def skip_one_sample_under_lossless_traversal(run):
+def skip_one_sample(run):
     run.entries["sample_start"][run.list_applied_indexes()[0]] += 1
 
 
-@expect_detection("check_samples_are_used_once")
-def skip_more_samples_than_discarded_visits_can_reserve(run):
-    pin_change(run, PolicyChanged(replace(run.ledger.policies[-1], max_staleness=1)))
-    run.entries["sample_start"][run.list_applied_indexes()[0]] += 100_000
+@expect_detection("check_periods_change_only_at_their_boundaries", "audit")
+def exceed_max_period(run):
+    pin_change(run, PolicyChanged(replace(run.ledger.policies[-1], max_period=1)))
+    run.entries["period_exponent"][run.list_applied_indexes()[0]] = 1
+
+
+@expect_detection("check_periods_change_only_at_their_boundaries", "audit")
+def start_period_between_its_multiples(run):
+    index = skip_without_path(run, Reason.NOT_DUE)
+    run.entries["period_exponent"][index] = run.step.bit_length()
+
+
+@expect_detection("check_paths_follow_the_quotas")
+def supply_the_quota_of_one_step_for_a_period(run):
+    run.entries["period_exponent"][run.list_applied_indexes()[0]] = 1
+
+
+@expect_detection("check_due_members_are_visited", "audit")
+def skip_due_member_as_not_due(run):
+    skip_without_path(run, Reason.NOT_DUE)
+
+
+@expect_detection("check_due_members_are_visited")
+def skip_member_with_data_for_no_data(run):
+    skip_without_path(run, Reason.NO_DATA)
 
 
 @expect_detection("check_paths_follow_the_quotas")
@@ -163,9 +179,15 @@ def skip_applied_member(run, reason):
     return index
 
 
-@expect_detection("check_skipped_entries_have_reasons")
+def skip_without_path(run, reason):
+    index = skip_applied_member(run, reason)
+    run.entries[["sample_count", "fingerprint"]][index] = 0, 0
+    return index
+
+
+@expect_detection("check_due_members_are_visited", "audit")
 def skip_member_for_the_cost_of_a_cheap_profile(run):
-    skip_applied_member(run, Reason.PROFILE_COST)
+    skip_without_path(run, Reason.PROFILE_COST)
 
 
 @expect_detection("recomputation")
@@ -412,6 +434,47 @@ def test_skipping_a_member_is_a_shortfall_only_while_it_is_healthy(run_directory
     participation = Participation(evidence)
     assert len(participation.counted_steps)
     assert not any("member-000" in shortfall for shortfall in participation.find_shortfalls())
+
+
+def load_with_period(run_directory, latency_seconds):
+    """Return the evidence as if member-000 had latency_seconds, and period 4 throughout."""
+    evidence = Evidence.load(run_directory)
+    entries = evidence.ledger.entries[:, 0]
+    entries["period_exponent"] = 2
+    entries[["status", "reason"]][np.arange(len(entries)) % 4 > 0] = Status.SKIPPED, Reason.NOT_DUE
+    cohorts = tuple(replace(cohort, latency_seconds=latency_seconds) for cohort in evidence.workload.cohorts)
+    return dataclasses.replace(evidence, workload=replace(evidence.workload, cohorts=cohorts))
+
+
+def list_shortfalls_of_first_member(evidence):
+    return [shortfall for shortfall in Participation(evidence).find_shortfalls() if "member-000" in shortfall]
+
+
+def test_only_a_distant_member_may_have_a_period(run_directory):
+    assert list_shortfalls_of_first_member(load_with_period(run_directory, 0.05)) == []
+    assert list_shortfalls_of_first_member(load_with_period(run_directory, 0.049)) == [
+        "member_id=member-000 has period=4 at round_trip_seconds=0.049"
+    ]
+
+
+@pytest.mark.parametrize("reason", [Reason.SLOW_NODES, Reason.LATE, Reason.UNRESPONSIVE, Reason.NODE_ERROR])
+def test_skip_in_a_due_step_is_a_shortfall(run_directory, reason):
+    evidence = load_with_period(run_directory, 0.2)
+    evidence.ledger.entries[["status", "reason"]][::4, 0] = Status.SKIPPED, reason
+    assert list_shortfalls_of_first_member(evidence) == [
+        "member_id=member-000 took part in 0.0% of steps",
+        "member_id=member-000 supplied 0.0% of its quota",
+    ]
+
+
+def test_missed_visit_costs_the_quota_of_its_whole_period(run_directory):
+    evidence = load_with_period(run_directory, 0.2)
+    entries = evidence.ledger.entries[:, 0]
+    entries[["status", "reason", "period_exponent"]] = Status.APPLIED, Reason.NONE, 0
+    entries[["status", "reason", "period_exponent"]][32:48] = Status.SKIPPED, Reason.NOT_DUE, 4
+    entries["reason"][32] = Reason.LATE
+    (shortfall,) = list_shortfalls_of_first_member(evidence)
+    assert shortfall.endswith("of its quota")
 
 
 @pytest.mark.parametrize(("age_seconds", "is_healthy"), [(0, False), (5.1, True)])

@@ -15,6 +15,7 @@ from guildhall.accounting.export_format import read_export
 from guildhall.accounting.settlement import Settlement
 from guildhall.config import load_config
 from guildhall.testing.checks.ledger import ExportedLedger
+from guildhall.testing.checks.reference_schedule import ScheduleRule, replay_schedule
 from guildhall.testing.recording.history import FaultRecord, Operation, OperationKind, read_json_lines
 from guildhall.testing.recording.run_directory import RunDirectory, TimedInterval
 from guildhall.testing.workload.spec import Workload
@@ -92,6 +93,13 @@ class Evidence:
             if (next_step := status.model_version + status.steps_in_flight) < len(times):
                 times[next_step] = operation.invocation_time
         return np.maximum.accumulate(times)
+
+    @functools.cached_property
+    def schedule_violations(self) -> dict[ScheduleRule, list[str]]:
+        violations: dict[ScheduleRule, list[str]] = {rule: [] for rule in ScheduleRule}
+        for rule, message in replay_schedule(self.ledger.records, self.workload.preloaded_step_count):
+            violations[rule].append(message)
+        return violations
 
 
 # Yields a description of each violation.

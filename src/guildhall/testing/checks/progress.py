@@ -1,5 +1,6 @@
 """Conditions beyond safety for a valid run: healthy members take part, and the model learns."""
 
+import math
 from collections.abc import Iterator
 
 import numpy as np
@@ -7,11 +8,15 @@ from numpy.typing import NDArray
 
 from guildhall.accounting.entries import Reason, Status
 from guildhall.testing.checks.evidence import Evidence
+from guildhall.testing.workload.network import AgentLink
 from guildhall.testing.workload.stragglers import StragglerSchedule
 
 HEALTHY_AFTER_SECONDS = 5.0
 MIN_MEMBER_FRACTION = 0.99
 MIN_STEP_FRACTION = 0.95
+MIN_QUOTA_FRACTION = 0.95
+# A member with a shorter round trip must be due in every step.
+MIN_DISTANT_SECONDS = 0.05
 # These follow from the member's profile, so they count as vetoes do.
 PROFILE_SKIP_REASONS = (Reason.PROFILE_COST, Reason.ALL_EXCLUDED)
 LOSS_TARGET_VERSION = 120
@@ -34,10 +39,12 @@ class Participation:
             - HEALTHY_AFTER_SECONDS
         )
         self._end_times = commit_times[self.steps]
-        self._is_healthy = self._compute_health() & (ledger.entry_counts[self.steps] > 0)
         entries = ledger.entries[self.steps]
+        self._periods = 2 ** entries["period_exponent"].astype(np.int64)
+        is_due = (self.steps[:, np.newaxis] % self._periods == 0) & (ledger.entry_counts[self.steps] > 0)
+        self._is_expected = self._compute_health() & is_due
         is_own_choice = np.isin(entries["reason"], PROFILE_SKIP_REASONS)
-        self._is_missed = self._is_healthy & (entries["status"] == Status.SKIPPED) & ~is_own_choice
+        self._is_missed = self._is_expected & (entries["status"] == Status.SKIPPED) & ~is_own_choice
         self._is_complete = self._compute_fractions(slice(None), axis=1) >= MIN_MEMBER_FRACTION
         self._has_fault = np.zeros(len(self.steps), bool)
         for fault in evidence.faults:
@@ -52,16 +59,40 @@ class Participation:
         for row in np.flatnonzero(~self._is_complete & ~self._has_fault):
             reasons = ledger.entries["reason"][self.steps[row], self._is_missed[row]]
             yield (
-                f"step={self.steps[row]} skipped {len(reasons)} of {self._is_healthy[row].sum()} "
+                f"step={self.steps[row]} skipped {len(reasons)} of {self._is_expected[row].sum()} "
                 f"healthy members as {', '.join(Reason(reason).name.lower() for reason in set(reasons))}"
             )
-        fractions = self._compute_fractions(self._is_complete | ~self._has_fault, axis=0)
+        rows = self._is_complete | ~self._has_fault
+        fractions = self._compute_fractions(rows, axis=0)
         for index in np.flatnonzero(fractions < MIN_STEP_FRACTION):
             yield f"member_id={ledger.member_ids[index]} took part in {fractions[index]:.1%} of steps"
+        yield from self._find_period_shortfalls(rows)
+
+    def _find_period_shortfalls(self, rows: Mask) -> Iterator[str]:
+        """check_paths_follow_the_quotas confirms that a visit supplies the quota of its whole period."""
+        ledger = self._evidence.ledger
+        periods = (self._periods * self._is_expected)[rows]
+        for index in np.flatnonzero((periods > 1).any(axis=0)):
+            member_id = ledger.member_ids[index]
+            fraction = 1 - periods[self._is_missed[rows, index], index].sum() / periods[:, index].sum()
+            if fraction < MIN_QUOTA_FRACTION:
+                yield f"member_id={member_id} supplied {fraction:.1%} of its quota"
+            if (round_trip_seconds := self._estimate_round_trip(member_id)) < MIN_DISTANT_SECONDS:
+                period = int(periods[:, index].max())
+                yield f"member_id={member_id} has {period=} at {round_trip_seconds=:.3f}"
+
+    def _estimate_round_trip(self, member_id: str) -> float:
+        """Return the seconds that the member's link adds to a visit that moves the parameters both ways."""
+        workload = self._evidence.workload
+        if workload.get_member_cohorts()[member_id].region:
+            # The workload does not state the distance between regions.
+            return math.inf
+        byte_count = np.float32().nbytes * self._evidence.ledger.creation.manifest.parameter_count
+        return AgentLink(workload, member_id, node_id="").compute_mean_delay(byte_count)
 
     def _compute_fractions(self, rows: slice | Mask, axis: int) -> NDArray[np.float64]:
-        """Return the fraction of healthy entries that are applied or vetoed, along axis."""
-        healthy_counts = np.maximum(self._is_healthy[rows].sum(axis), 1)
+        """Return the fraction of healthy, due entries that are applied or vetoed, along axis."""
+        healthy_counts = np.maximum(self._is_expected[rows].sum(axis), 1)
         return np.asarray((healthy_counts - self._is_missed[rows].sum(axis)) / healthy_counts)
 
     def _compute_health(self) -> Mask:

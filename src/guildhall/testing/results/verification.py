@@ -8,7 +8,7 @@ import msgspec
 from guildhall.accounting.audit import audit_frames
 from guildhall.accounting.export_format import Frame, read_export
 from guildhall.errors import GuildhallError
-from guildhall.testing.checks import profiles, quotas, reads, settlements, steps, validation
+from guildhall.testing.checks import profiles, reads, settlements, steps, validation
 from guildhall.testing.checks.evidence import Evidence
 from guildhall.testing.checks.progress import Participation, find_learning_shortfalls
 from guildhall.testing.checks.recomputation import RecomputationResult, choose_steps, recompute_steps
@@ -19,7 +19,6 @@ from guildhall.testing.results.report import Findings, Report
 
 HISTORY_CHECKS = (
     *steps.CHECKS,
-    *quotas.CHECKS,
     *reads.CHECKS,
     *profiles.CHECKS,
     *settlements.CHECKS,

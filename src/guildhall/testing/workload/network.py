@@ -20,9 +20,12 @@ class _Direction:
         """Return the time at which the last byte of message is transmitted."""
         if self._megabits_per_second is None:
             return now
-        megabits = len(msgspec.msgpack.encode(message)) / BYTES_PER_MEGABIT
-        self._idle_time = max(self._idle_time, now) + megabits / self._megabits_per_second
+        byte_count = len(msgspec.msgpack.encode(message))
+        self._idle_time = max(self._idle_time, now) + self.compute_duration(byte_count)
         return self._idle_time
+
+    def compute_duration(self, byte_count: int) -> float:
+        return byte_count / BYTES_PER_MEGABIT / (self._megabits_per_second or math.inf)
 
 
 class AgentLink:
@@ -42,3 +45,10 @@ class AgentLink:
         end_time = self._upload.transmit_message(reply, self._download.transmit_message(request, now))
         jitter_seconds = self._jitter_seconds * self._jitter_generator.expovariate(1.0)
         return end_time - now + self.latency_seconds + jitter_seconds
+
+    def compute_mean_delay(self, byte_count: int) -> float:
+        """Return the mean seconds that the idle link adds to an exchange of byte_count in each direction."""
+        transfer_seconds = self._download.compute_duration(byte_count) + self._upload.compute_duration(
+            byte_count
+        )
+        return transfer_seconds + self.latency_seconds + self._jitter_seconds

@@ -1,0 +1,54 @@
+"""The members' quotas, computed independently of accounting.quotas. Arrays have one element per member."""
+
+import functools
+import heapq
+
+import numpy as np
+from numpy.typing import NDArray
+
+from guildhall.accounting.manifest import TrainingPolicy
+
+Integers = NDArray[np.int64]
+
+
+def compute_quotas(
+    sizes: Integers, is_verified: NDArray[np.bool_], policy: TrainingPolicy, has_pay_rules: bool
+) -> Integers:
+    max_quotas = np.full(len(sizes), policy.max_quota)
+    if has_pay_rules and sizes.any():
+        ranking = np.sort(sizes[sizes > 0])
+        equal_share = np.clip(policy.target_batch_size // len(ranking), policy.min_quota, policy.max_quota)
+        size_bounds = 2 * equal_share * sizes // ranking[(len(ranking) - 1) // 2]
+        max_quotas = np.minimum(size_bounds, np.where(is_verified, policy.max_quota, equal_share))
+    return _apportion_samples(tuple(sizes.tolist()), tuple(max_quotas.tolist()), policy)
+
+
+def compute_step_quota_bounds(quotas: Integers, periods: Integers, step: int) -> tuple[Integers, Integers]:
+    """Return each member's exact share of step's batch, rounded down and up.
+
+    A member with a period supplies the period's samples at its start. Each other member with data supplies
+    one sample, and they divide the rest of the batch in proportion to quota - 1.
+    """
+    fixed_counts = np.where(step % periods == 0, quotas * periods, 0)
+    weights = np.where(periods == 1, np.maximum(quotas - 1, 0), 0)
+    fixed_counts -= weights
+    rest = max(0, int(quotas.sum() - fixed_counts.sum()))
+    parts, remainders = np.divmod(weights * rest, max(1, int(weights.sum())))
+    return fixed_counts + parts, fixed_counts + parts + (remainders > 0)
+
+
+@functools.lru_cache(maxsize=1)
+def _apportion_samples(
+    member_sizes: tuple[int, ...], max_quotas: tuple[int, ...], policy: TrainingPolicy
+) -> Integers:
+    """Apply Webster's method one sample at a time, independently of the planner's bisection."""
+    quotas = [policy.min_quota if size else 0 for size in member_sizes]
+    heap = sorted((-size / (quotas[index] + 0.5), index) for index, size in enumerate(member_sizes) if size)
+    remaining_count = policy.target_batch_size - sum(quotas)
+    while heap and remaining_count > 0:
+        _, index = heapq.heappop(heap)
+        if quotas[index] < max_quotas[index]:
+            quotas[index] += 1
+            remaining_count -= 1
+            heapq.heappush(heap, (-member_sizes[index] / (quotas[index] + 0.5), index))
+    return np.array(quotas, np.int64)

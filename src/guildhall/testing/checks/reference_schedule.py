@@ -1,0 +1,234 @@
+"""The reference for periods, skips, step quotas and sample cursors.
+
+The benchmark, the simulator and the tests all use it. It reads only records, and shares no logic with
+accounting.schedule or accounting.control.
+"""
+
+import enum
+import math
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from guildhall.accounting import events
+from guildhall.accounting.entries import Entries, Reason, decode_entries
+from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.profiles import DenyAll, Rules, SkillRule
+from guildhall.accounting.records import GENESIS_STEP, StepRecord
+from guildhall.testing.checks.reference_quotas import Integers, compute_quotas, compute_step_quota_bounds
+
+# These follow from restores and model changes, and precede every other reason.
+_WITHHOLDING_REASONS = {Reason.UNREVIEWED, Reason.UNCONFIRMED, Reason.MODEL_CHANGE}
+# An entry has one of these if and only if the history requires it.
+_SCHEDULED_REASONS = {Reason.DENY_ALL, Reason.NO_DATA, Reason.NOT_DUE, Reason.PROFILE_COST}
+_REASONS_WITHOUT_VISIT = {*_WITHHOLDING_REASONS, *_SCHEDULED_REASONS, Reason.SLOW_NODES}
+
+
+class ScheduleRule(enum.Enum):
+    PERIOD = enum.auto()
+    REASON = enum.auto()
+    QUOTA = enum.auto()
+    CURSOR = enum.auto()
+    FRESHNESS = enum.auto()
+
+
+Violation = tuple[ScheduleRule, str]
+
+
+@dataclass
+class _Node:
+    index: int
+    is_usable: bool = False
+    sample_count: int = 0
+    dataset_digest: str = ""
+    # Of the nodes with one dataset_digest, only the one with the least value counts under pay rules.
+    digest_sequence: int = 0
+
+
+@dataclass
+class _Member:
+    member_id: str
+    is_enrolled: bool = True
+    sample_limit: int | None = None
+    rules: Rules = ()
+    period: int = 1
+    nodes: dict[str, _Node] = field(default_factory=dict)
+
+
+class ReferenceSchedule:
+    """Pass every record, in order and from the genesis on, to either check_step or skip_step."""
+
+    def __init__(self) -> None:
+        # By node index: where its next path must start.
+        self.cursors: Counter[int] = Counter()
+        # By member index. 0 for a member that is not enrolled or has no data.
+        self.quotas: Integers = np.zeros(0, np.int64)
+        self._members: dict[str, _Member] = {}
+        # With their owners, by node index.
+        self._nodes: list[tuple[_Member, _Node]] = []
+        self._probe_sizes: dict[str, int] = {}
+        self._policy = TrainingPolicy()
+        self._has_pay_rules = False
+
+    def skip_step(self, record: StepRecord) -> None:
+        """Apply the record's events, and ignore its entries."""
+        for event in record.events:
+            self._apply_event(event)
+        if not all(isinstance(event.change, events.ProfileEdited) for event in record.events):
+            self.quotas = self._compute_quotas()
+
+    def check_step(self, record: StepRecord, entries: Entries) -> list[Violation]:
+        self.skip_step(record)
+        members = list(self._members.values())
+        violations = list(self._check_periods(record, entries))
+        periods = np.array([member.period for member in members], np.int64)
+        min_counts, max_counts = compute_step_quota_bounds(self.quotas, periods, record.step)
+        columns = ["member_index", "reason", "node_index", "sample_start", "sample_count", "lag"]
+        for index, reason, node_index, start, count, lag in entries[columns].tolist():
+            member = members[index]
+            found = list(self._check_reason(record.step, index, member, Reason(reason), count))
+            if lag:
+                found.append((ScheduleRule.FRESHNESS, f"has {lag=}"))
+            if count:
+                found += self._check_cursor(member, node_index, start, count)
+                _, node = self._nodes[node_index]
+                # A visit reads a small node at most once for each step of the period.
+                available_count = node.is_usable * node.sample_count * member.period
+                low, high = min(min_counts[index], available_count), min(max_counts[index], available_count)
+                if not low <= count <= high:
+                    found.append((ScheduleRule.QUOTA, f"has sample_count={count}; expected {low} to {high}"))
+                elif count < available_count:
+                    min_counts[index] = max_counts[index] = count
+            violations += [(rule, f"{_describe_entry(record, member)} {text}") for rule, text in found]
+        if record.staleness:
+            violations.append((ScheduleRule.FRESHNESS, f"step={record.step} has {record.staleness=}"))
+        # The bounds remain for the members without a complete path, whose step quota no entry shows.
+        if not min_counts.sum() <= record.batch_size == self.quotas.sum() <= max_counts.sum():
+            message = (
+                f"step={record.step} has batch_size={record.batch_size}; the quotas sum to "
+                f"{self.quotas.sum()}, and the step quotas to {min_counts.sum()} to {max_counts.sum()}"
+            )
+            violations.append((ScheduleRule.QUOTA, message))
+        return violations
+
+    def _check_periods(self, record: StepRecord, entries: Entries) -> Iterator[Violation]:
+        """A period may start only where the previous one ends, and at a multiple of its own length."""
+        exponents = dict(entries[["member_index", "period_exponent"]].tolist())
+        ends_all_periods = events.has_model_change(record.events)
+        for index, member in enumerate(self._members.values()):
+            previous_period = 1 if ends_all_periods else member.period
+            period = member.period = 2 ** exponents.get(index, 0)
+            if record.step % previous_period:
+                is_legal = period == previous_period or index not in exponents
+            else:
+                is_legal = record.step % period == 0 and period <= self._policy.max_period
+            if not is_legal:
+                yield (
+                    ScheduleRule.PERIOD,
+                    f"{_describe_entry(record, member)} has {period=} after {previous_period=}, "
+                    f"with max_period={self._policy.max_period}",
+                )
+
+    def _check_reason(
+        self, step: int, index: int, member: _Member, reason: Reason, sample_count: int
+    ) -> Iterator[Violation]:
+        if sample_count and reason in _REASONS_WITHOUT_VISIT:
+            yield ScheduleRule.REASON, f"has a path and reason={reason.name.lower()}"
+        if reason in _WITHHOLDING_REASONS:
+            return
+        due_step_count, offset = divmod(step, member.period)
+        if DenyAll() in member.rules:
+            expected = Reason.DENY_ALL
+        elif not self.quotas[index]:
+            expected = Reason.NO_DATA
+        elif offset:
+            expected = Reason.NOT_DUE
+        elif (due_step_count + index) % self._compute_profile_interval(member.rules):
+            expected = Reason.PROFILE_COST
+        else:
+            expected = Reason.NONE
+        if expected != (reason if reason in _SCHEDULED_REASONS else Reason.NONE):
+            yield (
+                ScheduleRule.REASON,
+                f"has reason={reason.name.lower()} at period={member.period}; "
+                f"expected {expected.name.lower() if expected else 'a visit'}",
+            )
+
+    def _check_cursor(self, member: _Member, node_index: int, start: int, count: int) -> Iterator[Violation]:
+        """An overlap repeats an update, and a gap shows a cursor that an uncommitted visit advanced."""
+        if self._nodes[node_index][0] is not member:
+            yield ScheduleRule.CURSOR, f"uses another member's {node_index=}"
+        if start != (cursor := self.cursors[node_index]):
+            yield ScheduleRule.CURSOR, f"has sample_start={start}; the node's sample cursor is {cursor}"
+        self.cursors[node_index] = start + count
+
+    def _compute_profile_interval(self, rules: Rules) -> int:
+        sizes = (self._probe_sizes[rule.skill] for rule in rules if isinstance(rule, SkillRule))
+        budget_ratio = max(1, sum(max(64, size) for size in sizes) / self._policy.probe_sample_budget)
+        return 1 << math.ceil(math.log2(budget_ratio**2))
+
+    def _apply_event(self, event: events.Event) -> None:
+        match event.change:
+            case events.CooperativeCreated(policy=policy) | events.PolicyChanged(policy):
+                self._policy = policy
+            case events.PayRulesAdopted():
+                self._has_pay_rules = True
+            case events.SkillRegistered(name, _, sample_count):
+                self._probe_sizes[name] = sample_count
+            case events.MemberAdmitted(member_id):
+                self._members.setdefault(member_id, _Member(member_id)).is_enrolled = True
+            case events.MemberRemoved(member_id):
+                self._members[member_id].is_enrolled = False
+            case events.SampleLimitChanged(member_id, limit):
+                self._members[member_id].sample_limit = limit
+            case events.ProfileEdited(member_id, _, rules):
+                self._members[member_id].rules = rules
+            case events.NodeEnrolled(member_id, node_id, certificate_serials):
+                member = self._members[member_id]
+                if node_id not in member.nodes:
+                    member.nodes[node_id] = _Node(len(self._nodes))
+                    self._nodes.append((member, member.nodes[node_id]))
+                member.nodes[node_id].is_usable = bool(certificate_serials)
+            case events.NodeDataChanged(member_id, node_id, sample_count, dataset_digest):
+                node = self._members[member_id].nodes[node_id]
+                if self._has_pay_rules and dataset_digest != node.dataset_digest:
+                    node.digest_sequence = event.sequence
+                node.sample_count, node.dataset_digest = sample_count, dataset_digest
+
+    def _compute_quotas(self) -> Integers:
+        sizes = dict.fromkeys(self._members, 0)
+        digests = set()
+        for member, node in sorted(self._nodes, key=lambda pair: pair[1].digest_sequence):
+            if not (member.is_enrolled and node.is_usable):
+                continue
+            is_copy = self._has_pay_rules and node.dataset_digest in digests
+            digests.add(node.dataset_digest)
+            sizes[member.member_id] += 0 if is_copy else node.sample_count
+        for member_id, member in self._members.items():
+            # A member that has only copies keeps the minimum quota.
+            has_data = any(node.is_usable and node.sample_count for node in member.nodes.values())
+            size = max(sizes[member_id], member.is_enrolled and has_data)
+            sizes[member_id] = min(size, member.sample_limit or size)
+        is_verified = np.array([member.sample_limit is not None for member in self._members.values()], bool)
+        return compute_quotas(
+            np.fromiter(sizes.values(), np.int64), is_verified, self._policy, self._has_pay_rules
+        )
+
+
+def replay_schedule(records: Iterable[StepRecord], preloaded_step_count: int = 0) -> Iterator[Violation]:
+    """Check every step after the preloaded ones. records starts with the genesis."""
+    schedule = ReferenceSchedule()
+    for record in records:
+        if record.step == GENESIS_STEP or record.step < preloaded_step_count - 1:
+            schedule.skip_step(record)
+            continue
+        violations = schedule.check_step(record, decode_entries(record.entries))
+        # All preloaded steps visit the same nodes, so the last one only supplies their cursors.
+        if record.step >= preloaded_step_count:
+            yield from violations
+
+
+def _describe_entry(record: StepRecord, member: _Member) -> str:
+    return f"the entry of member_id={member.member_id} in step={record.step}"
