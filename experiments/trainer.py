@@ -127,7 +127,7 @@ class Trainer:
         self._inspector.write_evidence(entries)
         pool = self._cooperative.validation.batch
         pool_sketches = sketch_validation_samples(self._cooperative.model, plan.weights, pool, step)
-        self._inspector.add_sketches(b"".join(shard.sketches for shard in shards))
+        self._inspector.add_sketches(b"".join(shard.sketches for shard in shards), entries, plan.control)
         self._inspector.add_validation_sketches(pool_sketches)
         self._previous_weights = plan.weights
         self.weights = plan.weights + np.sum([shard.update_sum for shard in shards], axis=0)

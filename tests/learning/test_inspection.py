@@ -2,7 +2,7 @@ import numpy as np
 
 from guildhall.accounting.entries import Status, create_entries
 from guildhall.accounting.standings import AGREEMENT_SCALE
-from guildhall.learning.inspection import SampleInspector
+from guildhall.learning.inspection import MIN_EVIDENCE_COUNT, SampleInspector
 from guildhall.learning.sketches import (
     SKETCH_DTYPE,
     SKETCHES_PER_STEP,
@@ -94,12 +94,22 @@ def test_only_correct_labels_agree_beyond_chance():
 
 def test_evidence_waits_for_an_applied_entry_and_is_written_once():
     inspector = SampleInspector()
-    inspector.add_sketches(sketch_rows(*read_rows(np.arange(3)), 0))
+    inspector.add_sketches(sketch_rows(*read_rows(np.arange(MIN_EVIDENCE_COUNT)), 0))
     entries = create_entries(3)
     entries["status"] = Status.VETOED, Status.APPLIED, Status.APPLIED
     for step_entries in entries.reshape(3, 1):
         inspector.write_evidence(step_entries)
-    assert entries["compared_count"].tolist() == [0, 3, 0]
+    assert entries["compared_count"].tolist() == [0, MIN_EVIDENCE_COUNT, 0]
+
+
+def test_only_the_first_evidence_waits_for_enough_sketches():
+    inspector = SampleInspector()
+    entries = create_entries(MIN_EVIDENCE_COUNT + 2)
+    entries["status"] = Status.APPLIED
+    for step, step_entries in enumerate(entries.reshape(-1, 1)):
+        inspector.add_sketches(sketch_rows(*read_rows([step]), 0))
+        inspector.write_evidence(step_entries)
+    assert entries["compared_count"].tolist() == [0] * (MIN_EVIDENCE_COUNT - 1) + [MIN_EVIDENCE_COUNT, 1, 1]
 
 
 def test_visits_of_a_large_batch_share_the_sketch_budget():

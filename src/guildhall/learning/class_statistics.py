@@ -3,6 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from guildhall.accounting.standings import Floats
 from guildhall.data.batch import IntArray
 from guildhall.learning.sketches import SKETCH_WIDTH, Sketches
 
@@ -13,6 +14,8 @@ CLASS_COUNT = 4093
 MEAN_HORIZON = 64
 COVARIANCE_HORIZON = 2048
 WHITENING_INTERVAL_STEPS = 8
+# A label is tested only against class means that cover at least this many sketches.
+MIN_MEAN_COUNT = 4
 # Added to each variance, relative to their mean, so that whitening does not amplify rounding errors.
 VARIANCE_OFFSET = 1e-3
 
@@ -35,21 +38,23 @@ class ClassStatistics:
         self._covariance = np.zeros((SKETCH_WIDTH, SKETCH_WIDTH))
         self._step_count = 0
 
-    def check_labels(self, sketches: Sketches, generator: np.random.Generator) -> NDArray[np.bool_]:
-        """Return whether each sketch is closer to its label's mean than to that of a random other label.
+    def check_labels(self, sketches: Sketches, generator: np.random.Generator) -> Floats:
+        """Return 1 for each sketch that is closer to its label's mean than to that of a random other label.
 
-        Random labels succeed half the time, whatever the number of labels.
+        The result is -1 if it is farther, and 0 if either mean is not yet known. It averages 0 for random
+        labels, whatever the number of labels.
         """
         tasks = sketches["task"] % TASK_COUNT
         np.maximum.at(self._label_counts, tasks, sketches["label"] + 1)
         label_counts = self._label_counts[tasks]
         other_labels = (sketches["label"] + generator.integers(1, label_counts)) % label_counts
-        own_means, other_means = (
-            self._class_means.take(get_class_indexes(sketches["task"], labels), axis=0)
-            for labels in (sketches["label"], other_labels)
-        )
+        class_indexes = get_class_indexes(sketches["task"], np.stack([sketches["label"], other_labels]))
+        own_means, other_means = self._class_means.take(class_indexes, axis=0)
         directions = (own_means - other_means) @ (self.whitening @ self.whitening)
-        return np.asarray(np.vecdot(sketches["vector"] - (own_means + other_means) / 2, directions) > 0)
+        signs = np.sign(np.vecdot(sketches["vector"] - (own_means + other_means) / 2, directions))
+        # A count includes the mean at which its class started.
+        is_known = (self._class_counts[class_indexes, 0] > MIN_MEAN_COUNT).all(axis=0)
+        return np.asarray(signs * is_known, np.float64)
 
     def add_sketches(self, sketches: Sketches, class_indexes: IntArray) -> Matrix:
         """Return the residuals: the vectors minus their class means. class_indexes must be sorted."""

@@ -30,8 +30,23 @@ MAX_REVERTED_STEPS = 64
 # Odd and near TABLE_SIZE divided by the golden ratio, so the classes spread evenly over a table.
 _CLASS_STRIDE = 648_061
 _SIGHTING_DTYPE = np.dtype(
-    [("member_index", "<i4"), ("expiry_step", "<i4"), ("validation_expiry_step", "<i4")]
+    [
+        ("member_index", "<i4"),
+        ("node_index", "<i4"),
+        ("pass_id", "<i4"),
+        ("expiry_step", "<i4"),
+        ("validation_expiry_step", "<i4"),
+    ]
 )
+
+
+@dataclass(frozen=True)
+class Origins:
+    """Who sent each sample, and in which pass over the node's dataset. See learning.passes."""
+
+    member_indexes: IntArray
+    node_indexes: IntArray
+    pass_ids: IntArray
 
 
 @dataclass(frozen=True)
@@ -40,7 +55,7 @@ class Matches:
 
     # In steps; NOVELTY_WINDOW_STEPS without a sighting.
     ages: IntArray
-    member_indexes: IntArray
+    origins: Origins
     # Whether any sighting in the window came from the validation pool.
     is_validation: NDArray[np.bool_]
 
@@ -56,7 +71,7 @@ class _Insertion:
 
 
 class DuplicateIndex:
-    """Holds up to 130 MB."""
+    """Holds up to 140 MB."""
 
     def __init__(self) -> None:
         # A ring buffer. Row 0 is unused, so that 0 marks an empty slot of the tables.
@@ -71,7 +86,7 @@ class DuplicateIndex:
         residuals: Matrix,
         whitening: Matrix,
         class_indexes: IntArray,
-        member_indexes: IntArray,
+        origins: Origins,
         step: int,
     ) -> Matches:
         """Add one step's samples, which can also match each other. step counts from the index's creation."""
@@ -80,7 +95,9 @@ class DuplicateIndex:
         signatures = np.packbits(residuals @ (whitening @ _get_hyperplanes()) > 0, axis=1).view(np.uint64)
         self._signatures[rows] = signatures
         sightings = np.empty(len(rows), _SIGHTING_DTYPE)
-        sightings["member_index"] = member_indexes
+        sightings["member_index"] = member_indexes = origins.member_indexes
+        sightings["node_index"] = origins.node_indexes
+        sightings["pass_id"] = origins.pass_ids
         sightings["expiry_step"] = step + NOVELTY_WINDOW_STEPS
         sightings["validation_expiry_step"] = sightings["expiry_step"] * (member_indexes == VALIDATION_INDEX)
         self._sightings.put(rows, sightings)
@@ -99,7 +116,7 @@ class DuplicateIndex:
         )
         return Matches(
             NOVELTY_WINDOW_STEPS - np.maximum(latest["expiry_step"] - step, 0),
-            latest["member_index"],
+            Origins(latest["member_index"], latest["node_index"], latest["pass_id"]),
             inherited_steps > step,
         )
 

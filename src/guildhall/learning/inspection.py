@@ -3,20 +3,21 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from guildhall.accounting.control import ControlState
 from guildhall.accounting.entries import Entries, Status, create_entries
-from guildhall.accounting.standings import AGREEMENT_SCALE, EVIDENCE_COLUMNS, RECENCY_SCALE
+from guildhall.accounting.standings import AGREEMENT_SCALE, EVIDENCE_COLUMNS, RECENCY_SCALE, Floats
 from guildhall.data.batch import IntArray
 from guildhall.learning.class_statistics import TASK_COUNT, ClassStatistics, get_class_indexes
 from guildhall.learning.duplicates import NOVELTY_WINDOW_STEPS, DuplicateIndex, Matches
+from guildhall.learning.passes import PassTracker
 from guildhall.learning.sketches import SKETCH_DTYPE, VALIDATION_INDEX
 
 # A task's expected agreement covers about this many of its latest validation sketches.
 AGREEMENT_HORIZON = 128
 # This many sketches without agreement are added to them, so that a few cannot raise the expectation.
 AGREEMENT_PRIOR_COUNT = 8
-# A sample is fully novel at this multiple of the median age. Where all members repeat their rows, a longer
-# window would let the few missed matches outweigh all others.
-FULL_NOVELTY_AGE_RATIO = 4
+# A member's first evidence is withheld until it covers this many sketches, because fewer mislead by chance.
+MIN_EVIDENCE_COUNT = 24
 
 
 class SampleInspector:
@@ -37,14 +38,26 @@ class SampleInspector:
         self._validation_counts = np.zeros(TASK_COUNT)
         # By member index: the columns that write_evidence has not yet written.
         self._evidence = create_entries(0)
+        # By member index: 1 if its next untested label counts as agreeing, otherwise 0.
+        self._unpaired_counts = np.zeros(0, np.int64)
+        # By member index: whether it has ever had MIN_EVIDENCE_COUNT pending sketches.
+        self._has_min_evidence = np.zeros(0, np.bool_)
+        self._passes = PassTracker()
 
     def add_validation_sketches(self, data: bytes) -> None:
         """data is a result of sketch_validation_samples. It takes effect with the next add_sketches."""
         self._validation_data += data
 
-    def add_sketches(self, data: bytes) -> None:
-        """data concatenates the sketches of one step's applied updates."""
+    def add_sketches(
+        self, data: bytes, entries: Entries | None = None, control: ControlState | None = None
+    ) -> None:
+        """data concatenates the sketches of one step's applied updates.
+
+        Without that step's entries and control state, a second pass over a dataset counts as repeats.
+        """
         self._step_count += 1
+        if entries is not None and control is not None:
+            self._passes.record_visits(entries, control, self._step_count)
         data += self._validation_data
         self._validation_data = b""
         if not data:
@@ -57,30 +70,36 @@ class SampleInspector:
         sketches, class_indexes = sketches.take(order), class_indexes[order]
         member_indexes = sketches["member_index"]
         is_member = member_indexes != VALIDATION_INDEX
-        agrees = self._statistics.check_labels(sketches, self._generator)
+        self._add_members(int(member_indexes.max()) + 1)
+        signs = self._statistics.check_labels(sketches, self._generator)
         residuals = self._statistics.add_sketches(sketches, class_indexes)
+        origins = self._passes.get_origins(member_indexes)
         matches = self._index.match_samples(
-            residuals, self._statistics.whitening, class_indexes, member_indexes, self._step_count
+            residuals, self._statistics.whitening, class_indexes, origins, self._step_count
         )
         is_seen = (matches.ages < NOVELTY_WINDOW_STEPS) & ~matches.is_validation
-        is_copy = is_seen & (matches.member_indexes != member_indexes) & is_member
+        is_copy = is_seen & (matches.origins.member_indexes != member_indexes) & is_member
+        is_new_pass, expected_ages = self._passes.explain_recurrences(
+            member_indexes, is_seen, matches.origins
+        )
         columns = {
             "compared_count": is_member,
-            "agreement_count": agrees,
-            "expected_agreement": self._estimate_agreement(sketches["task"] % TASK_COUNT, agrees, ~is_member),
-            "recency": _compute_recencies(matches),
-            "repeat_count": is_seen & ~is_copy,
+            "agreement_count": signs > 0,
+            "expected_agreement": self._estimate_agreement(sketches["task"] % TASK_COUNT, signs, ~is_member),
+            "recency": _compute_recencies(matches, member_indexes, expected_ages) * ~is_new_pass,
+            "repeat_count": is_seen & ~is_copy & ~is_new_pass,
             "copy_count": is_copy,
             "validation_count": matches.is_validation,
         }
-        if (missing_count := int(member_indexes.max()) + 1 - len(self._evidence)) > 0:
-            self._evidence = np.concatenate([self._evidence, create_entries(missing_count)])
+        self._add_untested_labels(member_indexes[is_member & (signs == 0)])
         for name, values in columns.items():
             column = self._evidence[name]
             column += np.bincount(member_indexes[is_member], values[is_member], len(column)).astype(
                 column.dtype
             )
-        self._evidence["copied_member_index"][member_indexes[is_copy]] = matches.member_indexes[is_copy]
+        self._evidence["copied_member_index"][member_indexes[is_copy]] = matches.origins.member_indexes[
+            is_copy
+        ]
 
     def revert_steps(self, step_count: int) -> None:
         """Forget the samples of the latest step_count steps, at most MAX_REVERTED_STEPS.
@@ -90,32 +109,50 @@ class SampleInspector:
         if step_count:
             self._step_count -= step_count
             self._index.revert_steps(self._step_count + 1)
-            self._evidence = create_entries(0)
+            # Evidence that is still withheld stays, or frequent aborts would withhold it for good.
+            self._evidence[self._has_min_evidence] = 0
 
     def write_evidence(self, entries: Entries) -> None:
         """Move the pending evidence about each applied member to its entry."""
         is_written = (entries["status"] == Status.APPLIED) & (entries["member_index"] < len(self._evidence))
+        self._has_min_evidence |= self._evidence["compared_count"] >= MIN_EVIDENCE_COUNT
+        is_written[is_written] = self._has_min_evidence[entries["member_index"][is_written]]
         indexes = entries["member_index"][is_written]
         for name in *EVIDENCE_COLUMNS, "copied_member_index":
             entries[name][is_written] = self._evidence[name][indexes]
             self._evidence[name][indexes] = 0
 
-    def _estimate_agreement(
-        self, tasks: IntArray, agrees: NDArray[np.bool_], is_validation: NDArray[np.bool_]
-    ) -> NDArray[np.float64]:
-        """Return the agreement beyond chance that the validation samples of each sketch's task reach."""
-        counts = np.bincount(tasks, is_validation, TASK_COUNT)
-        sums = 2 * np.bincount(tasks, agrees & is_validation, TASK_COUNT) - counts
+    def _add_members(self, member_count: int) -> None:
+        if (missing_count := member_count - len(self._evidence)) > 0:
+            self._evidence = np.concatenate([self._evidence, create_entries(missing_count)])
+            self._unpaired_counts = np.pad(self._unpaired_counts, (0, missing_count), constant_values=1)
+            self._has_min_evidence = np.pad(self._has_min_evidence, (0, missing_count))
+
+    def _add_untested_labels(self, member_indexes: IntArray) -> None:
+        """Every second untested label of a member agrees, which equals chance without its variance."""
+        counts = self._unpaired_counts + np.bincount(member_indexes, minlength=len(self._evidence))
+        self._evidence["agreement_count"] += (counts // 2).astype(np.uint16)
+        self._unpaired_counts = counts % 2
+
+    def _estimate_agreement(self, tasks: IntArray, signs: Floats, is_validation: NDArray[np.bool_]) -> Floats:
+        """Return the agreement beyond chance of the validation samples of each tested sketch's task."""
+        is_tested = signs != 0
+        counts = np.bincount(tasks, is_tested & is_validation, TASK_COUNT)
+        sums = np.bincount(tasks, signs * is_validation, TASK_COUNT)
         decay = AGREEMENT_HORIZON / (AGREEMENT_HORIZON + counts)
         self._agreement_sums = decay * self._agreement_sums + sums
         self._validation_counts = decay * self._validation_counts + counts
         means = self._agreement_sums.clip(0) / (self._validation_counts + AGREEMENT_PRIOR_COUNT)
-        return np.asarray(AGREEMENT_SCALE * means[tasks])
+        return np.asarray(AGREEMENT_SCALE * means[tasks] * is_tested)
 
 
-def _compute_recencies(matches: Matches) -> NDArray[np.float64]:
+def _compute_recencies(matches: Matches, member_indexes: IntArray, expected_ages: Floats) -> Floats:
     """Novelty is proportional to the age, so a row's novelties have the same sum however often it is sent."""
-    full_age = min(FULL_NOVELTY_AGE_RATIO * max(1.0, float(np.median(matches.ages))), NOVELTY_WINDOW_STEPS)
-    novelties = RECENCY_SCALE * matches.ages / full_age * ~matches.is_validation
+    # Each member has one vote, so that a large visit cannot set the median.
+    _, rows, counts = np.unique(member_indexes, return_inverse=True, return_counts=True)
+    median_age = np.quantile(matches.ages, 0.5, weights=1 / counts[rows], method="inverted_cdf")
+    # A sample is fully novel at the median age, or at the age that the size of its dataset explains.
+    full_ages = np.minimum(median_age, expected_ages).clip(1)
+    novelties = RECENCY_SCALE * matches.ages / full_ages * ~matches.is_validation
     # The lower bound keeps the median novelty positive.
     return np.asarray(RECENCY_SCALE - novelties.clip(1, RECENCY_SCALE))

@@ -1,0 +1,66 @@
+"""Members with correct labels and distinct rows are not discounted, and those without them still are."""
+
+from functools import partial
+
+import numpy as np
+import pytest
+
+from experiments.datasets import MemoryDataset, SyntheticSupply
+from experiments.pay import REDUCED_MODEL
+from experiments.population import create_population
+from experiments.scoring import Scorer
+from experiments.strategic_agents import AlteredData
+from experiments.strategies import STRATEGIES, Strategy
+from experiments.trainer import Trainer
+from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.pay_rules import PayRules
+
+CLEAN = STRATEGIES["clean"]
+
+
+class SizedSupply(SyntheticSupply):
+    def __init__(self, row_counts):
+        self._row_counts = iter([2048, 64, 256, *row_counts])
+        super().__init__(1, REDUCED_MODEL)
+
+    def draw_dataset(self, task_weights):
+        return MemoryDataset(super().draw_dataset(task_weights).read_batch(np.arange(next(self._row_counts))))
+
+
+def train_members(members, step_count, failover_step=None):
+    """members are pairs of a strategy and a row count. Return the entries, with shape [steps, members]."""
+    supply = SizedSupply(row_count for _, row_count in members)
+    strategies = [("clean", strategy) for strategy, _ in members]
+    cooperative = create_population(strategies, supply, TrainingPolicy(), PayRules()).cooperative
+    trainer = Trainer(cooperative, Scorer(cooperative.validation, 1, [2], 16))
+    entries = []
+    for step in range(step_count):
+        if step == failover_step:
+            trainer.reset_inspector()
+        entries.append(trainer.run_step(step).entries)
+    return np.array(entries)
+
+
+def test_labels_count_against_nobody_before_the_class_means_are_known():
+    entries = train_members([(CLEAN, 4000)] * 5, 24, failover_step=12)
+
+    assert not entries["discount"].any()
+    assert (entries["agreement_count"][[1, 13]] >= entries["compared_count"][[1, 13]] / 2).all()
+
+
+@pytest.fixture(scope="module")
+def entries():
+    repeater = Strategy(partial(AlteredData, row_count=200))
+    members = [(CLEAN, 1400), (repeater, 1400), (STRATEGIES["random"], 4000), *[(CLEAN, 4000)] * 4]
+    return train_members(members, 110)
+
+
+def test_later_passes_over_distinct_rows_are_not_repeats(entries):
+    assert entries["sample_start"][-1, 0] > 1.5 * 1400
+    assert not entries["discount"][10:, 0].any()
+    assert entries["repeat_count"][:, 0].sum() < 0.02 * entries["compared_count"][:, 0].sum()
+
+
+def test_repeats_within_a_pass_and_random_labels_stay_discounted(entries):
+    assert entries["discount"][30:, 1].min() > 700
+    assert entries["discount"][30:, 2].mean() > 900
