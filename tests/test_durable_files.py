@@ -10,8 +10,8 @@ def test_write_replaces_content_and_mode(tmp_path):
     path = tmp_path / "a" / "b" / "file"
     create_directory(path.parent)
     write_file_atomically(path, b"old")
-    write_file_atomically(path, b"new", mode=0o600)
-    assert (path.read_bytes(), path.stat().st_mode & 0o777) == (b"new", 0o600)
+    write_file_atomically(path, b"new", mode=0o640)
+    assert (path.read_bytes(), path.stat().st_mode & 0o777) == (b"new", 0o640)
 
 
 def test_failed_fsync_keeps_the_old_content_and_leaves_no_file(tmp_path, monkeypatch):

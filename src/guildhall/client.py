@@ -17,6 +17,7 @@ from guildhall.accounting.pool_sensitivity import PoolSensitivity
 from guildhall.accounting.profiles import Profile, Rule
 from guildhall.accounting.settlement import Payment, Payout, Settlement
 from guildhall.data.examples import Example
+from guildhall.durable_files import replace_file_atomically
 from guildhall.errors import GuildhallError
 from guildhall.pay_schemas import Explanation, PayRulesInfo, Standing
 from guildhall.transport.http import FailoverSession, QueryValue
@@ -104,12 +105,11 @@ class Client:
     def download_export(self, path: Path, weights_from: int | None = 0, include_assets: bool = False) -> None:
         """Write the ledger to path, with the retained models from version weights_from on (None: no model).
 
-        An existing file is replaced only after the download is complete.
+        Only its owner can read the file, which replaces an existing one after the download is complete.
         """
-        partial_path = path.with_name(f"{path.name}.partial")
 
         def save_response(response: httpx.Response) -> None:
-            with partial_path.open("wb") as file:
+            with replace_file_atomically(path) as file:
                 file.writelines(response.iter_bytes())
 
         query: dict[str, QueryValue] = {

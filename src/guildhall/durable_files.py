@@ -1,11 +1,21 @@
 """File writes that survive a crash or a power loss."""
 
+import contextlib
 import os
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
+from typing import BinaryIO
 
 # For secrets and ledger data: only the owner can read the file.
 PRIVATE_FILE_MODE = 0o600
+# For certificates and configuration, which a service may read under another user ID.
+PUBLIC_FILE_MODE = 0o644
+
+
+def open_private_descriptor(path: str, flags: int) -> int:
+    """An opener for open(), with which a new file gets PRIVATE_FILE_MODE."""
+    return os.open(path, flags, PRIVATE_FILE_MODE)
 
 
 def sync_directory(path: Path) -> None:
@@ -25,13 +35,21 @@ def create_directory(path: Path, mode: int = 0o777) -> None:
         sync_directory(path.parent)
 
 
-def write_file_atomically(path: Path, data: bytes | bytearray | memoryview, mode: int = 0o644) -> None:
-    """Durably replace path with data. After a failure, path holds all of the old or the new content."""
+def write_file_atomically(
+    path: Path, data: bytes | bytearray | memoryview, mode: int = PRIVATE_FILE_MODE
+) -> None:
+    with replace_file_atomically(path, mode) as file:
+        file.write(data)
+
+
+@contextlib.contextmanager
+def replace_file_atomically(path: Path, mode: int = PRIVATE_FILE_MODE) -> Iterator[BinaryIO]:
+    """Yield a file that durably replaces path. After a failure, path holds the old or the new content."""
     descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.", suffix=".tmp")
     try:
         with os.fdopen(descriptor, "wb") as file:
             os.fchmod(descriptor, mode)
-            file.write(data)
+            yield file
             file.flush()
             os.fsync(descriptor)
         os.replace(temporary_name, path)

@@ -1,6 +1,7 @@
 """The commands and examples of docs/administration.md and docs/api.md, on a running cluster."""
 
 import json
+import os
 import re
 
 import pytest
@@ -165,3 +166,19 @@ def test_statements_of_all_members_equal_individual_statements(clients, monkeypa
     assert list(statements.create_statements(treasurer, settlement, member_ids)) == expected
     with pytest.raises(PermissionDeniedError):
         next(statements.create_statements(clients["member-000"], settlement, member_ids))
+
+
+def test_files_with_members_data_are_private(cluster, clients, run_command, tmp_path):
+    month = clients["treasurer"].get_status().open_month
+    clients["treasurer"].settle_month(month, 1000, end_early=True)
+    (tmp_path / "ledger.export").write_text("an earlier, world-readable export")
+    previous_umask = os.umask(0)
+    try:
+        run_command("export", tmp_path / "ledger.export", "--no-weights", "--assets")
+        run_command("payout", "export", month, tmp_path / "payments.csv")
+        run_command("payout", "statements", month, tmp_path, "--member", "member-000")
+        token_file = cluster.admin.token_files["member-000"]
+        run_command("profile", "init", tmp_path / "profile.toml", "--token-file", token_file)
+    finally:
+        os.umask(previous_umask)
+    assert [path.stat().st_mode & 0o777 for path in tmp_path.iterdir()] == [0o600] * 4

@@ -1,7 +1,6 @@
 """guildhall token: issue, renew, revoke and list API tokens."""
 
 import contextlib
-import os
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated, TextIO
@@ -14,7 +13,7 @@ from guildhall.accounting.events import TokenRole
 from guildhall.cli.connection import MemberOption, TokenFile, pass_client, resolve_member_id
 from guildhall.cli.options import JsonOption, print_json
 from guildhall.client import Client
-from guildhall.durable_files import PRIVATE_FILE_MODE, write_file_atomically
+from guildhall.durable_files import PRIVATE_FILE_MODE, open_private_descriptor, write_file_atomically
 from guildhall.errors import InvalidInputError, NotFoundError
 from guildhall.schemas import TokenInfo
 
@@ -27,7 +26,7 @@ app = typer.Typer(add_completion=False, no_args_is_help=True, help="Issue, renew
 @contextlib.contextmanager
 def create_token_file(path: Path) -> Iterator[TextIO]:
     """Yield a new file that only its owner can read, and remove it if the block raises."""
-    with open(path, "x", opener=lambda name, flags: os.open(name, flags, PRIVATE_FILE_MODE)) as file:
+    with open(path, "x", opener=open_private_descriptor) as file:
         try:
             yield file
         except BaseException:

@@ -7,7 +7,7 @@ import tomlkit
 from cryptography import x509
 
 from guildhall.cluster import admin, layout
-from guildhall.durable_files import write_file_atomically
+from guildhall.durable_files import PUBLIC_FILE_MODE, write_file_atomically
 from guildhall.transport.certificates import Authority, load_key_pair
 
 
@@ -49,7 +49,9 @@ def _renew_process(
 def _extend_certificate(authority: Authority, certificate_file: Path) -> x509.Certificate:
     """Keep the key, which is in another file: etcd rereads both at any time, and they must always match."""
     certificate, _ = load_key_pair(certificate_file, certificate_file.with_suffix(".key"))
-    write_file_atomically(certificate_file, authority.extend_service_certificate(certificate).encode())
+    write_file_atomically(
+        certificate_file, authority.extend_service_certificate(certificate).encode(), PUBLIC_FILE_MODE
+    )
     return certificate
 
 
@@ -58,4 +60,4 @@ def _add_missing_key(config_file: Path, key: str, value: str | list[str]) -> Non
     document = tomlkit.parse(config_file.read_text("utf-8-sig"))
     if key not in document:
         document[key] = value
-        write_file_atomically(config_file, tomlkit.dumps(document).encode())
+        write_file_atomically(config_file, tomlkit.dumps(document).encode(), PUBLIC_FILE_MODE)

@@ -7,7 +7,7 @@ from guildhall.accounting.manifest import ModelSpec
 from guildhall.client import Client
 from guildhall.config import AgentConfig, Disclosure, FileSource, TlsConfig, load_config, write_config
 from guildhall.data.paths import require_data_files
-from guildhall.durable_files import PRIVATE_FILE_MODE, write_file_atomically
+from guildhall.durable_files import PRIVATE_FILE_MODE, PUBLIC_FILE_MODE, write_file_atomically
 from guildhall.errors import InvalidInputError, PermissionDeniedError
 from guildhall.model_config import replace_model
 from guildhall.output_directory import create_output_directory
@@ -66,7 +66,7 @@ def enroll_node(
         write_config(config_path, config)
         config = load_config(config_path, AgentConfig)
         config.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        write_file_atomically(config.tls.ca_file, client.ca_file.read_bytes())
+        write_file_atomically(config.tls.ca_file, client.ca_file.read_bytes(), PUBLIC_FILE_MODE)
         write_file_atomically(config.tls.key_file, key_pem.encode(), PRIVATE_FILE_MODE)
         certificate = client.enroll_node(token.member_id, node_id, csr_pem, replace_existing)
         replace_credentials(config.tls, key_pem, certificate.certificate_pem)

@@ -12,7 +12,7 @@ import tomlkit
 from guildhall.accounting.manifest import Identifier
 from guildhall.accounting.profiles import Rules
 from guildhall.config import Settings, load_config
-from guildhall.durable_files import write_file_atomically
+from guildhall.durable_files import open_private_descriptor, write_file_atomically
 from guildhall.errors import ConflictError, InvalidInputError
 from guildhall.formats.versions import PROFILE_FILE_FORMAT
 
@@ -100,7 +100,7 @@ def write_draft(path: Path, draft: ProfileDraft, task_names: Sequence[str] = ())
         member_id=draft.member_id, base_version=draft.base_version, rules=rules, task_names=list(task_names)
     )
     try:
-        with path.open("x", encoding="utf-8") as file:
+        with open(path, "x", encoding="utf-8", opener=open_private_descriptor) as file:
             file.write(text)
     except FileExistsError as error:
         raise ConflictError(f"{path} already exists; choose another file name") from error

@@ -1,7 +1,6 @@
 """Certificate authorities and EC P-256 keys. PEM values are str; transport.tls defines the subject fields."""
 
 import ipaddress
-import os
 import secrets
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
@@ -15,7 +14,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from guildhall.durable_files import PRIVATE_FILE_MODE, write_file_atomically
+from guildhall.durable_files import PRIVATE_FILE_MODE, open_private_descriptor, write_file_atomically
 from guildhall.errors import InvalidInputError
 from guildhall.transport.tls import format_serial
 
@@ -210,7 +209,7 @@ def create_key_and_request() -> tuple[str, str]:
 
 def write_secret(path: Path, text: str) -> None:
     """Create path with mode 0600."""
-    with open(path, "w", opener=lambda name, flags: os.open(name, flags, PRIVATE_FILE_MODE)) as file:
+    with open(path, "w", opener=open_private_descriptor) as file:
         file.write(text)
 
 
