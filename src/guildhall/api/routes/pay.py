@@ -5,8 +5,6 @@ from datetime import UTC, datetime
 
 from msgspec.structs import replace
 
-from guildhall.accounting.events import PayRulesScheduled
-from guildhall.accounting.months import get_next_month
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.api.access import READERS
 from guildhall.api.context import RequestContext
@@ -14,6 +12,7 @@ from guildhall.api.explanations import explain_earnings
 from guildhall.api.operations import OperationGroup
 from guildhall.api.routes.credit import get_entries
 from guildhall.api.standings import describe_standings
+from guildhall.ledger.pay_schedule import schedule_next_pay_rules
 from guildhall.ledger.training_state import load_planner_state
 from guildhall.pay_schemas import Explanation, PayRulesInfo, Standing
 
@@ -36,8 +35,8 @@ async def get_pay_rules(context: RequestContext) -> PayRulesInfo:
 
 @group.add_operation("PUT", "/v1/pay-rules", ("operator",))
 async def schedule_pay_rules(context: RequestContext, body: PayRules) -> PayRulesInfo:
-    """Adopt pay rules when the next month opens, instead of any scheduled earlier."""
-    await context.append_change(PayRulesScheduled(body, get_next_month(context.view.open_month)))
+    """Adopt pay rules when the next month opens, instead of any scheduled for that month."""
+    await schedule_next_pay_rules(context.ledger.metadata, body, context.append_change)
     await context.refresh_view()
     return await get_pay_rules(context)
 

@@ -1,0 +1,50 @@
+"""Schedules pay rules, and adopts them when their month has opened.
+
+A month opens and its rules are adopted in separate transactions. Between the two, a new schedule must not
+replace the one that is due.
+"""
+
+import contextlib
+import functools
+from collections.abc import Awaitable, Callable
+
+from guildhall.accounting.control import ControlState
+from guildhall.accounting.events import Change, PayRulesAdopted, PayRulesScheduled
+from guildhall.accounting.months import get_next_month
+from guildhall.accounting.pay_rules import PayRules
+from guildhall.errors import ConflictError
+from guildhall.ledger.admission import Precondition
+from guildhall.ledger.metadata import LedgerView, MetadataStore
+
+
+async def adopt_due_pay_rules(metadata: MetadataStore, view: LedgerView) -> bool:
+    """Adopt the scheduled rules if their month has opened in view, and return whether it has."""
+    schedule = view.control.scheduled_pay_rules
+    if schedule is None or schedule.first_month > view.open_month:
+        return False
+    # A conflict means that another process was first.
+    with contextlib.suppress(ConflictError):
+        await metadata.append_change(PayRulesAdopted(schedule.first_month))
+    return True
+
+
+async def schedule_next_pay_rules(
+    metadata: MetadataStore,
+    rules: PayRules,
+    append_change: Callable[[Change, Precondition], Awaitable[object]],
+) -> None:
+    """Schedule rules for the next month. append_change adds the caller's authorization."""
+    while True:
+        view = await metadata.read_view()
+        if await adopt_due_pay_rules(metadata, view):
+            continue
+        change = PayRulesScheduled(rules, get_next_month(view.open_month))
+        # After a conflict, the month of view may have ended.
+        with contextlib.suppress(ConflictError):
+            await append_change(change, functools.partial(_require_same_rules, view.control))
+            return
+
+
+def _require_same_rules(expected: ControlState, control: ControlState) -> None:
+    if (control.pay_rules, control.scheduled_pay_rules) != (expected.pay_rules, expected.scheduled_pay_rules):
+        raise ConflictError(f"the pay rules have changed since sequence={expected.sequence}")
