@@ -117,13 +117,9 @@ class Client:
             "weights_from": weights_from,
             "include_assets": include_assets,
         }
-        try:
-            self._session.send_request(
-                "GET", "/v1/export", save_response, query=query, timeout_seconds=BULK_TIMEOUT_SECONDS
-            )
-            partial_path.replace(path)
-        finally:
-            partial_path.unlink(missing_ok=True)
+        self._session.send_request(
+            "GET", "/v1/export", save_response, query=query, timeout_seconds=BULK_TIMEOUT_SECONDS
+        )
 
     # Credit
 
@@ -281,8 +277,10 @@ class Client:
     def get_settlement(self, month: str) -> Settlement:
         return self._call("GET", f"{_get_month_path(month)}/settlement", Settlement)
 
-    def list_payouts(self, month: str) -> list[Payout]:
-        return self._call("GET", f"{_get_month_path(month)}/payouts", list[Payout])
+    def list_payouts(self, month: str, include_unrequested: bool = False) -> list[Payout]:
+        """amount_cents of an unpaid payout is what is due, which a restore can lower."""
+        path = f"{_get_month_path(month)}/payouts"
+        return self._call("GET", path, list[Payout], include_unrequested=include_unrequested)
 
     def request_payout(self, month: str, member_id: str) -> schemas.PayoutReceipt:
         return self._call("POST", _get_payout_path(month, member_id), schemas.PayoutReceipt)

@@ -8,11 +8,11 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from guildhall.accounting.payouts import complete_payouts
 from guildhall.accounting.reports import (
     format_payments,
     format_statement,
     format_summary,
-    list_payments,
     list_range_boundaries,
 )
 from guildhall.accounting.settlement import compute_settlement, create_payout
@@ -37,7 +37,7 @@ def create_statement_entries(scores):
     [("USD", ["1000.00", "0.05"]), ("JPY", ["100000", "5"]), ("KWD", ["100.000", "0.005"])],
 )
 def test_payments_list_positive_amounts_in_the_currency(currency, expected):
-    rows = read_rows(format_payments(list_payments(SETTLEMENT, []), currency))
+    rows = read_rows(format_payments(complete_payouts(SETTLEMENT, []).values(), currency))
     assert [row["amount"] for row in rows] == expected
 
 
@@ -47,7 +47,7 @@ def test_payments_list_positive_amounts_in_the_currency(currency, expected):
 )
 def test_payment_reference_stays_text(reference, expected):
     paid = replace(create_payout(SETTLEMENT, "birch"), payment_reference=reference)
-    rows = read_rows(format_payments(list_payments(SETTLEMENT, [paid]), "USD"))
+    rows = read_rows(format_payments(complete_payouts(SETTLEMENT, [paid]).values(), "USD"))
     assert [row["payment_reference"] for row in rows] == ["", expected]
 
 

@@ -7,7 +7,7 @@ from itertools import pairwise
 from typing import Protocol
 
 from guildhall.accounting.money import format_decimal, get_minor_digits
-from guildhall.accounting.settlement import Payout, Settlement, create_payout
+from guildhall.accounting.settlement import Payout, Settlement
 from guildhall.errors import IntegrityError
 
 PAYMENT_COLUMNS = ("payout_id", "member_id", "currency", "amount", "amount_cents", "payment_reference")
@@ -35,16 +35,6 @@ class StatementEntry(Protocol):
     def score(self) -> int: ...
 
 
-def list_payments(settlement: Settlement, payouts: Iterable[Payout]) -> list[Payout]:
-    """Return the payout of every member with a positive amount, whether or not it is in payouts yet."""
-    stored = {payout.member_id: payout for payout in payouts}
-    return [
-        stored.get(member_id) or create_payout(settlement, member_id)
-        for member_id, amount_cents in sorted(settlement.amounts.items())
-        if amount_cents > 0
-    ]
-
-
 def format_payments(payments: Iterable[Payout], currency: str) -> bytes:
     digit_count = get_minor_digits(currency)
     rows = (
@@ -52,8 +42,8 @@ def format_payments(payments: Iterable[Payout], currency: str) -> bytes:
             payment.payout_id,
             payment.member_id,
             currency,
-            format_decimal(payment.amount_cents, digit_count),
-            payment.amount_cents,
+            format_decimal(payment.payment_cents, digit_count),
+            payment.payment_cents,
             _escape_formula(payment.payment_reference or ""),
         )
         for payment in payments

@@ -38,12 +38,17 @@ class Payout(Struct, frozen=True, kw_only=True):
     amount_cents: int
     # The treasurer's reference of the transfer; None until the payout is marked as paid.
     payment_reference: str | None = None
-    # Set only if the transfer differs from amount_cents, because it paid a settlement that a restore lost.
+    # Set only if the transfer differs from the settled amount, after a restore; see payouts.py.
     transferred_cents: int | UnsetType = UNSET
 
     @property
     def is_paid(self) -> bool:
         return self.payment_reference is not None
+
+    @property
+    def payment_cents(self) -> int:
+        """What the bank has transferred, or is to transfer."""
+        return self.amount_cents if self.transferred_cents is UNSET else self.transferred_cents
 
 
 class Payment(Struct, frozen=True, forbid_unknown_fields=True):

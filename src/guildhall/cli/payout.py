@@ -9,7 +9,7 @@ from rich.table import Column, Table
 from rich.text import Text
 
 from guildhall.accounting.money import format_amount
-from guildhall.accounting.reports import format_payments, list_payments
+from guildhall.accounting.reports import format_payments
 from guildhall.accounting.settlement import Payout
 from guildhall.cli.connection import MemberOption, pass_client, resolve_member_id
 from guildhall.cli.month import MonthArgument, get_currency
@@ -27,13 +27,14 @@ MembersOption = Annotated[list[str] | None, typer.Option("--member", help="Membe
 @pass_client
 def list_payouts(client: Client, month: MonthArgument) -> None:
     """Show whether each positive amount is unpaid, requested by its member, or paid."""
-    currency, payouts = get_currency(client), client.list_payouts(month)
+    currency = get_currency(client)
+    requested_ids = {payout.member_id for payout in client.list_payouts(month)}
     table = Table(*(Column(name, overflow="fold") for name in ("Member", "Amount", "State", "Reference")))
-    for payment in list_payments(client.get_settlement(month), payouts):
-        unpaid_state = "requested" if payment in payouts else "unpaid"
+    for payment in _fetch_payments(client, month, include_paid=True):
+        unpaid_state = "requested" if payment.member_id in requested_ids else "unpaid"
         table.add_row(
             payment.member_id,
-            format_amount(payment.amount_cents, currency),
+            format_amount(payment.payment_cents, currency),
             "paid" if payment.is_paid else unpaid_state,
             Text(payment.payment_reference or ""),
         )
@@ -105,8 +106,10 @@ def mark_paid(
 
 
 def _fetch_payments(client: Client, month: str, include_paid: bool) -> list[Payout]:
-    payments = list_payments(client.get_settlement(month), client.list_payouts(month))
-    return [payment for payment in payments if include_paid or not payment.is_paid]
+    # Raises NotFoundError for an unsettled month, whose empty list would look fully paid.
+    client.get_settlement(month)
+    payouts = client.list_payouts(month, include_unrequested=True)
+    return [payout for payout in payouts if payout.payment_cents > 0 and (include_paid or not payout.is_paid)]
 
 
 def _validate_member_ids(client: Client, member_ids: list[str]) -> list[str]:
@@ -115,5 +118,5 @@ def _validate_member_ids(client: Client, member_ids: list[str]) -> list[str]:
 
 
 def _summarize_payments(payments: list[Payout], currency: str) -> str:
-    total = format_amount(sum(payment.amount_cents for payment in payments), currency)
+    total = format_amount(sum(payment.payment_cents for payment in payments), currency)
     return f"{len(payments)} payment{'' if len(payments) == 1 else 's'} totaling {total}"

@@ -135,12 +135,21 @@ def reconcile_payments(
     summary = f"{len(revenues)} settlements and {len(payments)} payments"
     if not is_confirmed:
         typer.confirm(f"Do the bank's records show nothing since the backup but these {summary}?", abort=True)
-    for payout in client.reconcile_payments(revenues, payments, accept_differences):
-        transferred = format_amount(payout.transferred_cents or 0, currency)
-        print(
-            f"{payout.payout_id}: paid {transferred}, settled {format_amount(payout.amount_cents, currency)}"
-        )
+    differences = client.reconcile_payments(revenues, payments, accept_differences)
+    for month in sorted({payout.month for payout in differences}):
+        _print_differences(client, month, currency)
     print(f"Recorded {summary}.")
+
+
+def _print_differences(client: Client, month: str, currency: str) -> None:
+    settled_amounts = client.get_settlement(month).amounts
+    for payout in client.list_payouts(month, include_unrequested=True):
+        if payout.payment_cents != (settled_cents := settled_amounts.get(payout.member_id, 0)):
+            state = "paid" if payout.is_paid else "due"
+            amount, settled = (
+                format_amount(cents, currency) for cents in (payout.payment_cents, settled_cents)
+            )
+            print(f"{payout.payout_id}: {state} {amount}, settled {settled}")
 
 
 def _parse_revenues(settlements: list[str], currency: str) -> dict[str, int]:

@@ -9,8 +9,9 @@ from collections.abc import Mapping, Sequence
 import msgspec
 from msgspec.structs import replace
 
-from guildhall.accounting.events import PayRulesAdopted, TreasuryReconciled
+from guildhall.accounting.events import TreasuryReconciled
 from guildhall.accounting.months import Month, find_month, has_calendar_month_ended
+from guildhall.accounting.payouts import complete_payouts, sum_transfers
 from guildhall.accounting.settlement import (
     MAX_REVENUE_CENTS,
     Payment,
@@ -25,6 +26,7 @@ from guildhall.errors import ConflictError, InvalidInputError, NotFoundError, Ra
 from guildhall.ledger import keys
 from guildhall.ledger.calendar import replace_calendar, start_month_end
 from guildhall.ledger.metadata import LedgerView, MetadataStore
+from guildhall.ledger.pay_schedule import adopt_due_pay_rules
 from guildhall.ledger.replica_client import ReplicaClient
 from guildhall.ledger.transactions import (
     Condition,
@@ -112,7 +114,8 @@ class Treasury:
         """Record the settlements and payments that a restore lost, and then allow new ones.
 
         A month that lost steps settles to other amounts than were paid. Those payments require
-        accept_differences, and are returned. All arguments are validated before the first write.
+        accept_differences, and are returned. They can lower what is due to the unpaid members.
+        All arguments are validated before the first write.
         """
         view = await self._metadata.read_view()
         if view.control.restore.step is None and (revenue_cents_by_month or payments):
@@ -146,24 +149,35 @@ class Treasury:
         return await self._read_settlement(month)
 
     async def request_payout(self, month: str, member_id: str) -> Payout:
-        """Record the member's one payout, and return it as first requested, even if it is paid by now.
+        """Record the member's one payout, and return it as due, even if it is paid by now.
 
         Raises ConflictError unless month is settled, and for a restored ledger before reconcile_payments.
         """
-        view = await self._metadata.read_view()
-        view.control.restore.require_reconciliation()
-        payout = await self._create_payout(view, month, member_id)
+        payout, due_cents = await self._create_payout(month, member_id)
         await self._store_payout(payout, RevisionCondition(_get_payout_key(payout), 0))
-        return payout
+        return replace(payout, amount_cents=due_cents)
 
     async def mark_paid(self, month: str, member_id: str, payment_reference: str) -> Payout:
         """Record the transfer of a payout, requested or not. Raises ConflictError for a second reference."""
         _validate_reference(payment_reference)
-        payout = await self._create_payout(await self._metadata.read_view(), month, member_id)
-        return await self._store_payment(replace(payout, payment_reference=payment_reference))
+        payout, due_cents = await self._create_payout(month, member_id)
+        return await self._store_payment(_record_transfer(payout, due_cents, payment_reference))
+
+    async def list_due_payouts(self, month: str, include_unrequested: bool) -> list[Payout]:
+        """Like list_payouts, but amount_cents of an unpaid payout is what is due; see complete_payouts.
+
+        Raises ConflictError for a restored ledger before reconcile_payments.
+        """
+        view = await self._metadata.read_view()
+        view.control.restore.require_reconciliation()
+        if not _is_settled(view, month):
+            return []
+        stored = await self.list_payouts(month)
+        payouts = complete_payouts(await self._read_settlement(month), stored)
+        return list(payouts.values()) if include_unrequested else [payouts[each.member_id] for each in stored]
 
     async def list_payouts(self, month: str) -> list[Payout]:
-        """Return the requested or paid payouts of month, ordered by member_id."""
+        """Return the requested or paid payouts of month as stored, ordered by member_id."""
         result = await self._store.run_transaction([], [keys.create_prefix_read(f"{keys.PAYOUTS}{month}/")])
         return [msgspec.json.decode(result.values[key].value, type=Payout) for key in sorted(result.values)]
 
@@ -184,7 +198,10 @@ class Treasury:
     async def _prepare_payouts(
         self, view: LedgerView, settlements: Mapping[str, Settlement], payments: Sequence[Payment]
     ) -> list[Payout]:
-        """Return the paid payout of each distinct payment. Raises ConflictError for a second transfer."""
+        """Return the paid payout of each distinct payment.
+
+        Raises ConflictError for a second transfer, and for transfers above a month's revenue.
+        """
         stored = [payout for month in settlements for payout in await self.list_payouts(month)]
         paid = {payout.payout_id: payout for payout in stored if payout.is_paid}
         payouts = {}
@@ -199,6 +216,10 @@ class Treasury:
                     f"amount_cents={payment.amount_cents}"
                 )
             payouts[payout.payout_id] = payout
+        for month in sorted({payment.month for payment in payments}):
+            _require_within_revenue(
+                settlements[month], [each for each in paid.values() if each.month == month]
+            )
         return list(payouts.values())
 
     async def _settle_ended_month(self, month: str, revenue_cents: int) -> Settlement:
@@ -211,11 +232,9 @@ class Treasury:
         return _require_revenue(await self._read_settlement(month), revenue_cents)
 
     async def _adopt_due_pay_rules(self, view: LedgerView) -> None:
-        schedule = view.control.scheduled_pay_rules
-        if schedule and schedule.first_month <= view.open_month:
-            # A conflict means that another process was first. run_calendar retries after a rate limit.
-            with contextlib.suppress(ConflictError, RateLimitError):
-                await self._metadata.append_change(PayRulesAdopted(schedule.first_month))
+        # run_calendar retries after a rate limit.
+        with contextlib.suppress(RateLimitError):
+            await adopt_due_pay_rules(self._metadata, view)
 
     async def _compute_settlement(self, view: LedgerView, month: Month, revenue_cents: int) -> Settlement:
         end_step = view.head.model_version if month.end_step is None else month.end_step
@@ -245,11 +264,20 @@ class Treasury:
         verify_total(settlement)
         return settlement
 
-    async def _create_payout(self, view: LedgerView, month: str, member_id: str) -> Payout:
+    async def _create_payout(self, month: str, member_id: str) -> tuple[Payout, int]:
+        """Return the unpaid payout of the settled amount, and the cents that are due or were transferred."""
+        view = await self._metadata.read_view()
+        view.control.restore.require_reconciliation()
         view.control.get_member(member_id)
         if not _is_settled(view, month):
             raise ConflictError(f"month={month} is not settled, so it has no payouts yet")
-        return create_payout(await self._read_settlement(month), member_id)
+        settlement = await self._read_settlement(month)
+        payout = create_payout(settlement, member_id)
+        # Only a restore makes a transfer differ, so other ledgers skip the read of all payouts.
+        if view.control.restore.step is None:
+            return payout, payout.amount_cents
+        payouts = complete_payouts(settlement, await self.list_payouts(month))
+        return payout, payouts.get(member_id, payout).payment_cents
 
     async def _store_payment(self, payout: Payout) -> Payout:
         unpaid = replace(payout, payment_reference=None, transferred_cents=msgspec.UNSET)
@@ -294,6 +322,14 @@ def _require_revenue(settlement: Settlement, revenue_cents: int) -> Settlement:
     return settlement
 
 
+def _require_within_revenue(settlement: Settlement, payouts: Sequence[Payout]) -> None:
+    if (transferred_cents := sum_transfers(payouts)) > settlement.revenue_cents:
+        raise ConflictError(
+            f"the payments of month={settlement.month} total {transferred_cents=}, which exceeds "
+            f"revenue_cents={settlement.revenue_cents}; check the revenue and the payment files"
+        )
+
+
 def _require_reference(payout: Payout, payment_reference: str | None) -> None:
     if payout.payment_reference != payment_reference:
         raise ConflictError(
@@ -307,8 +343,12 @@ def _create_paid_payout(settlement: Settlement, payment: Payment) -> Payout:
     if not 0 <= payment.amount_cents <= MAX_REVENUE_CENTS:
         raise InvalidInputError(f"amount_cents={payment.amount_cents} must be from 0 to {MAX_REVENUE_CENTS}")
     payout = create_payout(settlement, payment.member_id)
-    transferred_cents = msgspec.UNSET if payment.amount_cents == payout.amount_cents else payment.amount_cents
-    return replace(payout, payment_reference=payment.payment_reference, transferred_cents=transferred_cents)
+    return _record_transfer(payout, payment.amount_cents, payment.payment_reference)
+
+
+def _record_transfer(payout: Payout, cents: int, payment_reference: str) -> Payout:
+    transferred_cents = msgspec.UNSET if cents == payout.amount_cents else cents
+    return replace(payout, payment_reference=payment_reference, transferred_cents=transferred_cents)
 
 
 def _validate_reference(reference: str) -> None:

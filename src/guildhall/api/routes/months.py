@@ -52,14 +52,17 @@ async def get_settlement(context: RequestContext, month: str) -> Settlement:
 
 
 @group.add_operation("GET", "/v1/months/{month}/payouts", READERS, base_cost_seconds=ETCD_SCAN_COST_SECONDS)
-async def list_payouts(context: RequestContext, month: str) -> list[Payout]:
+async def list_payouts(
+    context: RequestContext, month: str, include_unrequested: bool = False
+) -> list[Payout]:
     """List the month's requested or paid payouts. A member receives only its own.
 
+    include_unrequested adds every other positive amount. Pay amount_cents of the unpaid ones: after a
+    restore, it can be less than the settled amount, so that the payments do not exceed the revenue.
     409 after a restore until the treasurer has reconciled, because a paid amount could appear unpaid.
     """
     parse_month(month)
-    context.view.control.restore.require_reconciliation()
-    payouts = await context.ledger.treasury.list_payouts(month)
+    payouts = await context.ledger.treasury.list_due_payouts(month, include_unrequested)
     return [payout for payout in payouts if can_access_member(context.caller, payout.member_id)]
 
 

@@ -29,7 +29,7 @@ export async function loadSettlement({ identity, cooperative, months, selection 
     fetchPayouts(month.month),
   ]);
   const amounts = Object.entries(settlement.amounts).map(([memberId, cents]) => [
-    describeRecipient(memberId, settlement, payouts),
+    describeRecipient(memberId, settlement, payouts, cooperative),
     cents,
   ]);
   if (settlement.unallocated_cents > 0) amounts.push(["Unallocated", settlement.unallocated_cents]);
@@ -48,23 +48,34 @@ export async function loadSettlement({ identity, cooperative, months, selection 
 // Returns the payouts by member ID, or null between a restore and the treasurer's reconciliation.
 async function fetchPayouts(month) {
   try {
-    const payouts = await fetchJson(`/months/${month}/payouts`);
-    return new Map(payouts.map((payout) => [payout.member_id, payout]));
+    const path = `/months/${month}/payouts`;
+    const [stored, payouts] = await Promise.all([fetchJson(path), fetchJson(`${path}?include_unrequested=true`)]);
+    const storedIds = new Set(stored.map((payout) => payout.member_id));
+    return new Map(payouts.map((each) => [each.member_id, { ...each, isStored: storedIds.has(each.member_id) }]));
   } catch (error) {
     if (error.status === 409) return null;
     throw error;
   }
 }
 
-function describeRecipient(memberId, settlement, payouts) {
+function describeRecipient(memberId, settlement, payouts, cooperative) {
   const hasPayout = settlement.amounts[memberId] > 0 || payouts?.has(memberId);
   const badge = hasPayout ? createPayoutBadge(memberId, payouts) : "";
-  return [`${memberId} `, badge, createNote(describeSettlementLimit(settlement, memberId))];
+  const payout = payouts?.get(memberId);
+  const difference = payout ? describeDifference(payout, settlement.amounts[memberId], cooperative) : [];
+  return [`${memberId} `, badge, createNote(describeSettlementLimit(settlement, memberId)), ...difference];
+}
+
+// After a restore, a payment can differ from the settled amount.
+function describeDifference(payout, settledCents, cooperative) {
+  const cents = payout.transferred_cents ?? payout.amount_cents;
+  if (BigInt(cents) === BigInt(settledCents)) return [];
+  return [createNote(`${payout.payment_reference ? "Paid" : "Due"}: ${formatAmount(cents, cooperative)}`)];
 }
 
 function createPayoutBadge(memberId, payouts) {
   if (payouts === null) return createBadge("warning", "unreconciled");
   const payout = payouts.get(memberId);
-  if (payout === undefined) return createBadge("skipped", "unpaid");
+  if (!payout?.isStored) return createBadge("skipped", "unpaid");
   return payout.payment_reference ? createBadge("success", "paid") : createBadge("warning", "requested");
 }
