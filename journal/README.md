@@ -29,6 +29,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [etcd guard](etcd-guard.md) | Restarting etcd safely on old, empty or corrupt disks |
 | [etcd failover](etcd-failover.md) | Starting an election from a stalled client, and why an absent replica is not evicted |
 | [Restore](restore.md) | Suspending whatever a lost change could have withdrawn |
+| [Money](money.md) | Recorded decimal places, payments within the revenue, and revenues that a shell cannot change |
 | [Long ledger](long-ledger.md) | Statements and exports at a million steps |
 | [Service memory](service-memory.md) | Slowly filling caches, heap fragmentation and connection buffers |
 | [API requests](api-requests.md) | One linearizable read per request, and msgspec bodies |

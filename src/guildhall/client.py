@@ -2,13 +2,14 @@
 
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Self, TypeVar
+from typing import Literal, Self, TypeVar
 from urllib.parse import quote
 
 import httpx
 import msgspec
 
 from guildhall import schemas
+from guildhall.accounting.currencies import Currency
 from guildhall.accounting.events import TokenRole
 from guildhall.accounting.manifest import RetentionPolicy, TrainingPolicy
 from guildhall.accounting.months import Month, parse_month
@@ -262,6 +263,9 @@ class Client:
 
     def list_months(self) -> list[Month]:
         return self._call("GET", "/months", list[Month])
+
+    def confirm_currency(self, decimal_count: Literal[0, 2]) -> Currency:
+        return self._call("PUT", "/currency", Currency, schemas.CurrencyConfirmation(decimal_count))
 
     def end_month(self, month: str) -> Month:
         return self._call("POST", f"{_get_month_path(month)}/end", Month)

@@ -6,6 +6,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta, Struct
 
+from guildhall.accounting.currencies import Currency
 from guildhall.accounting.events import SampleLimit, TokenRole
 from guildhall.accounting.manifest import (
     Identifier,
@@ -57,6 +58,10 @@ class ProfileEdit(RequestBody, frozen=True):
 class SettlementRequest(RequestBody, frozen=True):
     revenue_cents: int
     end_early: bool = False
+
+
+class CurrencyConfirmation(RequestBody, frozen=True):
+    decimal_count: Literal[0, 2]
 
 
 class PaymentRequest(RequestBody, frozen=True):
@@ -125,15 +130,22 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
 
 
 class Cooperative(Struct, frozen=True, kw_only=True):
-    """One unit of the manifest's currency is 10 ** currency_decimal_count cents."""
+    """One unit of the manifest's currency is 10 ** currency_decimal_count cents.
+
+    The count is null in an upgraded ledger in COP, HUF, IDR or RSD, until the treasurer has confirmed it.
+    """
 
     manifest: Manifest
-    currency_decimal_count: int
+    currency_decimal_count: int | None
     policy: TrainingPolicy
     retention: RetentionPolicy
     validation_set: str
     member_count: int
     workers: tuple[Endpoint, ...]
+
+    @property
+    def currency(self) -> Currency:
+        return Currency(self.manifest.currency, self.currency_decimal_count)
 
 
 class ReplicaHealth(Struct, frozen=True, kw_only=True):

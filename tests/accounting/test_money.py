@@ -2,6 +2,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from guildhall.accounting.currencies import resolve_currency
 from guildhall.accounting.money import format_amount, parse_amount
 from guildhall.accounting.settlement import MAX_REVENUE_CENTS
 from guildhall.errors import InvalidInputError
@@ -29,7 +30,7 @@ from guildhall.errors import InvalidInputError
     ],
 )
 def test_amount_is_parsed_exactly(text, currency, expected):
-    assert parse_amount(text, currency) == expected
+    assert parse_amount(text, resolve_currency(currency, None)) == expected
 
 
 @pytest.mark.parametrize(
@@ -44,7 +45,6 @@ def test_amount_is_parsed_exactly(text, currency, expected):
         ("10.5", "JPY", "1 decimal places"),
         ("1" * 65, "USD", "65 characters"),
         ("1" * 40, "USD", "revenue_cents"),
-        ("5", "DOLLAR", "ISO 4217"),
         *(
             (text, "USD", "not a nonnegative amount in USD")
             for text in ("", "-5", "(5)", "1e3", "nan", "5k", "5 EUR", "€5", "1,23,4", "1,234.567,8", "1_000")
@@ -53,9 +53,12 @@ def test_amount_is_parsed_exactly(text, currency, expected):
 )
 def test_unclear_amount_is_refused(text, currency, message):
     with pytest.raises(InvalidInputError, match=message):
-        parse_amount(text, currency)
+        parse_amount(text, resolve_currency(currency, None))
 
 
-@given(st.integers(0, MAX_REVENUE_CENTS), st.sampled_from(["USD", "JPY"]))
+@given(
+    st.integers(0, MAX_REVENUE_CENTS),
+    st.sampled_from([resolve_currency(code, None) for code in ("USD", "JPY")]),
+)
 def test_formatted_amount_parses_again(cents, currency):
     assert parse_amount(format_amount(cents, currency), currency) == cents

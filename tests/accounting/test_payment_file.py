@@ -1,5 +1,6 @@
 import pytest
 
+from guildhall.accounting.currencies import Currency
 from guildhall.accounting.payment_file import read_payments
 from guildhall.accounting.reports import format_payments
 from guildhall.accounting.settlement import Payment, Payout
@@ -17,7 +18,7 @@ TEXT = format_payments(
         )
         for payment in PAYMENTS
     ],
-    "EUR",
+    Currency("EUR", 2),
 ).decode("utf-8-sig")
 
 
@@ -41,7 +42,7 @@ def test_spreadsheet_variants_give_the_same_payments(tmp_path, data):
     ("data", "expected_message"),
     [
         (b"", "no header row"),
-        (TEXT.encode("cp1252"), "not a UTF-8 CSV"),
+        (TEXT.encode("cp1252"), "not a UTF-8 file"),
         (TEXT.replace("312507", "3.13E+05").encode(), "row 2: amount_cents"),
         (TEXT.replace("'=4471", "").encode(), "row 3: payment_reference is empty"),
         (TEXT.replace("Ü", '"').encode(), "row 2 has an unmatched quote"),

@@ -8,6 +8,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from guildhall.accounting.currencies import Currency, resolve_currency
 from guildhall.accounting.payouts import complete_payouts
 from guildhall.accounting.reports import (
     format_payments,
@@ -37,7 +38,9 @@ def create_statement_entries(scores):
     [("USD", ["1000.00", "0.05"]), ("JPY", ["100000", "5"]), ("KWD", ["100.000", "0.005"])],
 )
 def test_payments_list_positive_amounts_in_the_currency(currency, expected):
-    rows = read_rows(format_payments(complete_payouts(SETTLEMENT, []).values(), currency))
+    rows = read_rows(
+        format_payments(complete_payouts(SETTLEMENT, []).values(), resolve_currency(currency, None))
+    )
     assert [row["amount"] for row in rows] == expected
 
 
@@ -47,7 +50,7 @@ def test_payments_list_positive_amounts_in_the_currency(currency, expected):
 )
 def test_payment_reference_stays_text(reference, expected):
     paid = replace(create_payout(SETTLEMENT, "birch"), payment_reference=reference)
-    rows = read_rows(format_payments(complete_payouts(SETTLEMENT, [paid]).values(), "USD"))
+    rows = read_rows(format_payments(complete_payouts(SETTLEMENT, [paid]).values(), Currency("USD", 2)))
     assert [row["payment_reference"] for row in rows] == ["", expected]
 
 

@@ -61,6 +61,7 @@ ALLOWED_CALLERS = {
     "GET /v1/tokens": READERS,
     "POST /v1/tokens": {"operator", "member"},
     "DELETE /v1/tokens/{token_sha256}": {"operator", "member"},
+    "PUT /v1/currency": {"treasurer"},
     "GET /v1/months": READERS,
     "POST /v1/months/{month}/end": {"treasurer"},
     "GET /v1/months/{month}/settlement/preview": READERS,
@@ -137,6 +138,7 @@ class Scenario:
             "tokens": {"role": "member", "member_id": MEMBER_ID},
             "settlement": {"revenue_cents": 100},
             "confirmation": {"version": self._operator.get_profile(MEMBER_ID).version},
+            "currency": {"decimal_count": 2},
             "reconciliation": {"revenue_cents_by_month": {}, "payments": []},
             "payment": {"payment_reference": "transfer-1"},
         }

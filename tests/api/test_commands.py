@@ -3,8 +3,10 @@
 import json
 import os
 import re
+from unittest import mock
 
 import pytest
+import typer
 from msgspec.structs import replace
 
 from guildhall import statements
@@ -182,3 +184,13 @@ def test_files_with_members_data_are_private(cluster, clients, run_command, tmp_
     finally:
         os.umask(previous_umask)
     assert [path.stat().st_mode & 0o777 for path in tmp_path.iterdir()] == [0o600] * 4
+
+
+def test_recorded_decimal_count_cannot_change(cluster, clients, run_command):
+    month = clients["treasurer"].get_status().open_month
+    clients["treasurer"].settle_month(month, 1000, end_early=True)
+    command = ("month", "confirm-currency", "--token-file", cluster.admin.token_files["treasurer"])
+    assert "USD has 2 decimal places" in run_command(*command, "--decimals", 2, "--yes")
+    assert "permanently" in run_command(*command, "--decimals", 0, "--yes", expected_exit_code=1)
+    with mock.patch("typer.confirm", side_effect=typer.Abort):
+        assert f"{month}: 1000 USD" in run_command(*command, "--decimals", 0, expected_exit_code=1)

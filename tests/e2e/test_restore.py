@@ -67,6 +67,7 @@ def test_restore_overrides_no_later_change(tmp_path):
             treasurer.settle_month(month, 1)
         with pytest.raises(ConflictError, match="reconcile"):
             treasurer.list_payouts(month)
+        (tmp_path / "settled.txt").write_text(f"{month} = $12,500.00\r\n\r\n", "utf-16")
         runner.run_section("Treasurer: reconcile")
         assert treasurer.list_payouts(month) == [payout]
         assert payout.payout_id not in (tmp_path / "payments.csv").read_text()

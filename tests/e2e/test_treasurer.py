@@ -33,15 +33,22 @@ def set_paused(cluster, is_paused):
         operator.set_paused(is_paused)
 
 
-def settle_month(runner, month):
+def settle_month(runner, directory, month):
+    (directory / "revenue.txt").write_text("$12,500.00\r\n", "utf-8-sig")
     assert "open" in runner.run_section("Connect")
     assert "12500.00 USD" in runner.run_section("Preview")
-    assert_refused(runner, f"month settle {month} --revenue 12,500 --end-early --yes", "ambiguous")
-    assert_refused(runner, f"month settle {month} --revenue 12500 --yes", "--end-early")
-    assert_refused(runner, f"month settle {month} --revenue 1 --end-early", "Aborted", input_text="n\n")
+    assert_refused(runner, f"month settle {month} --revenue 12,500 --end-early", "ambiguous")
+    assert_refused(runner, f"month settle {month} --revenue-file revenue.txt --yes", "--end-early")
+    command = f"month settle {month} --end-early --revenue $12500"
+    assert_refused(runner, f"{command} --yes", "--revenue-file")
+    assert_refused(runner, command, "the command received 2500.00 USD", input_text="$12500\n")
+    assert_refused(runner, command, "not a nonnegative amount", input_text="y\n")
+    command = f"restore reconcile --settled {month}=$12500"
+    assert_refused(runner, f"{command} --yes", "--settled-file")
+    assert_refused(runner, command, "the command received 2500.00 USD", input_text="12500\ny\n")
     assert_refused(runner, f"payout mark-paid {month} --member member-000 --reference x", "not settled")
     assert f"{month} is settled" in runner.run_section("Settle")
-    assert_refused(runner, f"month settle {month} --revenue 1 --yes", "already settled")
+    assert_refused(runner, f"month settle {month} --revenue 1", "already settled", input_text="1.00\n")
 
 
 def pay_members(runner, directory, settlement):
@@ -102,7 +109,7 @@ def test_treasurer_and_auditor_follow_the_documentation(tmp_path):
         departed_id = remove_highest_earner(cluster, month)
         wait_for_steps(cluster, 5)
 
-        settle_month(runner, month)
+        settle_month(runner, tmp_path, month)
         # Keeps the exports small.
         set_paused(cluster, True)
         settlement = treasurer.get_settlement(month)

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from guildhall.accounting.balances import Balances, decode_balances
 from guildhall.accounting.control import apply_events
 from guildhall.accounting.credit_audit import CreditAuditor
+from guildhall.accounting.currencies import resolve_currency
 from guildhall.accounting.entries import Entries, Status, decode_entries
 from guildhall.accounting.epochs import get_generation
 from guildhall.accounting.events import has_model_change
@@ -47,6 +48,8 @@ class AuditReport(Struct, frozen=True, kw_only=True):
 
     head: Head
     currency: str
+    # None for an earlier release's ledger whose treasurer has yet to confirm it.
+    currency_decimal_count: int | None
     months: tuple[Month, ...]
     # By status name, in lower case.
     entry_counts: dict[str, int]
@@ -91,9 +94,11 @@ def audit_frames(frames: Iterable[Frame], earlier: AuditReport | None = None) ->
     auditor.verify_totals(members, balances, remaining)
     if isinstance(source, _Chain):
         source.pay_auditor.verify_months(header.months, auditor.settlements.values())
+    currency = resolve_currency(members.currency, members.currency_decimal_count)
     report = AuditReport(
         head=header.head,
-        currency=members.currency,
+        currency=currency.code,
+        currency_decimal_count=currency.decimal_count,
         months=header.months,
         entry_counts={status.name.lower(): int(auditor.status_counts[status]) for status in Status},
         settlements=auditor.settlements,
@@ -205,6 +210,9 @@ def _verify_digest(name: str, data: bytes | None, expected: str | None) -> None:
 
 
 def _verify_treasury_retained(earlier: AuditReport, report: AuditReport) -> None:
+    earlier_count, decimal_count = earlier.currency_decimal_count, report.currency_decimal_count
+    if None not in (earlier_count, decimal_count) and earlier_count != decimal_count:
+        raise IntegrityError(f"the currency has {decimal_count=}; the earlier export has {earlier_count}")
     end_steps = {month.month: month.end_step for month in report.months}
     for month in earlier.months[:-1]:
         if end_steps.get(month.month) != month.end_step:

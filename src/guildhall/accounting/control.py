@@ -6,6 +6,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from guildhall.accounting import events
+from guildhall.accounting.currencies import Currency, resolve_currency
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.manifest import Manifest, RetentionPolicy, TrainingPolicy
 from guildhall.accounting.model_changes import EarlierModel, can_carry_rules, require_same_cooperative
@@ -91,6 +92,8 @@ class ControlState(Struct, frozen=True, kw_only=True):
     # None in a cooperative that version 0.1 created, until it adopts pay rules.
     pay_rules: PayRules | None = None
     scheduled_pay_rules: events.PayRulesScheduled | None = None
+    # None if a release before 0.3.0 created the ledger; read it through currency.
+    currency_decimal_count: int | None = None
     # In index order, departed members included.
     members: dict[str, Member] = {}
     node_count: int = 0
@@ -102,6 +105,10 @@ class ControlState(Struct, frozen=True, kw_only=True):
     earlier_models: tuple[EarlierModel, ...] = ()
     # The model cannot evaluate their probes, so no rule may name them until their owners register them again.
     outdated_skills: tuple[str, ...] = ()
+
+    @property
+    def currency(self) -> Currency:
+        return resolve_currency(self.manifest.currency, self.currency_decimal_count)
 
     @property
     def first_model_version(self) -> int:
@@ -251,6 +258,13 @@ def _apply_change(state: ControlState, event: events.Event) -> ControlState:
             if (schedule := state.scheduled_pay_rules) is None or schedule.first_month != first_month:
                 raise ConflictError(f"no pay rules are scheduled for first_month={first_month}")
             return replace(state, pay_rules=schedule.rules, scheduled_pay_rules=None)
+        case events.CurrencyDecimalsRecorded(decimal_count):
+            if (currency := state.currency).decimal_count not in (None, decimal_count):
+                raise ConflictError(
+                    f"currency={currency.code} has decimal_count={currency.decimal_count} permanently; "
+                    f"received {decimal_count=}"
+                )
+            return replace(state, currency_decimal_count=decimal_count)
         case events.RetentionChanged(retention):
             return replace(state, retention=retention)
         case events.PauseChanged(is_paused):

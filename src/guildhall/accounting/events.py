@@ -109,6 +109,12 @@ class PayRulesAdopted(BaseChange, frozen=True):
     first_month: str
 
 
+class CurrencyDecimalsRecorded(BaseChange, frozen=True):
+    """One unit of the manifest's currency is 10 ** decimal_count cents, in earlier months too."""
+
+    decimal_count: Annotated[int, Meta(ge=0, le=4)]
+
+
 class RetentionChanged(BaseChange, frozen=True):
     retention: RetentionPolicy
 
@@ -167,6 +173,7 @@ Change = (
     | PolicyChanged
     | PayRulesScheduled
     | PayRulesAdopted
+    | CurrencyDecimalsRecorded
     | RetentionChanged
     | PauseChanged
     | TokenIssued

@@ -37,6 +37,7 @@ class MembersFrame(Struct, frozen=True, tag="members"):
     member_ids: tuple[str, ...]
     currency: str
     first_month: str
+    currency_decimal_count: int | None = None
 
 
 class EntriesFrame(Struct, frozen=True, tag="entries"):
@@ -68,7 +69,10 @@ _json_decoder: msgspec.json.Decoder[Frame] = msgspec.json.Decoder(Frame)
 
 
 def create_members_frame(control: ControlState) -> MembersFrame:
-    return MembersFrame(tuple(control.members), control.manifest.currency, control.manifest.first_month)
+    manifest = control.manifest
+    return MembersFrame(
+        tuple(control.members), manifest.currency, manifest.first_month, control.currency_decimal_count
+    )
 
 
 class ExportEncoder(ExportWriter):

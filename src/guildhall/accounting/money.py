@@ -6,6 +6,7 @@ from fractions import Fraction
 
 import babel.numbers
 
+from guildhall.accounting.currencies import Currency
 from guildhall.accounting.settlement import validate_revenue
 from guildhall.errors import InvalidInputError
 
@@ -23,11 +24,9 @@ _NUMBER_PATTERNS = [
 ]
 
 
-def get_minor_digits(currency: str) -> int:
-    """Return the decimal places of an ISO 4217 currency: 2 for USD, 0 for JPY, 3 for KWD."""
-    if not babel.numbers.is_currency(currency):
-        raise InvalidInputError(f"currency={currency!r} is not an ISO 4217 code such as EUR")
-    return babel.numbers.get_currency_precision(currency)
+def validate_currency_code(code: str) -> None:
+    if not babel.numbers.is_currency(code):
+        raise InvalidInputError(f"currency={code!r} is not an ISO 4217 code such as EUR")
 
 
 def format_decimal(units: int, digit_count: int) -> str:
@@ -36,34 +35,36 @@ def format_decimal(units: int, digit_count: int) -> str:
     return ("-" if units < 0 else "") + (f"{whole}.{fraction:0{digit_count}}" if digit_count else str(whole))
 
 
-def format_amount(cents: int, currency: str) -> str:
+def format_amount(cents: int, currency: Currency) -> str:
     """Return text such as '1234.50 USD'."""
-    return f"{format_decimal(cents, get_minor_digits(currency))} {currency}"
+    if currency.decimal_count is None:
+        return f"{cents} minor units of {currency.code}"
+    return f"{format_decimal(cents, currency.decimal_count)} {currency.code}"
 
 
-def parse_amount(text: str, currency: str) -> int:
+def parse_amount(text: str, currency: Currency) -> int:
     """Return the minor units of an amount such as '1234.50', '$1,234.50' or '1.234,50 EUR'.
 
     Either '.' or ',' may be the decimal separator. Raises InvalidInputError if the two readings differ,
     or if the amount is negative, in another currency or finer than a minor unit.
     """
-    digit_count = get_minor_digits(currency)
+    digit_count = currency.require_decimal_count()
     whole, fraction = _split_number(text, currency)
     cents = Fraction(int(whole + fraction), 10 ** len(fraction)) * 10**digit_count
     # In a currency with fewer decimal places, 1234,000 is probably a mistyped group of thousands.
     if cents.denominator != 1 or len(fraction) == _DIGITS_PER_GROUP > digit_count:
         raise InvalidInputError(
-            f"amount={text!r} has {len(fraction)} decimal places; currency={currency} has {digit_count}"
+            f"amount={text!r} has {len(fraction)} decimal places; currency={currency.code} has {digit_count}"
         )
     validate_revenue(int(cents))
     return int(cents)
 
 
-def _split_number(text: str, currency: str) -> tuple[str, str]:
+def _split_number(text: str, currency: Currency) -> tuple[str, str]:
     """Return the digits before and after the decimal separator."""
     if len(text) > _MAX_AMOUNT_LENGTH:
         raise InvalidInputError(f"amount has {len(text)} characters; the limit is {_MAX_AMOUNT_LENGTH}")
-    unit = f"{currency}|{re.escape(babel.numbers.get_currency_symbol(currency, 'en'))}"
+    unit = f"{currency.code}|{re.escape(babel.numbers.get_currency_symbol(currency.code, 'en'))}"
     normalized = unicodedata.normalize("NFKC", text).strip()
     number = re.sub(f"^(?:{unit})|(?:{unit})$", "", normalized, flags=re.IGNORECASE).strip()
     matches = [match for pattern in _NUMBER_PATTERNS if (match := pattern.fullmatch(number))]
@@ -71,12 +72,12 @@ def _split_number(text: str, currency: str) -> tuple[str, str]:
     if not readings:
         example = format_amount(1234500, currency)
         raise InvalidInputError(
-            f"amount={text!r} is not a nonnegative amount in {currency}, such as {example}"
+            f"amount={text!r} is not a nonnegative amount in {currency.code}, such as {example}"
         )
     if len(readings) > 1:
         (whole, fraction), (thousands, _) = readings
         alternative = (
-            f"{whole}.{fraction}0" if get_minor_digits(currency) >= len(fraction) else "fewer decimals"
+            f"{whole}.{fraction}0" if currency.require_decimal_count() >= len(fraction) else "fewer decimals"
         )
         raise InvalidInputError(
             f"amount={text!r} is ambiguous: the separator may group thousands or start the decimals; "

@@ -34,15 +34,23 @@ def read_payments(path: Path) -> list[Payment]:
     return payments
 
 
-def _read_rows(path: Path) -> list[tuple[int, dict[str, str]]]:
-    """Return the number and the cells by column of each nonempty row below the header."""
+def read_treasurer_file(path: Path) -> str:
+    """Return the text of a file that an editor or a spreadsheet has saved."""
     data = path.read_bytes()
     is_utf16 = data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
     try:
-        text = data.decode("utf-16" if is_utf16 else "utf-8-sig")
+        return data.decode("utf-16" if is_utf16 else "utf-8-sig")
+    except UnicodeDecodeError as error:
+        raise InvalidInputError(f"{path} is not a UTF-8 file: {error}") from error
+
+
+def _read_rows(path: Path) -> list[tuple[int, dict[str, str]]]:
+    """Return the number and the cells by column of each nonempty row below the header."""
+    text = read_treasurer_file(path)
+    try:
         tables = [list(csv.reader(io.StringIO(text, newline=""), delimiter=each)) for each in _SEPARATORS]
-    except (UnicodeDecodeError, csv.Error) as error:
-        raise InvalidInputError(f"{path} is not a UTF-8 CSV file: {error}") from error
+    except csv.Error as error:
+        raise InvalidInputError(f"{path} is not a CSV file: {error}") from error
     for rows in tables:
         for header_number, header in enumerate(rows, 1):
             columns = [name.strip().lower() for name in header]

@@ -6,7 +6,8 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import pairwise
 from typing import Protocol
 
-from guildhall.accounting.money import format_decimal, get_minor_digits
+from guildhall.accounting.currencies import Currency
+from guildhall.accounting.money import format_decimal
 from guildhall.accounting.settlement import Payout, Settlement
 from guildhall.errors import IntegrityError
 
@@ -35,13 +36,13 @@ class StatementEntry(Protocol):
     def score(self) -> int: ...
 
 
-def format_payments(payments: Iterable[Payout], currency: str) -> bytes:
-    digit_count = get_minor_digits(currency)
+def format_payments(payments: Iterable[Payout], currency: Currency) -> bytes:
+    digit_count = currency.require_decimal_count()
     rows = (
         (
             payment.payout_id,
             payment.member_id,
-            currency,
+            currency.code,
             format_decimal(payment.payment_cents, digit_count),
             payment.payment_cents,
             _escape_formula(payment.payment_reference or ""),

@@ -1,24 +1,31 @@
 """guildhall month: list, end, preview, settle and reproduce accounting months."""
 
-from typing import Annotated
+from pathlib import Path
+from typing import Annotated, Literal
 
 import rich
 import typer
 from rich.table import Column, Table
 
 from guildhall.accounting.audit import audit_export
+from guildhall.accounting.currencies import Currency
 from guildhall.accounting.money import format_amount, parse_amount
 from guildhall.accounting.settlement import Settlement
 from guildhall.cli.audit import ExportArgument
 from guildhall.cli.connection import pass_client
 from guildhall.cli.options import YesOption
+from guildhall.cli.revenues import confirm_revenue, create_unattended_error, read_revenue_lines
 from guildhall.client import Client
-from guildhall.errors import ConflictError, NotFoundError
+from guildhall.errors import ConflictError, InvalidInputError, NotFoundError
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, help="Preview, settle and reproduce months.")
 
 MonthArgument = Annotated[str, typer.Argument(help="YYYY-MM.")]
-RevenueOption = Annotated[str, typer.Option(help="In the cooperative's currency, such as 12500.00.")]
+RevenueOption = Annotated[str | None, typer.Option(help="In the cooperative's currency, such as 12500.00.")]
+RevenueFileOption = Annotated[
+    Path | None,
+    typer.Option(dir_okay=False, help="A file that holds only the revenue, instead of --revenue."),
+]
 
 
 @app.command("list")
@@ -33,10 +40,16 @@ def list_months(client: Client) -> None:
 
 @app.command("preview")
 @pass_client
-def preview_settlement(client: Client, month: MonthArgument, revenue: RevenueOption) -> None:
+def preview_settlement(
+    client: Client,
+    month: MonthArgument,
+    revenue: RevenueOption = None,
+    revenue_file: RevenueFileOption = None,
+) -> None:
     """Show how revenue would be divided, without recording anything."""
     currency = get_currency(client)
-    _print_settlement(client.preview_settlement(month, parse_amount(revenue, currency)), currency)
+    revenue_cents = _read_revenue(revenue, revenue_file, currency)
+    _print_settlement(client.preview_settlement(month, revenue_cents), currency)
     print("This is a preview; nothing was recorded.")
 
 
@@ -55,13 +68,19 @@ def end_month(client: Client, month: MonthArgument, is_confirmed: YesOption = Fa
 def settle_month(
     client: Client,
     month: MonthArgument,
-    revenue: RevenueOption,
+    revenue: RevenueOption = None,
+    revenue_file: RevenueFileOption = None,
     end_early: Annotated[bool, typer.Option("--end-early", help="End the month if it is open.")] = False,
     is_confirmed: YesOption = False,
 ) -> None:
-    """Record the month's revenue and fix every member's amount. This cannot be undone."""
+    """Record the month's revenue and fix every member's amount. This cannot be undone.
+
+    --yes requires --revenue-file, whose content a shell cannot change.
+    """
+    if is_confirmed and revenue is not None:
+        raise create_unattended_error("--revenue")
     currency = get_currency(client)
-    revenue_cents = parse_amount(revenue, currency)
+    revenue_cents = _read_revenue(revenue, revenue_file, currency)
     is_open = client.get_status().open_month == month
     if is_open and not end_early:
         raise ConflictError(f"month={month} is still open; wait for its calendar end or pass --end-early")
@@ -69,8 +88,8 @@ def settle_month(
         _print_settlement(client.preview_settlement(month, revenue_cents), currency)
         if is_open:
             print("Steps that commit before you confirm will change these amounts.")
-        amount = format_amount(revenue_cents, currency)
-        typer.confirm(f"Settle {month} with revenue {amount}? This cannot be undone.", abort=True)
+        print("A settlement cannot be undone.")
+        confirm_revenue(month, revenue_cents, currency)
     _print_settlement(client.settle_month(month, revenue_cents, end_early), currency)
     print(f"{month} is settled.")
 
@@ -91,12 +110,43 @@ def reproduce_settlement(month: MonthArgument, export_file: ExportArgument) -> N
         raise NotFoundError(
             f"month={month!r} is not settled in {export_file}; settled months: {settled_months}"
         )
-    _print_settlement(report.settlements[month], report.currency)
+    _print_settlement(report.settlements[month], Currency(report.currency, report.currency_decimal_count))
     print("Every recomputed amount equals the recorded settlement.")
 
 
-def get_currency(client: Client) -> str:
-    return client.get_cooperative().manifest.currency
+@app.command("confirm-currency")
+@pass_client
+def confirm_currency(
+    client: Client,
+    decimal_count: Annotated[
+        Literal[0, 2], typer.Option("--decimals", help="The decimal places with which you have settled.")
+    ],
+    is_confirmed: YesOption = False,
+) -> None:
+    """After an upgrade, record the decimal places of COP, HUF, IDR or RSD. This cannot be undone."""
+    currency = Currency(get_currency(client).code, decimal_count)
+    if not is_confirmed:
+        for month in client.list_months():
+            if month.is_settled:
+                revenue_cents = client.get_settlement(month.month).revenue_cents
+                print(f"{month.month}: {format_amount(revenue_cents, currency)}")
+        typer.confirm("Does every revenue above match your accounts? This cannot be undone.", abort=True)
+    client.confirm_currency(decimal_count)
+    print(f"{currency.code} has {decimal_count} decimal places.")
+
+
+def get_currency(client: Client) -> Currency:
+    return client.get_cooperative().currency
+
+
+def _read_revenue(revenue: str | None, revenue_file: Path | None, currency: Currency) -> int:
+    if revenue is not None and revenue_file is None:
+        return parse_amount(revenue, currency)
+    if revenue is not None or revenue_file is None:
+        raise InvalidInputError("pass either --revenue or --revenue-file")
+    if len(lines := read_revenue_lines(revenue_file)) > 1:
+        raise InvalidInputError(f"{revenue_file} has {len(lines)} lines; expected only the revenue")
+    return parse_amount(lines[0], currency)
 
 
 def _format_step_range(start_step: int, end_step: int | None) -> str:
@@ -105,7 +155,7 @@ def _format_step_range(start_step: int, end_step: int | None) -> str:
     return f"{start_step} to {end_step - 1}" if start_step < end_step else "none"
 
 
-def _print_settlement(settlement: Settlement, currency: str) -> None:
+def _print_settlement(settlement: Settlement, currency: Currency) -> None:
     number_columns = (Column(name, justify="right", no_wrap=True) for name in ("Weight", "Amount"))
     table = Table(Column("Member", overflow="fold"), *number_columns)
     for member_id, amount_cents in settlement.amounts.items():

@@ -8,6 +8,7 @@ import typer
 from rich.table import Column, Table
 from rich.text import Text
 
+from guildhall.accounting.currencies import Currency
 from guildhall.accounting.money import format_amount
 from guildhall.accounting.reports import format_payments
 from guildhall.accounting.settlement import Payout
@@ -117,6 +118,6 @@ def _validate_member_ids(client: Client, member_ids: list[str]) -> list[str]:
     return [client.get_member(member_id).member_id for member_id in dict.fromkeys(member_ids)]
 
 
-def _summarize_payments(payments: list[Payout], currency: str) -> str:
+def _summarize_payments(payments: list[Payout], currency: Currency) -> str:
     total = format_amount(sum(payment.payment_cents for payment in payments), currency)
     return f"{len(payments)} payment{'' if len(payments) == 1 else 's'} totaling {total}"

@@ -8,6 +8,7 @@ import rich
 import typer
 from rich.table import Column, Table
 
+from guildhall.accounting.currencies import Currency
 from guildhall.accounting.money import format_amount, parse_amount
 from guildhall.accounting.payment_file import read_payments
 from guildhall.cli.connection import MemberOption, pass_client, resolve_member_id
@@ -15,6 +16,7 @@ from guildhall.cli.ledger import AccessConfig, AccessConfigOption
 from guildhall.cli.month import get_currency
 from guildhall.cli.options import JsonOption, YesOption, print_json
 from guildhall.cli.payout import MembersOption
+from guildhall.cli.revenues import confirm_revenue, create_unattended_error, read_revenue_lines
 from guildhall.cli.token import TOKEN_ID_LENGTH, create_token_file, find_token
 from guildhall.client import Client
 from guildhall.config import load_config
@@ -119,6 +121,10 @@ def reconcile_payments(
         list[str] | None,
         typer.Option("--settled", help="MONTH=REVENUE of a month settled after the backup; repeatable."),
     ] = None,
+    settled_file: Annotated[
+        Path | None,
+        typer.Option(dir_okay=False, help="One MONTH=REVENUE per line; --yes requires this form."),
+    ] = None,
     payment_files: Annotated[
         list[Path] | None,
         typer.Option("--payments", help="A payout export with the references of the transfers; repeatable."),
@@ -129,11 +135,16 @@ def reconcile_payments(
     is_confirmed: YesOption = False,
 ) -> None:
     """As the treasurer, record every settlement and payment since the backup, and allow new ones."""
+    if is_confirmed and settlements:
+        raise create_unattended_error("--settled")
     currency = get_currency(client)
-    revenues = _parse_revenues(settlements or [], currency)
+    file_lines = read_revenue_lines(settled_file) if settled_file else []
+    revenues = _parse_revenues([*(settlements or []), *file_lines], currency)
     payments = [payment for path in payment_files or [] for payment in read_payments(path)]
     summary = f"{len(revenues)} settlements and {len(payments)} payments"
     if not is_confirmed:
+        for month, revenue_cents in revenues.items():
+            confirm_revenue(month, revenue_cents, currency)
         typer.confirm(f"Do the bank's records show nothing since the backup but these {summary}?", abort=True)
     differences = client.reconcile_payments(revenues, payments, accept_differences)
     for month in sorted({payout.month for payout in differences}):
@@ -141,7 +152,7 @@ def reconcile_payments(
     print(f"Recorded {summary}.")
 
 
-def _print_differences(client: Client, month: str, currency: str) -> None:
+def _print_differences(client: Client, month: str, currency: Currency) -> None:
     settled_amounts = client.get_settlement(month).amounts
     for payout in client.list_payouts(month, include_unrequested=True):
         if payout.payment_cents != (settled_cents := settled_amounts.get(payout.member_id, 0)):
@@ -152,12 +163,12 @@ def _print_differences(client: Client, month: str, currency: str) -> None:
             print(f"{payout.payout_id}: {state} {amount}, settled {settled}")
 
 
-def _parse_revenues(settlements: list[str], currency: str) -> dict[str, int]:
+def _parse_revenues(settlements: list[str], currency: Currency) -> dict[str, int]:
     revenues: dict[str, int] = {}
     for text in settlements:
-        month, separator, revenue = text.partition("=")
+        month, separator, revenue = map(str.strip, text.partition("="))
         if not separator or month in revenues:
-            raise InvalidInputError(f"--settled {text!r} must be MONTH=REVENUE, once per month")
+            raise InvalidInputError(f"settlement={text!r} must be MONTH=REVENUE, once per month")
         revenues[month] = parse_amount(revenue, currency)
     return revenues
 

@@ -160,7 +160,7 @@ class Demo:
         self._console.print(f"Recomputed the settlement of {', '.join(report.settlements)} to the cent.")
 
     def _print_settlement(self, settlement: Settlement) -> None:
-        currency = self._auditor.get_cooperative().manifest.currency
+        currency = self._auditor.get_cooperative().currency
         total_cents = sum(settlement.amounts.values()) + settlement.unallocated_cents
         table = Table(
             Column("Member", footer="Total"),

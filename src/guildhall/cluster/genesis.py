@@ -6,8 +6,9 @@ from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
 from guildhall.accounting import events
+from guildhall.accounting.currencies import get_default_decimal_count
 from guildhall.accounting.manifest import Manifest, ModelSpec, RetentionPolicy
-from guildhall.accounting.money import get_minor_digits
+from guildhall.accounting.money import validate_currency_code
 from guildhall.accounting.months import get_calendar_month
 from guildhall.accounting.records import (
     compute_sha256,
@@ -43,6 +44,7 @@ def create_genesis(
         *(events.HeldOutSetReplaced(hash_batch(batch)) for batch in held_out_sets),
         events.PayRulesScheduled(spec.pay_rules, manifest.first_month),
         events.PayRulesAdopted(manifest.first_month),
+        events.CurrencyDecimalsRecorded(get_default_decimal_count(manifest.currency)),
         events.RetentionChanged(spec.retention or RetentionPolicy()),
         *(events.MemberAdmitted(member.member_id) for member in spec.members),
         *_create_node_changes(spec, certificate_serials),
@@ -70,7 +72,7 @@ def create_genesis(
 def create_manifest(spec: CooperativeSpec, model: FlatModel) -> Manifest:
     # Both calls raise InvalidInputError for an unknown name.
     current_month = get_calendar_month(time.time(), spec.time_zone)
-    get_minor_digits(spec.currency)
+    validate_currency_code(spec.currency)
     return Manifest(
         name=spec.name,
         model=spec.model,

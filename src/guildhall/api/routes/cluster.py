@@ -3,7 +3,6 @@
 from guildhall import schemas
 from guildhall.accounting import events
 from guildhall.accounting.manifest import RetentionPolicy, TrainingPolicy
-from guildhall.accounting.money import get_minor_digits
 from guildhall.api.access import ALL_ROLES, READERS
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup
@@ -59,7 +58,7 @@ async def get_cooperative(context: RequestContext) -> schemas.Cooperative:
     control = context.view.control
     return schemas.Cooperative(
         manifest=control.manifest,
-        currency_decimal_count=get_minor_digits(control.manifest.currency),
+        currency_decimal_count=control.currency.decimal_count,
         policy=control.policy,
         retention=control.retention,
         validation_set=control.validation_set,

@@ -3,6 +3,8 @@
 from msgspec.structs import replace
 
 from guildhall import schemas
+from guildhall.accounting.currencies import Currency
+from guildhall.accounting.events import CurrencyDecimalsRecorded
 from guildhall.accounting.months import Month, parse_month
 from guildhall.accounting.settlement import Payout, Settlement
 from guildhall.api.access import READERS, can_access_member
@@ -10,6 +12,15 @@ from guildhall.api.context import RequestContext
 from guildhall.api.operations import ETCD_SCAN_COST_SECONDS, OperationGroup
 
 group = OperationGroup("months")
+
+
+@group.add_operation("PUT", "/v1/currency", ("treasurer",))
+async def confirm_currency(context: RequestContext, body: schemas.CurrencyConfirmation) -> Currency:
+    """Record the decimal places of a currency that lacks them. Idempotent; another count gets 409."""
+    if context.view.control.currency.decimal_count != body.decimal_count:
+        await context.append_change(CurrencyDecimalsRecorded(body.decimal_count))
+        await context.refresh_view()
+    return context.view.control.currency
 
 
 @group.add_operation("GET", "/v1/months", READERS)

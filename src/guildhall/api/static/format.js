@@ -21,6 +21,7 @@ export function formatTime(date, cooperative) {
 
 export function formatAmount(cents, cooperative) {
   const decimalCount = cooperative.currency_decimal_count;
+  if (decimalCount === null) return `${formatInteger(BigInt(cents))} minor units of ${cooperative.manifest.currency}`;
   const unit = 10n ** BigInt(decimalCount);
   const fraction = decimalCount ? `.${String(BigInt(cents) % unit).padStart(decimalCount, "0")}` : "";
   return `${formatInteger(BigInt(cents) / unit)}${fraction} ${cooperative.manifest.currency}`;
