@@ -127,6 +127,8 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     is_paused: bool
     pause_reason: str | None
     warm_up: WarmUp | None = None
+    # The members that the latest step skipped with the reason small_group.
+    small_group_count: int = 0
 
 
 class Cooperative(Struct, frozen=True, kw_only=True):

@@ -22,7 +22,8 @@ def create_hosts(regions):
 def create_terms(host_count, length):
     generator = np.random.default_rng(0)
     return [
-        CountedSum(generator.standard_normal(length, np.float32), 1 << index) for index in range(host_count)
+        CountedSum(generator.standard_normal(length, np.float32), (1 << index, 1))
+        for index in range(host_count)
     ]
 
 
@@ -35,7 +36,7 @@ def add_terms(hosts, network, terms, step=0, epoch=1, **options):
 def assert_is_sum(result, terms):
     expected = np.sum([term.vector for term in terms], axis=0, dtype=np.float64)
     np.testing.assert_allclose(result.vector, expected, atol=1e-5)
-    assert result.sample_count == sum(term.sample_count for term in terms)
+    assert result.counts == (sum(term.counts[0] for term in terms), len(terms))
 
 
 @pytest.mark.parametrize("length", [1, LARGE_LENGTH])
@@ -48,7 +49,7 @@ async def test_all_hosts_receive_the_same_bits_in_any_message_order(regions, len
     for seed in range(3):
         results += await add_terms(hosts, MemoryNetwork(hosts, seed), terms, first_owner_index=seed)
 
-    assert len({(result.vector.tobytes(), result.sample_count) for result in results}) == 1
+    assert len({(result.vector.tobytes(), result.counts) for result in results}) == 1
     assert_is_sum(results[0], create_terms(len(hosts), length))
 
 

@@ -127,7 +127,9 @@ class WorkerHarness:
     def finish_step(self):
         """Return the decisions by member_id."""
         assert self.shard.is_complete
-        return {decision.member.member_id: decision for decision in self.shard.finish_step()}
+        decisions = self.shard.finish_step()
+        self.shard.advance_skill_totals(decisions, is_withheld=False)
+        return {decision.member.member_id: decision for decision in decisions}
 
     def run_step(self, **fields):
         """Run a step that must not wait for anything."""

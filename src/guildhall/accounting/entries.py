@@ -53,6 +53,7 @@ class Reason(enum.IntEnum):
     SLOW_NODES = 15
     UNRESPONSIVE = 16
     NODE_ERROR = 17
+    SMALL_GROUP = 18
     UNCONFIRMED = 20
     UNREVIEWED = 21
     MODEL_CHANGE = 22
@@ -71,6 +72,7 @@ SKIP_REASONS = frozenset(
         Reason.SLOW_NODES,
         Reason.UNRESPONSIVE,
         Reason.NODE_ERROR,
+        Reason.SMALL_GROUP,
         Reason.UNCONFIRMED,
         Reason.UNREVIEWED,
         Reason.MODEL_CHANGE,

@@ -13,7 +13,8 @@ The first case that holds decides a member's entry:
 | Otherwise it is visited                              |                         | are its step quota   |
 
 The leader chooses the periods from measured durations, and the entries record them. Everything else follows
-from the control state, so the audit reproduces it. Arrays have one element per enrolled member.
+from the control state, so the audit reproduces it. A visit may use only the nodes that accounting.groups
+admits. Arrays have one element per enrolled member.
 """
 
 from collections.abc import Iterable

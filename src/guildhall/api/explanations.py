@@ -20,6 +20,8 @@ SKIP_CAUSES = {
     "not_due": "its nodes are distant, so it supplies all of its samples in fewer, larger visits.",
     "invalid": "a node's reply was malformed or not finite. Run `guildhall node preflight` on its machine.",
     "no_data": "no node had usable data. Run `guildhall node data` on their machines.",
+    "small_group": "the step was too small to hide the words of a node from the other members. A node "
+    'takes part in such steps only with disclosure="members"; see docs/privacy.md.',
     "rule_error": "a profile rule could not be evaluated, so the update was withheld. Tell the operator.",
     "profile_cost": "the profile's probes are too large to evaluate in every step. Use smaller ones.",
     "all_excluded": "the profile excludes the tasks of all samples that were drawn.",

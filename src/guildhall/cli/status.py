@@ -29,6 +29,11 @@ def show_status(client: Client, as_json: JsonOption = False) -> None:
     status, history = health.status, client.get_history(point_count=2)
     latest = history.points[-1]
     print(f"Training: {_describe_training(health)}")
+    if status.small_group_count:
+        print(
+            f"Warning: the latest step skipped {status.small_group_count:,} of its members, because it was "
+            "too small to hide their words from the other members; see docs/privacy.md"
+        )
     print(f"Model version: {latest.version}, validation loss {latest.validation_loss:.4f}")
     if history.steps_per_second is not None:
         print(f"Rate of the latest steps: {history.steps_per_second:.2f} per second")

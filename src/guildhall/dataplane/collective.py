@@ -6,6 +6,7 @@ sends the total to its region's hosts. That is two hops in one region, and one l
 """
 
 import asyncio
+import itertools
 from collections.abc import Collection, Sequence
 from typing import Any, NamedTuple, cast
 
@@ -24,8 +25,8 @@ MIN_SLICE_BYTES = 64 << 10
 
 class CountedSum(NamedTuple):
     vector: NDArray[Any]
-    # An exact integer that is added along with the vector.
-    sample_count: int = 0
+    # Exact integers that are added along with the vector.
+    counts: tuple[int, ...] = ()
 
 
 class Collective:
@@ -68,15 +69,15 @@ class Collective:
                 owner = _get_owner(self._region, owner_index)
                 values = term.vector[elements]
                 if self._peers.name in senders:
-                    self._send_slice([owner], topic, CountedSum(values, term.sample_count))
+                    self._send_slice([owner], topic, CountedSum(values, term.counts))
                 if owner == self._peers.name:
                     tasks.create_task(self._reduce_slice(topic, owner_index, senders, values))
             for owner_index, topic, elements in slices:
                 owner = _get_owner(self._region, owner_index)
-                total[elements], sample_count = await self._receive_slice(
+                total[elements], counts = await self._receive_slice(
                     owner, _extend_topic(topic, "total"), total[elements]
                 )
-        return CountedSum(total, sample_count)
+        return CountedSum(total, counts)
 
     async def _reduce_slice(
         self, topic: Topic, owner_index: int, senders: set[str], template: NDArray[Any]
@@ -94,21 +95,21 @@ class Collective:
 
     async def _add_terms(self, senders: Sequence[str], topic: Topic, template: NDArray[Any]) -> CountedSum:
         total = np.zeros_like(template)
-        sample_count = 0
+        counts: tuple[int, ...] = ()
         for sender in senders:
             term = await self._receive_slice(sender, topic, template)
             total += term.vector
-            sample_count += term.sample_count
-        return CountedSum(total, sample_count)
+            counts = tuple(map(sum, itertools.zip_longest(counts, term.counts, fillvalue=0)))
+        return CountedSum(total, counts)
 
     def _send_slice(self, names: Sequence[str], topic: Topic, term: CountedSum) -> None:
-        self._peers.send_message(names, VectorSlice(topic, term.sample_count, term.vector.data))
+        self._peers.send_message(names, VectorSlice(topic, term.counts, term.vector.data))
 
     async def _receive_slice(self, sender: str, topic: Topic, template: NDArray[Any]) -> CountedSum:
         message = cast(VectorSlice, await self._peers.receive_message(sender, topic))
         if message.data.nbytes != template.nbytes:
             raise IntegrityError(f"{sender} sent {message.data.nbytes} bytes; expected {template.nbytes}")
-        return CountedSum(np.frombuffer(message.data, template.dtype), message.count)
+        return CountedSum(np.frombuffer(message.data, template.dtype), message.counts)
 
 
 def _get_owner(region: Sequence[str], owner_index: int) -> str:

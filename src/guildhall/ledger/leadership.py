@@ -22,6 +22,7 @@ class LeaderStatus(Struct, frozen=True):
     agent_count: int = 0
     pause_reason: str | None = None
     warm_up: WarmUp | None = None
+    small_group_count: int = 0
 
 
 class Leader(Struct, frozen=True):

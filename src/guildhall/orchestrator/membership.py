@@ -3,8 +3,11 @@
 import math
 from collections.abc import Iterable, Sequence
 
+import numpy as np
+
 from guildhall.accounting.control import ControlState, apply_events
 from guildhall.accounting.events import Event
+from guildhall.accounting.groups import count_masking_samples, describe_minimum_group, get_min_sample_count
 from guildhall.accounting.quotas import QUOTA_CHANGES, allocate_batch
 from guildhall.accounting.records import Head
 from guildhall.formats.wire.step_messages import (
@@ -40,6 +43,8 @@ class Membership:
         # Each worker's members, and their estimated cost. Valid after update_routes if can_start_step.
         self.shards: Shards = {}
         self.shard_costs: dict[str, float] = {}
+        # By member index: whether a worker that may train has a ready node of the member. Valid likewise.
+        self.is_ready = np.zeros(0, bool)
         self._rebalance_time = -math.inf
         self._router = router
         self._routes: dict[str, Route] = {}
@@ -79,6 +84,8 @@ class Membership:
         if self._readiness != previous_readiness or warm_names != self._warm_names:
             self._warm_names = warm_names
             self._compute_routes()
+            ready_ids = frozenset[str]().union(*self._readiness.values())
+            self.is_ready = np.array([member_id in ready_ids for member_id in self.control.members], bool)
             self._rebalance_time = now
         if warm_names and now >= self._rebalance_time:
             self._assign_shards(now)
@@ -95,13 +102,29 @@ class Membership:
             return reason
         if not self.pool.connected_names:
             return "no worker is reachable"
-        quotas = self.allocation.quotas
-        ready_ids = (
-            member_id for member_ids in self.pool.get_readiness(now).values() for member_id in member_ids
-        )
-        if not self.pool.is_discovering(now) and not any(map(quotas.get, ready_ids)):
+        readiness = self.pool.get_readiness(now)
+        if self.pool.is_discovering(now) or self.has_consenting_member(readiness):
+            return None
+        ready_ids = frozenset[str]().union(*readiness.values())
+        quotas = [quota for member_id, quota in self.allocation.quotas.items() if member_id in ready_ids]
+        if not any(quotas):
             return "no member has a connected agent with data"
+        spec = self.control.manifest.model
+        if count_masking_samples(spec, quotas, discounts=0) < get_min_sample_count(spec):
+            return (
+                f"a step has {sum(quotas):,} samples from {len(quotas):,} of the members, "
+                f"but hiding their words from each other takes {describe_minimum_group(spec)}, and no node "
+                'consents to less with disclosure="members"; see docs/privacy.md'
+            )
         return None
+
+    def has_consenting_member(self, names: Iterable[str]) -> bool:
+        """Return whether one of these live workers has a ready node that needs no minimum group."""
+        return any(
+            self.allocation.quotas.get(member_id) and member_id not in status.protected_member_ids
+            for status in map(self.pool.statuses.__getitem__, names)
+            for member_id in status.ready_member_ids
+        )
 
     def list_uploaders(self) -> list[str]:
         """Return the workers that still have this epoch's models, the most suitable first.

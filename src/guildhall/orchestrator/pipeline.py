@@ -260,6 +260,7 @@ class Pipeline:
         self._reduction_time = now
         is_absent = step.entries["reason"] == Reason.ABSENT
         self._pool.warm_up.absent_member_indexes = set(step.entries["member_index"][is_absent].tolist())
+        self._pool.group_gate.record_step(step.entries, step.group_counts, is_withheld=step.is_withheld)
         self._pacer.record_reduction(is_productive=bool((step.entries["status"] == Status.APPLIED).any()))
         self._on_stage_end(step.key.step, "reduce")
         self._pool.slow_hosts.record_step(self.membership.hosts, now)

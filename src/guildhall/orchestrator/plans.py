@@ -8,6 +8,7 @@ import numpy as np
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.discounts import compute_discounts
 from guildhall.accounting.entries import Reason
+from guildhall.accounting.groups import count_masking_samples, get_min_sample_count
 from guildhall.accounting.schedule import compute_step_quotas, find_reason_without_visit
 from guildhall.accounting.validation_draw import create_draw
 from guildhall.formats.wire.step_messages import AssignMembers, MemberState, StartStep, StepKey
@@ -58,6 +59,7 @@ class Planner:
         )
         slow_intervals = compute_intervals(estimate.overrun_seconds / periods, step_seconds)
         min_local_seconds = max(MIN_LOCAL_SECONDS, MIN_LOCAL_STEP_FRACTION * estimate.step_seconds)
+        reasons = bytes(_list_reasons(control, step, periods, slow_intervals))
         return StartStep(
             key=StepKey(self._membership.epoch, step),
             control_sequence=control.sequence,
@@ -66,12 +68,23 @@ class Planner:
             validation_draw=create_draw(control, self._draw_generator),
             batch_size=int(base_quotas.sum()),
             typical_visit_seconds=estimate.typical_visit_seconds,
-            reasons=bytes(_list_reasons(control, step, periods, slow_intervals)),
+            reasons=reasons,
             quotas=tuple(quotas.tolist()),
             discounts=tuple(discounts.tolist()),
             period_exponents=self._period_exponents,
             local_flags=((estimate.round_trip_seconds >= min_local_seconds) | (periods > 1)).tobytes(),
             visit_seconds=tuple(estimate.estimate_visit_seconds(periods).tolist()),
+            admits_protected_nodes=self._admit_protected_nodes(reasons, quotas, discounts),
+        )
+
+    def _admit_protected_nodes(self, reasons: bytes, quotas: Integers, discounts: Integers) -> bool:
+        membership = self._membership
+        spec = membership.control.manifest.model
+        is_expected = membership.is_ready & (np.frombuffer(reasons, np.uint8) == Reason.NONE)
+        masking_count = count_masking_samples(spec, quotas[is_expected], discounts[is_expected])
+        return membership.pool.group_gate.admit_protected_nodes(
+            is_minimum_expected=masking_count >= get_min_sample_count(spec),
+            has_consenting_member=membership.has_consenting_member(membership.pool.statuses),
         )
 
     def _choose_periods(self, step: int, quotas: Integers, step_seconds: float) -> Integers:

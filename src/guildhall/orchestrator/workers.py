@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from guildhall.formats.wire.step_messages import WorkerStatus
 from guildhall.orchestrator.assignment import LoadModel
 from guildhall.orchestrator.durations import DurationEstimate
+from guildhall.orchestrator.group_gate import GroupGate
 from guildhall.orchestrator.inspector_cache import InspectorCache
 from guildhall.orchestrator.slow_hosts import SlowHostDetector
 from guildhall.orchestrator.warm_up import WARM_UP_SECONDS, WarmUpTracker
@@ -46,6 +47,7 @@ class WorkerPool:
         self.member_regions: dict[str, str] = {}
         self.load_model = LoadModel()
         self.durations = DurationEstimate()
+        self.group_gate = GroupGate()
         self.inspector_cache = InspectorCache()
         self.slow_hosts = SlowHostDetector()
         self.warm_up = WarmUpTracker()

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from guildhall.accounting.groups import GroupCounts, add_group_counts
 from guildhall.accounting.profiles import get_skill_names
 from guildhall.accounting.records import compute_sha256
 from guildhall.dataplane.arena import Shared
@@ -32,7 +33,7 @@ SHARD_SUM = "shard sum"
 
 class ShardSum(NamedTuple):
     total: Shared[Vector]
-    applied_sample_count: int
+    counts: GroupCounts
 
 
 class HostCoordinator:
@@ -61,14 +62,18 @@ class HostCoordinator:
     async def share_next_model(self, plan: StepPlan, parent: ModelState) -> None:
         """Every host receives the same total and advances its own copy, so only the total is exchanged."""
         host_sum = await self._add_shard_sums(plan.step, len(parent.weights))
-        total, sample_count = await self._collective.add_vectors(plan.step, "update", host_sum)
+        total, count_totals = await self._collective.add_vectors(plan.step, "update", host_sum)
+        counts = GroupCounts(*count_totals)
+        # Decided here, because workers send a model to agents as soon as they receive it.
+        is_withheld = counts.is_withheld(plan.control.manifest.model)
+        sample_count = 0 if is_withheld else counts.sample_count
         # Adding zero would turn a weight of -0.0 into 0.0, and so change the hash of an unchanged model.
         weights = parent.weights + total if sample_count else parent.weights
         transition = MomentTransition(
             plan.control.policy, plan.message.learning_rate, sample_count, plan.batch_size
         )
         second_moment = advance_second_moment(parent.second_moment, parent.weights, weights, transition)
-        self._host.broadcast_value(plan.step + 1, MODEL, ModelState(weights, second_moment))
+        self._host.broadcast_value(plan.step + 1, MODEL, ModelState(weights, second_moment, is_withheld))
 
     async def describe_result(
         self, plan: StepPlan, model: Shared[ModelState], shared: SharedBaseline
@@ -91,11 +96,11 @@ class HostCoordinator:
         """Add them as they arrive, so that only one addition follows the slowest worker."""
         total = np.zeros(parameter_count, np.float32)
 
-        async def add_shard_sum(name: str) -> int:
+        async def add_shard_sum(name: str) -> GroupCounts:
             shard_sum: ShardSum = (await self._host.receive_value(step, SHARD_SUM, name)).value
             np.add(total, shard_sum.total.value, out=total)
             shard_sum.total.verify()
-            return shard_sum.applied_sample_count
+            return shard_sum.counts
 
-        sample_counts = await asyncio.gather(*map(add_shard_sum, self._host.worker_names))
-        return CountedSum(total, sum(sample_counts))
+        counts = await asyncio.gather(*map(add_shard_sum, self._host.worker_names))
+        return CountedSum(total, add_group_counts(counts))

@@ -1,8 +1,8 @@
 """A worker's members during one epoch, and their visits in the current step. No I/O.
 
 Call order for each step: assign_members if the assignment changes, start_step, start_visit for each of its
-results, the handlers and record_verdict until is_complete, and finish_step. Between steps the handlers do
-nothing, because no visit outlives its step.
+results, the handlers and record_verdict until is_complete, finish_step, and advance_skill_totals. Between
+steps the handlers do nothing, because no visit outlives its step.
 """
 
 import math
@@ -135,12 +135,18 @@ class Shard:
         return actions
 
     def record_verdict(self, member_id: str, verdict: Verdict) -> None:
-        decision = self._decisions[member_id]
-        decision.verdict = verdict
+        self._decisions[member_id].verdict = verdict
         self._undecided_count -= 1
-        if (totals := self._skill_totals[member_id]) or verdict.skill_gains:
-            rules = decision.member.profile.rules
-            self._skill_totals[member_id] = advance_member_totals(totals, rules, verdict.skill_gains)
+
+    def advance_skill_totals(self, decisions: Sequence[Decision], *, is_withheld: bool) -> None:
+        """decisions is the result of finish_step. A withheld step adds no gain."""
+        for decision in decisions:
+            member = decision.member
+            gains = decision.verdict.skill_gains if decision.verdict and not is_withheld else ()
+            if (totals := self._skill_totals[member.member_id]) or gains:
+                self._skill_totals[member.member_id] = advance_member_totals(
+                    totals, member.profile.rules, gains
+                )
 
     def _compute_timers(self, request: VisitRequest) -> Timers:
         timers = self._timer_settings.compute_timers(

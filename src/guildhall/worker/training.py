@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from guildhall.accounting.control import ControlState
+from guildhall.accounting.groups import GroupCounts
 from guildhall.computation_runner import ComputationRunner
 from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.collective import Collective
@@ -163,20 +164,23 @@ class EpochTrainer:
         decisions = await self._collector.collect_step(plan)
         self._collector = None
         (await evaluator).verify_inputs()
-        self._host.send_to_coordinator(
-            plan.step, SHARD_SUM, ShardSum(updates.total, updates.applied_sample_count)
-        )
+        counts = updates.count_group()
+        self._host.send_to_coordinator(plan.step, SHARD_SUM, ShardSum(updates.total, counts))
 
         # The host's cores would be idle from here until the next model arrives.
         self._plans.popleft()
-        self._send_entries(plan, updates, decisions)
+        self._send_entries(plan, updates, decisions, counts)
         if coordinator:
             self._start_task(coordinator.share_baseline(plan, parent))
         next_model = self._start_task(self._receive_model(plan.step + 1))
         self._start_task(self._send_scores(plan, parent, updates.applied, next_model))
-        return await next_model
+        model = await next_model
+        self.shard.advance_skill_totals(decisions, is_withheld=model.value.is_withheld)
+        return model
 
-    def _send_entries(self, plan: StepPlan, updates: ShardUpdates, decisions: Sequence[Decision]) -> None:
+    def _send_entries(
+        self, plan: StepPlan, updates: ShardUpdates, decisions: Sequence[Decision], counts: GroupCounts
+    ) -> None:
         previous_cpu_seconds = self._reported_cpu_seconds
         self._reported_cpu_seconds = time.process_time()
         message = messages.ShardUpdate(
@@ -188,6 +192,7 @@ class EpochTrainer:
                 each.attempt.round_trip_seconds if each.attempt else 0.0 for each in decisions
             ),
             cpu_seconds=self._reported_cpu_seconds - previous_cpu_seconds,
+            group_counts=counts,
         )
         self._send_to_leader(message)
 

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from guildhall.accounting.entries import Reason, Status
+from guildhall.accounting.groups import GroupCounts, count_masking_samples
 from guildhall.accounting.profiles import get_skill_names
 from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.models import ModelState
@@ -29,6 +30,7 @@ from guildhall.scoring.service import ScoringService
 from guildhall.worker.passes import VisitPasses
 from guildhall.worker.plan import StepPlan
 from guildhall.worker.shard import Decision, FilterJob
+from guildhall.worker.visits import Attempt
 
 logger = logging.getLogger(__name__)
 
@@ -46,7 +48,7 @@ class ShardUpdates:
     ) -> None:
         self.total = passes.allocate_gradient()
         self.total.value.fill(0)
-        self.applied_sample_count = 0
+        self._applied_attempts: list[Attempt] = []
         # By member index.
         self.applied: dict[int, Shared[Vector]] = {}
         self._results: dict[int, FilterResult] = {}
@@ -83,9 +85,19 @@ class ShardUpdates:
                 trunk_norm = measure_trunk_norm(update.value, self._encoder_size, discount)
                 self._trunk_norms[member.index] = trunk_norm
             self.applied[member.index] = update
-            self.applied_sample_count += attempt.row_count
+            self._applied_attempts.append(attempt)
             np.add(self.total.value, update.value, out=self.total.value)
         return verdict
+
+    def count_group(self) -> GroupCounts:
+        attempts = self._applied_attempts
+        sample_counts = [each.row_count for each in attempts]
+        discounts = [self._plan.message.discounts[each.request.member.index] for each in attempts]
+        return GroupCounts(
+            sum(sample_counts),
+            count_masking_samples(self._plan.control.manifest.model, sample_counts, discounts),
+            sum(not each.session.hello.discloses_to_members for each in attempts),
+        )
 
     def create_entries(self, decisions: Sequence[Decision]) -> Entries:
         entries = create_entries(len(decisions))

@@ -45,6 +45,7 @@ class VisitRequest:
     prefers_local_visit: bool
     # Any range of a node may contain unlabelled text, whose masked tokens must stay there.
     requires_local_visit: bool
+    admits_protected_nodes: bool
 
 
 @dataclass(eq=False, slots=True)
@@ -102,6 +103,7 @@ def create_visit_request(plan: StepPlan, member: Member) -> VisitRequest:
         excluded_tasks=list_excluded_tasks(manifest.model, member.profile.rules),
         prefers_local_visit=bool(message.local_flags[member.index]),
         requires_local_visit=manifest.model.has_masked_task,
+        admits_protected_nodes=message.admits_protected_nodes,
     )
 
 
@@ -133,8 +135,11 @@ class Visit:
     def start_visit(self, now: float) -> list[VisitAction]:
         self.start_time = now
         actions = self._start_attempt(Reason.ABSENT, now)
-        if self.skip_reason and any(map(self._find_session, self._untried_nodes)):
-            self.skip_reason = Reason.UNRESPONSIVE
+        if self.skip_reason and (
+            sessions := list(filter(None, map(self._find_session, self._untried_nodes)))
+        ):
+            has_admitted_node = any(map(self._is_admitted, sessions))
+            self.skip_reason = Reason.UNRESPONSIVE if has_admitted_node else Reason.SMALL_GROUP
         return actions
 
     def handle_reply(self, session: AgentSession, reply: VisitReply, now: float) -> list[VisitAction]:
@@ -212,6 +217,9 @@ class Visit:
     def _find_session(self, node: Node) -> AgentSession | None:
         return self._sessions.find_session(self.request.member.member_id, node)
 
+    def _is_admitted(self, session: AgentSession) -> bool:
+        return self.request.admits_protected_nodes or session.hello.discloses_to_members
+
     def _complete_attempt(self, attempt: Attempt, skip_reason: Reason | None = None) -> list[VisitAction]:
         self._attempts.clear()
         self.completed_attempt = attempt
@@ -258,7 +266,7 @@ class Visit:
         pings: list[VisitAction] = []
         for node in self._untried_nodes:
             session = self._find_session(node)
-            if session is None or session.has_failed:
+            if session is None or session.has_failed or not self._is_admitted(session):
                 continue
             if session.ping_seconds <= self.timers.hedge_seconds:
                 return (node, session), pings

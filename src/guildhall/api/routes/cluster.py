@@ -24,6 +24,7 @@ async def get_status(context: RequestContext) -> schemas.ClusterStatus:
         is_paused=view.control.is_paused,
         pause_reason=view.leader_status.pause_reason,
         warm_up=view.leader_status.warm_up,
+        small_group_count=view.leader_status.small_group_count,
     )
 
 

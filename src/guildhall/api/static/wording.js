@@ -13,6 +13,7 @@ export const SKIP_CAUSES = {
   not_due: "The member is distant, so it supplied this step's samples in an earlier, larger visit.",
   invalid: "The node's reply was malformed or not finite.",
   no_data: "No node had usable data.",
+  small_group: "The step was too small to hide the words of a node that has not consented to disclosure to members.",
   rule_error: "A rule could not be evaluated, so the update was withheld.",
   profile_cost: "The profile's probes are too large to evaluate in every step.",
   all_excluded: "The profile excludes the tasks of all samples that were drawn.",

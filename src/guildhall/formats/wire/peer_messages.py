@@ -38,10 +38,10 @@ class SharedValue(Message, frozen=True):
 
 
 class VectorSlice(Message, frozen=True):
-    """A term of a sum, or the sum itself. The collective adds count along with data."""
+    """A term of a sum, or the sum itself. The collective adds counts along with data."""
 
     topic: Topic
-    count: int
+    counts: tuple[int, ...]
     data: memoryview
 
 

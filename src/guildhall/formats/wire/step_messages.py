@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.events import Event, NodeDataChanged
+from guildhall.accounting.groups import GroupCounts
 from guildhall.accounting.records import Head, ScoringSubset, StepRecord
 from guildhall.accounting.skill_totals import MemberTotals
 from guildhall.accounting.validation_draw import DrawnRows, ValidationDraw
@@ -106,6 +107,8 @@ class StartStep(Message, frozen=True):
     local_flags: bytes
     # How long the member's visit is expected to take, or 0 if that is unknown.
     visit_seconds: tuple[float, ...]
+    # Whether the nodes that need the minimum group may be visited.
+    admits_protected_nodes: bool = True
 
 
 class StoreSteps(Message, frozen=True):
@@ -137,6 +140,8 @@ class WorkerStatus(Message, frozen=True):
     is_loading: bool = False
     # The workers to which it has lost its connection, and has not connected again.
     unreachable_peers: frozenset[str] = frozenset()
+    # The ready members whose ready nodes all need the minimum group.
+    protected_member_ids: frozenset[str] = frozenset()
 
 
 class ShardUpdate(Message, frozen=True):
@@ -151,6 +156,8 @@ class ShardUpdate(Message, frozen=True):
     round_trip_seconds: tuple[float, ...]
     # The worker's CPU time since its previous ShardUpdate.
     cpu_seconds: float
+    # If the total of all shards is withheld, so are the applied entries, their sketches and their scores.
+    group_counts: GroupCounts = GroupCounts()
 
 
 class HostResult(Struct, frozen=True):

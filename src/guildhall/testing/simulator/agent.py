@@ -62,7 +62,10 @@ class SimulatedAgent:
             endpoint, self._context, "worker", AGENT_CHANNEL, CONNECT_TIMEOUT_SECONDS
         )
         try:
-            connection.send_message(replace(self._runner.hello, can_run_trunk=not self._is_old_release))
+            hello = replace(
+                self._runner.hello, can_run_trunk=not self._is_old_release, discloses_to_members=True
+            )
+            connection.send_message(hello)
             await self._receive_requests(endpoint, connection)
         finally:
             connection.close()

@@ -1,0 +1,76 @@
+"""The minimum group: how much a step must apply so that its sum hides each member's words from the others.
+
+A step is withheld if it is below the minimum and includes a protected update, which is one from a node that
+has not consented to disclosure to members. See journal/minimum-group.md.
+"""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from guildhall.accounting.entries import Entries, Reason, Status
+from guildhall.accounting.manifest import ModelSpec
+from guildhall.formats.entries import DISCOUNT_SCALE
+
+# A member can subtract its own update from the sum, so it counts for at most this fraction of the minimum.
+MIN_MEMBER_COUNT = 8
+MIN_SAMPLE_COUNT = 1024
+# For adapters on the first layer, whose input is the token embeddings, and for every model not measured.
+STRICT_MIN_SAMPLE_COUNT = 2048
+_MINILM_NAME = "sentence-transformers/all-MiniLM-L6-v2"
+_MINILM_OPTIONS = {"adapted_layer_count": 3, "pretrained_dropout": False}
+# The columns that only an applied entry has.
+_APPLIED_COLUMNS = ("fingerprint", "update_norm", "trunk_norm", "skill_gains")
+
+
+class GroupCounts(NamedTuple):
+    """Sums over the updates that passed their rules. Integers, so that all hosts and the leader agree."""
+
+    sample_count: int = 0
+    # See count_masking_samples.
+    masking_count: int = 0
+    protected_update_count: int = 0
+
+    def is_withheld(self, spec: ModelSpec) -> bool:
+        return self.protected_update_count > 0 and self.masking_count < get_min_sample_count(spec)
+
+
+def add_group_counts(terms: Iterable[GroupCounts]) -> GroupCounts:
+    return GroupCounts(*map(sum, zip(*terms, strict=True)))
+
+
+def get_min_sample_count(spec: ModelSpec) -> int:
+    """No policy changes this, because nodes consent on the basis of it."""
+    is_default_standin = spec.factory == "standin" and not spec.options
+    is_default_minilm = (spec.factory, spec.tokenizer, spec.options) == (
+        "huggingface",
+        _MINILM_NAME,
+        _MINILM_OPTIONS,
+    )
+    is_measured = (is_default_standin or is_default_minilm) and not spec.has_masked_task
+    return MIN_SAMPLE_COUNT if is_measured else STRICT_MIN_SAMPLE_COUNT
+
+
+def describe_minimum_group(spec: ModelSpec) -> str:
+    return f"{get_min_sample_count(spec):,} samples from at least {MIN_MEMBER_COUNT} members"
+
+
+def count_masking_samples(spec: ModelSpec, sample_counts: ArrayLike, discounts: ArrayLike) -> int:
+    """Return how many samples these updates count for. Each argument has one element per member.
+
+    An update masks the others by its variance, which a discount lowers quadratically.
+    """
+    factors = np.square(DISCOUNT_SCALE - np.asarray(discounts, np.int64))
+    counts = np.asarray(sample_counts, np.int64) * factors // DISCOUNT_SCALE**2
+    return int(np.minimum(counts, get_min_sample_count(spec) // MIN_MEMBER_COUNT).sum())
+
+
+def withhold_entries(entries: Entries) -> None:
+    """Turn the applied entries, which have no score yet, into skipped ones. Their paths remain."""
+    is_applied = entries["status"] == Status.APPLIED
+    entries["status"][is_applied] = Status.SKIPPED
+    entries["reason"][is_applied] = Reason.SMALL_GROUP
+    for name in _APPLIED_COLUMNS:
+        entries[name][is_applied] = 0
