@@ -25,6 +25,8 @@ def create_test_workload(*faults, replica_count=3, **fields):
         "seed": 1,
         "warmup_step_count": 2,
         "validation_sample_count": 64,
+        # The default limit is for the reference workload's batch. With 48 samples, 1.38 falls to about 0.7.
+        "max_loss_at_step_120": 1.0,
         "policy": TrainingPolicy(target_batch_size=48),
         "cohorts": (Cohort(member_count=6, nodes_per_member=2),),
         "service": Service(
@@ -92,13 +94,18 @@ async def resume_after_faults(driver):
         await wait_for_recovery(driver)
 
 
-def run_verified_scenario(directory, workload, scenario):
-    """Run scenario, assert that its faults occurred and no guarantee broke, and return their effects."""
+def run_verified_scenario(directory, workload, scenario, final_step_count=0):
+    """Run scenario, assert that its faults occurred and the run is valid, and return their effects.
+
+    final_step_count steps follow the last month close.
+    """
 
     async def run_and_recover(driver):
         await scenario(driver)
         await wait_for_recovery(driver)
         await driver.traffic.close_month(REVENUE_CENTS)
+        if final_step_count:
+            await driver.wait_for_new_steps(final_step_count)
 
     run = RunDirectory(directory)
     print(f"seed={workload.seed}; history and logs are in {directory}")
@@ -107,6 +114,9 @@ def run_verified_scenario(directory, workload, scenario):
     print_report(report)
     faults = [impact.fault for impact in report.measurements.fault_impacts]
     assert report.violations == {}
+    assert report.shortfalls == {}
+    # The client retries for longer than any fault lasts, so no fault excuses a request without an answer.
+    assert report.measurements.unanswered_count == 0
     assert report.measurements.read_count and report.measurements.edit_count
     assert report.recomputation.score_count
     assert {fault.kind for fault in faults} == {f"{fault.kind} {fault.role}" for fault in workload.faults}

@@ -7,10 +7,8 @@ from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.records import CHECKPOINT_INTERVAL
 from guildhall.accounting.validation_draw import DrawnRows
 from guildhall.testing.recording.run_directory import RunDirectory
-from guildhall.testing.recording.runner import record_local_run
-from guildhall.testing.results.verification import verify_run
 from guildhall.testing.workload.spec import RuleMix
-from tests.support.scenarios import REVENUE_CENTS, create_test_workload
+from tests.support.scenarios import create_test_workload, run_verified_scenario
 from tests.support.tampering import TamperedRun
 
 SUBSET_DEFECTS = {
@@ -22,12 +20,6 @@ SUBSET_DEFECTS = {
 
 @pytest.fixture(scope="module")
 def run_directory(tmp_path_factory):
-    async def train_and_settle(driver):
-        await driver.wait_for_new_steps(20)
-        await driver.traffic.close_month(REVENUE_CENTS)
-        # TamperedRun drops the steps after the last checkpoint, and the month must end before that.
-        await driver.wait_for_new_steps(2 * CHECKPOINT_INTERVAL)
-
     workload = create_test_workload(
         policy=TrainingPolicy(
             target_batch_size=48,
@@ -38,10 +30,15 @@ def run_directory(tmp_path_factory):
         ),
         rules=RuleMix(member_fraction=0.5, probe_sample_count=16),
     )
-    directory = RunDirectory(tmp_path_factory.mktemp("run"))
-    record_local_run(workload, directory, train_and_settle)
-    assert not verify_run(directory).violations
-    return directory
+    directory = tmp_path_factory.mktemp("run")
+    # TamperedRun drops the steps after the last checkpoint, and the month must end before that.
+    run_verified_scenario(
+        directory,
+        workload,
+        lambda driver: driver.wait_for_new_steps(20),
+        final_step_count=2 * CHECKPOINT_INTERVAL,
+    )
+    return RunDirectory(directory)
 
 
 def test_sampled_scores_match_float64_on_the_recorded_subset(run_directory):

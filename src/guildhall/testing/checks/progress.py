@@ -101,7 +101,7 @@ class Participation:
         is_healthy = np.zeros((len(self.steps), len(ledger.member_ids)), bool)
         for member_id, node_id in ledger.nodes:
             cohort = cohorts.get(member_id)
-            if cohort and cohort.is_healthy and not cohort.invalid_reply_fraction:
+            if cohort and not cohort.invalid_reply_fraction:
                 member_health = is_healthy[:, ledger.member_indexes[member_id]]
                 schedule = StragglerSchedule(self._evidence.workload, node_id)
                 for row in np.flatnonzero(~member_health & ~self._select_injected(node_id)):

@@ -60,8 +60,6 @@ class Cohort(Settings, frozen=True, kw_only=True):
     label_noise: Fraction = 0.0
     distinct_sample_count: PositiveInt | None = None
     invalid_reply_fraction: Fraction = 0.0
-    # False exempts the members from the participation that a valid run requires.
-    is_healthy: bool = True
     # Each member registers this many skills, and has a rule for each instead of rules from the mix. Every
     # update passes these rules, so all of them are evaluated.
     own_skill_count: Annotated[int, Meta(ge=0, le=32)] = 0
