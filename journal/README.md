@@ -66,6 +66,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Service overhead](service-overhead.md) | The CPU time and latency of requests and commits |
 | [Host arena](host-arena.md) | Shared memory and one scoring queue, each change's gain, and the CPU roofline |
 | [Worker failures](worker-failures.md) | Results that outlive their scorer, forks beside a thread, and descriptor reserves |
+| [Near-ties](near-ties.md) | Why the float64 replay rejected correct gradients of a max-pool, and how it decides them |
 | [Collective](collective.md) | The sum between hosts, and why the slowest host limits the rate |
 | [Late members](late-members.md) | Why constant lags underpaid distant members, and alternating halves |
 | [Relay tree](relay-tree.md) | Star against tree, and the serial part of a step |

@@ -5,10 +5,10 @@ import multiprocessing
 import os
 import signal
 from collections import deque
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from concurrent.futures import Executor, ProcessPoolExecutor
 from itertools import islice
-from typing import cast
+from typing import Any, cast
 
 import numpy as np
 from msgspec import Struct
@@ -35,6 +35,7 @@ from guildhall.testing.checks.reference_entries import (
     RecordedEntry,
     StepInputs,
     recompute_entries,
+    resolve_near_ties,
 )
 from guildhall.testing.checks.reference_model import Vector64
 from guildhall.testing.checks.validation import (
@@ -148,9 +149,9 @@ class Recomputation:
         step, result = inputs.record.step, self.result
         # Scores cost the most, so each process receives an equal number of applied entries.
         entries = sorted(list_recorded_entries(self._evidence, step), key=lambda entry: entry.row["status"])
-        process_count = _count_processes(self._ledger)
-        chunks = (entries[index::process_count] for index in range(process_count))
-        chunk_results = list(self._executor.map(functools.partial(recompute_entries, inputs), chunks))
+        chunk_results = replay_entries(
+            inputs, entries, next_weights, self._executor.map, _count_processes(self._ledger)
+        )
         result.steps.append(step)
         result.verdict_count += len(entries)
         for chunk in chunk_results:
@@ -173,11 +174,9 @@ class Recomputation:
     def _compare_model(
         self, inputs: StepInputs, chunks: Sequence[ChunkResult], next_weights: Vector64
     ) -> None:
-        """The tolerance covers rounding each stored weight once, and float32 errors in the updates."""
         norms = [norm for chunk in chunks for norm in chunk.applied_norms]
-        error = np.linalg.norm(inputs.weights + sum(chunk.applied_sum for chunk in chunks) - next_weights)
-        tolerance = FLOAT32_UNIT_ROUNDOFF * np.linalg.norm(next_weights)
-        tolerance += UPDATE_RELATIVE_TOLERANCE * np.linalg.norm(norms)
+        residual, tolerance = compute_residual(inputs, chunks, next_weights)
+        error = np.linalg.norm(residual)
         relative_error = float(error / np.median(norms))
         self.result.max_relative_model_error = max(self.result.max_relative_model_error, relative_error)
         if not error <= tolerance:
@@ -185,6 +184,40 @@ class Recomputation:
                 f"the replay of step={inputs.record.step} is at distance={error:.3g} from its model; "
                 f"tolerance={tolerance:.3g}"
             )
+
+
+def replay_entries(
+    inputs: StepInputs,
+    entries: Sequence[RecordedEntry],
+    next_weights: Vector64,
+    map_chunks: Callable[..., Iterable[Any]] = map,
+    chunk_count: int = 1,
+) -> list[ChunkResult]:
+    """Replay a step that fails a check once more, with each near-tie decided as in the record."""
+
+    def recompute_chunks(entries: Sequence[RecordedEntry]) -> list[ChunkResult]:
+        chunks = (entries[index::chunk_count] for index in range(chunk_count))
+        return list(map_chunks(functools.partial(recompute_entries, inputs), chunks))
+
+    results = recompute_chunks(entries)
+    residual, tolerance = compute_residual(inputs, results, next_weights)
+    if np.linalg.norm(residual) <= tolerance and not any(result.violations for result in results):
+        return results
+    entries = list(map_chunks(functools.partial(resolve_near_ties, inputs, residual), entries))
+    return recompute_chunks(entries) if any(entry.update is not None for entry in entries) else results
+
+
+def compute_residual(
+    inputs: StepInputs, chunks: Sequence[ChunkResult], next_weights: Vector64
+) -> tuple[Vector64, float]:
+    """Return next_weights minus the replayed model, and the tolerance of its norm.
+
+    The tolerance covers rounding each stored weight once, and float32 errors in the updates.
+    """
+    norms = [norm for chunk in chunks for norm in chunk.applied_norms]
+    tolerance = FLOAT32_UNIT_ROUNDOFF * np.linalg.norm(next_weights)
+    tolerance += UPDATE_RELATIVE_TOLERANCE * np.linalg.norm(norms)
+    return next_weights - inputs.weights - sum(chunk.applied_sum for chunk in chunks), float(tolerance)
 
 
 def create_step_inputs(

@@ -3,7 +3,7 @@
 import functools
 import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 
@@ -104,6 +104,8 @@ class RecordedEntry:
     # The rules of the row's exclusion_version, and the member's totals before the step.
     visit_rules: Sequence[Rule]
     skill_totals: dict[str, int]
+    # Set by resolve_near_ties, if float32 selected another position in a maximum.
+    update: Vector64 | None = field(default=None, kw_only=True)
 
 
 @dataclass
@@ -122,7 +124,7 @@ def recompute_entries(inputs: StepInputs, entries: Sequence[RecordedEntry]) -> C
             result.violations.append(f"{entry.description} does not record its {excluded_count=}")
         if entry.row["status"] == Status.SKIPPED:
             continue
-        update = compute_update(inputs, entry)
+        update = compute_update(inputs, entry) if entry.update is None else entry.update
         result.violations += _check_verdict(inputs, entry, update)
         if entry.row["status"] != Status.APPLIED:
             continue
@@ -138,6 +140,24 @@ def recompute_entries(inputs: StepInputs, entries: Sequence[RecordedEntry]) -> C
                 f"{entry.description} has score={actual:.9f}; float64 gives {expected:.9f}"
             )
     return result
+
+
+def resolve_near_ties(inputs: StepInputs, residual: Vector64, entry: RecordedEntry) -> RecordedEntry:
+    """Return entry with the update that best explains the record, among the outcomes of its near-ties.
+
+    residual is the committed model minus the replayed one.
+    """
+    if entry.row["status"] == Status.SKIPPED:
+        return entry
+    visit = _describe_visit(inputs, entry)
+    gradients = get_reference_model(inputs.manifest.model).list_visit_gradients(*visit)
+    updates = [_create_update(inputs, entry, gradient) for gradient in gradients]
+    if entry.row["status"] == Status.APPLIED:
+        errors = [float(np.linalg.norm(residual + updates[0] - update)) for update in updates]
+    else:
+        errors = [len(list(_check_verdict(inputs, entry, update))) for update in updates]
+    best_index = int(np.argmin(errors))
+    return replace(entry, update=updates[best_index]) if best_index else entry
 
 
 def _read_samples(manifest: Manifest, entry: RecordedEntry) -> Batch:
@@ -156,16 +176,22 @@ def _read_samples(manifest: Manifest, entry: RecordedEntry) -> Batch:
 
 
 def compute_update(inputs: StepInputs, entry: RecordedEntry) -> Vector64:
-    manifest = inputs.manifest
+    model = get_reference_model(inputs.manifest.model)
+    return _create_update(inputs, entry, model.compute_visit_gradient(*_describe_visit(inputs, entry)))
+
+
+def _describe_visit(inputs: StepInputs, entry: RecordedEntry) -> tuple[Vector64, Batch, int]:
+    """Return the visit's weights, samples and dropout seed."""
+    manifest, lag = inputs.manifest, int(entry.row["lag"])
+    dropout_seed = derive_visit_seed(manifest.seed, inputs.record.step - lag, int(entry.row["member_index"]))
+    return inputs.traversed_weights[lag], _read_samples(manifest, entry), dropout_seed
+
+
+def _create_update(inputs: StepInputs, entry: RecordedEntry, gradient: Vector64) -> Vector64:
     record = inputs.record
-    batch = _read_samples(manifest, entry)
-    lag = int(entry.row["lag"])
-    dropout_seed = derive_visit_seed(manifest.seed, record.step - lag, int(entry.row["member_index"]))
-    model = get_reference_model(manifest.model)
-    gradient = model.compute_visit_gradient(inputs.traversed_weights[lag], batch, dropout_seed)
     scale = 1 / (np.sqrt(inputs.second_moment) + inputs.policy.epsilon)
     update: Vector64 = -record.learning_rate * scale * gradient / record.batch_size
-    sample_share = len(batch) / record.batch_size
+    sample_share = len(_read_samples(inputs.manifest, entry)) / record.batch_size
     max_norm = inputs.policy.clip_factor * inputs.policy.learning_rate * math.sqrt(len(update) * sample_share)
     update *= max_norm / max(max_norm, float(np.linalg.norm(update)))
     return update * (1 - int(entry.row["discount"]) / 1000)

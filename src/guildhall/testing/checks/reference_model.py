@@ -13,6 +13,7 @@ from guildhall.data.batch import Batch
 from guildhall.data.masking import move_masks
 from guildhall.models.factory import build_model
 from guildhall.models.precision import Float64Mode
+from guildhall.testing.checks.near_ties import NearTieMode
 
 Vector64 = NDArray[np.float64]
 
@@ -54,6 +55,18 @@ class ReferenceModel:
         self._load_weights(weights)
         batch = move_masks(self._spec, batch, dropout_seed)
         return self._run_backward(self._run_forward(batch, dropout_seed).sum())
+
+    def list_visit_gradients(self, weights: Vector64, batch: Batch, dropout_seed: int) -> list[Vector64]:
+        """Return compute_visit_gradient, followed by its value for each other outcome of one near-tie."""
+        with NearTieMode() as mode:
+            gradient = self.compute_visit_gradient(weights, batch, dropout_seed)
+        gradients = [gradient]
+        for near_tie in mode.near_ties:
+            with NearTieMode(near_tie):
+                other_gradient = self.compute_visit_gradient(weights, batch, dropout_seed)
+            # If both values round to the same float32, amax divides the gradient evenly.
+            gradients += [other_gradient, (gradient + other_gradient) / 2]
+        return gradients
 
     def _run_backward(self, loss: torch.Tensor) -> Vector64:
         gradients = torch.autograd.grad(loss, self._parameters, materialize_grads=True)
