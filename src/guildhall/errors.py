@@ -18,7 +18,11 @@ class NotFoundError(GuildhallError):
 
 
 class ExpiredError(GuildhallError):
-    """The retention policy removed the object."""
+    """The retention policy removed the object, or a restore lost it."""
+
+
+class NotRestoredError(GuildhallError):
+    """A replica lacks the file of a model version that precedes a restore. Another replica may have it."""
 
 
 class ConflictError(GuildhallError):

@@ -76,7 +76,7 @@ class ReplicaClient:
         return compute_sha256(record) == earlier_head.hash
 
     async def get_blob(self, head: Head, version: int, kind: BlobKind) -> bytes:
-        """Raises ExpiredError if the retention policy removed the model version."""
+        """Raises ExpiredError if the retention policy removed the model version, or a restore lost it."""
         return await self._group.read_from_any(messages.GetBlob(head, version, kind), bytes)
 
     async def get_weights(self, head: Head, version: int) -> bytes:

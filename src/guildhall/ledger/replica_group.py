@@ -12,7 +12,7 @@ import msgspec
 
 from guildhall.accounting.records import CHECKPOINT_INTERVAL
 from guildhall.config import TlsConfig, Topology
-from guildhall.errors import GuildhallError, NotFoundError, UnavailableError
+from guildhall.errors import ExpiredError, GuildhallError, NotFoundError, NotRestoredError, UnavailableError
 from guildhall.formats.wire.protocols import REPLICA_PROTOCOL
 from guildhall.ledger.replica_messages import REPLICA_ROLE, GetAsset, GetBlob, GetRecords, ReplicaRequest
 from guildhall.ledger.replica_transfer import CancelTransfer, Fragment, receive_response, send_request
@@ -124,6 +124,9 @@ class ReplicaGroup:
                 return msgspec.msgpack.decode(response, type=response_type)
         if errors and all(isinstance(error, NotFoundError) for error in errors.values()):
             raise errors.popitem()[1]
+        absences = [error for error in errors.values() if isinstance(error, NotRestoredError)]
+        if len(absences) >= self._topology.quorum_size:
+            raise ExpiredError(f"{absences[0]}, because the backup of an earlier restore lacked it")
         raise _combine_errors(f"no replica answered {type(request).__name__}", errors)
 
     async def _request_first_fragment(
@@ -132,7 +135,7 @@ class ReplicaGroup:
         """Try the replicas that are not in errors, and add their failures. Returns None if all fail."""
         encoded = msgspec.msgpack.encode(request)
         # No head covers an asset, so another replica may hold one that this replica lacks.
-        retryable = (UnavailableError, NotFoundError) if isinstance(request, GetAsset) else UnavailableError
+        retryable = (UnavailableError, NotFoundError if isinstance(request, GetAsset) else NotRestoredError)
         candidates = deque(name for name in self._read_order if name not in errors)
         pending: dict[asyncio.Task[Fragment], str] = {}
         try:

@@ -1,12 +1,18 @@
+from types import SimpleNamespace
+
 import pytest
 
-from guildhall.accounting.events import SkillRegistered
-from guildhall.errors import ConflictError, IntegrityError, InvalidInputError
+from guildhall.accounting.events import RetentionChanged, SkillRegistered
+from guildhall.accounting.export_format import StepFrame, read_export
+from guildhall.accounting.manifest import RetentionPolicy
+from guildhall.errors import ConflictError, ExpiredError, IntegrityError, InvalidInputError
+from guildhall.ledger.export import stream_export
 from guildhall.ledger.maintenance.backup import create_backup
 from guildhall.ledger.maintenance.restore import restore_replica
 from guildhall.ledger.store.layout import STEPS_PER_SEGMENT
 from tests.support.replica_chain import Chain
 from tests.support.replica_set import REPLICA_NAMES, corrupt_file, read_store_files, run_with_replicas
+from tests.support.waiting import wait_until_async
 
 
 @pytest.fixture
@@ -90,3 +96,60 @@ def test_restore_refuses_existing_data_and_other_directories(tmp_path, backup_di
         restore_replica(backup_directory, tmp_path / "original" / "ledger-0")
     with pytest.raises(InvalidInputError, match="not a completed backup"):
         restore_replica(tmp_path / "original", tmp_path / "restored")
+
+
+def restore_replicas(backup_directory, directory):
+    for name in REPLICA_NAMES:
+        restore_replica(backup_directory, directory / name)
+
+
+async def assert_exports_and_backs_up(replicas, directory, expected_versions):
+    """expected_versions are those whose weights the export must hold."""
+    await replicas.wait_until_identical()
+    ledger = SimpleNamespace(metadata=replicas.metadata, replicas=replicas.client)
+    path = directory / "ledger.export"
+    path.write_bytes(b"".join([chunk async for chunk in stream_export(ledger, weights_from=0)]))
+    frames = [frame for frame in read_export(path) if isinstance(frame, StepFrame)]
+    assert [version for version, frame in enumerate(frames) if frame.weights] == list(expected_versions)
+    assert await create_backup(replicas.metadata, replicas.client, directory / "next") == replicas.head
+
+
+def test_backup_during_deletions_restores_to_a_ledger_that_exports_and_backs_up(tmp_path):
+    async def run_original(replicas):
+        await replicas.metadata.append_change(RetentionChanged(RetentionPolicy(keep_latest=20)))
+        await replicas.commit_steps(40)
+        key_values = await replicas.metadata.dump_keys()
+
+        async def dump_keys_and_train():
+            await replicas.commit_steps(16)
+            await wait_until_async(has_deleted_weights)
+            return key_values
+
+        async def has_deleted_weights():
+            return not list(replicas.directory.rglob("weights-31.*"))
+
+        replicas.metadata.dump_keys = dump_keys_and_train
+        await create_backup(replicas.metadata, replicas.client, tmp_path / "backup")
+
+    async def run_restored(replicas):
+        # At model version 40, the policy keeps the versions from 16 on.
+        await assert_exports_and_backs_up(replicas, tmp_path, range(32, 41))
+
+    run_with_replicas(tmp_path / "original", run_original)
+    restore_replicas(tmp_path / "backup", tmp_path / "restored")
+    run_with_replicas(tmp_path / "restored", run_restored)
+
+
+def test_restored_ledger_omits_only_the_versions_that_no_replica_has(tmp_path, backup_directory):
+    corrupt_file(next(backup_directory.rglob("weights-3.*")))
+    restore_replicas(backup_directory, tmp_path / "restored")
+    for name in REPLICA_NAMES[:2]:
+        next((tmp_path / "restored" / name).rglob("weights-5.*")).unlink()
+
+    async def run_restored(replicas):
+        await assert_exports_and_backs_up(replicas, tmp_path, sorted(set(range(11)) - {3}))
+        await replicas.stop_replicas(REPLICA_NAMES[0])
+        with pytest.raises(ExpiredError, match="backup of an earlier restore lacked it"):
+            await replicas.client.get_weights(replicas.head, 3)
+
+    run_with_replicas(tmp_path / "restored", run_restored)

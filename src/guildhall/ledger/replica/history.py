@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from guildhall.accounting.entries import Entries, decode_entries
 from guildhall.accounting.records import Head, StepRecord, compute_sha256, decode_record, decode_record_header
-from guildhall.errors import ExpiredError, NotFoundError, UnavailableError
+from guildhall.errors import ExpiredError, NotFoundError, NotRestoredError, UnavailableError
 from guildhall.ledger.metadata import LedgerView
 from guildhall.ledger.replica.core import ReplicaCore
 from guildhall.ledger.replica.repair_queue import RepairQueue
@@ -46,6 +46,8 @@ class History:
         self.repairs = RepairQueue()
         # None until update_retention has supplied the policy and the month ends.
         self.retention: Retention | None = None
+        # The model version of the latest restore, whose backup may have lacked any earlier one.
+        self._restored_version = 0
         self._get_cached_step = functools.lru_cache(CACHED_STEP_COUNT)(self.decode_step)
         self.get_summary = functools.lru_cache(CACHED_SEGMENT_COUNT)(self._read_summary)
         self._get_locations = functools.lru_cache(CACHED_SEGMENT_COUNT)(
@@ -61,6 +63,7 @@ class History:
 
     def update_retention(self, view: LedgerView) -> None:
         """Adopt the policy of view at once: while storage is full, no step could embed it."""
+        self._restored_version = view.control.restore.step or 0
         periods = [RetentionPeriod(view.control.retention, view.head.model_version)]
         if state := self.get_committed_state():
             periods += [*state.past_retention, RetentionPeriod(state.control.retention, state.model_version)]
@@ -114,6 +117,10 @@ class History:
             return data
         if self.is_expired(model_version):
             raise ExpiredError(f"the retention policy removed the {kind} of model_version={model_version}")
+        if model_version < self._restored_version and not self.store.has_blob_file(model_version, kind):
+            # Only the scrubber schedules this repair: replicas that all lack the file would ask each other
+            # without end.
+            raise NotRestoredError(f"the {kind} file of model_version={model_version} is missing")
         self.repairs.add_blob(model_version, kind)
         raise UnavailableError(f"the {kind} file of model_version={model_version} is missing or damaged")
 

@@ -1,11 +1,10 @@
 """Rereads stored files in the background, so that damage is found while a peer still has an intact copy."""
 
 import asyncio
-import contextlib
 import time
 from collections.abc import Callable
 
-from guildhall.errors import ExpiredError, UnavailableError
+from guildhall.errors import ExpiredError, NotRestoredError, UnavailableError
 from guildhall.ledger.replica.history import History
 from guildhall.ledger.store.layout import get_segment_index, get_segment_versions, list_blob_kinds
 
@@ -47,6 +46,10 @@ def _check_records(history: History, segment_index: int) -> int:
 def _check_blobs(history: History, model_version: int) -> int:
     byte_count = 0
     for kind in list_blob_kinds(model_version):
-        with contextlib.suppress(UnavailableError, ExpiredError):
+        try:
             byte_count += len(history.read_blob(model_version, kind))
+        except NotRestoredError:
+            history.repairs.add_blob(model_version, kind)
+        except (UnavailableError, ExpiredError):
+            pass
     return byte_count

@@ -164,6 +164,9 @@ class StepStore:
         data = read_file(self._get_blob_path(record.step + 1, kind))
         return data if compute_sha256(data) == get_blob_digest(record, kind) else None
 
+    def has_blob_file(self, model_version: int, kind: BlobKind) -> bool:
+        return self._get_blob_path(model_version, kind).exists()
+
     def write_blob(self, record: StepRecord, kind: BlobKind, data: bytes) -> None:
         path = self._get_blob_path(record.model_version, kind)
         self._files.replace_file(path, data)
