@@ -1,4 +1,8 @@
+import errno
+import os
 import stat
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -68,3 +72,26 @@ def test_renewal_replaces_separate_key_and_certificate_files(client, config, tmp
     assert read_identity(tls.certificate_file).serial == renewed.serial != credentials.serial
     assert "PRIVATE KEY" not in tls.certificate_file.read_text()
     assert create_tls_context(tls, is_server=False)
+
+
+@pytest.mark.parametrize("error_number", [errno.EBUSY, errno.ENOSPC], ids=["mount point", "full disk"])
+def test_renewal_overwrites_a_file_that_cannot_be_replaced(client, config, monkeypatch, error_number):
+    path = config.tls.key_file
+    previous = read_identity(path)
+    # Longer than the new content.
+    path.write_text(path.read_text() + config.tls.ca_file.read_text())
+    path.chmod(0o400)
+    monkeypatch.setattr(os, "replace", Mock(side_effect=OSError(error_number, os.strerror(error_number))))
+
+    assert renew_node(client, config).serial != previous.serial
+    assert create_tls_context(config.tls, is_server=False)
+    assert path.read_text().count("END CERTIFICATE") == 1
+    assert stat.S_IMODE(path.stat().st_mode) == 0o600
+
+
+def test_renewal_of_a_read_only_mount_requests_no_certificate(client, config, monkeypatch):
+    client.enroll_node.reset_mock()
+    monkeypatch.setattr(os, "statvfs", lambda path: SimpleNamespace(f_flag=os.ST_RDONLY))
+    with pytest.raises(PermissionDeniedError, match="mounted read-only"):
+        renew_node(client, config)
+    client.enroll_node.assert_not_called()

@@ -41,15 +41,22 @@ def get_node_identity(certificate: x509.Certificate) -> NodeIdentity:
 
 
 def require_writable_credentials(tls: TlsConfig) -> None:
+    """Raise PermissionDeniedError unless replace_credentials can at least overwrite both files in place.
+
+    Call this before requesting a certificate, because the request can invalidate the current one.
+    """
     for path in tls.key_file, tls.certificate_file:
-        if not os.access(directory := path.resolve(strict=True).parent, os.W_OK):
-            raise PermissionDeniedError(f"cannot replace {path}: directory={directory} is not writable")
+        if os.statvfs(path).f_flag & os.ST_RDONLY:
+            raise PermissionDeniedError(f"cannot replace {path}: it is mounted read-only")
+        owner_id = path.stat().st_uid
+        if os.geteuid() not in (0, owner_id):
+            raise PermissionDeniedError(f"cannot replace {path}: it belongs to uid={owner_id}")
 
 
 def replace_credentials(tls: TlsConfig, key_pem: str, certificate_pem: str) -> None:
     """Replace the existing files of tls.
 
-    An enrolled node has both values in one file, so the replacement is atomic. With two files, an
+    An enrolled node has both values in one file, so they change together. With two files, an
     interruption leaves the old certificate_file, from which the renewal can be repeated.
     """
     _replace_file(tls.key_file, key_pem + certificate_pem)
@@ -60,7 +67,20 @@ def replace_credentials(tls: TlsConfig, key_pem: str, certificate_pem: str) -> N
 def _replace_file(path: Path, text: str) -> None:
     """Preserve the owner, so that the agent can still read a file that root replaced."""
     owner_id = path.stat().st_uid
-    write_file_atomically(path.resolve(), text.encode(), PRIVATE_FILE_MODE)
+    try:
+        write_file_atomically(path.resolve(), text.encode(), PRIVATE_FILE_MODE)
+    except OSError:
+        # path is a mount point, its directory is not writable, or the disk has no space for a second file.
+        _overwrite_file(path, text.encode())
     # The agent's systemd unit forbids chown, even one that changes nothing.
     if owner_id != os.geteuid():
         os.chown(path, owner_id, -1)
+
+
+def _overwrite_file(path: Path, data: bytes) -> None:
+    """Use one write and no truncation, so that a killed process leaves the old or the new content."""
+    path.chmod(PRIVATE_FILE_MODE)
+    with path.open("r+b") as file:
+        file.write(data.ljust(path.stat().st_size, b"\n"))
+        file.flush()
+        os.fsync(file.fileno())
