@@ -32,8 +32,12 @@ class Task(Struct, frozen=True, forbid_unknown_fields=True):
     # "masked-token" learns from unlabelled text, with one logit per token. UNSET is a classification task.
     # It is not encoded, so older specs keep their bytes.
     kind: Literal["masked-token"] | UnsetType = UNSET
+    # Whether a labelled row that names no task belongs to this one, although several tasks have labels.
+    is_default: bool | UnsetType = UNSET
 
     def __post_init__(self) -> None:
+        if self.is_default is True and self.is_masked:
+            raise ValueError(f"task={self.name!r} has is_default=true, which requires labels")
         if self.is_masked == bool(self.labels) or len(self.labels) == 1:
             raise ValueError(f"task={self.name!r} requires either two or more labels or kind='masked-token'")
 
@@ -60,6 +64,16 @@ class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     def __post_init__(self) -> None:
         if len(names := [task.name for task in self.tasks if task.is_masked]) > 1:
             raise ValueError(f"tasks={names} have kind='masked-token'; at most one may")
+        if len(names := [task.name for task in self.tasks if task.is_default is True]) > 1:
+            raise ValueError(f"tasks={names} have is_default=true; at most one may")
+
+    @property
+    def default_task_name(self) -> str:
+        """The task of a labelled row that names none. Empty if such a row is invalid."""
+        labelled_tasks = [task for task in self.tasks if task.labels]
+        if len(labelled_tasks) == 1:
+            return labelled_tasks[0].name
+        return next((task.name for task in labelled_tasks if task.is_default is True), "")
 
     @property
     def masked_task_index(self) -> int:

@@ -2,10 +2,11 @@
 
 from collections.abc import Container, Sequence
 
-from msgspec import Struct
+from msgspec import UNSET, Struct
+from msgspec.structs import replace
 
 from guildhall.accounting.events import ModelChanged
-from guildhall.accounting.manifest import Manifest
+from guildhall.accounting.manifest import Manifest, ModelSpec
 from guildhall.accounting.profiles import (
     MaxTotalSkillGain,
     MaxUpdateNorm,
@@ -30,6 +31,17 @@ def require_same_cooperative(manifest: Manifest, next_manifest: Manifest) -> Non
     for name in PERMANENT_MANIFEST_FIELDS:
         if (value := getattr(next_manifest, name)) != (expected := getattr(manifest, name)):
             raise InvalidInputError(f"a model change has {name}={value!r}; expected {expected!r}")
+
+
+def carry_default_task(model: ModelSpec, previous: ModelSpec) -> ModelSpec:
+    """Return model, in which rows without a task keep that of previous, unless a task sets is_default."""
+    if model.default_task_name or any(task.is_default is not UNSET for task in model.tasks):
+        return model
+    tasks = (
+        replace(task, is_default=True) if task.labels and task.name == previous.default_task_name else task
+        for task in model.tasks
+    )
+    return replace(model, tasks=tuple(tasks))
 
 
 def can_carry_rules(

@@ -45,7 +45,7 @@ def export_model(
 def predict_labels(
     directory: ExportArgument,
     texts: Annotated[list[str] | None, typer.Argument(show_default="the lines of standard input")] = None,
-    task: Annotated[str, typer.Option(help="Required unless the model has one task.")] = "",
+    task: Annotated[str, typer.Option(help="Required unless the model has one task or a default task.")] = "",
 ) -> None:
     """Print one line of JSON per text: the most probable label and all probabilities."""
     # Imported here, so that other commands do not load PyTorch.

@@ -67,7 +67,9 @@ async def _change_ledger(
 def _print_plan(plan: "ChangePlan") -> None:
     control = plan.control
     withheld_ids = [each.member_id for each in control.list_enrolled_members() if each.needs_confirmation]
+    default_task_name = control.manifest.model.default_task_name
     print(f"Parameters with trained values: {plan.carried_parameter_count:,} of {len(plan.weights):,}")
+    print(f"Task of labelled rows that name none: {default_task_name or 'none, so nodes leave them out'}")
     print(f"Skills to register again: {', '.join(control.outdated_skills) or 'none'}")
     print(f"Members that must confirm their profile: {', '.join(withheld_ids) or 'none'}")
 

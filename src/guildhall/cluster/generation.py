@@ -10,6 +10,7 @@ from typing import get_args
 from msgspec.structs import replace
 
 from guildhall.accounting.manifest import ModelSpec
+from guildhall.accounting.model_changes import carry_default_task
 from guildhall.cluster import admin
 from guildhall.cluster.credentials import DeploymentCredentials, create_credentials
 from guildhall.cluster.genesis import create_genesis
@@ -90,8 +91,8 @@ def write_directories(
 
 
 def complete_existing_model(model: ModelSpec, previous: ModelSpec) -> ModelSpec:
-    """Return model with the default options and the revision that were added when previous was created."""
-    model = complete_options(model, previous.options)
+    """Return model with the options, revision and default task that were added when previous was created."""
+    model = complete_options(carry_default_task(model, previous), previous.options)
     return pin_revision(model) if model.revision else replace(model, revision=previous.revision)
 
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from guildhall.accounting.control import ControlState, apply_events
 from guildhall.accounting.events import Change, Event, ModelChanged, SkillRegistered
 from guildhall.accounting.manifest import Manifest, ModelSpec, is_same_output
-from guildhall.accounting.model_changes import PERMANENT_MANIFEST_FIELDS
+from guildhall.accounting.model_changes import PERMANENT_MANIFEST_FIELDS, carry_default_task
 from guildhall.accounting.records import Head
 from guildhall.cluster import genesis
 from guildhall.cluster.generation import complete_existing_model
@@ -171,5 +171,5 @@ class ModelChange:
 def _complete_model(model: ModelSpec, previous: ModelSpec) -> ModelSpec:
     """On the same base model, omitted options and an omitted revision keep their meaning."""
     if (model.factory, model.tokenizer) != (previous.factory, previous.tokenizer):
-        return pin_revision(complete_options(model))
+        return pin_revision(complete_options(carry_default_task(model, previous)))
     return complete_existing_model(model, previous)

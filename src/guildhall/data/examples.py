@@ -78,8 +78,7 @@ class ExampleParser:
     def __init__(self, spec: ModelSpec) -> None:
         self._spec = spec
         self._tasks = NameIndex("task", [task.name for task in spec.tasks])
-        labelled_names = [task.name for task in spec.tasks if task.labels]
-        self._default_task_name = labelled_names[0] if len(labelled_names) == 1 else ""
+        self._default_task_name = spec.default_task_name
         self._labels = [NameIndex(f"label of task={task.name!r}", task.labels) for task in spec.tasks]
 
     def parse_chunk(
@@ -112,7 +111,7 @@ class ExampleParser:
         return Document(text, task_index, self._labels[task_index].find_index(example.label))
 
     def find_labelled_task(self, name: str) -> int:
-        """Return the index of a classification task. name may be blank if the model has only one."""
+        """Return the index of a classification task. name may be blank if the model has a default task."""
         task_index = self._tasks.find_index(name if name.strip() else self._default_task_name)
         if (task := self._spec.tasks[task_index]).is_masked:
             raise InvalidInputError(f"task={task.name!r} is for unlabelled text and has no labels")

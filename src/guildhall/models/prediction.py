@@ -32,7 +32,7 @@ class Predictor:
         self._parser = ExampleParser(metadata.model)
 
     def classify_text(self, text: str, task_name: str = "") -> Prediction:
-        """Return the most probable label. task_name may be omitted if only one task has labels."""
+        """Return the most probable label. task_name may be omitted if the model has a default task."""
         if not text.strip():
             raise InvalidInputError("text is empty")
         model = self._model
