@@ -1,14 +1,17 @@
 """Follows docs/restore.md on a real cluster whose backup lacks a veto, revocations and a payment."""
 
 import pytest
+from msgspec.structs import replace
 
 from guildhall.accounting.audit import audit_export
 from guildhall.accounting.profiles import DenyAll
 from guildhall.cli.token import TOKEN_ID_LENGTH
+from guildhall.config import AgentConfig, load_config, write_config
 from guildhall.errors import ConflictError
 from guildhall.problems import AuthenticationError
 from tests.support.api import create_client
 from tests.support.cluster import create_test_spec, run_cluster, wait_for_status, wait_for_steps
+from tests.support.commands import run_guildhall
 from tests.support.docs import DocumentRunner
 from tests.support.waiting import wait_until
 
@@ -93,3 +96,43 @@ def test_restore_overrides_no_later_change(tmp_path):
             auditor.download_export(tmp_path / "ledger.export")
     assert audit_export(tmp_path / "ledger.export").restored_steps == [restored_step]
     assert runner.remaining_headings == []
+
+
+def test_training_resumes_after_a_restore_from_before_a_model_change(tmp_path):
+    spec = create_test_spec(3, 1, orchestrator_count=1, worker_count=1, api_count=1)
+    with run_cluster(tmp_path / "cluster", spec) as cluster:
+        runner = DocumentRunner("docs/restore.md", tmp_path)
+
+        def change_model(sequence_length):
+            path = tmp_path / "cooperative.toml"
+            write_config(path, replace(spec, model=replace(spec.model, sequence_length=sequence_length)))
+            run_guildhall("model", "change", cluster.directory, "--cooperative", path, "--yes")
+
+        def wait_for_applied_entry():
+            with connect_as(cluster, TRAINING_ID) as member:
+                member.confirm_profile(TRAINING_ID, 0)
+                step = member.get_status().model_version
+                wait_until(
+                    lambda: any(e.status == "applied" for e in member.iterate_entries(TRAINING_ID, step))
+                )
+
+        change_model(sequence_length=40)
+        runner.run_section("Back up")
+        change_model(sequence_length=48)
+        runner.run_section("Restore")
+        result = runner.run_script(
+            """
+            eval "$(guildhall cluster env cluster)"
+            guildhall restore token --config cluster/admin/operator.toml --output recovery.token
+            guildhall restore reinstate --all --yes --token-file recovery.token
+            """
+        )
+        assert result.returncode == 0, result.stderr
+        wait_for_applied_entry()
+
+        copies = (cluster.directory / "config").glob(f"{TRAINING_ID}-node-0.before-*.toml")
+        lengths = {load_config(path, AgentConfig).model.sequence_length for path in copies}
+        assert lengths == {spec.model.sequence_length, 40, 48}
+
+        change_model(sequence_length=48)
+        wait_for_applied_entry()

@@ -12,8 +12,11 @@ from rich.filesize import decimal
 from rich.table import Table
 
 from guildhall.accounting.records import Head
+from guildhall.cli.model_change import revert_lost_model_change
 from guildhall.cli.options import JsonOption, print_json
 from guildhall.cli.roles import create_role_app
+from guildhall.cluster.host import Host
+from guildhall.cluster.layout import HOST_FILE
 from guildhall.cluster.stop_check import check_replicas_may_stop
 from guildhall.config import LedgerConfig, TlsConfig, Topology, load_config
 from guildhall.ledger.client import LedgerClient
@@ -86,7 +89,7 @@ def restore_from_backup(
 ) -> None:
     """Fill one empty replica from BACKUP_DIRECTORY. Run this for every replica, then start them."""
     config = load_config(config_file, LedgerConfig)
-    head, lost_versions = restore_replica(backup_directory, config.data_directory)
+    head, lost_versions, control = restore_replica(backup_directory, config.data_directory)
     if lost_versions:
         typer.echo(
             f"Warning: the backup has missing or damaged files for {len(lost_versions)} old model versions, "
@@ -94,6 +97,9 @@ def restore_from_backup(
             err=True,
         )
     typer.echo(f"Restored {config.name} to model version {head.model_version} with hash {head.hash}.")
+    # A replica's configuration need not be part of a host directory.
+    if ((host_directory := config_file.absolute().parent.parent) / HOST_FILE).is_file():
+        revert_lost_model_change(Host(host_directory), control)
 
 
 async def _fetch_statuses(config: AccessConfig) -> dict[str, ReplicaStatus | None]:

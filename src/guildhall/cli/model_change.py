@@ -1,4 +1,4 @@
-"""guildhall model change"""
+"""guildhall model change, and its reversal by `guildhall ledger restore`."""
 
 import asyncio
 from pathlib import Path
@@ -7,13 +7,14 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from guildhall.accounting.control import ControlState
+from guildhall.accounting.manifest import Manifest, ModelSpec
 from guildhall.cli.options import YesOption
 from guildhall.cluster.admin import ADMIN_DIRECTORY, AdminDirectory
 from guildhall.cluster.host import Host
 from guildhall.cluster.layout import HOST_FILE
 from guildhall.cluster.spec import ClusterSpec
 from guildhall.config import ServiceConfig, load_config
-from guildhall.model_config import replace_model
+from guildhall.model_config import read_model, replace_model
 
 if TYPE_CHECKING:
     from guildhall.cluster.model_change import ChangePlan
@@ -74,9 +75,32 @@ def _print_plan(plan: "ChangePlan") -> None:
     print(f"Members that must confirm their profile: {', '.join(withheld_ids) or 'none'}")
 
 
+def revert_lost_model_change(host: Host, control: ControlState) -> None:
+    """Give the host the model of a restored ledger, which refuses workers and agents with a later one."""
+    models = (read_model(host.get_config_path(name)) for name in _list_model_users(host))
+    if all(_is_model_of(model, control.manifest) for model in models):
+        return
+    print("The backup precedes a model change. Repeat `guildhall model change` once the ledger runs.")
+    _update_host(host, control)
+
+
+def _is_model_of(model: ModelSpec, manifest: Manifest) -> bool:
+    """The specs can differ without a model change, such as by a host's own directory for the tokenizer."""
+    if model == manifest.model:
+        return True
+    # Imported here, so that the usual restore does not load PyTorch.
+    from guildhall.models.factory import build_model
+
+    return build_model(model).digest == manifest.model_digest
+
+
+def _list_model_users(host: Host) -> list[str]:
+    return [*host.list_names("worker"), *host.list_names("agent")]
+
+
 def _update_host(host: Host, control: ControlState) -> None:
     """Restart a process even if its file is current: an interrupted command may have written it."""
-    names = [*host.list_names("worker"), *host.list_names("agent")]
+    names = _list_model_users(host)
     for name in names:
         replace_model(host.get_config_path(name), control.manifest.model, control.first_model_version)
     if running_names := [name for name in names if host.get_pid(name)]:

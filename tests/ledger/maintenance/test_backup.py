@@ -43,7 +43,7 @@ def test_incremental_backup_restores_history_and_pending_events(tmp_path):
 
     run_with_replicas(tmp_path / "original", run_original, chain)
     for name in REPLICA_NAMES:
-        assert restore_replica(backup, tmp_path / "restored" / name) == (chain.head, [])
+        assert restore_replica(backup, tmp_path / "restored" / name)[:2] == (chain.head, [])
         assert read_store_files(tmp_path / "restored" / name) == read_store_files(backup)
     run_with_replicas(tmp_path / "restored", run_restored, chain)
 
@@ -58,7 +58,7 @@ def test_interrupted_update_leaves_the_previous_backup_restorable(tmp_path):
         await replicas.commit_steps(STEPS_PER_SEGMENT)
         await create_backup(replicas.metadata, replicas.client, manifest.parent)
         manifest.write_bytes(previous_manifest)
-        assert restore_replica(manifest.parent, tmp_path / "restored") == (replicas.chain.heads[5], [])
+        assert restore_replica(manifest.parent, tmp_path / "restored")[:2] == (replicas.chain.heads[5], [])
         assert len(list((tmp_path / "restored").rglob("snapshot"))) == 1
 
     run_with_replicas(tmp_path / "original", run_scenario)
@@ -87,7 +87,7 @@ def test_damaged_backup_is_refused_and_leaves_no_data(tmp_path, backup_directory
 
 def test_damaged_old_weights_are_reported_without_blocking_the_restore(tmp_path, backup_directory):
     corrupt_file(next(backup_directory.rglob("weights-3.*")))
-    head, lost_versions = restore_replica(backup_directory, tmp_path / "restored")
+    head, lost_versions, _ = restore_replica(backup_directory, tmp_path / "restored")
     assert (head.model_version, lost_versions) == (10, [3])
 
 

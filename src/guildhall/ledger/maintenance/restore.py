@@ -3,7 +3,9 @@
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
+from guildhall.accounting.control import ControlState
 from guildhall.accounting.events import LedgerRestored, TokenIssued
 from guildhall.accounting.records import Head, StepRecord
 from guildhall.errors import ConflictError, IntegrityError
@@ -14,33 +16,40 @@ from guildhall.ledger.maintenance.backup import BackupManifest, read_manifest
 from guildhall.ledger.metadata import MetadataStore
 from guildhall.ledger.store.layout import get_segment_index, get_segment_versions, list_blob_kinds
 from guildhall.ledger.store.retention import get_checkpoint_version
-from guildhall.ledger.store.state import advance_state
+from guildhall.ledger.store.state import LedgerState, advance_state
 from guildhall.ledger.store.step_store import StepStore
 from guildhall.tokens import create_token, hash_token
 
 
-def restore_replica(backup_directory: Path, data_directory: Path) -> tuple[Head, list[int]]:
+class RestoredLedger(NamedTuple):
+    head: Head
+    # The old model versions whose files the backup should hold but does not.
+    lost_versions: list[int]
+    # At head, without the pending events.
+    control: ControlState
+
+
+def restore_replica(backup_directory: Path, data_directory: Path) -> RestoredLedger:
     """Fill an empty data_directory. The ledger starts once all replicas are restored.
 
-    Returns the head, and the old model versions whose files the backup should hold but does not. Damage to
-    anything that training or accounting needs raises IntegrityError and leaves data_directory empty.
+    Damage to anything that training or accounting needs raises IntegrityError and leaves data_directory
+    empty.
     """
     manifest = read_manifest(backup_directory)
     with lock_data_directory(data_directory):
         check_no_ledger_data(data_directory)
         source, destination = StepStore(backup_directory), StepStore(data_directory)
+        lost_versions = []
         try:
-            lost_versions = [
-                record.model_version
-                for record in _copy_records(source, destination, manifest.head)
-                if not _copy_blobs(source, destination, manifest, record)
-            ]
+            for state in _copy_records(source, destination, manifest.head):
+                if not _copy_blobs(source, destination, manifest, state.record):
+                    lost_versions.append(state.model_version)
             _copy_assets(source, destination, manifest)
         except BaseException:
             shutil.rmtree(destination.directory, ignore_errors=True)
             raise
         write_bootstrap(data_directory, add_initial_changes(manifest.key_values, [LedgerRestored()]))
-    return manifest.head, lost_versions
+    return RestoredLedger(manifest.head, lost_versions, state.control)
 
 
 async def issue_recovery_token(metadata: MetadataStore) -> str:
@@ -55,8 +64,8 @@ async def issue_recovery_token(metadata: MetadataStore) -> str:
     return token
 
 
-def _copy_records(source: StepStore, destination: StepStore, head: Head) -> Iterator[StepRecord]:
-    """Copy the chain up to head, rebuild its snapshots, and yield each record."""
+def _copy_records(source: StepStore, destination: StepStore, head: Head) -> Iterator[LedgerState]:
+    """Copy the chain up to head, rebuild its snapshots, and yield the state after each record."""
     state = None
     for segment_index in range(get_segment_index(head.model_version) + 1):
         versions = get_segment_versions(segment_index)
@@ -70,7 +79,7 @@ def _copy_records(source: StepStore, destination: StepStore, head: Head) -> Iter
             state = advance_state(state, record)
             if state.model_version == versions[-1]:
                 destination.write_snapshot(state)
-            yield state.record
+            yield state
     if state is None or state.head != head:
         raise IntegrityError(f"the backup's records do not end in its head hash={head.hash}")
 
