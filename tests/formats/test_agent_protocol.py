@@ -28,6 +28,10 @@ def test_recorded_frame_decodes_and_its_current_encoding_suits_a_released_agent(
     released_frame = bytes.fromhex(release.expected["agent_frames"][name]["frame"])
     released_fields = msgspec.msgpack.decode(released_frame[5:])
 
+    if "visit" in released_fields:
+        # The fourth element of a visit's identity described lags. Every release reads its absence as 0.
+        del released_fields["visit"][0][3:]
+
     message_type = MessageFromAgent | MessageToAgent | RenewCertificate | CertificateRenewed
     message = msgspec.msgpack.decode(released_frame[5:], type=message_type)
     frame = encode_frame(message, AGENT_PROTOCOL)

@@ -22,6 +22,7 @@ from guildhall.data.sources import open_dataset
 from guildhall.errors import UnsupportedFormatError
 from guildhall.formats.events import decode_stored_event
 from guildhall.formats.frames import encode_frames, find_intact_frames
+from guildhall.formats.versions import REPLICA_DIRECTORY_FORMAT
 from guildhall.formats.weights import decode_checkpoint
 from guildhall.ledger import keys
 from guildhall.ledger.etcd.checksums import append_checksum
@@ -143,7 +144,7 @@ def test_upgraded_directory_keeps_its_promise_in_a_form_on_which_the_first_relea
     upgrade_data_directory(replica_directory)
 
     assert MemberStorage(replica_directory).read_promise() == generation > 0
-    with pytest.raises(ValueError, match='"format_version":2'):
+    with pytest.raises(ValueError, match=f'"format_version":{REPLICA_DIRECTORY_FORMAT.version}'):
         parse_promise_as_released()
 
 

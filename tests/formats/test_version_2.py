@@ -7,7 +7,7 @@ from guildhall.accounting.events import Change
 
 
 def test_entry_columns_are_unchanged():
-    assert ENTRY_DTYPE.descr == [
+    expected = [
         ("member_index", "<u4"),
         ("status", "|u1"),
         ("reason", "|u1"),
@@ -38,6 +38,8 @@ def test_entry_columns_are_unchanged():
         ("skill_gains", "<i8", (4,)),
         ("is_migrated", "|u1"),
     ]
+    # A later version appends its columns.
+    assert ENTRY_DTYPE.descr[: len(expected)] == expected
 
 
 def test_added_reasons_keep_their_numbers():
