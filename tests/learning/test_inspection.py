@@ -112,6 +112,22 @@ def test_only_the_first_evidence_waits_for_enough_sketches():
     assert entries["compared_count"].tolist() == [0] * (MIN_EVIDENCE_COUNT - 1) + [MIN_EVIDENCE_COUNT, 1, 1]
 
 
+def test_conclusive_evidence_against_labels_does_not_wait():
+    inspector = SampleInspector()
+    for _ in range(5):
+        inspector.add_validation_sketches(sketch_rows(*read_rows(POOL_ROWS), VALIDATION_INDEX))
+        inspector.add_sketches(b"")
+    activations, labels = read_rows(np.arange(16))
+    inspector.add_sketches(
+        sketch_rows(*read_rows(np.arange(16, 32)), 0) + sketch_rows(activations, (labels + 1) % 4, 1)
+    )
+    entries = create_entries(2)
+    entries["member_index"] = 0, 1
+    entries["status"] = Status.APPLIED
+    inspector.write_evidence(entries)
+    assert entries["compared_count"].tolist() == [0, 16]
+
+
 def test_visits_of_a_large_batch_share_the_sketch_budget():
     token_activations = ACTIVATIONS.reshape(ROW_COUNT, 2, 48)
     data = sketch_visit(token_activations, LABELS, LABELS, 0, ROW_COUNT, np.random.default_rng(0))

@@ -16,8 +16,12 @@ from guildhall.learning.sketches import SKETCH_DTYPE, VALIDATION_INDEX
 AGREEMENT_HORIZON = 128
 # This many sketches without agreement are added to them, so that a few cannot raise the expectation.
 AGREEMENT_PRIOR_COUNT = 8
+# A sample is fully novel at this multiple of the median age, which dips whenever most members start a pass.
+FULL_NOVELTY_AGE_RATIO = 1.25
 # A member's first evidence is withheld until it covers this many sketches, because fewer mislead by chance.
 MIN_EVIDENCE_COUNT = 24
+# Fewer suffice if their agreement is this many standard deviations of random labels below the expected one.
+CONCLUSIVE_DEVIATION = 3
 
 
 class SampleInspector:
@@ -40,7 +44,7 @@ class SampleInspector:
         self._evidence = create_entries(0)
         # By member index: 1 if its next untested label counts as agreeing, otherwise 0.
         self._unpaired_counts = np.zeros(0, np.int64)
-        # By member index: whether it has ever had MIN_EVIDENCE_COUNT pending sketches.
+        # By member index: whether it has ever had enough pending evidence.
         self._has_min_evidence = np.zeros(0, np.bool_)
         self._passes = PassTracker()
 
@@ -115,7 +119,7 @@ class SampleInspector:
     def write_evidence(self, entries: Entries) -> None:
         """Move the pending evidence about each applied member to its entry."""
         is_written = (entries["status"] == Status.APPLIED) & (entries["member_index"] < len(self._evidence))
-        self._has_min_evidence |= self._evidence["compared_count"] >= MIN_EVIDENCE_COUNT
+        self._has_min_evidence |= _is_sufficient(self._evidence)
         is_written[is_written] = self._has_min_evidence[entries["member_index"][is_written]]
         indexes = entries["member_index"][is_written]
         for name in *EVIDENCE_COLUMNS, "copied_member_index":
@@ -146,13 +150,20 @@ class SampleInspector:
         return np.asarray(AGREEMENT_SCALE * means[tasks] * is_tested)
 
 
+def _is_sufficient(evidence: Entries) -> NDArray[np.bool_]:
+    counts = evidence["compared_count"].astype(np.float64)
+    agreements = 2.0 * evidence["agreement_count"] - counts
+    shortfalls = evidence["expected_agreement"] / AGREEMENT_SCALE - agreements
+    return np.asarray((counts >= MIN_EVIDENCE_COUNT) | (shortfalls > CONCLUSIVE_DEVIATION * np.sqrt(counts)))
+
+
 def _compute_recencies(matches: Matches, member_indexes: IntArray, expected_ages: Floats) -> Floats:
     """Novelty is proportional to the age, so a row's novelties have the same sum however often it is sent."""
     # Each member has one vote, so that a large visit cannot set the median.
     _, rows, counts = np.unique(member_indexes, return_inverse=True, return_counts=True)
     median_age = np.quantile(matches.ages, 0.5, weights=1 / counts[rows], method="inverted_cdf")
-    # A sample is fully novel at the median age, or at the age that the size of its dataset explains.
-    full_ages = np.minimum(median_age, expected_ages).clip(1)
+    full_age = min(FULL_NOVELTY_AGE_RATIO * median_age, NOVELTY_WINDOW_STEPS)
+    full_ages = np.minimum(full_age, expected_ages).clip(1)
     novelties = RECENCY_SCALE * matches.ages / full_ages * ~matches.is_validation
     # The lower bound keeps the median novelty positive.
     return np.asarray(RECENCY_SCALE - novelties.clip(1, RECENCY_SCALE))

@@ -16,7 +16,7 @@ from guildhall.learning.sketches import SKETCHES_PER_STEP
 
 # A dataset has fewer distinct rows than reported if this share of its sketches recurs within a pass or from
 # another node. The share shrinks with the fraction of samples that are sketched, but false matches bound it.
-MAX_DUPLICATE_SHARE = 0.25
+MAX_DUPLICATE_SHARE = 0.5
 FALSE_MATCH_SHARE = 0.08
 # A member's share covers about this many of its latest sketches.
 DUPLICATE_HORIZON = 1024
@@ -88,7 +88,7 @@ class PassTracker:
         self._count_duplicates(member_indexes, is_seen & ~is_new_pass)
         shares = rows["duplicate_count"] / (rows["sketch_count"] + DUPLICATE_PRIOR_COUNT)
         is_distinct = shares < max(FALSE_MATCH_SHARE, MAX_DUPLICATE_SHARE * self._sketched_fraction)
-        has_expected_age = (rows["expected_age"] > 0) & (is_new_pass | is_distinct)
+        has_expected_age = (rows["expected_age"] > 0) & np.where(is_same_node, is_new_pass, is_distinct)
         return is_new_pass & is_distinct, np.where(has_expected_age, rows["expected_age"], np.inf)
 
     def _count_duplicates(self, member_indexes: IntArray, is_duplicate: NDArray[np.bool_]) -> None:
