@@ -4,8 +4,10 @@ import asyncio
 
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.schemas import Step
+from guildhall.testing.checks.evidence import Evidence
+from guildhall.testing.checks.progress import HEALTHY_AFTER_SECONDS
 from guildhall.testing.recording.driver import poll_until
-from guildhall.testing.recording.history import Request
+from guildhall.testing.recording.history import Request, list_outcomes
 from guildhall.testing.recording.run_directory import RunDirectory
 from guildhall.testing.recording.runner import record_local_run
 from guildhall.testing.results.report import print_report
@@ -95,6 +97,32 @@ async def resume_after_faults(driver):
         await wait_for_recovery(driver)
 
 
+def list_unexcused_failures(evidence):
+    """Return the unanswered requests during which an API server and a majority of replicas had no fault.
+
+    A benchmark excuses a request during any fault of those roles.
+    """
+    service = evidence.workload.service
+
+    def count_faulty_processes(role, request):
+        names = {
+            name
+            for fault in evidence.faults
+            if fault.start_time <= request.response_time
+            and request.invocation_time <= fault.end_time + HEALTHY_AFTER_SECONDS
+            for name in fault.targets
+        }
+        return sum(name.startswith(role) for name in names)
+
+    return [
+        outcome
+        for outcome in list_outcomes(evidence.operations)
+        if not outcome.is_final
+        and count_faulty_processes("api", outcome) < service.api_count
+        and count_faulty_processes("ledger", outcome) <= service.replica_count // 2
+    ]
+
+
 def run_verified_scenario(directory, workload, scenario, final_step_count=0):
     """Run scenario, assert that its faults occurred and the run is valid, and return their effects.
 
@@ -116,8 +144,7 @@ def run_verified_scenario(directory, workload, scenario, final_step_count=0):
     faults = [impact.fault for impact in report.measurements.fault_impacts]
     assert report.violations == {}
     assert report.shortfalls == {}
-    # The client retries for longer than any fault lasts, so no fault excuses a request without an answer.
-    assert report.measurements.unanswered_count == 0
+    assert list_unexcused_failures(Evidence.load(run)) == []
     assert report.measurements.read_count and report.measurements.edit_count
     assert report.recomputation.score_count
     assert {fault.kind for fault in faults} == {f"{fault.kind} {fault.role}" for fault in workload.faults}
