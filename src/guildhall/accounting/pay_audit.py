@@ -70,8 +70,8 @@ class PayAuditor:
         previous_periods = np.pad(self._periods, (0, added_count), constant_values=1)[indexes]
         self._periods = np.ones(len(control.members), np.int64)
         self._periods[indexes] = periods
-        # A model change ends every period.
-        if (entries["reason"] == Reason.MODEL_CHANGE).any():
+        # A model change ends every period. No other step withholds every member.
+        if np.isin(entries["reason"], (Reason.MODEL_CHANGE, Reason.UNCONFIRMED, Reason.UNREVIEWED)).all():
             return
         is_too_long = (periods > control.policy.max_period) & (step % periods == 0)
         for row in [
