@@ -29,7 +29,7 @@ MAX_ALLOWANCE_COUNT = 3.0
 
 
 class Visits(NamedTuple):
-    """A step's visits that completed or timed out. The last two fields are described in ShardUpdate."""
+    """A step's visits that completed or timed out. The durations are described in ShardUpdate."""
 
     member_indexes: Integers
     worker_indexes: Integers
@@ -38,6 +38,8 @@ class Visits(NamedTuple):
     quotas: Integers
     visit_seconds: Floats
     round_trip_seconds: Floats
+    # 1 for a local visit, and 2 for a split one.
+    round_trip_counts: Integers | int = 1
 
 
 class DurationEstimate:
@@ -97,7 +99,11 @@ class DurationEstimate:
         # Sorting puts the unknown values first, so this is the median of the others.
         ranks = RECENT_COUNT - 1 - np.count_nonzero(history, axis=1) // 2
         self._work_seconds[indexes] = np.sort(history)[np.arange(len(indexes)), ranks]
-        history = _append_column(self._overrun_history, indexes, np.maximum(0, work_seconds - allowances))
+        # A route that has just become longer is no overrun, although round_trip_seconds does not show it yet.
+        latest_round_trips = self._round_trip_history[indexes, -MIN_VISIT_COUNT:].min(axis=1)
+        transit_seconds = np.maximum(latest_round_trips, round_trips) * visits.round_trip_counts
+        overruns = np.maximum(0, visits.visit_seconds - transit_seconds - allowances)
+        history = _append_column(self._overrun_history, indexes, overruns)
         self.overrun_seconds[indexes] = np.minimum(history[:, -1], np.sort(history)[:, -MIN_VISIT_COUNT])
         if step_seconds is not None:
             # A step waits for the part of the longest round trip that exceeds half of its own duration.

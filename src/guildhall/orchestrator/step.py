@@ -141,6 +141,7 @@ class PendingStep:
             quotas=np.array(self._plan.quotas, np.int64)[member_indexes],
             visit_seconds=visit_seconds[rows],
             round_trip_seconds=round_trips[rows],
+            round_trip_counts=np.where(np.frombuffer(self._plan.local_flags, bool)[member_indexes], 1, 2),
         )
 
     def get_sketches(self) -> bytes:

@@ -156,6 +156,9 @@ class Visit:
             return self._complete_attempt(attempt)
         # The lower bound distinguishes a measurement from none.
         attempt.round_trip_seconds = max(1e-6, now - attempt.request_time - reply.busy_seconds)
+        if not (attempt.is_local or session.hello.can_run_trunk):
+            # Every visit to this node is split, so its second round trip is distance too.
+            attempt.round_trip_seconds *= 2
         attempt.request_time = math.inf
         attempt.row_count = attempt.sample_count
         if self.request.excluded_tasks:

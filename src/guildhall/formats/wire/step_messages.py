@@ -153,6 +153,7 @@ class ShardUpdate(Message, frozen=True):
     # For each entry, the time until its visit completed or timed out; 0 if neither occurred.
     visit_seconds: tuple[float, ...]
     # For each entry, the part of the visit's first exchange in which the node was not busy, or 0.
+    # It is doubled for a node that cannot run a local visit.
     round_trip_seconds: tuple[float, ...]
     # The worker's CPU time since its previous ShardUpdate.
     cpu_seconds: float
