@@ -11,7 +11,7 @@ from guildhall.transport.routes import Router
 
 
 def test_quotas_follow_the_smaller_of_the_reported_count_and_the_sample_limit():
-    genesis = create_genesis({"limited": ["node"], "other": ["node"]}, 0)
+    genesis = create_genesis({"limited": ["node"], "other": ["node"]})
     control = apply_events(None, decode_record(genesis.record).events)
     control = replace(control, policy=TrainingPolicy(target_batch_size=40))
     membership = Membership(1, control, WorkerPool(1), Router([]))

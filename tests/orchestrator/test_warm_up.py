@@ -19,7 +19,6 @@ SHAPE = ClusterShape(
     member_count=10,
     nodes_per_member=1,
     client_count=0,
-    max_staleness=4,
     max_scoring_seconds=0.05,
 )
 HALF_OF_THE_WORKERS = ["worker-0", "worker-1"]

@@ -5,12 +5,10 @@ import logging
 import os
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
-from itertools import repeat
 from typing import Annotated
 
 import typer
 
-from guildhall.accounting.manifest import MAX_STALENESS
 from guildhall.runtime import exit_with_parent
 from guildhall.testing.simulator.loop import add_process_name
 from guildhall.testing.simulator.occurrences import Occurrence, Occurrences
@@ -23,10 +21,6 @@ def run_simulations(
     seeds: Annotated[int, typer.Option(min=1, max=1_000_000, help="The number of seeds to run.")] = 100,
     first_seed: Annotated[int, typer.Option(min=0, help="The first of the consecutive seeds.")] = 0,
     processes: Annotated[int | None, typer.Option(min=1, help="Default: one per core.")] = None,
-    max_staleness: Annotated[
-        int | None,
-        typer.Option(min=0, max=MAX_STALENESS, help="The initial policy's value. Default: drawn per seed."),
-    ] = None,
     verbose: Annotated[bool, typer.Option("--verbose", help="Log faults and the roles' messages.")] = False,
 ) -> None:
     """Run seeded fault simulations of a cluster. Prints a JSON summary; exits with 1 after a violation."""
@@ -40,7 +34,7 @@ def run_simulations(
     step_count = 0
     process_count = min(seeds, processes or len(os.sched_getaffinity(0)))
     with ProcessPoolExecutor(process_count, initializer=_configure_process, initargs=(verbose,)) as executor:
-        for result in executor.map(run_seed, range(first_seed, first_seed + seeds), repeat(max_staleness)):
+        for result in executor.map(run_seed, range(first_seed, first_seed + seeds)):
             coverage += result.coverage
             occurrences += result.occurrences
             step_count += result.step_count

@@ -6,7 +6,6 @@ import re
 
 import numpy as np
 import pytest
-from guildhall.worker.members import MemberVisits
 from msgspec.structs import replace
 
 from guildhall.dataplane import models
@@ -15,31 +14,32 @@ from guildhall.dataplane.collective import Collective, CountedSum
 from guildhall.ledger import keys
 from guildhall.ledger.leadership import Leadership
 from guildhall.ledger.replica import payloads
-from guildhall.orchestrator import storage
+from guildhall.orchestrator import plans, storage
+from guildhall.orchestrator.durations import DurationEstimate
+from guildhall.orchestrator.periods import choose_periods
 from guildhall.orchestrator.pipeline import Pipeline
 from guildhall.orchestrator.step import PendingStep, PlannerState
 from guildhall.orchestrator.uploads import Uploader
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.faults import Fault, Phase
 from guildhall.testing.simulator.loop import Scheduler, ViolationError
-from guildhall.testing.simulator.run import run_scenario
+from guildhall.testing.simulator.run import run_scenario, run_seed
 from guildhall.worker import updates
 from guildhall.worker.passes import VisitPasses
 from guildhall.worker.shard import Shard
 from guildhall.worker.training import EpochTrainer
 
 MAX_SEED_COUNT = 100
+MAX_CAMPAIGN_SEED_COUNT = 300
 SMALL_SHAPE = ClusterShape(member_count=4, nodes_per_member=1, has_pay_rules=True)
 DISTRIBUTED_SHAPE = ClusterShape(worker_count=5, workers_per_machine=2, region_count=2, nodes_per_member=1)
-LATE_SHAPE = ClusterShape(
-    worker_count=1,
+DISTANT_SHAPE = ClusterShape(
     member_count=4,
     nodes_per_member=1,
-    member_round_trips=(0.4, 0.6),
-    max_staleness=4,
-    min_steps_in_flight=50,
+    member_round_trips=(0.4,),
+    small_member_count=1,
+    target_batch_size=48,
     min_step_interval_seconds=0.1,
-    max_scoring_seconds=1.2,
 )
 
 
@@ -106,7 +106,9 @@ def reset_standings_on_failover(monkeypatch):
 
 
 def reset_skill_totals_on_failover(monkeypatch):
-    monkeypatch.setattr(storage, "PlannerState", lambda *arguments: PlannerState(*arguments[:-1], {}))
+    monkeypatch.setattr(
+        storage, "PlannerState", lambda *arguments: PlannerState(*arguments[:2], {}, *arguments[3:])
+    )
     # The replicas would refuse some of these steps.
     monkeypatch.setattr(payloads, "verify_skill_gains", lambda *_: None)
 
@@ -169,51 +171,63 @@ def trust_reused_slots(monkeypatch):
     monkeypatch.setattr(Shared, "verify", lambda _: None)
 
 
-def reuse_late_gradients_of_aborted_models(monkeypatch):
+def reuse_gradients_of_aborted_steps(monkeypatch):
     complete_gradient = VisitPasses.complete_gradient
 
     def get_cached_gradient(self, attempt):
         gradient = complete_gradient(self, attempt)
-        request = attempt.request
-        cache = vars(self).setdefault("late_gradients", {})
-        path = attempt.node.index, attempt.sample_start, attempt.sample_count, attempt.row_count
-        # The key lacks the epoch.
-        key = request.model_version, request.excluded_tasks, path
-        if key in cache:
-            gradient.value[:] = cache[key]
-        elif request.model_version < request.identity.step:
-            cache[key] = gradient.value.copy()
+        cache = vars(self).setdefault("cached_gradients", {})
+        # The key lacks the epoch and the step.
+        key = attempt.request.excluded_tasks, attempt.node.index, attempt.sample_start, attempt.row_count
+        gradient.value[:] = cache.setdefault(key, gradient.value.copy())
         return gradient
 
     monkeypatch.setattr(VisitPasses, "complete_gradient", get_cached_gradient)
 
 
-def filter_late_gradients_with_the_profile_of_their_visit(monkeypatch):
-    filter_gradient = updates.ShardUpdates.filter_gradient
+def keep_cursors_of_aborted_steps(monkeypatch):
+    assign_members = Shard.assign_members
 
-    def filter_without_newer_rules(self, job):
-        member = job.attempt.request.member
-        return filter_gradient(self, job if member.profile.rules else dataclasses.replace(job, member=member))
+    def assign_with_own_cursors(self, states):
+        # The session registry outlives the epoch.
+        earlier_cursors = vars(self._sessions).setdefault("earlier_cursors", {})
+        assign_members(self, states)
+        for member_id, cursors in self._cursors.items():
+            for index, cursor in earlier_cursors.get(member_id, {}).items():
+                cursors[index] = max(cursors[index], cursor)
+            earlier_cursors[member_id] = cursors
 
-    monkeypatch.setattr(updates.ShardUpdates, "filter_gradient", filter_without_newer_rules)
+    monkeypatch.setattr(Shard, "assign_members", assign_with_own_cursors)
 
 
-def keep_gradients_beyond_the_lag_bounds(monkeypatch):
-    monkeypatch.setattr(Shard, "_admit_stale_visits", lambda *_: None)
-    monkeypatch.setattr(payloads, "verify_entries", lambda *_: None)
+def reset_periods_on_failover(monkeypatch):
+    monkeypatch.setattr(storage, "PlannerState", lambda *arguments: PlannerState(*arguments[:3]))
 
 
-def use_overtaken_visits(monkeypatch):
-    take_finished_visit = MemberVisits.take_finished_visit
+def change_periods_before_they_end(monkeypatch):
+    def choose_in_every_step(step, quotas, previous_periods, *arguments):
+        return choose_periods(step, quotas, np.ones_like(previous_periods), *arguments)
 
-    def take_overtaken_visit(self):
-        cursors = self._cursors
-        self._cursors = {}
-        visit = take_finished_visit(self)
-        self._cursors = cursors | self._cursors
-        return visit
+    monkeypatch.setattr(plans, "choose_periods", choose_in_every_step)
 
-    monkeypatch.setattr(MemberVisits, "take_finished_visit", take_overtaken_visit)
+
+def keep_the_quota_of_one_step_for_a_period(monkeypatch):
+    monkeypatch.setattr(plans, "compute_step_quotas", lambda quotas, *_: quotas)
+
+
+def let_the_batch_vary(monkeypatch):
+    monkeypatch.setattr(plans, "compute_step_quotas", lambda quotas, periods, _: quotas * periods)
+
+
+def never_forget_an_overrun(monkeypatch):
+    record_step = DurationEstimate.record_step
+
+    def record_largest_overrun(self, *arguments):
+        earlier_seconds = self.overrun_seconds.copy()
+        record_step(self, *arguments)
+        self.overrun_seconds = np.maximum(self.overrun_seconds, earlier_seconds)
+
+    monkeypatch.setattr(DurationEstimate, "record_step", record_largest_overrun)
 
 
 def reset_skill_totals_of_moved_members(monkeypatch):
@@ -221,7 +235,7 @@ def reset_skill_totals_of_moved_members(monkeypatch):
 
     def assign_without_totals(self, states):
         assign_members(
-            self, [replace(state, skill_totals={}) for state in states] if self.members else states
+            self, [replace(state, skill_totals={}) for state in states] if self.member_ids else states
         )
 
     monkeypatch.setattr(Shard, "assign_members", assign_without_totals)
@@ -230,7 +244,6 @@ def reset_skill_totals_of_moved_members(monkeypatch):
 
 # Each is a shape, and the pairs of phase and fault that it receives.
 SCENARIOS = {
-    "delayed_commit": (SMALL_SHAPE, [(Phase.COMMIT, Fault.REORDER), (Phase.COMMIT, Fault.PAUSE)]),
     "power_loss": (SMALL_SHAPE, [(Phase.COMMIT, Fault.POWER_LOSS)]),
     "lost_uploader": (SMALL_SHAPE, [(Phase.UPLOAD, Fault.MACHINE_LOSS)]),
     "lost_slice_owner": (DISTRIBUTED_SHAPE, [(Phase.REGION_TOTAL, Fault.CRASH)]),
@@ -241,7 +254,8 @@ SCENARIOS = {
         DISTRIBUTED_SHAPE,
         [(Phase.SHARE_MODEL, Fault.REUSED_SLOTS), (Phase.FORWARD, Fault.REUSED_SLOTS)],
     ),
-    "aborted_late_gradients": (LATE_SHAPE, [(Phase.SCORE, Fault.UNKNOWN_OUTCOME)]),
+    "aborted_steps": (DISTANT_SHAPE, [(Phase.SCORE, Fault.UNKNOWN_OUTCOME)]),
+    "slow_member": (dataclasses.replace(SMALL_SHAPE, slow_member_seconds=0.5), [(Phase.EDIT, Fault.REORDER)]),
     "moving_members": (
         SMALL_SHAPE,
         [(Phase.FORWARD, Fault.UNKNOWN_OUTCOME), (Phase.FORWARD, Fault.BROKEN_LINK)],
@@ -249,34 +263,33 @@ SCENARIOS = {
 }
 WRONG_RESULT = "the (score|status|gain|half difference|model|validation loss|optimizer state) "
 NO_PROGRESS = "skips no member"
+# The seeds of `guildhall simulate`, with their random shapes and faults, must find these.
+CAMPAIGN_DEFECTS = [
+    (remove_commit_fence, f"was committed while only|does not pin the acknowledged|{NO_PROGRESS}"),
+    (pin_stale_profiles, "its begin transaction requires|does not pin the acknowledged"),
+    (reset_optimizer_on_failover, WRONG_RESULT),
+    (reset_cursors_on_failover, "sample cursor"),
+    (apply_updates_twice, "the model after"),
+    (swap_scores, "the score of"),
+    (ignore_lost_workers, f"{NO_PROGRESS}|orchestrator-. failed"),
+    (keep_cursors_of_aborted_steps, "sample cursor"),
+    (reset_periods_on_failover, "has period=1 after previous_period"),
+    (change_periods_before_they_end, "has period=. after previous_period"),
+    (keep_the_quota_of_one_step_for_a_period, "has sample_count="),
+    (let_the_batch_vary, "has (sample_count|batch_size)="),
+]
 DEFECTS = [
-    (
-        remove_commit_fence,
-        "delayed_commit",
-        f"was committed while only|does not pin the acknowledged|{NO_PROGRESS}",
-    ),
-    (pin_stale_profiles, "power_loss", "its begin transaction requires|does not pin the acknowledged"),
-    (reset_optimizer_on_failover, "power_loss", WRONG_RESULT),
-    (reset_cursors_on_failover, "power_loss", "the sample cursor"),
     (reset_standings_on_failover, "power_loss", "has discount="),
     (reset_skill_totals_on_failover, "power_loss", "the status .*MaxTotalSkillGain"),
     (trust_nodes_to_exclude_tasks, "moving_members", "is APPLIED .*ExcludeTask"),
-    (apply_updates_twice, "power_loss", "the model after"),
-    (swap_scores, "power_loss", "the score of"),
     (ignore_lost_workers, "lost_slice_owner", f"{NO_PROGRESS}|orchestrator-. failed"),
     (ignore_lost_workers, "host_lost_between_hops", f"{NO_PROGRESS}|orchestrator-. failed"),
     (continue_without_a_silent_host, "paused_slice_owner", "the (model after|validation loss of)"),
     (ignore_lost_uploaders, "lost_uploader", NO_PROGRESS),
     (ignore_broken_links_between_workers, "broken_link", NO_PROGRESS),
     (trust_reused_slots, "reused_slots", f"not a model's|{WRONG_RESULT}"),
-    (reuse_late_gradients_of_aborted_models, "aborted_late_gradients", WRONG_RESULT),
-    (
-        filter_late_gradients_with_the_profile_of_their_visit,
-        "aborted_late_gradients",
-        "the (status|gain) .* lag=[1-9]",
-    ),
-    (keep_gradients_beyond_the_lag_bounds, "aborted_late_gradients", "the lags of"),
-    (use_overtaken_visits, "aborted_late_gradients", "the sample cursor"),
+    (reuse_gradients_of_aborted_steps, "aborted_steps", WRONG_RESULT),
+    (never_forget_an_overrun, "slow_member", f"{NO_PROGRESS}|as slow_nodes"),
     (reset_skill_totals_of_moved_members, "moving_members", "the status .*MaxTotalSkillGain"),
 ]
 
@@ -298,6 +311,19 @@ def test_defect_is_detected(monkeypatch, introduce_defect, scenario, expected_pa
     introduce_defect(monkeypatch)
 
     violations = (run_scenario(seed, *SCENARIOS[scenario]).violation for seed in range(MAX_SEED_COUNT))
+
+    assert re.search(expected_pattern, next(filter(None, violations), "no violation"))
+
+
+@pytest.mark.parametrize(
+    ("introduce_defect", "expected_pattern"),
+    CAMPAIGN_DEFECTS,
+    ids=[defect.__name__ for defect, _ in CAMPAIGN_DEFECTS],
+)
+def test_random_campaign_detects_defect(monkeypatch, introduce_defect, expected_pattern):
+    introduce_defect(monkeypatch)
+
+    violations = (run_seed(seed).violation for seed in range(MAX_CAMPAIGN_SEED_COUNT))
 
     assert re.search(expected_pattern, next(filter(None, violations), "no violation"))
 

@@ -12,7 +12,6 @@ from guildhall.testing.simulator.faults import PAIRS, Fault, Phase
 from guildhall.testing.simulator.loop import Scheduler
 from guildhall.testing.simulator.occurrences import Occurrence
 from guildhall.testing.simulator.run import run_seed
-from guildhall.worker.shard import Shard
 from tests.support.commands import run_guildhall
 
 SEEDS_PER_TEST = 70
@@ -28,22 +27,13 @@ def test_seeds_keep_every_guarantee_and_cover_every_fault_and_occurrence(first_s
     assert set(sum((result.occurrences for result in results), Counter())) == set(Occurrence)
 
 
-def test_small_cluster_has_every_phase_several_slices_and_early_visits(monkeypatch):
-    start_early_visits = Shard.start_early_visits
-    early_requests = []
+def test_small_cluster_has_every_phase_and_several_slices():
     packets = []
-
-    def record_early_visits(*arguments):
-        early_requests.extend(requests := list(start_early_visits(*arguments)))
-        return requests
-
-    monkeypatch.setattr(Shard, "start_early_visits", record_early_visits)
     shape = ClusterShape(
         worker_count=5,
         workers_per_machine=2,
         region_count=2,
         member_count=6,
-        max_staleness=2,
         min_step_interval_seconds=0,
     )
     with simulate_cluster(Scheduler(seed=0), shape) as cluster:
@@ -52,10 +42,9 @@ def test_small_cluster_has_every_phase_several_slices_and_early_visits(monkeypat
 
     assert {phase for phase in Phase if any(map(phase.matches_packet, packets))} == set(Phase)
     assert any(b"update/1" in packet.data for packet in packets)
-    assert early_requests
 
 
-def test_silent_node_delays_a_lossless_step_by_the_minimum_deadline():
+def test_silent_node_delays_a_step_by_the_minimum_deadline():
     with simulate_cluster(Scheduler(seed=0), ClusterShape(nodes_per_member=1, client_count=0)) as cluster:
         cluster.scheduler.advance_time(4)
         cluster.processes["member-0-node-0"].pause_process()

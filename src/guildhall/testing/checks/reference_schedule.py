@@ -116,7 +116,8 @@ class ReferenceSchedule:
     def _check_periods(self, record: StepRecord, entries: Entries) -> Iterator[Violation]:
         """A period may start only where the previous one ends, and at a multiple of its own length."""
         exponents = dict(entries[["member_index", "period_exponent"]].tolist())
-        ends_all_periods = events.has_model_change(record.events)
+        # Only the steps of a model change withhold every member.
+        ends_all_periods = set(entries["reason"].tolist()) <= _WITHHOLDING_REASONS
         for index, member in enumerate(self._members.values()):
             previous_period = 1 if ends_all_periods else member.period
             period = member.period = 2 ** exponents.get(index, 0)

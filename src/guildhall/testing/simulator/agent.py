@@ -19,10 +19,8 @@ from guildhall.transport.agent_handshake import AGENT_CHANNEL, receive_request
 from guildhall.transport.connection import Connection, open_connection
 
 CONNECT_TIMEOUT_SECONDS = 5.0
-# Like those of release 0.1.0, such an agent ignores excluded_tasks and cannot run a local visit.
-OLD_RELEASE_PROBABILITY = 0.2
 MAX_COMPUTATION_SECONDS = 0.05
-# A slow computation causes hedging and deferrals, but ends before the deadline.
+# A slow computation causes hedging, but ends before the timeout.
 SLOW_COMPUTATION_PROBABILITY = 0.03
 MAX_SLOW_COMPUTATION_SECONDS = 0.6
 
@@ -30,15 +28,19 @@ MAX_SLOW_COMPUTATION_SECONDS = 0.6
 @dataclass
 class _NodeDataset:
     node_index: int
+    digest: str
     sample_count: int = model.SAMPLES_PER_NODE
-    digest: str = model.DATASET_DIGEST
 
     def read_batch(self, indexes: Indexes) -> Batch:
         return model.get_samples(self.node_index)[indexes]
 
 
 class SimulatedAgent:
-    """check_request receives each ForwardRequest."""
+    """check_request receives each ForwardRequest.
+
+    Some computations are slow while has_random_failures holds, and get_extra_seconds is added to each.
+    With is_old_release, as in release 0.1.0, the agent ignores excluded_tasks and cannot run a local visit.
+    """
 
     def __init__(
         self,
@@ -47,15 +49,23 @@ class SimulatedAgent:
         workers: Sequence[Endpoint],
         context: ssl.SSLContext,
         check_request: Callable[[messages.ForwardRequest], None],
+        has_random_failures: Callable[[], bool],
+        get_extra_seconds: Callable[[], float],
+        *,
+        is_old_release: bool,
     ) -> None:
         self.connector = Connector(workers, self._serve_worker)
         self._process = process
         self._random = process.scheduler.random
         self._context = context
         self._check_request = check_request
-        self._is_old_release = self._random.random() < OLD_RELEASE_PROBABILITY
+        self._has_random_failures = has_random_failures
+        self._get_extra_seconds = get_extra_seconds
+        self._is_old_release = is_old_release
         region = process.network.regions[process.name]
-        self._runner = VisitRunner(get_flat_model(), _NodeDataset(node_index), region)
+        self._runner = VisitRunner(
+            get_flat_model(), _NodeDataset(node_index, process.identity.member_id), region
+        )
 
     async def _serve_worker(self, endpoint: Endpoint) -> None:
         connection = await open_connection(
@@ -78,12 +88,15 @@ class SimulatedAgent:
                 case messages.Ping(send_time):
                     connection.send_message(messages.Pong(send_time))
                 case messages.ForwardRequest() | messages.BackwardRequest():
-                    is_slow = self._random.random() < SLOW_COMPUTATION_PROBABILITY
-                    max_seconds = MAX_SLOW_COMPUTATION_SECONDS if is_slow else MAX_COMPUTATION_SECONDS
-                    delay_seconds = self._random.uniform(0, max_seconds)
+                    delay_seconds = self._draw_computation_seconds() + self._get_extra_seconds()
                     self._process.call_later(
                         delay_seconds, self._answer_request, connection, request, delay_seconds
                     )
+
+    def _draw_computation_seconds(self) -> float:
+        is_slow = self._has_random_failures() and self._random.random() < SLOW_COMPUTATION_PROBABILITY
+        max_seconds = MAX_SLOW_COMPUTATION_SECONDS if is_slow else MAX_COMPUTATION_SECONDS
+        return self._random.uniform(0, max_seconds)
 
     def _answer_request(
         self,

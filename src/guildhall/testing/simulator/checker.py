@@ -6,21 +6,20 @@ from fractions import Fraction
 
 from guildhall.accounting.balances import Balances
 from guildhall.accounting.control import apply_events
-from guildhall.accounting.entries import Status, decode_entries
+from guildhall.accounting.entries import decode_entries
 from guildhall.accounting.events import Event
 from guildhall.accounting.pay_audit import PayAuditor
 from guildhall.accounting.records import Head, StepPayload, StepRecord, compute_sha256, decode_record
 from guildhall.accounting.settlement import Settlement
 from guildhall.errors import IntegrityError
-from guildhall.formats.weights import Vector, decode_weights
+from guildhall.formats.weights import Vector
 from guildhall.formats.wire.agent_messages import ForwardRequest
-from guildhall.learning.planner import derive_visit_seed
 from guildhall.ledger import keys
 from guildhall.testing.memory_store import MemoryStore
 from guildhall.testing.simulator.disks import Disk
 from guildhall.testing.simulator.loop import ViolationError
-from guildhall.testing.simulator.model import FEATURE_COUNT, SEED
-from guildhall.testing.simulator.occurrences import Occurrence, Occurrences
+from guildhall.testing.simulator.model import FEATURE_COUNT
+from guildhall.testing.simulator.occurrences import Occurrence
 from guildhall.testing.simulator.reference import ReferenceModel, check_equal
 
 
@@ -31,8 +30,6 @@ class SafetyChecker:
         # The committed steps, and their hashes by model version.
         self.records: list[StepRecord] = []
         self.hashes = [compute_sha256(genesis.record)]
-        # When the last committed step that skipped no member began.
-        self.last_complete_begin_time = 0.0
         self._reference = ReferenceModel(genesis)
         self._store = store
         self._disks = disks
@@ -46,12 +43,11 @@ class SafetyChecker:
         self._settlements: dict[str, Settlement] = {}
         self._control = apply_events(None, decode_record(genesis.record).events)
         self._pay_auditor = PayAuditor(self._control)
-        self._occurrences = self._reference.occurrences
+        self.occurrences = self._reference.occurrences
         # A model is identified by its encoder's weights. These are all that a worker has computed or loaded.
         self._shared_models: set[bytes] = set()
-        # The model and the step of each visit that started before the parent of its step existed.
-        self._late_requests: Counter[tuple[bytes, int]] = Counter()
-        self._committed_models = {_identify_model(decode_weights(genesis.weights))}
+        # By node index and sample_start, the first epoch that requested the range.
+        self._request_epochs: dict[tuple[int, int], int] = {}
 
     @property
     def model_version(self) -> int:
@@ -70,21 +66,12 @@ class SafetyChecker:
 
     def check_request(self, request: ForwardRequest) -> None:
         """Anything but a model, such as the content of a reused slot, could be another member's update."""
-        if (weights := request.encoder_weights.tobytes()) not in self._shared_models:
+        if request.encoder_weights.tobytes() not in self._shared_models:
             raise ViolationError(f"node_index={request.node_index} received weights that are not a model's")
-        self._occurrences[Occurrence.LOCAL_VISIT if request.trunk_weights else Occurrence.SPLIT_VISIT] += 1
-        step = request.visit.identity.step
-        fresh_seeds = (derive_visit_seed(SEED, step, index) for index in range(len(self._control.members)))
-        if request.dropout_seed not in fresh_seeds:
-            self._late_requests[weights, step] += 1
-
-    def count_occurrences(self) -> Occurrences:
-        aborted_count = sum(
-            count
-            for (weights, step), count in self._late_requests.items()
-            if step <= self.model_version and weights not in self._committed_models
-        )
-        return self._occurrences + Counter({Occurrence.LATE_GRADIENT_OF_ABORTED_MODEL: aborted_count})
+        self.occurrences[Occurrence.LOCAL_VISIT if request.trunk_weights else Occurrence.SPLIT_VISIT] += 1
+        epoch = request.visit.identity.epoch
+        if self._request_epochs.setdefault((request.node_index, request.sample_start), epoch) != epoch:
+            self.occurrences[Occurrence.RANGE_OF_ABORTED_STEP] += 1
 
     def check_write(self) -> None:
         values = self._store.values
@@ -183,11 +170,8 @@ class SafetyChecker:
                 )
             self._reference.apply_step(record, payload)
             self._check_discounts(record)
-            self._committed_models.add(_identify_model(decode_weights(payload.weights)))
             self.records.append(record)
             self.hashes.append(record_hash)
-            if Status.SKIPPED not in decode_entries(record.entries)["status"].tolist():
-                self.last_complete_begin_time = record.timestamp
         self._check_pending_events()
 
     def _read_from_majority(self, version: int, record_hash: str) -> StepPayload:

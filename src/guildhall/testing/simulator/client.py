@@ -8,7 +8,6 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from guildhall.accounting import events
-from guildhall.accounting.manifest import MAX_STALENESS
 from guildhall.accounting.profiles import (
     DenyAll,
     ExcludeTask,
@@ -40,6 +39,7 @@ class SimulatedClient:
         checker: SafetyChecker,
         generator: random.Random,
         may_disrupt: Callable[[], bool],
+        mean_batch_size: int,
     ) -> None:
         self._metadata = metadata
         self._replicas = replicas
@@ -47,6 +47,7 @@ class SimulatedClient:
         self._checker = checker
         self._random = generator
         self._may_disrupt = may_disrupt
+        self._mean_batch_size = mean_batch_size
         self._settled_count = 0
 
     async def run(self) -> None:
@@ -106,11 +107,11 @@ class SimulatedClient:
             view.control.policy,
             learning_rate=self._random.uniform(0.01, 0.03),
             second_moment_rate=self._random.uniform(0.02, 0.1),
-            target_batch_size=self._random.randint(8, 16),
+            target_batch_size=round(self._mean_batch_size * self._random.uniform(2 / 3, 4 / 3)),
             scoring=self._random.choice(("direct", "sampled")),
-            max_stale_share=self._random.choice((0.0, 0.3, 0.5, 0.8, 1.0)),
-            # A lossless run stays lossless.
-            max_staleness=view.control.policy.max_staleness and self._random.randint(0, MAX_STALENESS),
+            max_period=self._random.choice((1, 3, 128, 128)),
+            # With 64, a profile with two skill rules is expensive.
+            probe_sample_budget=self._random.choice((64, 512)),
         )
         await self._append_change(events.PolicyChanged(policy))
 

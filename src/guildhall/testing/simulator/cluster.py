@@ -50,6 +50,8 @@ from guildhall.worker.server import WorkerServer
 _TLS = TlsConfig(ca_file=Path(), certificate_file=Path(), key_file=Path())
 # The draw, the baseline, the scores and the held-out loss.
 _SEQUENTIAL_JOB_COUNT = 4
+# That of a member whose agents all have release 0.1.0.
+OLD_RELEASE_PROBABILITY = 0.2
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -65,8 +67,12 @@ class ClusterShape:
     nodes_per_member: int = 2
     # The round trips of the first members, in addition to the network's random latency.
     member_round_trips: tuple[float, ...] = ()
+    # This many of the first members have a tenth of the others' size.
+    small_member_count: int = 0
+    # The last member's nodes need this much longer for each request while may_disrupt holds.
+    slow_member_seconds: float = 0.0
     min_steps_in_flight: int = 1
-    max_staleness: int = 0
+    target_batch_size: int = 12
     scoring: ScoringMethod = "direct"
     has_pay_rules: bool = False
     min_step_interval_seconds: float = 0.25
@@ -108,7 +114,14 @@ class SimulatedCluster:
         # The latest process of each host, running or not.
         self.processes: dict[str, Process] = {}
         self.may_disrupt = True
-        self._shape = shape
+        # Whether scorers fail and computations are slow at random.
+        self.has_random_failures = True
+        self.shape = shape
+        self._old_member_ids = {
+            member_id
+            for member_id in shape.get_node_ids()
+            if scheduler.random.random() < OLD_RELEASE_PROBABILITY
+        }
         # That of the latest process of each worker.
         self.arenas: dict[str, ObservedArena] = {}
         self._ports = {name: port for port, name in enumerate(self.identities, start=1024)}
@@ -116,7 +129,13 @@ class SimulatedCluster:
         self.topology = self._create_topology()
         self._locate_processes()
         pay_rules = model.PAY_RULES if shape.has_pay_rules else None
-        genesis = model.create_genesis(shape.get_node_ids(), shape.max_staleness, shape.scoring, pay_rules)
+        genesis = model.create_genesis(
+            shape.get_node_ids(),
+            scoring=shape.scoring,
+            pay_rules=pay_rules,
+            target_batch_size=shape.target_batch_size,
+            small_member_count=shape.small_member_count,
+        )
         self.disks = {name: Disk(directory / name) for name in self.list_hosts("ledger")}
         for disk in self.disks.values():
             initialize_replica(disk.directory, genesis, model.ASSETS)
@@ -157,18 +176,18 @@ class SimulatedCluster:
         )
         workers = []
         for index, name in enumerate(self.list_hosts("worker")):
-            machine_index = index // self._shape.workers_per_machine
+            machine_index = index // self.shape.workers_per_machine
             host = f"machine-{machine_index}"
-            region = self._shape.get_region(machine_index)
+            region = self.shape.get_region(machine_index)
             workers.append(Endpoint(name=name, host=host, port=self._ports[name], region=region))
-        round_trip_seconds = REGION_ROUND_TRIP_SECONDS if self._shape.region_count > 1 else 0.0
+        round_trip_seconds = REGION_ROUND_TRIP_SECONDS if self.shape.region_count > 1 else 0.0
         return Topology(replicas=replicas, workers=tuple(workers), round_trip_seconds=round_trip_seconds)
 
     def _locate_processes(self) -> None:
         self.network.regions = {worker.name: worker.region for worker in self.topology.workers}
-        round_trips = dict(enumerate(self._shape.member_round_trips))
-        for index, node_ids in enumerate(self._shape.get_node_ids().values()):
-            self.network.regions |= dict.fromkeys(node_ids, self._shape.get_region(index))
+        round_trips = dict(enumerate(self.shape.member_round_trips))
+        for index, node_ids in enumerate(self.shape.get_node_ids().values()):
+            self.network.regions |= dict.fromkeys(node_ids, self.shape.get_region(index))
             self.network.access_latencies |= dict.fromkeys(node_ids, round_trips.get(index, 0.0) / 2)
 
     async def _run_role(self, process: Process) -> None:
@@ -187,8 +206,16 @@ class SimulatedCluster:
     async def _run_agent(self, process: Process) -> None:
         node_index = self.list_hosts("agent").index(process.name)
         context = create_tls_context(_TLS, is_server=False)
+        is_slow = process.identity.member_id == list(self.shape.get_node_ids())[-1]
         agent = SimulatedAgent(
-            process, node_index, self.topology.workers, context, self.checker.check_request
+            process,
+            node_index,
+            self.topology.workers,
+            context,
+            self.checker.check_request,
+            lambda: self.has_random_failures,
+            lambda: self.shape.slow_member_seconds if is_slow and self.may_disrupt else 0.0,
+            is_old_release=process.identity.member_id in self._old_member_ids,
         )
         await agent.connector.run()
 
@@ -202,8 +229,12 @@ class SimulatedCluster:
             max_deadline_seconds=3.0,
         )
         arena = self.arenas[process.name] = ObservedArena(self.checker.record_model)
-        max_job_seconds = self._shape.max_scoring_seconds / _SEQUENTIAL_JOB_COUNT
-        queue = SimulatedQueue(process, max_job_seconds, self._shape.scorer_failure_probability)
+        max_job_seconds = self.shape.max_scoring_seconds / _SEQUENTIAL_JOB_COUNT
+        queue = SimulatedQueue(
+            process,
+            max_job_seconds,
+            lambda: self.shape.scorer_failure_probability if self.has_random_failures else 0.0,
+        )
         replicas = ReplicaClient(self.topology, _TLS)
         scoring = ScoringService(
             get_flat_model(), arena, queue, create_asset_loader(replicas.get_asset, arena)
@@ -216,8 +247,8 @@ class SimulatedCluster:
             name=process.name,
             tls=_TLS,
             topology=self.topology,
-            min_steps_in_flight=self._shape.min_steps_in_flight,
-            min_step_interval_seconds=self._shape.min_step_interval_seconds,
+            min_steps_in_flight=self.shape.min_steps_in_flight,
+            min_step_interval_seconds=self.shape.min_step_interval_seconds,
         )
         await Orchestrator(config, *self.connect_ledger(process), self.scheduler.random).run()
 
@@ -236,7 +267,13 @@ class SimulatedCluster:
         treasury = Treasury(store, metadata, replicas, self.topology.quorum_size)
         generator = self.scheduler.random
         await SimulatedClient(
-            metadata, replicas, treasury, self.checker, generator, lambda: self.may_disrupt
+            metadata,
+            replicas,
+            treasury,
+            self.checker,
+            generator,
+            lambda: self.may_disrupt,
+            self.shape.target_batch_size,
         ).run()
 
 

@@ -25,9 +25,8 @@ T = TypeVar("T")
 _CONSTANTS: dict[str, dict[str, float]] = {
     # Replicas seal segments, install snapshots and read old states from disk.
     "ledger": {"STEPS_PER_SEGMENT": 8, "RECENT_STATE_COUNT": 2},
-    # Steps are planned ahead, start visits early and defer members.
-    "orchestrator": {"RATE_WINDOW_SIZE": 3, "MIN_MEMBERS_FOR_EARLY_VISITS": 3, "MAX_DEFERRED_FRACTION": 0.4},
-    "worker": {"TICK_SECONDS": 0.05, "MIN_DEFERRAL_INTERVAL_STEPS": 3},
+    # Steps are planned ahead.
+    "orchestrator": {"RATE_WINDOW_SIZE": 3},
     # Sums have several slices, and probes and draws are divided among jobs and hosts.
     "dataplane": {"MIN_SLICE_BYTES": 4, "SEGMENT_BYTES": 1 << 26},
     "scoring": {"MULTIPLICATIONS_PER_JOB": 1, "MIN_SAMPLES_PER_JOB": 4, "MIN_DRAW_JOBS_PER_HOST": 2},

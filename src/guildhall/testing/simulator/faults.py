@@ -15,6 +15,7 @@ from guildhall.testing.simulator.network import Packet, Partition
 # Fault durations span the failure timeout, so some faults cause a failover and others end just before one.
 MAX_FAULT_SECONDS = 3.0
 MAX_FAULTS_PER_PACKET = 3
+MAX_ROUND_TRIP_SECONDS = 0.6
 
 logger = logging.getLogger(__name__)
 
@@ -32,7 +33,6 @@ class Phase(enum.Enum):
     SHARE_MODEL = "SharedValue.*model"
     FORWARD = "ForwardReply"
     BACKWARD = "BackwardReply"
-    DEFERRAL = "GrantDeferral"
     SHARD_SUM = "SharedValue.*shard sum"
     # The collective: a term goes to its slice's owner, to the other regions' owners, and back to each host.
     SLICE_TERM = r"update/\d(?!/)"
@@ -72,6 +72,8 @@ class Fault(enum.Enum):
     DUPLICATE = enum.auto()
     REORDER = enum.auto()
     UNKNOWN_OUTCOME = enum.auto()
+    # A member gets another round trip, and keeps it.
+    ROUTE_CHANGE = enum.auto()
 
 
 # Fencing matters only when a leader or its requests outlive its epoch, so such faults are drawn more often.
@@ -141,10 +143,18 @@ class FaultInjector:
                     packet.delay_seconds += seconds
                 case Fault.UNKNOWN_OUTCOME:
                     packet.is_reply_lost = True
+                case Fault.ROUTE_CHANGE:
+                    self._change_route()
                 case _:
                     # The host fails before or after the packet arrives, with equal probability.
                     delay_seconds = self._random.uniform(0, 2 * packet.delay_seconds)
                     self._scheduler.schedule_call(delay_seconds, self._fail_host, fault, packet, seconds)
+
+    def _change_route(self) -> None:
+        node_ids = self._random.choice(list(self._cluster.shape.get_node_ids().values()))
+        round_trip_seconds = self._random.choice((0.0, self._random.uniform(0, MAX_ROUND_TRIP_SECONDS)))
+        logger.info("%s now have round_trip_seconds=%.3f", node_ids, round_trip_seconds)
+        self._cluster.network.access_latencies |= dict.fromkeys(node_ids, round_trip_seconds / 2)
 
     def _fail_host(self, fault: Fault, packet: Packet, seconds: float) -> None:
         leader = self._cluster.get_leader().name or packet.source

@@ -24,9 +24,9 @@ PARAMETER_COUNT = 2 * FEATURE_COUNT
 SEED = 1
 FIRST_MONTH = "2027-01"
 MODEL_DIGEST = "simulated"
-DATASET_DIGEST = "simulated"
 CERTIFICATE_SERIAL = "1"
 SAMPLES_PER_NODE = 1000
+SMALL_MEMBER_SAMPLE_LIMIT = 100
 TASKS = (Task("common", ("low", "high")), Task("rare", ("low", "high")))
 SPEC = ModelSpec(tasks=TASKS, vocabulary_size=256, sequence_length=FEATURE_COUNT)
 # Stricter than the defaults, so that honest members are discounted within a short run.
@@ -72,11 +72,16 @@ def compute_gradients(weights: Floats, samples: Batch) -> Floats:
 
 def create_genesis(
     node_ids_by_member: Mapping[str, Sequence[str]],
-    max_staleness: int = 0,
+    *,
     scoring: ScoringMethod = "direct",
     pay_rules: PayRules | None = None,
+    target_batch_size: int = 12,
+    small_member_count: int = 0,
 ) -> StepPayload:
-    """Only each member's first node has data in the record, so the orchestrator must append the others'."""
+    """Only each member's first node has data in the record, so the orchestrator must append the others'.
+
+    A node's dataset_digest is its member_id. The first small_member_count members have a sample limit.
+    """
     manifest = Manifest(
         name="simulated",
         model=SPEC,
@@ -86,13 +91,12 @@ def create_genesis(
         first_month=FIRST_MONTH,
     )
     policy = TrainingPolicy(
-        target_batch_size=12,
+        target_batch_size=target_batch_size,
         validation_draw_size=12,
         scoring=scoring,
         scoring_subset_size=6,
         learning_rate=0.02,
         decay_start_step=20,
-        max_staleness=max_staleness,
     )
     validation_set, held_out_set, *probes = map(compute_sha256, ASSETS)
     changes: list[events.Change] = [
@@ -106,7 +110,9 @@ def create_genesis(
     for member_id, node_ids in node_ids_by_member.items():
         changes.append(events.MemberAdmitted(member_id))
         changes += [events.NodeEnrolled(member_id, node_id, (CERTIFICATE_SERIAL,)) for node_id in node_ids]
-        changes.append(events.NodeDataChanged(member_id, node_ids[0], SAMPLES_PER_NODE, DATASET_DIGEST))
+        changes.append(events.NodeDataChanged(member_id, node_ids[0], SAMPLES_PER_NODE, member_id))
+    for member_id in list(node_ids_by_member)[:small_member_count]:
+        changes.append(events.SampleLimitChanged(member_id, SMALL_MEMBER_SAMPLE_LIMIT))
     weights = np.array([0.5, -0.4, 0.3, 0.6], np.float32)
     loss = float(compute_losses(weights.astype(np.float64), HELD_OUT_SET).mean())
     return create_genesis_payload(changes, weights, np.full_like(weights, 0.1), loss, timestamp=0.0)

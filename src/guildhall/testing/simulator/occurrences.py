@@ -7,12 +7,18 @@ from collections import Counter
 class Occurrence(enum.Enum):
     LOCAL_VISIT = enum.auto()
     SPLIT_VISIT = enum.auto()
-    # A node computed it for a later step, at a model that was never committed.
-    LATE_GRADIENT_OF_ABORTED_MODEL = enum.auto()
+    # A node computed a range of samples that an earlier epoch had requested too.
+    RANGE_OF_ABORTED_STEP = enum.auto()
     # The others concern committed entries.
-    LATE_GRADIENT = enum.auto()
-    LATE_GRADIENT_UNDER_NEWER_PROFILE = enum.auto()
-    SAMPLE_GAP = enum.auto()
+    VISIT_WITH_PERIOD = enum.auto()
+    VISIT_WITH_PERIOD_ABOVE_TWO = enum.auto()
+    PERIOD_INCREASE = enum.auto()
+    PERIOD_DECREASE = enum.auto()
+    # Both count a member that was not due in the step.
+    FAILOVER_WITHIN_PERIOD = enum.auto()
+    QUOTA_CHANGE_WITHIN_PERIOD = enum.auto()
+    SLOW_NODES = enum.auto()
+    PROFILE_COST = enum.auto()
     # Within an epoch, a member with a nonzero skill total changed its worker.
     MOVE_WITH_SKILL_TOTALS = enum.auto()
     DISCOUNTED_UPDATE = enum.auto()

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from guildhall.accounting import events
-from guildhall.accounting.entries import Entries, Status, decode_entries
+from guildhall.accounting.entries import Entries, Reason, Status, decode_entries
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profiles import (
     DenyAll,
@@ -23,6 +23,7 @@ from guildhall.data.batch import Batch
 from guildhall.formats.weights import decode_checkpoint, decode_weights
 from guildhall.learning.planner import get_sample_indexes
 from guildhall.learning.validation_pool import select_samples
+from guildhall.testing.checks.reference_schedule import ReferenceSchedule
 from guildhall.testing.simulator import model
 from guildhall.testing.simulator.loop import ViolationError
 from guildhall.testing.simulator.model import Floats
@@ -52,10 +53,10 @@ class _Member:
     is_enrolled: bool = True
     profile_version: int = 0
     rules_by_version: dict[int, Rules] = field(default_factory=lambda: {0: ()})
-    # The first step that pinned profile_version.
-    profile_step: int = 0
     skill_totals: dict[str, int] = field(default_factory=dict)
+    # Both as in the previous step.
     worker_name: str = ""
+    period: int = 1
 
     @property
     def rules(self) -> Rules:
@@ -76,17 +77,16 @@ class ReferenceModel:
         self.members: dict[str, _Member] = {}
         self._policy = TrainingPolicy()
         self._weights = decode_weights(genesis.weights).astype(np.float64)
-        # By model version.
-        self._models = [self._weights]
         self._second_moment = decode_checkpoint(genesis.checkpoint or b"").second_moment.astype(np.float64)
-        self._cursors: Counter[int] = Counter()
         self._first_steps_by_epoch: dict[int, int] = {}
-        self._apply_events(decode_record(genesis.record))
+        self._schedule = ReferenceSchedule()
+        self._schedule.skip_step(record := decode_record(genesis.record))
+        self._apply_events(record)
 
     def apply_step(self, record: StepRecord, payload: StepPayload) -> None:
         self._apply_events(record)
         entries = decode_entries(record.entries)
-        self._check_lags(record, entries)
+        self._check_schedule(record, entries)
         enrolled = {member_id: member for member_id, member in self.members.items() if member.is_enrolled}
         indexes = [member.index for member in enrolled.values()]
         check_equal(f"the member list of step={record.step}", entries["member_index"].tolist(), indexes)
@@ -129,18 +129,17 @@ class ReferenceModel:
                     self.members[member_id].is_enrolled = False
                 case events.ProfileEdited(member_id, version, rules):
                     self.members[member_id].profile_version = version
-                    self.members[member_id].profile_step = record.step
                     self.members[member_id].rules_by_version[version] = rules
 
-    def _check_lags(self, record: StepRecord, entries: Entries) -> None:
-        first_step = self._first_steps_by_epoch.setdefault(record.epoch, record.step)
-        check_equal(f"the staleness of step={record.step}", record.staleness, entries["lag"].max(initial=0))
-        stale_sample_count = entries["sample_count"][entries["lag"] > 0].sum()
-        if (
-            record.staleness > min(self._policy.max_staleness, record.step - first_step)
-            or stale_sample_count > self._policy.max_stale_share * record.batch_size
-        ):
-            raise ViolationError(f"the lags of step={record.step} are {entries['lag']} under {self._policy}")
+    def _check_schedule(self, record: StepRecord, entries: Entries) -> None:
+        previous_quotas = self._schedule.quotas
+        for _, message in self._schedule.check_step(record, entries):
+            raise ViolationError(message)
+        not_due_count = int((entries["reason"] == Reason.NOT_DUE).sum())
+        if self._first_steps_by_epoch.setdefault(record.epoch, record.step) == record.step:
+            self.occurrences[Occurrence.FAILOVER_WITHIN_PERIOD] += not_due_count
+        if not np.array_equal(self._schedule.quotas, previous_quotas):
+            self.occurrences[Occurrence.QUOTA_CHANGE_WITHIN_PERIOD] += not_due_count
 
     def _check_entry(self, record: StepRecord, member: _Member, entry: np.void) -> Floats | None:
         """Return the entry's update if it is applied."""
@@ -169,16 +168,11 @@ class ReferenceModel:
         return update
 
     def _read_path(self, record: StepRecord, member: _Member, entry: np.void) -> Batch:
-        """Advance the node's cursor, and return the samples that the visit's profile did not exclude."""
+        """Return the samples that the visit's profile did not exclude."""
         subject = _describe_entry(record, entry)
         node_index, start, count = entry[["node_index", "sample_start", "sample_count"]].item()
         if not count:
             return model.get_samples(node_index)[:0]
-        if start > self._cursors[node_index] and self._policy.max_staleness and self._policy.max_stale_share:
-            self.occurrences[Occurrence.SAMPLE_GAP] += 1
-        else:
-            check_equal(f"the sample cursor {subject}", start, self._cursors[node_index])
-        self._cursors[node_index] = start + count
         indexes = get_sample_indexes(model.SEED, node_index, model.SAMPLES_PER_NODE, start, count)
         samples = model.get_samples(node_index)[indexes]
         visit_rules = member.rules_by_version[entry["exclusion_version"]]
@@ -189,7 +183,7 @@ class ReferenceModel:
         return samples[rows]
 
     def _compute_update(self, record: StepRecord, entry: np.void, samples: Batch) -> Floats:
-        gradients = model.compute_gradients(self._models[record.step - int(entry["lag"])], samples)
+        gradients = model.compute_gradients(self._weights, samples)
         update: Floats = -self._get_step_sizes() * gradients.sum(axis=0) / record.batch_size
         max_norm = self._policy.clip_factor * self._policy.learning_rate
         max_norm *= math.sqrt(model.PARAMETER_COUNT * len(samples) / record.batch_size)
@@ -248,20 +242,24 @@ class ReferenceModel:
         return -model.compute_gradients(self._weights, samples) @ update
 
     def _count_occurrences(self, record: StepRecord, member: _Member, entry: np.void) -> None:
-        lag = int(entry["lag"])
+        period = 2 ** int(entry["period_exponent"])
         worker_name = record.workers[entry["worker_index"]]
         has_moved = (
             worker_name != member.worker_name and record.step > self._first_steps_by_epoch[record.epoch]
         )
-        member.worker_name = worker_name
         conditions = {
-            Occurrence.LATE_GRADIENT: lag > 0,
-            # An early visit already has the profile of the step after its model version.
-            Occurrence.LATE_GRADIENT_UNDER_NEWER_PROFILE: member.profile_step > record.step - lag + 1,
+            Occurrence.VISIT_WITH_PERIOD: period > 1 and entry["sample_count"],
+            Occurrence.VISIT_WITH_PERIOD_ABOVE_TWO: period > 2 and entry["sample_count"],
+            Occurrence.PERIOD_INCREASE: period > member.period,
+            Occurrence.PERIOD_DECREASE: period < member.period,
+            Occurrence.SLOW_NODES: entry["reason"] == Reason.SLOW_NODES,
+            Occurrence.PROFILE_COST: entry["reason"] == Reason.PROFILE_COST,
             Occurrence.MOVE_WITH_SKILL_TOTALS: has_moved and any(member.skill_totals.values()),
             Occurrence.DISCOUNTED_UPDATE: entry["discount"] and entry["status"] == Status.APPLIED,
         }
         self.occurrences.update(occurrence for occurrence, holds in conditions.items() if holds)
+        member.worker_name = worker_name
+        member.period = period
 
     def _get_step_sizes(self) -> Floats:
         policy, step = self._policy, len(self.scores)
@@ -272,15 +270,14 @@ class ReferenceModel:
         gradient, rate = (weights - self._weights) / self._get_step_sizes(), self._policy.second_moment_rate
         self._second_moment = (1 - rate * participation) * self._second_moment + rate * gradient**2
         self._weights = weights
-        self._models.append(weights)
 
     def _check_checkpoint(self, step: int, encoded_checkpoint: bytes) -> None:
         checkpoint, expected = decode_checkpoint(encoded_checkpoint), self._second_moment
         description = f"the optimizer state after step={step}"
         _check_close(description, checkpoint.second_moment, expected, RELATIVE_TOLERANCE * expected)
         cursors = Counter(dict(enumerate(checkpoint.cursors.tolist())))
-        check_equal(f"the sample cursor list after step={step}", cursors, self._cursors)
+        check_equal(f"the sample cursor list after step={step}", cursors, self._schedule.cursors)
 
 
 def _describe_entry(record: StepRecord, entry: np.void) -> str:
-    return f"of member_index={entry['member_index']} in step={record.step} with lag={entry['lag']}"
+    return f"of member_index={entry['member_index']} in step={record.step}"

@@ -2,24 +2,29 @@
 
 import logging
 import random
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass, replace
+from collections.abc import Sequence
+from dataclasses import dataclass
 
-from guildhall.accounting.manifest import MAX_STALENESS
 from guildhall.testing.simulator.cluster import ClusterShape, SimulatedCluster, simulate_cluster
-from guildhall.testing.simulator.faults import PAIRS, Coverage, Fault, FaultInjector, Phase
+from guildhall.testing.simulator.faults import (
+    MAX_ROUND_TRIP_SECONDS,
+    PAIRS,
+    Coverage,
+    Fault,
+    FaultInjector,
+    Phase,
+)
+from guildhall.testing.simulator.liveness import check_liveness
 from guildhall.testing.simulator.loop import Scheduler, ViolationError
 from guildhall.testing.simulator.occurrences import Occurrences
 
 ROUND_COUNT = 6
 MAX_ROUND_SECONDS = 3.0
 DEGRADED_PROBABILITY = 0.3
-# Some rounds first wait for steps to commit, so that their faults meet a full pipeline with late gradients.
+# Some rounds first wait for steps to commit, so that faults meet a full pipeline, and members with periods.
 WARM_UP_PROBABILITY = 0.3
-WARM_UP_STEP_COUNT = 5
+WARM_UP_STEP_COUNT = 8
 MAX_WARM_UP_SECONDS = 6.0
-# Below the orchestrator's stall timeout, so that a lost message is reported instead of being masked.
-RECOVERY_TIMEOUT_SECONDS = 45.0
 
 logger = logging.getLogger(__name__)
 
@@ -37,10 +42,8 @@ class SeedResult:
     virtual_seconds: float
 
 
-def run_seed(seed: int, max_staleness: int | None = None) -> SeedResult:
-    """max_staleness replaces the value that the seed draws for the initial policy."""
-    shape = _draw_shape(random.Random(f"shape {seed}"))
-    return run_scenario(seed, shape if max_staleness is None else replace(shape, max_staleness=max_staleness))
+def run_seed(seed: int) -> SeedResult:
+    return run_scenario(seed, _draw_shape(random.Random(f"shape {seed}")))
 
 
 def run_scenario(seed: int, shape: ClusterShape, pairs: Sequence[tuple[Phase, Fault]] = PAIRS) -> SeedResult:
@@ -51,7 +54,7 @@ def run_scenario(seed: int, shape: ClusterShape, pairs: Sequence[tuple[Phase, Fa
         injector = FaultInjector(cluster, pairs)
         try:
             _inject_faults(cluster, injector)
-            _check_liveness(cluster)
+            check_liveness(cluster)
         except ViolationError as error:
             logger.exception("seed=%d failed", seed)
             violation = str(error)
@@ -59,7 +62,7 @@ def run_scenario(seed: int, shape: ClusterShape, pairs: Sequence[tuple[Phase, Fa
         seed=seed,
         violation=violation,
         coverage=injector.coverage,
-        occurrences=cluster.checker.count_occurrences(),
+        occurrences=cluster.checker.occurrences,
         step_count=cluster.checker.model_version,
         head_hash=cluster.checker.hashes[-1],
         virtual_seconds=scheduler.now,
@@ -67,6 +70,7 @@ def run_scenario(seed: int, shape: ClusterShape, pairs: Sequence[tuple[Phase, Fa
 
 
 def _draw_shape(generator: random.Random) -> ClusterShape:
+    distant_count = generator.randint(0, 2)
     return ClusterShape(
         replica_count=generator.choice((3, 3, 3, 5)),
         orchestrator_count=generator.choice((1, 2, 2, 3)),
@@ -74,8 +78,13 @@ def _draw_shape(generator: random.Random) -> ClusterShape:
         workers_per_machine=generator.choice((1, 1, 2, 2, 3)),
         region_count=generator.choice((1, 1, 2, 3)),
         member_count=generator.randint(2, 6),
-        member_round_trips=tuple(generator.uniform(0.02, 0.6) for _ in range(generator.randint(0, 2))),
-        max_staleness=generator.choice((0, 1, 2, MAX_STALENESS)),
+        member_round_trips=tuple(
+            generator.uniform(0.02, MAX_ROUND_TRIP_SECONDS) for _ in range(distant_count)
+        ),
+        # The other members can make room for a long period only if its member has a small quota.
+        small_member_count=generator.choice((0, distant_count, distant_count)),
+        target_batch_size=generator.choice((12, 24, 48)),
+        slow_member_seconds=generator.choice((0.0, 0.0, generator.uniform(0.2, 0.6))),
         scoring=generator.choice(("direct", "sampled")),
         has_pay_rules=generator.random() < 0.7,
         min_step_interval_seconds=generator.choice((0.1, 0.1, 0.25)),
@@ -83,7 +92,7 @@ def _draw_shape(generator: random.Random) -> ClusterShape:
         min_steps_in_flight=generator.choice((1, 50)),
         max_latency_seconds=generator.choice((0.001, 0.01, 0.04)),
         max_scoring_seconds=generator.choice((0.05, 0.4, 1.2)),
-        scorer_failure_probability=generator.choice((0.0, 0.001)),
+        scorer_failure_probability=generator.choice((0.0, 0.005)),
     )
 
 
@@ -103,19 +112,3 @@ def _inject_faults(cluster: SimulatedCluster, injector: FaultInjector) -> None:
 def _warm_up_pipeline(cluster: SimulatedCluster) -> None:
     version = cluster.checker.model_version + WARM_UP_STEP_COUNT
     cluster.scheduler.run_until(lambda: cluster.checker.model_version >= version, MAX_WARM_UP_SECONDS)
-
-
-def _check_liveness(cluster: SimulatedCluster) -> None:
-    checker, healed_version = cluster.checker, cluster.checker.model_version
-    cluster.may_disrupt = False
-    logger.info("all faults have healed at model_version=%d", healed_version)
-    heal_time = cluster.scheduler.now
-    conditions: dict[str, Callable[[], bool]] = {
-        "a new step that skips no member commits": lambda: checker.last_complete_begin_time > heal_time,
-        "every replica holds every step": lambda: checker.is_fully_replicated(healed_version),
-    }
-    for description, condition in conditions.items():
-        if not cluster.scheduler.run_until(condition, RECOVERY_TIMEOUT_SECONDS, interval_seconds=0.25):
-            raise ViolationError(
-                f"expected that {description} within {RECOVERY_TIMEOUT_SECONDS} s of the heal"
-            )

@@ -48,13 +48,15 @@ class ObservedArena(Arena):
 
 
 class SimulatedQueue(ScoringQueue):
-    """Runs jobs in a random order. One fails with failure_probability, as if it killed every scorer."""
+    """Runs jobs in a random order. One fails with the given probability, as if it killed every scorer."""
 
-    def __init__(self, process: Process, max_job_seconds: float, failure_probability: float) -> None:
+    def __init__(
+        self, process: Process, max_job_seconds: float, get_failure_probability: Callable[[], float]
+    ) -> None:
         self._process = process
         self._random = process.scheduler.random
         self._max_job_seconds = max_job_seconds
-        self._failure_probability = failure_probability
+        self._get_failure_probability = get_failure_probability
         self._scorer_arena = Arena()
 
     def run_job(
@@ -81,7 +83,7 @@ class SimulatedQueue(ScoringQueue):
         if result.done():
             return
         try:
-            if self._random.random() < self._failure_probability:
+            if self._random.random() < self._get_failure_probability():
                 raise GuildhallError("simulated scorer failure")
             # Like a scorer, the job receives only handles, which keep no slot allocated.
             result.set_result(function(get_flat_model(), *pickle.loads(pickle.dumps(arguments))))
