@@ -47,3 +47,14 @@ the last step with the old model to that of the first applied step with the new 
 | | MiniLM: a task, length 32 to 40 | 91,040 of 91,298 | 1.392 to 1.318 | 38 s | 42 s |
 
 Each change replaces the held-out set; longer synthetic samples have more cues. Both ledgers passed the audit.
+
+## Rows without a task
+
+A file needs no `task` column while one task has labels. Adding a second task made all its rows invalid, on every node at once.
+
+| Option | Result |
+| --- | --- |
+| Infer the task from the label | Fails for two tasks with the labels `yes` and `no`. |
+| Always use the first task | Silently accepts the rows that a cooperative with several tasks refuses today. |
+| A task in each node's data source | Omits validation files, probes and nodes that enroll later. |
+| **`is_default` on the task, which the change sets** | Chosen. It reaches nodes with the model, and the model digest and the index already cover the tasks. |
