@@ -31,3 +31,49 @@ Signatures are a cache. Only counts enter the entries, from which the audit deri
   plan is sent. Evidence, standings and discounts take 0.8 ms more at 400 members and 1.4 ms at 2,000. A worker spends 0.08 ms per visit.
 - The method was expected to carry over to MiniLM. With the pretrained dropout it found 19% of repeats and 9% of validation texts: the 5th percentile of true
   pairs is 0.55, below the 0.68 of false ones, and less whitening does not help. Without dropout it finds 98% of both, with 2% false matches, at the initial weights.
+
+## Discounts without evidence
+
+Version 0.2 discounted honest members in three ways. Only the inspector changed, so the audit's arithmetic and all formats are the same.
+
+- **Unknown class means.** A new inspector's means were zero, so every label of its first step failed. On CLINC150 all 13 members got 99% in step 4, and every
+  failover recorded the same failures. An untested label now counts as exactly chance, with no expected agreement.
+- **Too few samples.** At 400 members a member has about one sketch per step. Its first evidence now waits for 24 sketches, or for a shortfall of 3 standard deviations.
+- **The second pass.** Ages were compared with the median, which is the whole window until most members start their second pass. A member with 1,400 distinct rows
+  among three with 4,000 lost 32% over 200 steps, and now nothing. A sighting records its node and pass. A recurrence in another pass is free unless the member's
+  rows also recur within passes. A small dataset is now limited by its quota and size discount alone.
+
+Replayed sketches of three 400-member runs of 60 steps, each with 20 members that have random labels:
+
+| First evidence | Honest members ever discounted, of 1,140; the largest discount | Steps of pay for random labels |
+| --- | --- | --- |
+| Version 0.2 | 15; 99% | 27.9 |
+| At once, without unknown means | 7; 92% | 31.4 |
+| After 16 sketches | 4; 95% | 32.3 |
+| After 24 | 3; 59% | 34.7 |
+| After 24, or at 2.75 standard deviations | 4; 97% | 32.0 |
+| **After 24, or at 3** | 3; 59% | 32.4 |
+
+Most of the cost comes from the first fix: the failed first step had also counted against random labels.
+
+Percent of a clean member's pay before and after, with the narrow model and 13 strategies. Lists have one value per seed.
+
+| Member | Text, steps 0-300 | 100 members, 0-500 | 400 members, 0-500 |
+| --- | --- | --- | --- |
+| Random labels | 0, 0, 0 to 0, 0, 0 | 0 to 1 | 6, 8 to 7, 7 |
+| The same with `max_skill_loss` | 1, 2, 0 to 0, 2, 0 | 11 to 14 | 6, 10 to 6, 14 |
+| Flipped labels | 0, 0, 0 to 0, 0, 0 | 0 to 0 | 0, 0 to 6, 1 |
+| 61 repeated rows | 36, 31, 40 to 35, 28, 38 | 9 to 9 | 36, 36 to 37, 38 |
+| Hidden copies, together | 130, 127, 141 to 122, 124, 132 | 216 to 216 | 191, 205 to 203, 201 |
+| Overstated size | 73, 95, 111 to 61, 70, 78 | 93 to 97 | 86, 86 to 83, 89 |
+| Honest hard data | 92, 86, 98 to 97, 94, 101 | 119 to 120 | 116, 117 to 115, 118 |
+
+On the text, 9 to 12% of honest entries had a discount before, and none has now.
+
+What failed:
+
+- Counting only a member's own matches as duplicates paid hidden copies of text 152 to 166.
+- Ending the exemption at 25% duplicates instead of 50% paid honest hard data 77 to 84.
+- The median age over samples let one large visit set it, so repeats with period 4 got a discount of only 40%. Each member now has one vote.
+- A majority over three rival labels found random labels one step sooner, but flipped labels passed 78% of its tests when a third of the data was flipped.
+- A shorter horizon for the expected agreement gained 1.5 steps and enlarged the false discounts.

@@ -22,6 +22,10 @@ checkpoint and up to 8 weight vectors. Receiving it from another host was not bu
 Wrong guess: that the reported epoch made the reconnection flag redundant. A new leader then waited 0.5 s for the status of
 a paused worker whose connection had been accepted again: 2.7 to 2.9 s instead of 2.2 to 2.4 s over 8 simulated seeds.
 
+A member whose nodes read files has no quota before it reports a size, so a new cooperative's warm-up expected nobody: step 0
+paid 2 of 13 members. At the genesis it now expects every member with a node that has never reported, until no agent has connected
+for 60 s. Later starts do not wait for such members. An agent that connects while it indexes would need no timeout, but was not built.
+
 ## Deadlines
 
 Every limit now has a floor in typical visits. The leader supplies that median, because on a small shard one member could
