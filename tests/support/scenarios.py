@@ -104,12 +104,18 @@ def list_unexcused_failures(evidence):
     """
     service = evidence.workload.service
 
+    def get_end_time(fault):
+        if fault.kind != "old_disk ledger":
+            return fault.end_time
+        # A rolled-back replica does not vote until it has caught up, for which it may need the absent ones.
+        return max(other.end_time for other in evidence.faults if other.start_time <= fault.end_time)
+
     def count_faulty_processes(role, request):
         names = {
             name
             for fault in evidence.faults
             if fault.start_time <= request.response_time
-            and request.invocation_time <= fault.end_time + HEALTHY_AFTER_SECONDS
+            and request.invocation_time <= get_end_time(fault) + HEALTHY_AFTER_SECONDS
             for name in fault.targets
         }
         return sum(name.startswith(role) for name in names)
