@@ -42,14 +42,14 @@ def test_inconsistent_exclusion_is_refused(rules, columns):
 
 
 def verify_lags(lags, policy, step_count=5, sample_counts=2, **fields):
-    """Verify the last of step_count steps, whose three entries have lags."""
+    """Verify the last of step_count steps, whose three entries have lags, as release 0.2.0 stored it."""
     chain = Chain()
     chain.append_steps(step_count - 1)
     record = decode_record(chain.append_step(PolicyChanged(policy)).record)
     entries = chain.entries[-1]
     entries["lag"] = lags
     entries["sample_count"] = sample_counts
-    fields = {"staleness": max(lags), "batch_size": 8} | fields
+    fields = {"staleness": max(lags), "batch_size": 8, "format_version": 2} | fields
     verify_entries(replace(record, **fields), entries, chain.control)
 
 
@@ -57,15 +57,16 @@ def verify_lags(lags, policy, step_count=5, sample_counts=2, **fields):
     ("lags", "policy", "arguments", "message"),
     [
         ([1, 0, 0], TrainingPolicy(max_staleness=0), {}, "max_staleness=0"),
+        ([1, 0, 0], TrainingPolicy(max_staleness=2), {"format_version": 3}, "max_staleness=0"),
         ([3, 0, 0], TrainingPolicy(max_staleness=2), {}, "max_staleness=2"),
-        ([2, 0, 0], TrainingPolicy(), {"step_count": 2}, "step=1 has staleness=2"),
+        ([2, 0, 0], TrainingPolicy(max_staleness=2), {"step_count": 2}, "step=1 has staleness=2"),
         ([2, 0, 0], TrainingPolicy(), {"staleness": 1}, "staleness=1; expected 2"),
         ([0, 0, 0], TrainingPolicy(), {"staleness": 1}, "staleness=1; expected 0"),
-        ([1, 1, 1], TrainingPolicy(max_stale_share=0.5), {}, "stale_sample_count=6"),
-        ([1, 0, 0], TrainingPolicy(max_stale_share=0), {}, "stale_sample_count=2"),
+        ([1, 1, 1], TrainingPolicy(max_staleness=1, max_stale_share=0.5), {}, "stale_sample_count=6"),
+        ([1, 0, 0], TrainingPolicy(max_staleness=1, max_stale_share=0), {}, "stale_sample_count=2"),
         (
             [1, 0, 0],
-            TrainingPolicy(max_stale_share=0.5),
+            TrainingPolicy(max_staleness=1, max_stale_share=0.5),
             {"sample_counts": [5, 2, 1]},
             "stale_sample_count=5",
         ),
@@ -78,7 +79,7 @@ def test_lags_beyond_the_policy_are_refused(lags, policy, arguments, message):
 
 
 def test_version_1_step_may_lag_as_a_whole():
-    verify_lags([1, 1, 1], TrainingPolicy(max_stale_share=0.5), format_version=1)
+    verify_lags([1, 1, 1], TrainingPolicy(max_staleness=1, max_stale_share=0.5), format_version=1)
 
 
 def test_first_step_of_an_epoch_cannot_have_a_lag():

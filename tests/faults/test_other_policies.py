@@ -6,10 +6,8 @@ from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.testing.workload.spec import Fault
 from tests.support.scenarios import continue_through_faults, create_test_workload, run_verified_scenario
 
-# With lags, a discarded visit may leave a gap in a node's samples. Only max_staleness=0 lets the checker
-# find a cursor that an aborted step advanced.
 POLICIES = {
-    "background-scorers": TrainingPolicy(target_batch_size=48, max_staleness=0, scoring="direct"),
+    "background-scorers": TrainingPolicy(target_batch_size=48, scoring="direct"),
     "partial-draws": TrainingPolicy(target_batch_size=48, scoring_subset_size=16, validation_draw_size=32),
 }
 

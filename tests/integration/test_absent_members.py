@@ -19,7 +19,7 @@ def train_without_agents(directory, spec, absent_names):
 
 
 def test_vetoed_member_and_absent_member_give_identical_models(tmp_path):
-    spec = create_training_spec(2, policy=TrainingPolicy(target_batch_size=24, max_staleness=0))
+    spec = create_training_spec(2, policy=TrainingPolicy(target_batch_size=24))
     spec = replace(spec, members=(spec.members[0], replace(spec.members[1], rules=(MaxUpdateNorm(0),))))
     vetoed_run = train_without_agents(tmp_path / "vetoed", spec, [])
     absent_run = train_without_agents(tmp_path / "absent", spec, ["member-001-node-0"])

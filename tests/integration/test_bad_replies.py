@@ -11,7 +11,7 @@ MEMBER_IDS = ["healthy", "duplicating", *EXPECTED_REASONS]
 
 
 def test_bad_reply_skips_only_its_member_and_a_duplicate_counts_once(tmp_path):
-    policy = TrainingPolicy(target_batch_size=12 * len(MEMBER_IDS), max_staleness=0)
+    policy = TrainingPolicy(target_batch_size=12 * len(MEMBER_IDS))
     spec = create_training_spec(len(MEMBER_IDS), deadline_seconds=DEADLINE_SECONDS, policy=policy)
     members = (replace(member, member_id=name) for member, name in zip(spec.members, MEMBER_IDS, strict=True))
     spec = replace(spec, members=tuple(members))

@@ -1,4 +1,4 @@
-"""Without vetoes, clipping and lags, training over sockets is centralized training on the same batches."""
+"""Without vetoes and clipping, training over sockets is centralized training on the same batches."""
 
 import pytest
 
@@ -23,9 +23,7 @@ def wait_for_nodes(cluster):
 
 @pytest.mark.parametrize("cut", ["pooled", "token"])
 def test_each_of_fifty_steps_follows_an_independent_centralized_run(tmp_path, cut):
-    policy = TrainingPolicy(
-        target_batch_size=64, clip_factor=1e12, learning_rate=0.0005, decay_start_step=30, max_staleness=0
-    )
+    policy = TrainingPolicy(target_batch_size=64, clip_factor=1e12, learning_rate=0.0005, decay_start_step=30)
     spec = create_training_spec(4, nodes_per_member=2, model=create_small_spec(cut=cut), policy=policy)
     spec.overrides["agent"] = {"allow_token_activations": cut == "token"}
     with run_cluster(tmp_path, spec) as cluster:

@@ -46,12 +46,12 @@ def edit_profiles_while_the_pipeline_fills(cluster):
     return edits
 
 
-@pytest.mark.parametrize(("scoring", "max_staleness"), [("direct", 0), ("sampled", 4)])
-def test_profile_edits_are_honored_with_fifty_steps_in_flight(tmp_path, monkeypatch, scoring, max_staleness):
+@pytest.mark.parametrize("scoring", ["direct", "sampled"])
+def test_profile_edits_are_honored_with_fifty_steps_in_flight(tmp_path, monkeypatch, scoring):
     monkeypatch.setenv(HOST_DIRECTORY_VARIABLE, str(tmp_path))
     spec = create_training_spec(
         4,
-        policy=TrainingPolicy(target_batch_size=48, scoring=scoring, max_staleness=max_staleness),
+        policy=TrainingPolicy(target_batch_size=48, scoring=scoring),
         orchestrator={"min_steps_in_flight": 50, "min_step_interval_seconds": 0.1},
     )
     with run_cluster(tmp_path, spec, main_module="guildhall.testing.faults.instrumented") as cluster:

@@ -21,7 +21,7 @@ PROFILES = [
 def test_results_match_serial_float64_evaluation_in_any_arrival_order(tmp_path, worker_count, is_exact):
     spec = create_training_spec(len(PROFILES), worker_count=worker_count)
     if is_exact:
-        spec = replace(spec, policy=replace(spec.policy, scoring="direct", max_staleness=0))
+        spec = replace(spec, policy=replace(spec.policy, scoring="direct"))
     members = [replace(member, rules=rules) for member, rules in zip(spec.members, PROFILES, strict=True)]
     own_skill = SkillSpec(name="own-probe", probe=SyntheticProbe(task_index=0, seed=1), owner_id="member-003")
     spec = replace(spec, members=tuple(members), skills=(*spec.skills, own_skill))

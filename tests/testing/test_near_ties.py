@@ -46,7 +46,6 @@ def create_inputs(gap):
         policy=TrainingPolicy(),
         record=SimpleNamespace(step=0, learning_rate=1e-3, batch_size=1, validation_draw=None),
         weights=weights,
-        traversed_weights=[weights],
         second_moment=np.ones_like(weights),
         validation=baseline,
         scoring_subset=None,

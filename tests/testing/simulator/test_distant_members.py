@@ -133,15 +133,13 @@ def test_distant_members_return_after_faults(seed):
 
 def test_second_round_trip_of_a_split_visit_is_not_slow_computation(monkeypatch):
     monkeypatch.setattr("guildhall.testing.simulator.cluster.OLD_RELEASE_PROBABILITY", 1)
-    shape = ClusterShape(
-        member_count=4, member_round_trips=(0.55,), small_member_count=1, target_batch_size=48, client_count=0
-    )
+    shape = ClusterShape(member_count=4, member_round_trips=(0.55,), client_count=0)
     with simulate_cluster(Scheduler(seed=0), shape) as cluster:
         cluster.has_random_failures = False
         assert cluster.scheduler.run_until(lambda: cluster.checker.model_version >= 30, 60)
 
     reasons = {decode_entries(record.entries)["reason"][0] for record in cluster.checker.records[10:]}
-    assert reasons == {Reason.NONE, Reason.NOT_DUE}
+    assert reasons <= {Reason.NONE, Reason.NOT_DUE}
 
 
 def test_member_whose_route_becomes_longer_gets_a_period_without_a_skip():

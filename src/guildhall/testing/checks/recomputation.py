@@ -4,7 +4,6 @@ import functools
 import multiprocessing
 import os
 import signal
-from collections import deque
 from collections.abc import Callable, Collection, Iterable, Sequence
 from concurrent.futures import Executor, ProcessPoolExecutor
 from itertools import islice
@@ -16,7 +15,6 @@ from msgspec import Struct
 from guildhall.accounting import events
 from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.export_format import Frame, StepFrame
-from guildhall.accounting.manifest import MAX_STALENESS
 from guildhall.accounting.profiles import Profile
 from guildhall.accounting.records import CHECKPOINT_INTERVAL
 from guildhall.config import SyntheticSource
@@ -102,15 +100,13 @@ class Recomputation:
         first_version = preloaded_count - preloaded_count % CHECKPOINT_INTERVAL
         step_frames = islice((frame for frame in frames if isinstance(frame, StepFrame)), first_version, None)
         weights, second_moment = self._load_first_state(next(step_frames), first_version)
-        models: deque[Vector64] = deque(maxlen=MAX_STALENESS + 1)
         for step, frame in enumerate(step_frames, first_version):
-            models.append(weights)
             next_weights = _load_weights(frame)
             if step in steps and has_rows_outside_the_pool(self._ledger, self._ledger.steps[step]):
                 self.result.violations.append(f"{step=} has drawn_rows outside its validation_set")
             elif step in steps:
                 self._recompute_step(
-                    create_step_inputs(self._ledger, step, models, second_moment, self._executor.map),
+                    create_step_inputs(self._ledger, step, weights, second_moment, self._executor.map),
                     next_weights,
                 )
             second_moment = self._advance_second_moment(step, second_moment, next_weights - weights)
@@ -223,12 +219,12 @@ def compute_residual(
 def create_step_inputs(
     ledger: ExportedLedger,
     step: int,
-    models: Sequence[Vector64],
+    weights: Vector64,
     second_moment: Vector64,
     map_chunks: MapFunction = map,
 ) -> StepInputs:
-    """models holds consecutive model versions, the last of which is the parent of step."""
-    manifest, record, weights = ledger.creation.manifest, ledger.steps[step], models[-1]
+    """weights and second_moment are those of the parent of step."""
+    manifest, record = ledger.creation.manifest, ledger.steps[step]
     subset = record.scoring_subset
     create_baseline = functools.partial(LossBaseline, manifest.model, weights, map_chunks=map_chunks)
     validation_set = read_drawn_samples(ledger, record)
@@ -244,7 +240,6 @@ def create_step_inputs(
         policy=ledger.policies[step],
         record=record,
         weights=weights,
-        traversed_weights=list(reversed(models)),
         second_moment=second_moment,
         validation=create_baseline(validation_set, sample_weights.tolist()),
         half_difference=create_baseline(validation_set, half_weights.tolist()),

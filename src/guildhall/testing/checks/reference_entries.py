@@ -83,8 +83,6 @@ class StepInputs:
     policy: TrainingPolicy
     record: StepRecord
     weights: Vector64
-    # Element k has the weights of a gradient with lag k.
-    traversed_weights: list[Vector64]
     second_moment: Vector64
     validation: LossBaseline
     # None if the step is scored directly.
@@ -182,9 +180,9 @@ def compute_update(inputs: StepInputs, entry: RecordedEntry) -> Vector64:
 
 def _describe_visit(inputs: StepInputs, entry: RecordedEntry) -> tuple[Vector64, Batch, int]:
     """Return the visit's weights, samples and dropout seed."""
-    manifest, lag = inputs.manifest, int(entry.row["lag"])
-    dropout_seed = derive_visit_seed(manifest.seed, inputs.record.step - lag, int(entry.row["member_index"]))
-    return inputs.traversed_weights[lag], _read_samples(manifest, entry), dropout_seed
+    manifest = inputs.manifest
+    dropout_seed = derive_visit_seed(manifest.seed, inputs.record.step, int(entry.row["member_index"]))
+    return inputs.weights, _read_samples(manifest, entry), dropout_seed
 
 
 def _create_update(inputs: StepInputs, entry: RecordedEntry, gradient: Vector64) -> Vector64:
