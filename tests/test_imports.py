@@ -12,7 +12,7 @@ SOURCE_DIRECTORY = Path(guildhall.__file__).parent
 # import only that component and those of lower layers.
 LAYERS = (
     ("computation_runner", "durable_files", "errors", "exception_groups", "runtime", "slices", "tokens"),
-    ("formats",),
+    ("data.hashing", "formats"),
     ("accounting", "output_directory", "problems"),
     ("config",),
     ("data", "formats.wire", "metrics", "model_config"),

@@ -149,16 +149,16 @@ def test_malformed_frame_skips_only_its_member(worker):
 def test_hedged_node_is_avoided_until_it_answers_a_ping_promptly(worker):
     slow_link = ("archive", "first")
     worker.silent_links = {slow_link}
-    for _ in range(10):
+    for _ in range(100):
         worker.start_step()
         worker.advance_time(0.1)
         worker.finish_step()
-    assert {worker.run_step()["archive"].attempt.node.node_id for _ in range(10)} == {"second"}
+    assert {worker.run_step()["archive"].attempt.node.node_id for _ in range(100)} == {"second"}
 
     worker.silent_links = set()
     worker.advance_time(1)
 
-    assert {worker.run_step()["archive"].attempt.node.node_id for _ in range(20)} == {"first", "second"}
+    assert {worker.run_step()["archive"].attempt.node.node_id for _ in range(200)} == {"first", "second"}
 
 
 def test_failed_node_stays_unused_while_its_pings_exceed_the_timeout(worker):
@@ -223,3 +223,15 @@ def test_consecutive_visits_use_adjacent_samples(worker):
         attempt = worker.run_step()["archive"].attempt
         assert attempt.sample_start == ends.get(attempt.node.index, attempt.sample_start)
         ends[attempt.node.index] = attempt.sample_start + attempt.sample_count
+
+
+def test_node_that_fails_while_it_is_not_in_use_delays_no_step(worker):
+    used_link = worker.run_step()["archive"].attempt.session.link
+    worker.silent_links = ARCHIVE_LINKS - {used_link}
+
+    assert {worker.run_step()["archive"].attempt.session.link for _ in range(200)} == {used_link}
+
+
+def test_equal_nodes_supply_equally_many_visits(worker):
+    node_ids = [worker.run_step()["archive"].attempt.node.node_id for _ in range(3200)]
+    assert node_ids.count("first") == pytest.approx(1600, rel=0.15)

@@ -13,12 +13,12 @@ from guildhall.data.hashing import derive_seed, hash_counter
 _FEISTEL_ROUND_COUNT = 6
 
 
-def order_nodes(seed: int, step: int, member: Member) -> list[Node]:
-    """Return the nodes that have data and a certificate, in the order in which step tries them.
+def order_nodes(seed: int, order_index: int, member: Member) -> list[Node]:
+    """Return the nodes that have data and a certificate, in the order in which a visit tries them.
 
     Within any subset of them, each node is first with a probability proportional to its sample count.
     """
-    key = derive_seed("nodes", seed, step, member.index)
+    key = derive_seed("nodes", seed, order_index, member.index)
 
     def draw_exponential(node: Node) -> float:
         return -math.log((hash_counter(key, node.index) + 1) / 2**64) / node.sample_count

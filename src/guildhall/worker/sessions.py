@@ -17,12 +17,10 @@ MAX_BACKOFF_EXPONENT = 6
 
 @dataclass(eq=False)
 class AgentSession:
-    """A node is pinged only after a request to it has missed a timer, to find out when it has recovered."""
-
     link: Link
     peer: PeerIdentity
     hello: Hello
-    # How long its latest answer to a ping took. Infinite from a hedged request until the next answer.
+    # How long its latest answer to a ping took. Infinite from check_responsiveness until the next answer.
     ping_seconds: float = 0.0
     next_ping_time: float = 0.0
     # The timeout of a request that failed. The node is not visited until it answers a ping within that time.
@@ -37,7 +35,8 @@ class AgentSession:
         self.next_ping_time = now + PING_INTERVAL_SECONDS
         return Send(self.link, Ping(now, self.has_failed))
 
-    def record_hedge(self, now: float) -> Send:
+    def check_responsiveness(self, now: float) -> Send:
+        """Until the node answers the returned ping, it is visited only if its siblings are no better."""
         self.ping_seconds = math.inf
         return self.send_ping(now)
 

@@ -29,6 +29,11 @@ from guildhall.worker.sessions import AgentSession, SessionRegistry
 from guildhall.worker.timers import Timers
 
 TASK_INDEX_BYTES = 4
+# A member keeps its order of nodes for this many visits, and the next order's first nodes are pinged ahead. A
+# step then waits for a hedge only if the node in use fails, instead of whenever any node does.
+VISITS_PER_ORDER = 16
+PING_AHEAD_VISIT_COUNT = 2
+PINGED_NODE_COUNT = 2
 
 
 @dataclass(frozen=True, slots=True)
@@ -124,7 +129,10 @@ class Visit:
         self.start_time = 0.0
         self._sessions = sessions
         self._cursors = cursors
-        self._untried_nodes = order_nodes(request.permutation_seed, request.identity.step, request.member)
+        # The offset spreads the members' changes of order over the steps.
+        visit_index = request.identity.step // request.period + request.member.index
+        self._order_index, self._index_in_order = divmod(visit_index, VISITS_PER_ORDER)
+        self._untried_nodes = order_nodes(request.permutation_seed, self._order_index, request.member)
         self._attempts: list[Attempt] = []
         self._attempt_count = 0
 
@@ -140,6 +148,8 @@ class Visit:
         ):
             has_admitted_node = any(map(self._is_admitted, sessions))
             self.skip_reason = Reason.UNRESPONSIVE if has_admitted_node else Reason.SMALL_GROUP
+        if self._index_in_order == VISITS_PER_ORDER - PING_AHEAD_VISIT_COUNT:
+            actions += self._ping_next_nodes(now)
         return actions
 
     def handle_reply(self, session: AgentSession, reply: VisitReply, now: float) -> list[VisitAction]:
@@ -208,11 +218,19 @@ class Visit:
             if not attempt.is_hedged and now >= attempt.request_time + self.timers.hedge_seconds:
                 attempt.is_hedged = True
                 actions += self._start_attempt(Reason.LATE, now)
-                actions.append(attempt.session.record_hedge(now))
+                actions.append(attempt.session.check_responsiveness(now))
             elif now >= attempt.request_time + self.timers.timeout_seconds:
                 self._sessions.record_timeout(attempt.session, self.timers.timeout_seconds, now)
                 actions += self._replace_attempt(attempt, Reason.LATE, now)
         return actions
+
+    def _ping_next_nodes(self, now: float) -> list[Send]:
+        nodes = order_nodes(self.request.permutation_seed, self._order_index + 1, self.request.member)
+        return [
+            session.check_responsiveness(now)
+            for session in map(self._find_session, nodes[:PINGED_NODE_COUNT])
+            if session and not session.has_failed and not self._find_attempt(session)
+        ]
 
     def _find_attempt(self, session: AgentSession) -> Attempt | None:
         return next((attempt for attempt in self._attempts if attempt.session is session), None)

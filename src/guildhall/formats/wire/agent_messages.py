@@ -124,7 +124,7 @@ class BackwardRequest(Message, frozen=True):
 
 
 class Ping(Message, frozen=True):
-    """Measures whether a node that missed a timer has recovered. Pong echoes send_time."""
+    """Measures whether a node that is not being visited would answer in time. Pong echoes send_time."""
 
     send_time: float
     # Whether the worker has stopped visiting the node, because it answers too late.
