@@ -5,7 +5,9 @@ import pytest
 from msgspec.structs import replace
 
 from guildhall.accounting.entries import decode_entries
+from guildhall.formats.entries import ENTRY_DTYPE
 from guildhall.learning.duplicates import MAX_REVERTED_STEPS
+from guildhall.testing.simulator.model import SAMPLES_PER_NODE
 from tests.learning.test_inspection import read_rows, sketch_rows
 from tests.orchestrator.test_pipeline import WORKER_NAMES, Driver, create_update
 
@@ -79,3 +81,20 @@ def test_inspector_is_replaced_at_a_head_that_its_pipeline_did_not_commit(driver
     driver.start_epoch(dataclasses.replace(committed, head=replace(committed.head, hash="other")))
 
     assert count_repeats(driver, 30) == 0
+
+
+@pytest.mark.parametrize(("second_start", "is_repeat"), [(VISIT_SIZE, True), (SAMPLES_PER_NODE, False)])
+def test_rows_recur_without_being_repeats_only_in_another_pass(driver, second_start, is_repeat):
+    sketches = sketch_rows(*read_rows(10_000 + np.arange(VISIT_SIZE)), 0)
+    for sample_start in 0, second_start:
+        key = driver.start_step()
+        update = create_update(key, "worker-0")
+        entries = np.frombuffer(update.entries, ENTRY_DTYPE).copy()
+        entries["sample_start"] = sample_start
+        entries["sample_count"] = VISIT_SIZE
+        driver.send_message("worker-0", replace(update, entries=entries.tobytes(), sketches=sketches))
+        driver.send_scores(driver.send_updates(key, WORKER_NAMES[1:]))
+        driver.get_records()
+        driver.commit_group()
+
+    assert commit_step(driver, 50)["repeat_count"] == pytest.approx(VISIT_SIZE * is_repeat, abs=5)

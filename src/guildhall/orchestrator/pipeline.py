@@ -265,7 +265,7 @@ class Pipeline:
         self._on_stage_end(step.key.step, "reduce")
         self._pool.slow_hosts.record_step(self.membership.hosts, now)
         yield from self._start_step(now)
-        self._inspector.add_sketches(step.get_sketches())
+        self._inspector.add_sketches(step.get_sketches(), step.entries, self._get_reduced_state()[1].control)
         self._pool.inspector_cache.record_inspection(step.key.step)
 
     def _collect_scored_steps(self, now: float) -> None:
