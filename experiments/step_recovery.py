@@ -4,6 +4,7 @@ The observer also has the model and public text of the same kind. It uses no lan
 are lower bounds.
 """
 
+import copy
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import astuple
@@ -24,7 +25,6 @@ from experiments.word_recovery import (
 )
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.data.batch import Batch
-from guildhall.formats.weights import Vector
 from guildhall.learning.traversal import run_visit
 from guildhall.learning.update import (
     MomentTransition,
@@ -60,25 +60,22 @@ class Training:
         gradient = run_visit(model, self.weights, validation) / np.float32(len(validation))
         self.second_moment = create_second_moment(gradient)
 
-    def compute_next_weights(self, batch: Batch, quota: int) -> Vector:
-        """Each run of quota rows of batch is one member's visit."""
+    def run_step(self, batch: Batch, quota: int) -> Tensor:
+        """Each run of quota rows of batch is one member's visit.
+
+        Returns a multiple of the summed gradient, inferred from values that every member can download.
+        """
         scale = compute_scale(self.policy, self.second_moment)
         total = np.zeros_like(self.weights)
         for start in range(0, len(batch), quota):
             gradient = run_visit(self.model, self.weights, batch[start : start + quota])
             total += build_update(gradient, scale, self.policy, self.policy.learning_rate, quota, len(batch))
-        return self.weights + total
-
-    def commit_step(self, batch: Batch, quota: int) -> None:
-        next_weights = self.compute_next_weights(batch, quota)
+        next_weights = self.weights + total
+        gradient = torch.tensor((self.weights - next_weights) / scale).double()
         transition = MomentTransition(self.policy, self.policy.learning_rate, len(batch), len(batch))
         self.second_moment = advance_second_moment(self.second_moment, self.weights, next_weights, transition)
         self.weights = next_weights
-
-    def infer_gradient(self, next_weights: Vector) -> Tensor:
-        """Return a multiple of the step's summed gradient, from values that every member can download."""
-        scale = compute_scale(self.policy, self.second_moment)
-        return torch.tensor((self.weights - next_weights) / scale).double()
+        return gradient
 
 
 def draw_batch(source: Batch, count: int, generator: np.random.Generator) -> Batch:
@@ -191,10 +188,12 @@ def measure_step_recovery(
     training_step_count: int = 300,
     trial_count: int = 10,
     single_newcomer: bool = False,
+    repeat_count: int = 1,
 ) -> None:
     """Print what the observer recovers from a step of each of groups, such as 8x32: members x quota.
 
     With single_newcomer, only one member's text is new to the model, and only its tokens count.
+    The private samples join repeat_count consecutive steps, whose gradients the observer adds.
     chance_count is the number of listed tokens that occur in as many other private samples.
     """
     supply = create_supply(model_name, clinc_directory)
@@ -205,7 +204,7 @@ def measure_step_recovery(
     training = Training(model, policy, supply.probe)
     for _ in range(training_step_count):
         batch = draw_batch(public, TRAINING_MEMBER_COUNT * TRAINING_QUOTA, generator)
-        training.commit_step(batch, TRAINING_QUOTA)
+        training.run_step(batch, TRAINING_QUOTA)
     decode_gradient = create_decoder(model_name, training, public, generator)
     common_tokens = {token for token, _ in Counter(list_tokens(public)).most_common(COMMON_TOKEN_COUNT)}
 
@@ -216,9 +215,12 @@ def measure_step_recovery(
         present_scores, absent_scores = [], []
         for _ in range(trial_count):
             private, unrelated = (draw_batch(supply.held_out, private_count, generator) for _ in range(2))
-            peers = draw_batch(public, member_count * quota - private_count, generator)
-            batch = Batch(*map(np.concatenate, zip(astuple(private), astuple(peers), strict=True)))
-            gradient = training.infer_gradient(training.compute_next_weights(batch, quota))
+            branch = copy.copy(training)
+            gradient = torch.zeros(model.parameter_count, dtype=torch.float64)
+            for _ in range(repeat_count):
+                peers = draw_batch(public, member_count * quota - private_count, generator)
+                batch = Batch(*map(np.concatenate, zip(astuple(private), astuple(peers), strict=True)))
+                gradient += branch.run_step(batch, quota)
             parameters = dict(zip(model.parameter_shapes, model.split_weights(gradient), strict=True))
             decoded = decode_gradient(parameters) - common_tokens
             expected = set(list_tokens(private)) - common_tokens
