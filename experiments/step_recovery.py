@@ -71,11 +71,11 @@ class Training:
             gradient = run_visit(self.model, self.weights, batch[start : start + quota])
             total += build_update(gradient, scale, self.policy, self.policy.learning_rate, quota, len(batch))
         next_weights = self.weights + total
-        gradient = torch.tensor((self.weights - next_weights) / scale).double()
+        inferred_gradient = torch.tensor((self.weights - next_weights) / scale).double()
         transition = MomentTransition(self.policy, self.policy.learning_rate, len(batch), len(batch))
         self.second_moment = advance_second_moment(self.second_moment, self.weights, next_weights, transition)
         self.weights = next_weights
-        return gradient
+        return inferred_gradient
 
 
 def draw_batch(source: Batch, count: int, generator: np.random.Generator) -> Batch:

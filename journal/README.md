@@ -45,6 +45,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Simulator](simulator.md) | Running production coroutines on virtual time |
 | [Fault campaign](fault-campaign.md) | Faults on ten machines: 76 before optimization and 54 after it |
 | [Consent and certificates](consent-and-certificates.md) | Decoding a visit's words, and where renewal and expiry are decided |
+| [Minimum group](minimum-group.md) | What two model versions reveal of a step, and how small steps are withheld |
 | [Library assumptions](library-assumptions.md) | Where Python, uvicorn, PyTorch and float32 behaved differently than assumed |
 | [Test suite time](test-suite-time.md) | Where the tests spend CPU time on two cores |
 
