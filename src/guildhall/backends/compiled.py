@@ -10,7 +10,7 @@ from collections.abc import Callable
 import numpy as np
 import torch
 
-from guildhall.backends.compilation.forward import get_forward_program
+from guildhall.backends.compilation.forward import get_forward_program, get_small_batch_program
 from guildhall.backends.compilation.gradients import (
     get_encoder_programs,
     get_gradient_program,
@@ -31,6 +31,10 @@ from guildhall.models.smoothness import Smoothness, get_smoothness
 
 # A check costs less than one float64 pass over a probe of 64 samples.
 PASSES_PER_CHECK = 32
+# Up to this size, a float64 pass is fastest one sample at a time.
+MAX_SMALL_BATCH_SIZE = 7
+# Small batches have their own program, whose check costs about ten of their passes.
+SMALL_PASSES_PER_CHECK = 512
 
 logger = logging.getLogger(__name__)
 
@@ -64,6 +68,7 @@ class CompiledBackend:
         if not self._compiles_evaluation():
             return
         get_forward_program(self._model, True, np.float64)
+        get_small_batch_program(self._model)
         get_gradient_program(self._model, np.float64)
         for is_padded in False, True:
             get_forward_program(self._model, is_padded, np.float32)
@@ -126,6 +131,7 @@ class _ProgramChecks:
 
     def __init__(self) -> None:
         self.logits = PeriodicCheck(PASSES_PER_CHECK)
+        self.small_batch_logits = PeriodicCheck(SMALL_PASSES_PER_CHECK)
         self.gradient = PeriodicCheck(PASSES_PER_CHECK)
         self.has_failed = False
 
@@ -142,9 +148,9 @@ class _CompiledBatch:
 
     def compute_logits(self, weights: FloatArray) -> FloatArray:
         if weights.dtype == np.float64:
-            self._checks.logits.approve_run(
-                lambda: self._compare_results(lambda x: x.compute_logits(weights))
-            )
+            is_small = len(self._batch) <= MAX_SMALL_BATCH_SIZE
+            check = self._checks.small_batch_logits if is_small else self._checks.logits
+            check.approve_run(lambda: self._compare_results(lambda x: x.compute_logits(weights)))
         return (self._eager if self._checks.has_failed else self._programs).compute_logits(weights)
 
     def compute_gradient(self, weights: FloatArray) -> tuple[FloatArray, FloatArray]:
@@ -158,7 +164,9 @@ class _CompiledBatch:
         """Compare the programs with eager execution on random samples of the batch."""
         if self._checks.has_failed:
             return False
-        samples = self._batch[np.random.default_rng().integers(len(self._batch), size=CHECK_SAMPLE_COUNT)]
+        # A small batch's samples then run in the same program as the batch.
+        sample_count = min(len(self._batch), CHECK_SAMPLE_COUNT)
+        samples = self._batch[np.random.default_rng().integers(len(self._batch), size=sample_count)]
         arguments = self._model, samples, np.ones(len(samples))
         expected = compute_result(EagerBatch(*arguments))
         try:
@@ -197,6 +205,9 @@ class _BoundPrograms:
 
     def _bind_forward_program(self, dtype: type) -> BoundProgram | None:
         mask = self._batch.create_mask()
+        if dtype is np.float64 and len(self._batch) <= MAX_SMALL_BATCH_SIZE:
+            program = get_small_batch_program(self._model)
+            return program.bind(self._batch.tokens, mask) if program else None
         # Float64 passes are too rare to repay a second compilation for unpadded batches.
         is_padded = dtype is np.float64 or not mask.all()
         program = get_forward_program(self._model, is_padded, dtype)

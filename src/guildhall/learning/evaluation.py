@@ -27,6 +27,8 @@ TRIAL_UPDATE_SIZE = 1e-3
 MAX_GRADIENT_ERROR = 1e-5
 PASSES_PER_CHECK = 64
 MAX_CHECK_SAMPLE_COUNT = 128
+# Fewer samples are too few to measure the float32 error or to average it out, so they run in float64.
+MIN_FLOAT32_SAMPLE_COUNT = 16
 Float64Array = NDArray[np.float64]
 
 
@@ -63,14 +65,19 @@ class LossEvaluator:
         """The passes in a precision of the caller's choice."""
         return get_backend(self.model).bind_batch(self.batch, self._sample_weights)
 
-    def compute_loss(self, weights: Vector) -> float:
+    @property
+    def permits_float32(self) -> bool:
+        """False if losses need float64, whatever a measurement of the float32 error gives."""
+        is_continuous = get_smoothness(self.model) >= Smoothness.CONTINUOUS
+        return is_continuous and len(self.batch) >= MIN_FLOAT32_SAMPLE_COUNT
+
+    def compute_loss(self, weights: FloatArray) -> float:
         return float(self._sample_weights @ self.compute_sample_losses(weights))
 
-    def compute_sample_losses(self, weights: Vector) -> Float64Array:
+    def compute_sample_losses(self, weights: FloatArray) -> Float64Array:
         """Return the unweighted cross-entropy of each sample."""
         check = _get_check(self.model, "loss", len(self.batch).bit_length())
-        is_continuous = get_smoothness(self.model) >= Smoothness.CONTINUOUS
-        if is_continuous and check.approve_run(lambda: self._is_float32_loss_accurate(weights)):
+        if self.permits_float32 and check.approve_run(lambda: self._is_float32_loss_accurate(weights)):
             return self.compute_sample_losses_float32(weights)
         return self.compute_sample_losses_float64(weights)
 

@@ -12,7 +12,6 @@ import numpy as np
 from guildhall.formats.weights import Vector
 from guildhall.learning.evaluation import Float64Array, LossEvaluator
 from guildhall.learning.vectors import BLOCK_LENGTH, compute_dot_product, compute_norm
-from guildhall.models.smoothness import Smoothness, get_smoothness
 
 # The worst-case error of a float32 dot product with the rounded gradient, relative to the norms' product.
 DOT_PRODUCT_MARGIN = (BLOCK_LENGTH + 2) * 2.0**-24
@@ -22,10 +21,8 @@ MIN_NORM = 1e-15
 LOGIT_ERROR_FACTOR = 4
 # For parent weights at which float32 happens to be exact, such as an output layer of zeros.
 MIN_LOGIT_ERROR = 1e-6
-# A smaller probe has too few logits to measure their error, and runs in float64 only.
-MIN_FLOAT32_SAMPLE_COUNT = 16
-# A float64 pass over fewer samples takes as long.
-MIN_REPEATED_SAMPLE_COUNT = 8
+# A float64 pass over fewer samples takes almost as long, because it converts the weights.
+MIN_REPEATED_SAMPLE_COUNT = 4
 # The difference between two float64 programs, relative to max(1, probe loss).
 FLOAT64_MARGIN = 1e-12
 
@@ -50,8 +47,7 @@ def evaluate_probe(evaluator: LossEvaluator, weights: Vector) -> ProbeResult:
     """evaluator must have no sample_weights."""
     logits, gradient = evaluator.passes.compute_gradient(weights.astype(np.float64))
     logit_error = math.inf
-    is_continuous = get_smoothness(evaluator.model) >= Smoothness.CONTINUOUS
-    if is_continuous and len(evaluator.batch) >= MIN_FLOAT32_SAMPLE_COUNT:
+    if evaluator.permits_float32:
         logit_error = float(np.abs(evaluator.passes.compute_logits(weights) - logits).max())
     return create_probe_result(evaluator.compute_cross_entropies(logits), gradient, logit_error)
 

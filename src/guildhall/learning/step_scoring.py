@@ -101,7 +101,8 @@ class UpdateScorer:
 
     def __init__(self, model: FlatModel, samples: Batch, weights: Vector, baseline: ScoringBaseline) -> None:
         self._evaluator = _create_evaluator(model, samples, baseline.draw_weights, baseline.subset)
-        self._weights = weights
+        # A float64 pass then receives the sum with an update in one conversion, and unrounded.
+        self._weights = weights if self._evaluator.permits_float32 else weights.astype(np.float64)
         self._baseline = baseline
 
     def score_update(self, update: Vector) -> UpdateScore:

@@ -27,6 +27,18 @@ def get_forward_program(model: FlatModel, is_padded: bool, dtype: type[np.floati
     )
 
 
+@functools.lru_cache(maxsize=4)
+def get_small_batch_program(model: FlatModel) -> Program | None:
+    """Return (tokens, mask) -> float64 logits, for batches that would leave SIMD lanes empty."""
+    return compile_verified_program(
+        "float64 loss of a small batch",
+        functools.partial(compute_logits, model),
+        perturb_weights(model).astype(np.float64),
+        list_inputs(create_check_batch(model, is_padded=True)),
+        lane_count=1,
+    )
+
+
 def list_inputs(batch: Batch) -> list[Tensor]:
     """Return tokens, followed by mask if batch is padded."""
     return [tensor for tensor in create_inputs(batch) if tensor is not None]
