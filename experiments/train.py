@@ -31,6 +31,7 @@ def run_training(
     state_file: Annotated[Path | None, typer.Option(help="Start from another run's state-*.npz.")] = None,
     process_count: int = 8,
     pool_count: Annotated[int, typer.Option(help="Further pools use the first subset size.")] = 1,
+    repeat_pool: Annotated[bool, typer.Option(help="Further pools are the first, with other draws.")] = False,
     member_stride: Annotated[int, typer.Option(help="Further subset sizes score every Nth member.")] = 1,
 ) -> None:
     """Write a run into output_directory, which must not exist."""
@@ -42,7 +43,9 @@ def run_training(
     output_directory.mkdir(parents=True)
     np.savez(output_directory / "run.npz", subset_sizes=subset_sizes)
     other_pools = [
-        create_validation_set(
+        cooperative.validation.batch
+        if repeat_pool
+        else create_validation_set(
             cooperative.model.spec,
             derive_seed("pool", workload.seed, index),
             workload.validation_sample_count,

@@ -133,10 +133,11 @@ class TrainingPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     # because it takes several times the CPU time of a step and moves far less pay than the draw itself does.
     # Turn it on if the members require exact scores; see journal/sampled-scoring.md.
     scoring: ScoringMethod = "sampled"
-    # The size at the full learning rate; see learning.step_scoring.compute_subset_size.
-    scoring_subset_size: Annotated[int, Meta(ge=1, le=1024)] = 64
+    # The size at the full learning rate; see learning.step_scoring.compute_subset_size. This default and the
+    # next are sized for the payout error of a month, not of one step; see journal/sampled-scoring.md.
+    scoring_subset_size: Annotated[int, Meta(ge=1, le=1024)] = 4
     # Each step draws this many samples from the validation pool.
-    validation_draw_size: Annotated[int, Meta(ge=2, le=65536)] = 1024
+    validation_draw_size: Annotated[int, Meta(ge=2, le=65536)] = 256
     # By task name, a factor on the loss of that task's drawn samples, and so on the pay for lowering it.
     # Other tasks have 1. Updates and the held-out loss do not depend on it.
     task_weights: dict[str, Annotated[float, Meta(ge=0.001, le=100)]] = {}
