@@ -32,3 +32,5 @@ def test_progress_is_measured_on_fixed_samples_even_without_a_held_out_set():
 def test_held_out_loss_is_due_at_multiples_of_the_interval():
     control = replace(CONTROL, manifest=replace(CONTROL.manifest, held_out_interval=4))
     assert [step + 1 for step in range(-1, 9) if is_held_out_loss_due(control, step)] == [0, 4, 8]
+    due_versions = [step + 1 for step in range(120, 170) if is_held_out_loss_due(control, step)]
+    assert due_versions == [124, 128, 144, 160]

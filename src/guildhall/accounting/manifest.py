@@ -99,7 +99,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     first_month: str
     time_zone: str = "UTC"
     currency: str = "USD"
-    # The held-out loss is measured at model versions that are multiples of this. It follows the model's cost.
+    # In the early steps, the held-out loss is measured at multiples of this. It follows the model's cost.
     held_out_interval: Annotated[int, Meta(ge=1)] = 1
 
     @property

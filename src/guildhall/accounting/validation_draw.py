@@ -7,9 +7,13 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from guildhall.accounting.control import ControlState
+from guildhall.accounting.manifest import Manifest
 
 SEED_BIT_COUNT = 63
 HALF_DIFFERENCE_DTYPE = np.dtype("<f4")
+# After these steps the held-out loss changes slowly, and every model measures it at the longest interval.
+EARLY_STEP_COUNT = 128
+MAX_HELD_OUT_INTERVAL = 16
 
 
 class ValidationDraw(Struct, frozen=True, array_like=True):
@@ -69,4 +73,10 @@ def get_held_out_samples(control: ControlState) -> tuple[str, ValidationDraw | N
 
 def is_held_out_loss_due(control: ControlState, step: int) -> bool:
     """Return whether step measures its model's loss. Otherwise its record repeats that of its parent."""
-    return (step + 1) % control.manifest.held_out_interval == 0
+    return (step + 1) % get_held_out_interval(control.manifest, step + 1) == 0
+
+
+def get_held_out_interval(manifest: Manifest, model_version: int) -> int:
+    if model_version <= EARLY_STEP_COUNT:
+        return manifest.held_out_interval
+    return max(manifest.held_out_interval, MAX_HELD_OUT_INTERVAL)

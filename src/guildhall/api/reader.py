@@ -10,6 +10,7 @@ from guildhall.accounting.epochs import get_generation
 from guildhall.accounting.events import ProfileEdited
 from guildhall.accounting.profiles import Profile
 from guildhall.accounting.records import StepRecord, compute_sha256, decode_record
+from guildhall.accounting.validation_draw import get_held_out_interval
 from guildhall.api.cache import LoadingCache
 from guildhall.errors import NotFoundError
 from guildhall.ledger.metadata import LedgerView
@@ -43,12 +44,14 @@ class LedgerReader:
 
     async def get_validation_loss(self, view: LedgerView, version: int) -> float:
         """Return the held-out loss of version, or else that of the last earlier one at which it was due."""
-        loss = (await self.get_step(view, version - 1)).record.validation_loss
-        if loss is not None:
-            return loss
+        record = (await self.get_step(view, version - 1)).record
+        if record.validation_loss is not None:
+            return record.validation_loss
         manifest, first_version = view.control.get_manifest(version)
-        due_version = version - version % manifest.held_out_interval
-        return await self.get_validation_loss(view, max(due_version, first_version))
+        # Before format version 3, the interval did not grow after the early steps.
+        is_constant = record.format_version < 3
+        interval = manifest.held_out_interval if is_constant else get_held_out_interval(manifest, version)
+        return await self.get_validation_loss(view, max(version - version % interval, first_version))
 
     async def get_history_point(self, view: LedgerView, version: int) -> HistoryPoint:
         async def load_point() -> HistoryPoint:

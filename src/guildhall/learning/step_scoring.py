@@ -19,6 +19,7 @@ from torch import nn
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.records import ScoringSubset
+from guildhall.accounting.validation_draw import MAX_HELD_OUT_INTERVAL
 from guildhall.data.batch import Batch
 from guildhall.data.held_out import MAX_HELD_OUT_SAMPLES
 from guildhall.formats.weights import Vector
@@ -29,9 +30,8 @@ from guildhall.learning.update import get_learning_rate
 from guildhall.learning.validation_pool import DrawEvaluation, PartEvaluation, compute_half_difference
 from guildhall.models.flat import FlatModel
 
-# Averaged over steps, the held-out set gets about one CPU second per step.
+# In the early steps, the held-out set gets at most about one CPU second per step.
 HELD_OUT_FLOPS_PER_STEP = 1.5e11
-MAX_HELD_OUT_INTERVAL = 16
 SUBSET_SIZE_MULTIPLE = 16
 
 
