@@ -109,5 +109,8 @@ def test_results_of_a_probes_slices_merge_to_that_of_the_probe():
         evaluate_probe(LossEvaluator(model, batch), model.initial_weights)
         for batch in (PROBE[:16], PROBE[16:], PROBE)
     )
-    for value, expected_value in zip(merge_probe_results(parts), expected, strict=True):
-        assert value == pytest.approx(expected_value, abs=1e-14)
+    merged = merge_probe_results(parts)
+    assert merged.sample_losses == pytest.approx(expected.sample_losses, abs=1e-14)
+    assert merged.logit_error == pytest.approx(expected.logit_error, abs=1e-14)
+    max_difference = merged.gradient_error + expected.gradient_error
+    assert np.linalg.norm(merged.gradient - expected.gradient) <= max_difference < 1e-6 * merged.gradient_norm

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from guildhall.backends.interface import FloatArray
 from guildhall.formats.weights import Vector
 from guildhall.learning.evaluation import Float64Array, LossEvaluator
 from guildhall.learning.vectors import BLOCK_LENGTH, compute_dot_product, compute_norm
@@ -17,6 +18,8 @@ from guildhall.learning.vectors import BLOCK_LENGTH, compute_dot_product, comput
 DOT_PRODUCT_MARGIN = (BLOCK_LENGTH + 2) * 2.0**-24
 # Covers float32 underflow in that product and in the norm of the update.
 MIN_NORM = 1e-15
+# The error of rounding a gradient to float32, relative to its norm, with room for float64 errors.
+ROUNDING_ERROR = 2.0**-23
 # The assumed error of any float32 logit after an update, relative to the largest one measured before it.
 LOGIT_ERROR_FACTOR = 4
 # For parent weights at which float32 happens to be exact, such as an output layer of zeros.
@@ -31,10 +34,11 @@ class ProbeResult(NamedTuple):
     """What all rules about a skill share at one model version. Only arrays and scalars, for shared memory."""
 
     sample_losses: Float64Array
-    # Of the mean loss. In float32, one sign change at a ReLU would add or remove a whole term.
-    gradient: Float64Array
-    rounded_gradient: Vector
+    # Of the mean loss, computed in float64: in float32, one sign change at a ReLU would add or remove a term.
+    gradient: Vector
     gradient_norm: float
+    # Bounds the difference from the float64 gradient in the dot product with an update of norm 1.
+    gradient_error: float
     # The largest error of a float32 logit. Infinity if float32 passes cannot decide a rule.
     logit_error: float
 
@@ -49,25 +53,31 @@ def evaluate_probe(evaluator: LossEvaluator, weights: Vector) -> ProbeResult:
     logit_error = math.inf
     if evaluator.permits_float32:
         logit_error = float(np.abs(evaluator.passes.compute_logits(weights) - logits).max())
-    return create_probe_result(evaluator.compute_cross_entropies(logits), gradient, logit_error)
+    return create_probe_result(evaluator.compute_cross_entropies(logits), gradient, 0.0, logit_error)
 
 
 def merge_probe_results(parts: Sequence[ProbeResult]) -> ProbeResult:
     """Join the results of consecutive slices of a probe. One below MIN_FLOAT32_SAMPLE_COUNT slows rules."""
     sample_losses = np.concatenate([part.sample_losses for part in parts])
-    gradient = np.zeros_like(parts[0].gradient)
+    gradient = np.zeros(len(parts[0].gradient))
+    gradient_error = 0.0
     for part in parts:
-        gradient += part.gradient * (len(part.sample_losses) / len(sample_losses))
-    return create_probe_result(sample_losses, gradient, max(part.logit_error for part in parts))
+        share = len(part.sample_losses) / len(sample_losses)
+        gradient += np.multiply(part.gradient, share, dtype=np.float64)
+        gradient_error += share * part.gradient_error
+    logit_error = max(part.logit_error for part in parts)
+    return create_probe_result(sample_losses, gradient, gradient_error, logit_error)
 
 
 def create_probe_result(
-    sample_losses: Float64Array, gradient: Float64Array, logit_error: float
+    sample_losses: Float64Array, gradient: FloatArray, gradient_error: float, logit_error: float
 ) -> ProbeResult:
+    """Round gradient to float32, and add the error of that to gradient_error."""
     logit_error = math.inf if math.isnan(logit_error) else logit_error
-    return ProbeResult(
-        sample_losses, gradient, gradient.astype(np.float32), compute_norm(gradient), logit_error
-    )
+    gradient_norm = compute_norm(gradient)
+    gradient_error += ROUNDING_ERROR * (gradient_norm + MIN_NORM)
+    rounded_gradient = np.asarray(gradient, np.float32)
+    return ProbeResult(sample_losses, rounded_gradient, gradient_norm, gradient_error, logit_error)
 
 
 class SkillBaseline:
@@ -87,9 +97,14 @@ class SkillBaseline:
         return self.find_measured_violation(update, sign, limit) if change is None else change
 
     def find_directional_violation(self, update: Vector, sign: int, limit: float) -> float | None:
-        """Costs dot products only. None leaves the rule to find_measured_violation."""
+        """None leaves the rule to find_measured_violation."""
         change = self.compute_directional_change(update, sign, limit)
         return change if exceeds_limit(change, limit) else None
+
+    def find_certain_violation(self, update: Vector, sign: int, limit: float) -> float | None:
+        """Costs dot products only. None leaves the rule to find_violation."""
+        change = self._estimate_directional_change(update, sign, limit)
+        return change if change is not None and exceeds_limit(change, limit) else None
 
     def find_measured_violation(self, update: Vector, sign: int, limit: float) -> float | None:
         """Costs a pass over the probe."""
@@ -97,11 +112,12 @@ class SkillBaseline:
         return change if exceeds_limit(change, limit) else None
 
     def compute_directional_change(self, update: Vector, sign: int, limit: float) -> float:
-        change = -sign * compute_dot_product(self._result.rounded_gradient, update)
-        norm_product = (self._result.gradient_norm + MIN_NORM) * (compute_norm(update) + MIN_NORM)
-        if abs(change - limit) <= DOT_PRODUCT_MARGIN * norm_product:
-            return -sign * compute_dot_product(self._result.gradient, update)
-        return change
+        """Costs dot products, and a float64 gradient if the change is within gradient_error of limit."""
+        if (change := self._estimate_directional_change(update, sign, limit)) is not None:
+            return change
+        if not update.any():
+            return 0.0
+        return -sign * compute_dot_product(self._evaluator.compute_gradient_float64(self._weights)[1], update)
 
     def compute_measured_change(self, update: Vector, sign: int, limit: float) -> float:
         parent_losses = self._result.sample_losses
@@ -116,6 +132,17 @@ class SkillBaseline:
         """Return the measured gain in float64. A total needs the value: float32 errors would accumulate."""
         losses = self._evaluator.compute_sample_losses_float64(self._add_in_float64(update))
         return self._compute_change(update, losses, 1, 0.0)
+
+    def _estimate_directional_change(self, update: Vector, sign: int, limit: float) -> float | None:
+        """Return None if the float64 change could be on the other side of limit."""
+        result = self._result
+        update_norm = compute_norm(update) + MIN_NORM
+        gradient_margin = result.gradient_error * update_norm
+        product_margin = DOT_PRODUCT_MARGIN * (result.gradient_norm + MIN_NORM) * update_norm
+        change = -sign * compute_dot_product(result.gradient, update)
+        if abs(change - limit) <= gradient_margin + product_margin:
+            change = -sign * compute_dot_product(result.gradient.astype(np.float64), update)
+        return None if abs(change - limit) <= gradient_margin else change
 
     def _compute_change(self, update: Vector, losses: Float64Array, sign: int, limit: float) -> float:
         change = sign * float((self._result.sample_losses - losses).mean())
