@@ -20,7 +20,7 @@ from guildhall.formats.wire.step_messages import HostLayout
 from guildhall.slices import split_range
 
 # A smaller slice costs more in messages than it saves in its owner's bandwidth.
-MIN_SLICE_BYTES = 64 << 10
+MIN_SLICE_BYTES = 16 << 10
 
 
 class CountedSum(NamedTuple):
