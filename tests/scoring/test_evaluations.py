@@ -2,6 +2,7 @@
 
 import asyncio
 import pickle
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -23,6 +24,8 @@ from guildhall.learning.validation_pool import select_samples
 from guildhall.scoring.assets import create_asset_loader
 from guildhall.scoring.evaluations import HostEvaluations
 from guildhall.scoring.jobs import evaluate_skill_rule
+from guildhall.scoring.probe_exchange import ProbeExchange
+from guildhall.scoring.probes import HostProbes
 from guildhall.scoring.rules import RuleEvaluator
 from guildhall.scoring.scores import score_updates
 from guildhall.scoring.service import ScoringService
@@ -66,7 +69,7 @@ class InlineQueue:
 class Host:
     """The digest of an asset is the seed of its samples."""
 
-    def __init__(self, collective):
+    def __init__(self, layout, peers):
         self.has_replicas = True
         self.drawn_rows = {}
         self.arena = Arena()
@@ -74,7 +77,17 @@ class Host:
         self.scoring = ScoringService(
             get_flat_model(), self.arena, InlineQueue(), create_asset_loader(self._get_asset, self.arena)
         )
-        self.evaluations = HostEvaluations(self.scoring, collective)
+        self.evaluations = HostEvaluations(self.scoring, Collective(1, layout, peers))
+        self.exchange = ProbeExchange(1, layout, peers, self.scoring)
+        self._probes = HostProbes(self.scoring, self.exchange)
+
+    async def obtain_probe(self, control, parent=None, owner=None, step=0):
+        return await self._probes.obtain_probe(control, step, parent or self.parent, "first", owner)
+
+    def create_evaluator(self, probe, parent=None):
+        arrival = asyncio.get_running_loop().create_future()
+        arrival.set_result(probe)
+        return RuleEvaluator(self.scoring, parent or self.parent, {"first": arrival}.__getitem__)
 
     def share_model(self, weights):
         return self.arena.share_value(ModelState(weights, np.ones_like(weights)))
@@ -87,8 +100,7 @@ class Host:
         return [result.score / SCORE_UNITS_PER_LOSS for result in results]
 
     async def evaluate_rule(self, control, rule, update):
-        probes = await self.evaluations.evaluate_probes(control, self.parent, ["first"])
-        evaluator = RuleEvaluator(self.scoring, self.parent, probes)
+        evaluator = self.create_evaluator(await self.obtain_probe(control))
         return await evaluator.evaluate_rules(self.arena.share_value(update), [rule], {}, {})
 
     async def _get_asset(self, sha256):
@@ -99,7 +111,7 @@ class Host:
 
 def create_hosts(host_count=1):
     layout = [HostLayout((f"worker-{index}",)) for index in range(host_count)]
-    return [Host(Collective(1, layout, peer)) for peer in MemoryNetwork(layout).peers.values()]
+    return [Host(layout, peer) for peer in MemoryNetwork(layout).peers.values()]
 
 
 def create_control(seed, scoring="direct"):
@@ -124,10 +136,10 @@ async def test_changed_probe_or_model_is_not_answered_from_a_cache():
         control = create_control(seed)
         samples = get_samples(seed, SAMPLE_COUNT)
 
-        probes = await host.evaluations.evaluate_probes(control, host.share_model(weights), ["first"])
+        probe = await host.obtain_probe(control, host.share_model(weights))
         held_out_loss = await host.evaluations.compute_held_out_loss(control, 0, host.share_model(weights))
 
-        result = probes["first"].result.value
+        result = probe.result.value
         assert result.sample_losses == pytest.approx(compute_losses(weights, samples))
         assert result.gradient == pytest.approx(compute_gradients(weights, samples).mean(axis=0))
         assert held_out_loss == pytest.approx(compute_losses(weights, samples).mean())
@@ -208,9 +220,9 @@ async def test_probes_and_baseline_outlive_the_scorer_that_computed_them(monkeyp
     monkeypatch.setattr(ScoringService, "samples_per_job", samples_per_job)
     (host,) = create_hosts()
     control = create_control(1)
-    probes = await host.evaluations.evaluate_probes(control, host.parent, ["first"])
+    probe = await host.obtain_probe(control)
     baseline = await host.evaluations.create_baseline(control, 0, host.parent, None)
-    evaluator = RuleEvaluator(host.scoring, host.parent, probes)
+    evaluator = host.create_evaluator(probe)
     update = host.arena.share_value(UPDATES[0])
 
     host.scoring.queue.shared_results.clear()
@@ -225,7 +237,7 @@ async def test_probes_and_baseline_outlive_the_scorer_that_computed_them(monkeyp
 @run_async
 async def test_lost_probe_is_not_recorded_as_a_rule_error():
     (host,) = create_hosts()
-    (probe,) = (await host.evaluations.evaluate_probes(create_control(1), host.parent, ["first"])).values()
+    probe = await host.obtain_probe(create_control(1))
     released_handle = host.arena.share_value(probe.result.value).handle
     probe = probe._replace(result=Shared(released_handle))
     update = host.arena.share_value(UPDATES[0])
@@ -241,7 +253,7 @@ async def test_no_score_or_verdict_is_published_after_the_parent_was_released():
     baseline = await host.evaluations.create_baseline(create_control(1), 0, parent, None)
     updates = [host.arena.share_value(UPDATES[0])]
     await score_updates(host.scoring, parent, baseline, updates)
-    evaluator = RuleEvaluator(host.scoring, parent, {})
+    evaluator = host.create_evaluator(None, parent)
 
     host.parent = None
 
@@ -249,3 +261,60 @@ async def test_no_score_or_verdict_is_published_after_the_parent_was_released():
         await score_updates(host.scoring, parent, baseline, updates)
     with pytest.raises(ExpiredHandleError):
         evaluator.verify_inputs()
+
+
+@pytest.mark.parametrize("owner_state", ["healthy", "without replicas", "other backend"])
+@run_async
+async def test_probe_of_another_host_gives_the_float64_verdicts(owner_state):
+    owner, receiver = hosts = create_hosts(2)
+    owner.has_replicas = owner_state != "without replicas"
+    if owner_state == "other backend":
+        owner.exchange._backend = "other"
+    control = create_control(1)
+
+    _, probe = await asyncio.gather(*(host.obtain_probe(control, owner="worker-0") for host in hosts))
+
+    has_evaluated_probe = bool(receiver.scoring.queue.shared_results)
+    assert has_evaluated_probe == (owner_state != "healthy")
+    samples = get_samples(1, SAMPLE_COUNT)
+    weights = WEIGHTS.astype(np.float64)
+    gradient = compute_gradients(weights, samples).mean(axis=0)
+    evaluator = receiver.create_evaluator(probe)
+    for update in UPDATES:
+        measured_gain = (compute_losses(weights, samples) - compute_losses(weights + update, samples)).mean()
+        gain = max(-gradient @ update, measured_gain)
+        for offset, expected in (1e-11, Status.APPLIED), (-1e-11, Status.VETOED):
+            rules = [MaxSkillGain("first", gain + offset)]
+            verdict = await evaluator.evaluate_rules(receiver.arena.share_value(update), rules, {}, {})
+            assert verdict.status == expected
+
+
+def test_each_group_of_hosts_has_one_owner_of_each_common_skill():
+    layout = [HostLayout((f"worker-{index}",), "east" if index < 10 else "west") for index in range(11)]
+    hosts = [Host(layout, peer) for peer in MemoryNetwork(layout).peers.values()]
+    profiles = [[MaxSkillGain("first"), MaxSkillLoss("second")]] * 11 + [[MaxSkillGain("rare")]] * 10
+    members = [SimpleNamespace(profile=SimpleNamespace(rules=rules)) for rules in profiles]
+
+    owners = [host.exchange.assign_owners(members) for host in hosts]
+
+    assert owners[:5] == [{"first": "worker-0", "second": "worker-1"}] * 5
+    assert owners[5:10] == [{"first": "worker-5", "second": "worker-6"}] * 5
+    assert owners[10] == {}
+
+
+@run_async
+async def test_rule_does_not_wait_for_the_probe_of_another_skill():
+    (host,) = create_hosts()
+    arrivals = {skill: asyncio.get_running_loop().create_future() for skill in ("first", "second")}
+    arrivals["first"].set_result(await host.obtain_probe(create_control(1)))
+    evaluator = RuleEvaluator(host.scoring, host.parent, arrivals.__getitem__)
+    update = host.arena.share_value(UPDATES[0])
+
+    waiting = asyncio.create_task(evaluator.evaluate_rules(update, [MaxSkillGain("second", 100)], {}, {}))
+    await asyncio.sleep(0)
+    verdict = await evaluator.evaluate_rules(update, [MaxSkillGain("first", 100)], {}, {})
+
+    assert verdict.status == Status.APPLIED
+    assert not waiting.done()
+    arrivals["second"].set_result(None)
+    assert (await waiting).reason == Reason.RULE_ERROR

@@ -127,6 +127,12 @@ class Arena:
         vars(shared)["value"] = value
         return shared
 
+    def copy_value(self, shared: Shared[T]) -> Shared[T]:
+        """Return a copy in this segment, which other processes can read after the owner of shared exits."""
+        copy = self.share_value(shared.value)
+        # copy.value is shared.value, whose arrays are views of the other slot.
+        return Shared(copy.handle, lease=copy)
+
     def _allocate_slot(
         self, pickle_size: int, array_sizes: tuple[int, ...]
     ) -> tuple[Shared[Any], list[memoryview]]:

@@ -1,36 +1,27 @@
-"""The evaluations that depend on no update. A host's coordinator requests them for all of its workers."""
+"""The evaluations of validation samples. A host's coordinator requests them for all of its workers."""
 
 import asyncio
 import itertools
-import logging
 import math
-from collections.abc import Iterable
-from typing import TypeVar
 
 import numpy as np
 
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.validation_draw import ValidationDraw, get_held_out_samples, is_held_out_loss_due
-from guildhall.dataplane.arena import ExpiredHandleError, Shared
+from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.collective import Collective, CountedSum
 from guildhall.dataplane.models import ModelState
-from guildhall.errors import GuildhallError, IntegrityError
-from guildhall.learning.skill_baseline import merge_probe_results
+from guildhall.errors import IntegrityError
 from guildhall.learning.step_scoring import choose_scoring_subset
 from guildhall.learning.validation_pool import DrawEvaluation, DrawTotals, select_samples, split_draw
 from guildhall.scoring import jobs
 from guildhall.scoring.draws import DrawnSamples, PoolSampler
-from guildhall.scoring.jobs import SharedBaseline, SharedProbe
+from guildhall.scoring.jobs import SharedBaseline
 from guildhall.scoring.pipes import Priority
 from guildhall.scoring.service import ScoringService
-from guildhall.slices import split_range
-
-T = TypeVar("T")
 
 # A host that evaluates part of a draw sends gradients, so a small model's draw is divided among few hosts.
 MIN_DRAW_JOBS_PER_HOST = 4
-
-logger = logging.getLogger(__name__)
 
 
 class HostEvaluations:
@@ -39,14 +30,6 @@ class HostEvaluations:
         self._queue = scoring.queue
         self._collective = collective
         self._sampler = PoolSampler(scoring)
-
-    async def evaluate_probes(
-        self, control: ControlState, parent: Shared[ModelState], skills: Iterable[str]
-    ) -> dict[str, SharedProbe]:
-        """Omits a skill that cannot be evaluated, which blocks the updates of the members that name it."""
-        names = sorted(skills)
-        probes = await asyncio.gather(*(self._evaluate_probe(control, parent, name) for name in names))
-        return {name: probe for name, probe in zip(names, probes, strict=True) if probe}
 
     async def create_baseline(
         self, control: ControlState, step: int, parent: Shared[ModelState], draw: ValidationDraw | None
@@ -60,7 +43,7 @@ class HostEvaluations:
         subset = choose_scoring_subset(control, step, drawn.samples.value, evaluation.losses, draw_weights)
         arguments = parent, drawn.samples, arena.share_value(evaluation), subset, drawn.weights
         baseline = await self._queue.run_shared_job(Priority.NORMAL, jobs.create_baseline, *arguments)
-        return SharedBaseline(drawn.samples, self._copy_result(baseline), drawn.rows)
+        return SharedBaseline(drawn.samples, arena.copy_value(baseline), drawn.rows)
 
     async def compute_held_out_loss(
         self, control: ControlState, step: int, model: Shared[ModelState]
@@ -75,7 +58,7 @@ class HostEvaluations:
         sums = await asyncio.gather(
             *(
                 self._queue.run_job(Priority.NORMAL, jobs.compute_loss_sum, model, samples, rows)
-                for rows in self._split_rows(len(samples.value))
+                for rows in self._scoring.split_rows(len(samples.value))
             )
         )
         if not math.isfinite(loss := sum(sums) / len(samples.value)):
@@ -89,12 +72,6 @@ class HostEvaluations:
         job = self._queue.run_shared_job(Priority.NORMAL, jobs.sketch_pool, model, pool, step)
         return (await job).value
 
-    def _copy_result(self, result: Shared[T]) -> Shared[T]:
-        """Return a copy in this worker's segment, which other processes can read after the scorer exits."""
-        copy = self._scoring.arena.share_value(result.value)
-        # copy.value is result.value, whose arrays are views of the scorer's slot.
-        return Shared(copy.handle, lease=copy)
-
     def _weight_tasks(self, control: ControlState, drawn: DrawnSamples) -> DrawnSamples:
         if not (task_weights := control.policy.task_weights):
             return drawn
@@ -105,35 +82,12 @@ class HostEvaluations:
     def _has_turn(self, step: int) -> bool:
         return step % self._collective.host_count == self._collective.host_index
 
-    async def _evaluate_probe(
-        self, control: ControlState, parent: Shared[ModelState], skill: str
-    ) -> SharedProbe | None:
-        try:
-            samples = await self._scoring.load_asset(control.skills[skill].probe)
-            parts = await asyncio.gather(
-                *(
-                    self._queue.run_shared_job(
-                        Priority.URGENT, jobs.evaluate_probe_rows, parent, samples, rows
-                    )
-                    for rows in self._split_rows(len(samples.value))
-                )
-            )
-        except ExpiredHandleError:
-            raise
-        except GuildhallError as error:
-            logger.warning("cannot evaluate skill=%s: %s", skill, error)
-            return None
-        if len(parts) == 1:
-            return SharedProbe(samples, self._copy_result(parts[0]))
-        result = merge_probe_results([part.value for part in parts])
-        return SharedProbe(samples, self._scoring.arena.share_value(result))
-
     async def _evaluate_draw(
         self, step: int, parent: Shared[ModelState], drawn: DrawnSamples
     ) -> DrawEvaluation:
         collective = self._collective
         sample_count = len(drawn.samples.value)
-        parts = split_draw(sample_count, len(self._split_rows(sample_count // 2)))
+        parts = split_draw(sample_count, len(self._scoring.split_rows(sample_count // 2)))
         contributor_count = min(collective.host_count, math.ceil(len(parts) / MIN_DRAW_JOBS_PER_HOST))
         first_index = step * contributor_count + 1
         contributors = [(first_index + index) % collective.host_count for index in range(contributor_count)]
@@ -158,7 +112,3 @@ class HostEvaluations:
             await collective.add_vectors(step, "draw", term, contributors, first_index)
         ).vector
         return totals.create_evaluation()
-
-    def _split_rows(self, row_count: int) -> list[range]:
-        part_count = max(1, round(row_count / self._scoring.samples_per_job))
-        return [range(part.start, part.stop) for part in split_range(0, row_count, part_count)]

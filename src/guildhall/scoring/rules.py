@@ -1,7 +1,8 @@
 """Decides rules by dot products on the worker where that suffices, and by passes on the scorers otherwise."""
 
 import asyncio
-from collections.abc import Mapping, Sequence
+import functools
+from collections.abc import Callable, Mapping, Sequence
 
 from guildhall.accounting.entries import Status
 from guildhall.accounting.profiles import MaxTotalSkillGain, Rule, SkillRule
@@ -21,7 +22,7 @@ class _DirectionalCheck:
     """Finds only the violations that need no pass over the probe."""
 
     def __init__(self, baseline: SkillBaseline) -> None:
-        self.find_violation = baseline.find_directional_violation
+        self.find_violation = baseline.find_certain_violation
         self.compute_gain = baseline.compute_gain
 
 
@@ -32,15 +33,18 @@ class RuleEvaluator:
     """
 
     def __init__(
-        self, scoring: ScoringService, parent: Shared[ModelState], probes: Mapping[str, SharedProbe]
+        self,
+        scoring: ScoringService,
+        parent: Shared[ModelState],
+        receive_probe: Callable[[str], asyncio.Future[SharedProbe | None]],
     ) -> None:
+        """receive_probe is called at most once per skill. Its result is None if the evaluation failed."""
+        self._model = scoring.model
         self._queue = scoring.queue
         self._parent = parent
-        self._probes = probes
-        self._checks = {
-            skill: _DirectionalCheck(create_skill_baseline(scoring.model, parent, probe))
-            for skill, probe in probes.items()
-        }
+        self._receive_probe = functools.cache(receive_probe)
+        self._probes: dict[str, SharedProbe] = {}
+        self._checks: dict[str, _DirectionalCheck] = {}
 
     async def evaluate_rules(
         self,
@@ -52,7 +56,7 @@ class RuleEvaluator:
         context = RuleContext(self._checks.__getitem__, task_counts, skill_totals)
         undecided = []
         for index, rule in enumerate(rules):
-            probe = self._probes.get(rule.skill) if isinstance(rule, SkillRule) else None
+            probe = await self._wait_for_probe(rule.skill) if isinstance(rule, SkillRule) else None
             if not (probe and isinstance(rule, MaxTotalSkillGain)):
                 verdict = evaluate_rule(update.value, rule, index, context)
                 if verdict.status != Status.APPLIED:
@@ -68,3 +72,10 @@ class RuleEvaluator:
         for probe in self._probes.values():
             probe.samples.verify()
             probe.result.verify()
+
+    async def _wait_for_probe(self, skill: str) -> SharedProbe | None:
+        probe = await self._receive_probe(skill)
+        if probe and skill not in self._probes:
+            self._probes[skill] = probe
+            self._checks[skill] = _DirectionalCheck(create_skill_baseline(self._model, self._parent, probe))
+        return probe

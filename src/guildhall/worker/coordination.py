@@ -21,12 +21,14 @@ from guildhall.formats.wire.step_messages import HostResult
 from guildhall.learning.update import MomentTransition, advance_second_moment
 from guildhall.scoring.evaluations import HostEvaluations
 from guildhall.scoring.jobs import SharedBaseline
+from guildhall.scoring.probe_exchange import ProbeExchange
+from guildhall.scoring.probes import HostProbes
 from guildhall.scoring.service import ScoringService
 from guildhall.worker.plan import StepPlan
 
 # The names of the values within a host.
 MODEL = "model"
-PROBES = "probes"
+PROBE = "probe"
 BASELINE = "baseline"
 SHARD_SUM = "shard sum"
 
@@ -37,22 +39,33 @@ class ShardSum(NamedTuple):
 
 
 class HostCoordinator:
-    def __init__(self, host: HostGroup, collective: Collective, scoring: ScoringService) -> None:
+    def __init__(
+        self, host: HostGroup, collective: Collective, exchange: ProbeExchange, scoring: ScoringService
+    ) -> None:
         self._host = host
         self._collective = collective
+        self._exchange = exchange
+        self._probes = HostProbes(scoring, exchange)
         self._evaluations = HostEvaluations(scoring, collective)
 
     async def share_probes(
         self, plan: StepPlan, parent: Shared[ModelState], member_ids: Iterable[str]
     ) -> None:
-        members = (plan.control.members[member_id] for member_id in member_ids)
-        skills: set[str] = set()
-        for member in members:
-            names = get_skill_names(member.profile.rules)
-            if not names <= skills and not plan.find_verdict_without_visit(member):
-                skills |= names
-        probes = await self._evaluations.evaluate_probes(plan.control, parent, skills)
-        self._host.broadcast_value(plan.step, PROBES, probes)
+        """Send each probe as soon as it is available, so that no rule waits for another skill."""
+        members = plan.control.members
+        host_members = plan.filter_visited_members(members[member_id] for member_id in member_ids)
+        skills = get_skill_names(rule for member in host_members for rule in member.profile.rules)
+        enrolled_members = (member for member in members.values() if member.is_enrolled)
+        owners = self._exchange.assign_owners(plan.filter_visited_members(enrolled_members))
+        owned_skills = [skill for skill, owner in owners.items() if owner == self._exchange.name]
+
+        async def share_probe(skill: str) -> None:
+            probe = await self._probes.obtain_probe(plan.control, plan.step, parent, skill, owners.get(skill))
+            if skill in skills:
+                self._host.broadcast_value(plan.step, f"{PROBE}/{skill}", probe)
+
+        # Other hosts wait for the owned skills, so those start first.
+        await asyncio.gather(*map(share_probe, [*owned_skills, *sorted(skills.difference(owned_skills))]))
 
     async def share_baseline(self, plan: StepPlan, parent: Shared[ModelState]) -> None:
         draw = plan.message.validation_draw

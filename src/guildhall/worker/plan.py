@@ -1,5 +1,6 @@
 """A step's plan as a worker uses it."""
 
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from guildhall.accounting.control import ControlState, Member
@@ -23,6 +24,9 @@ class StepPlan:
     @property
     def batch_size(self) -> int:
         return self.message.batch_size
+
+    def filter_visited_members(self, members: Iterable[Member]) -> Iterator[Member]:
+        return (member for member in members if not self.message.reasons[member.index])
 
     def find_verdict_without_visit(self, member: Member) -> Verdict | None:
         """Return the member's verdict if the step does not visit it; see accounting.schedule."""

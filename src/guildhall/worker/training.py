@@ -19,11 +19,13 @@ from guildhall.dataplane.peers import PeerNetwork
 from guildhall.errors import GuildhallError, IntegrityError
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire import step_messages as messages
+from guildhall.scoring.jobs import SharedProbe
+from guildhall.scoring.probe_exchange import ProbeExchange
 from guildhall.scoring.rules import RuleEvaluator
 from guildhall.scoring.scores import score_updates
 from guildhall.scoring.service import ScoringService
 from guildhall.worker.collection import GradientCollector
-from guildhall.worker.coordination import BASELINE, MODEL, PROBES, SHARD_SUM, HostCoordinator, ShardSum
+from guildhall.worker.coordination import BASELINE, MODEL, PROBE, SHARD_SUM, HostCoordinator, ShardSum
 from guildhall.worker.passes import VisitPasses
 from guildhall.worker.plan import StepPlan
 from guildhall.worker.sessions import SessionRegistry
@@ -67,7 +69,8 @@ class EpochTrainer:
         self._coordinator: HostCoordinator | None = None
         if self._host.is_coordinator:
             collective = Collective(epoch, start.hosts, components.peers)
-            self._coordinator = HostCoordinator(self._host, collective, components.scoring)
+            exchange = ProbeExchange(epoch, start.hosts, components.peers, components.scoring)
+            self._coordinator = HostCoordinator(self._host, collective, exchange, components.scoring)
         # Set while a step is collecting.
         self._collector: GradientCollector | None = None
         # The plans that have arrived, from that of the collecting step on.
@@ -153,17 +156,22 @@ class EpochTrainer:
             self.shard.assign_members(assignment.members)
             self._host_member_ids = assignment.host_member_ids
         if coordinator := self._coordinator:
-            self._start_task(coordinator.share_probes(plan, parent, self._host_member_ids))
+            probe_sharing = self._start_task(coordinator.share_probes(plan, parent, self._host_member_ids))
             self._start_task(coordinator.share_next_model(plan, parent.value))
-        evaluator = self._start_task(self._receive_probes(plan.step, parent))
         components = self._components
+        evaluator = RuleEvaluator(
+            components.scoring, parent, lambda skill: self._start_task(self._receive_probe(plan.step, skill))
+        )
         updates = ShardUpdates(plan, parent, evaluator, components.scoring, components.passes)
         self._collector = GradientCollector(
             self.shard, parent, updates, components.passes, components.runner, self._start_task
         )
         decisions = await self._collector.collect_step(plan)
         self._collector = None
-        (await evaluator).verify_inputs()
+        evaluator.verify_inputs()
+        if coordinator:
+            # Probes that no update has awaited would otherwise accumulate over steps.
+            await probe_sharing
         counts = updates.count_group()
         self._host.send_to_coordinator(plan.step, SHARD_SUM, ShardSum(updates.total, counts))
 
@@ -221,9 +229,9 @@ class EpochTrainer:
         )
         self._send_to_leader(message)
 
-    async def _receive_probes(self, step: int, parent: Shared[ModelState]) -> RuleEvaluator:
-        probes = await self._host.receive_value(step, PROBES)
-        return RuleEvaluator(self._components.scoring, parent, probes.value)
+    async def _receive_probe(self, step: int, skill: str) -> SharedProbe | None:
+        probe: Shared[SharedProbe | None] = await self._host.receive_value(step, f"{PROBE}/{skill}")
+        return probe.value
 
     async def _receive_model(self, version: int) -> Shared[ModelState]:
         model = await self._host.receive_value(version, MODEL)

@@ -1,6 +1,5 @@
 """The tensors of one step on one worker: its members' updates, their sum and their entries."""
 
-import asyncio
 import logging
 from collections.abc import Sequence
 
@@ -8,7 +7,6 @@ import numpy as np
 
 from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.groups import GroupCounts, count_masking_samples
-from guildhall.accounting.profiles import get_skill_names
 from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.models import ModelState
 from guildhall.errors import InvalidInputError
@@ -36,13 +34,11 @@ logger = logging.getLogger(__name__)
 
 
 class ShardUpdates:
-    """evaluator becomes available when the host has evaluated the probes at parent."""
-
     def __init__(
         self,
         plan: StepPlan,
         parent: Shared[ModelState],
-        evaluator: asyncio.Future[RuleEvaluator],
+        evaluator: RuleEvaluator,
         scoring: ScoringService,
         passes: VisitPasses,
     ) -> None:
@@ -57,7 +53,6 @@ class ShardUpdates:
         self._plan = plan
         self._passes = passes
         self._evaluator = evaluator
-        self._evaluator_without_probes = RuleEvaluator(scoring, parent, {})
         scale = compute_scale(plan.control.policy, parent.value.second_moment)
         self._parameters = UpdateParameters(plan.control, scale, plan.message.learning_rate, plan.batch_size)
 
@@ -74,9 +69,8 @@ class ShardUpdates:
             return Verdict(Status.SKIPPED, Reason.INVALID)
         verdict = PASSED
         if rules := member.profile.rules:
-            evaluator = await self._evaluator if get_skill_names(rules) else self._evaluator_without_probes
             task_counts = count_tasks(self._plan.control.manifest.model, attempt.trunk_result.tasks)
-            verdict = await evaluator.evaluate_rules(update, rules, task_counts, job.skill_totals)
+            verdict = await self._evaluator.evaluate_rules(update, rules, task_counts, job.skill_totals)
         if verdict.status == Status.APPLIED:
             self._results[member.index] = create_filter_result(
                 self._parameters, update.value, update_norm, verdict

@@ -45,4 +45,22 @@ class VectorSlice(Message, frozen=True):
     data: memoryview
 
 
-PeerMessage = SharedValue | VectorSlice
+class ProbeEvaluation(Message, frozen=True):
+    """A ProbeResult for the other hosts of a group. sample_losses is empty if the evaluation failed."""
+
+    topic: Topic
+    # The description of the backend whose float32 passes have logit_error.
+    backend: str
+    # Of float64.
+    sample_losses: bytes = b""
+    # The fields of the gradient's QuantizedVector.
+    level_size: float = 0.0
+    levels: bytes = b""
+    outlier_indexes: bytes = b""
+    outlier_values: bytes = b""
+    gradient_norm: float = 0.0
+    gradient_error: float = 0.0
+    logit_error: float = 0.0
+
+
+PeerMessage = SharedValue | VectorSlice | ProbeEvaluation

@@ -236,9 +236,8 @@ class SimulatedCluster:
             lambda: self.shape.scorer_failure_probability if self.has_random_failures else 0.0,
         )
         replicas = ReplicaClient(self.topology, _TLS)
-        scoring = ScoringService(
-            get_flat_model(), arena, queue, create_asset_loader(replicas.get_asset, arena)
-        )
+        load_asset = create_asset_loader(replicas.get_asset, arena)
+        scoring = ScoringService(get_flat_model(), arena, queue, load_asset, np.random.default_rng(0))
         passes = VisitPasses(scoring.model, arena, np.random.default_rng(0))
         await WorkerServer(config, scoring, passes, replicas, "simulated", config.endpoint.host).run()
 

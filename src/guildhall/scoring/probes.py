@@ -1,0 +1,67 @@
+"""The evaluation of probes at a step's parent model. A host's coordinator obtains it for all workers."""
+
+import asyncio
+import logging
+
+from guildhall.accounting.control import ControlState
+from guildhall.data.batch import Batch
+from guildhall.dataplane.arena import ExpiredHandleError, Shared
+from guildhall.dataplane.models import ModelState
+from guildhall.errors import GuildhallError
+from guildhall.learning.skill_baseline import ProbeResult, merge_probe_results
+from guildhall.scoring import jobs
+from guildhall.scoring.jobs import SharedProbe
+from guildhall.scoring.pipes import Priority
+from guildhall.scoring.probe_exchange import ProbeExchange
+from guildhall.scoring.service import ScoringService
+
+logger = logging.getLogger(__name__)
+
+
+class HostProbes:
+    def __init__(self, scoring: ScoringService, exchange: ProbeExchange) -> None:
+        self._scoring = scoring
+        self._exchange = exchange
+
+    async def obtain_probe(
+        self, control: ControlState, step: int, parent: Shared[ModelState], skill: str, owner: str | None
+    ) -> SharedProbe | None:
+        """Return None if the probe cannot be evaluated, which blocks the updates of members that name skill.
+
+        owner is from ProbeExchange.assign_owners. It must call this even if none of its members names skill.
+        """
+        exchange = self._exchange
+        if owner == exchange.name:
+            probe = await self._create_probe(control, parent, skill, None)
+            exchange.send_result(step, skill, probe.result.value if probe else None)
+            return probe
+        received = await exchange.receive_result(step, skill, owner) if owner else None
+        return await self._create_probe(control, parent, skill, received)
+
+    async def _create_probe(
+        self, control: ControlState, parent: Shared[ModelState], skill: str, received: ProbeResult | None
+    ) -> SharedProbe | None:
+        try:
+            samples = await self._scoring.load_asset(control.skills[skill].probe)
+            if received:
+                return SharedProbe(samples, self._scoring.arena.share_value(received))
+            return SharedProbe(samples, await self._evaluate_probe(parent, samples))
+        except ExpiredHandleError:
+            raise
+        except GuildhallError as error:
+            logger.warning("cannot evaluate skill=%s: %s", skill, error)
+            return None
+
+    async def _evaluate_probe(
+        self, parent: Shared[ModelState], samples: Shared[Batch]
+    ) -> Shared[ProbeResult]:
+        scoring = self._scoring
+        parts = await asyncio.gather(
+            *(
+                scoring.queue.run_shared_job(Priority.URGENT, jobs.evaluate_probe_rows, parent, samples, rows)
+                for rows in scoring.split_rows(len(samples.value))
+            )
+        )
+        if len(parts) == 1:
+            return scoring.arena.copy_value(parts[0])
+        return scoring.arena.share_value(merge_probe_results([part.value for part in parts]))
