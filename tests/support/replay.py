@@ -8,6 +8,7 @@ from guildhall.data.batch import Batch, decode_batch
 from guildhall.data.sources import open_dataset
 from guildhall.formats.weights import decode_weights
 from guildhall.learning.planner import get_sample_indexes
+from guildhall.learning.validation_pool import select_samples
 from guildhall.models.factory import build_model
 from guildhall.testing.checks.ledger import ExportedLedger
 from guildhall.testing.checks.reference_schedule import replay_schedule
@@ -86,6 +87,24 @@ class RecordedRun:
                 step.step, change, len(self.read_samples(applied_entries)) / step.batch_size
             )
 
+    def _compute_score(self, step, update):
+        """Every step must have drawn the whole pool. A sampled score uses the step's recorded subset."""
+        reference, weights, record = self.reference, self.weights[step], self._records[step + 1]
+        samples = select_samples(self.validation_set, record.validation_draw)
+        assert len(samples) == len(self.validation_set)
+
+        def compute_gain(batch):
+            return reference.compute_loss(weights, batch) - reference.compute_loss(weights + update, batch)
+
+        def compute_first_order_gain(batch):
+            return -reference.sum_gradients(weights, batch) @ update / len(batch)
+
+        if not (subset := record.scoring_subset):
+            return compute_gain(samples)
+        rows = [samples[index : index + 1] for index in subset.indexes]
+        remainders = [compute_gain(row) - compute_first_order_gain(row) for row in rows]
+        return compute_first_order_gain(samples) + np.dot(subset.sample_weights, remainders)
+
     def _verify_entry(self, step, entry, optimizer):
         """Return the entry's contribution to the next model version."""
         if not entry.path or entry.status == "skipped":
@@ -103,9 +122,9 @@ class RecordedRun:
             assert entry.score == 0, entry
             return 0
         assert find_rejecting_rule(reference, weights, update, rules, self._probes) is None, entry
-        before, after = (reference.compute_loss(w, self.validation_set) for w in (weights, weights + update))
+        expected_score = self._compute_score(step.step, update)
         assert entry.status == "applied", entry
-        assert entry.score * 1e-9 == pytest.approx(before - after, abs=SCORE_TOLERANCE), entry
+        assert entry.score * 1e-9 == pytest.approx(expected_score, abs=SCORE_TOLERANCE), entry
         return update
 
 

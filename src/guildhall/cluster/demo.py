@@ -53,7 +53,10 @@ def create_demo_spec() -> ClusterSpec:
         NODES_PER_MEMBER,
         members=members,
         validation=SyntheticValidation(sample_count=256),
-        policy=TrainingPolicy(target_batch_size=768, max_quota=128),
+        # The demo's month has too few steps to average out the errors of the default estimators.
+        policy=TrainingPolicy(
+            target_batch_size=768, max_quota=128, scoring_subset_size=64, validation_draw_size=1024
+        ),
     )
 
 

@@ -27,7 +27,7 @@ def test_defaults_are_the_reference_workload():
         0.003,
         "sampled",
     )
-    assert (spec.policy.validation_draw_size, spec.validation.sample_count) == (1024, 65536)
+    assert (spec.policy.validation_draw_size, spec.validation.sample_count) == (256, 65536)
     assert (spec.replica_count, spec.orchestrator_count, spec.api_count, spec.overrides) == (3, 2, 2, {})
 
 
