@@ -130,9 +130,9 @@ class _ProgramChecks:
     """Shared by all batches of a model. After one failure, they all run eagerly until the process exits."""
 
     def __init__(self) -> None:
-        self.logits = PeriodicCheck(PASSES_PER_CHECK)
-        self.small_batch_logits = PeriodicCheck(SMALL_PASSES_PER_CHECK)
-        self.gradient = PeriodicCheck(PASSES_PER_CHECK)
+        self.logits = PeriodicCheck(PASSES_PER_CHECK, is_deferrable=True)
+        self.small_batch_logits = PeriodicCheck(SMALL_PASSES_PER_CHECK, is_deferrable=True)
+        self.gradient = PeriodicCheck(PASSES_PER_CHECK, is_deferrable=True)
         self.has_failed = False
 
 

@@ -11,6 +11,7 @@ import stat
 from collections.abc import Iterator, Sequence
 from typing import Any
 
+from guildhall.backends.periodic_check import defer_checks
 from guildhall.dataplane.arena import Arena, ExpiredHandleError, Shared
 from guildhall.dataplane.descriptors import open_descriptor
 from guildhall.errors import GuildhallError, InvalidInputError
@@ -40,8 +41,9 @@ def run_scorer(model: FlatModel, job_pipes: Sequence[int], is_background: bool, 
         os.sched_setscheduler(0, os.SCHED_IDLE if is_background else os.SCHED_BATCH, os.sched_param(0))
     scorer = _Scorer(model)
     for record in _read_records(job_pipes):
+        # A check of the compiled programs takes as long as a probe, so it follows the reply.
         # An expired job was cancelled, or another scorer has answered it.
-        with contextlib.suppress(ExpiredHandleError):
+        with defer_checks(), contextlib.suppress(ExpiredHandleError):
             scorer.run_job(Shared(decode_job_record(record)))
 
 
