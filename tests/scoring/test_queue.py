@@ -34,7 +34,8 @@ async def start_queue(directory, scorer_count=2, runner=None):
     pipes = open_job_pipes(directory, "model")
     queue = ScoringQueue(Arena(), pipes)
     tasks = asyncio.gather(
-        queue.run(), supervise_scorers(None, pipes, scorer_count, runner or ComputationRunner())
+        queue.run(),
+        supervise_scorers(None, pipes, scorer_count, runner or ComputationRunner(), lambda _: None),
     )
     try:
         async with asyncio.timeout(TIMEOUT_SECONDS):

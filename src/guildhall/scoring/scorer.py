@@ -8,7 +8,7 @@ import pickle
 import select
 import signal
 import stat
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 from guildhall.backends.periodic_check import defer_checks
@@ -26,10 +26,15 @@ MAX_ERROR_CHARACTERS = 500
 # The types that submitters distinguish. Any other exception arrives as a GuildhallError.
 RELAYED_ERRORS = (InvalidInputError, ExpiredHandleError)
 
+# Runs once in each scorer of urgent jobs, before its first one.
+WarmUp = Callable[[FlatModel], None]
+
 logger = logging.getLogger(__name__)
 
 
-def run_scorer(model: FlatModel, job_pipes: Sequence[int], is_background: bool, parent_pid: int) -> None:
+def run_scorer(
+    model: FlatModel, job_pipes: Sequence[int], is_background: bool, parent_pid: int, warm_up: WarmUp
+) -> None:
     """Serve job_pipes, the first of which has the highest priority, until the parent exits."""
     exit_with_parent(parent_pid)
     _detach_from_worker()
@@ -39,6 +44,8 @@ def run_scorer(model: FlatModel, job_pipes: Sequence[int], is_background: bool, 
     # traversal needs it. gVisor rejects both.
     with contextlib.suppress(OSError):
         os.sched_setscheduler(0, os.SCHED_IDLE if is_background else os.SCHED_BATCH, os.sched_param(0))
+    if not is_background:
+        warm_up(model)
     scorer = _Scorer(model)
     for record in _read_records(job_pipes):
         # A check of the compiled programs takes as long as a probe, so it follows the reply.

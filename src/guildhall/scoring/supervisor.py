@@ -13,7 +13,7 @@ import psutil
 from guildhall.computation_runner import ComputationRunner
 from guildhall.models.flat import FlatModel
 from guildhall.scoring.pipes import Priority
-from guildhall.scoring.scorer import run_scorer
+from guildhall.scoring.scorer import WarmUp, run_scorer
 
 RESTART_DELAY_SECONDS = 0.2
 START_RETRY_SECONDS = 1.0
@@ -24,7 +24,11 @@ logger = logging.getLogger(__name__)
 
 
 async def supervise_scorers(
-    model: FlatModel, job_pipes: Mapping[Priority, int], scorer_count: int, runner: ComputationRunner
+    model: FlatModel,
+    job_pipes: Mapping[Priority, int],
+    scorer_count: int,
+    runner: ComputationRunner,
+    warm_up: WarmUp,
 ) -> None:
     """Run until cancelled. Half of the scorers, rounded up, have each scheduling priority.
 
@@ -33,7 +37,7 @@ async def supervise_scorers(
     """
     kinds = [False, True] * math.ceil(scorer_count / 2)
     await asyncio.gather(
-        *(_supervise_scorer(model, job_pipes, is_background, runner) for is_background in kinds)
+        *(_supervise_scorer(model, job_pipes, is_background, runner, warm_up) for is_background in kinds)
     )
 
 
@@ -42,11 +46,15 @@ def list_background_pids() -> list[int | None]:
 
 
 async def _supervise_scorer(
-    model: FlatModel, job_pipes: Mapping[Priority, int], is_background: bool, runner: ComputationRunner
+    model: FlatModel,
+    job_pipes: Mapping[Priority, int],
+    is_background: bool,
+    runner: ComputationRunner,
+    warm_up: WarmUp,
 ) -> None:
     loop = asyncio.get_running_loop()
     priorities = [Priority.BACKGROUND] if is_background else [Priority.URGENT, Priority.NORMAL]
-    arguments = model, [job_pipes[priority] for priority in priorities], is_background, os.getpid()
+    arguments = model, [job_pipes[priority] for priority in priorities], is_background, os.getpid(), warm_up
     while True:
         process = multiprocessing.get_context("fork").Process(target=run_scorer, args=arguments, daemon=True)
         process.name = _BACKGROUND_NAME if is_background else "scorer"

@@ -1,4 +1,4 @@
-"""Does a worker's one-time work before it forks scorers and accepts connections, so no step waits for it."""
+"""Does the one-time work of a worker and of its scorers when they start, so that no step waits for it."""
 
 from guildhall.backends.selection import get_backend
 from guildhall.data.synthetic import create_validation_set
@@ -7,11 +7,15 @@ from guildhall.learning.skill_baseline import evaluate_probe
 from guildhall.learning.step_scoring import evaluate_part
 from guildhall.learning.traversal import sketch_validation_samples
 from guildhall.models.flat import FlatModel
+from guildhall.models.tensors import count_dense_parameters
+from guildhall.scoring.service import MULTIPLICATIONS_PER_JOB
 
 SAMPLE_COUNT = 2
+SCORER_SAMPLE_COUNT = 64
 
 
 def warm_up_model(model: FlatModel) -> None:
+    """Call this before forking scorers and accepting connections."""
     backend = get_backend(model)
     backend.prepare_evaluation()
     backend.prepare_trunk()
@@ -20,3 +24,14 @@ def warm_up_model(model: FlatModel) -> None:
     evaluate_probe(LossEvaluator(model, samples), weights)
     evaluate_part(model, samples, weights)
     sketch_validation_samples(model, weights, samples, step=0)
+
+
+def warm_up_scorer(model: FlatModel) -> None:
+    """Cause the page faults of a forked process's first probe, which make it five times as slow.
+
+    Beside the passes of a larger model they are negligible.
+    """
+    multiplication_count = count_dense_parameters(model.module) * model.spec.sequence_length
+    if SCORER_SAMPLE_COUNT * multiplication_count <= MULTIPLICATIONS_PER_JOB:
+        samples = create_validation_set(model.spec, 0, SCORER_SAMPLE_COUNT)
+        evaluate_probe(LossEvaluator(model, samples), model.initial_weights)

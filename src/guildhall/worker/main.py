@@ -20,7 +20,7 @@ from guildhall.scoring.pipes import open_job_pipes
 from guildhall.scoring.queue import ScoringQueue
 from guildhall.scoring.service import ScoringService
 from guildhall.scoring.supervisor import supervise_scorers
-from guildhall.scoring.warm_up import warm_up_model
+from guildhall.scoring.warm_up import warm_up_model, warm_up_scorer
 from guildhall.worker.passes import VisitPasses
 from guildhall.worker.server import WorkerServer
 
@@ -46,5 +46,7 @@ async def _serve_worker(config: WorkerConfig, model: FlatModel) -> None:
         server = WorkerServer(config, scoring, passes, replicas, backend, get_sharing_domain())
         CONNECTED_AGENTS.set_function(lambda: len(server.sessions.by_link))
         await asyncio.gather(
-            supervise_scorers(model, job_pipes, config.scorer_count, server.runner), queue.run(), server.run()
+            supervise_scorers(model, job_pipes, config.scorer_count, server.runner, warm_up_scorer),
+            queue.run(),
+            server.run(),
         )
