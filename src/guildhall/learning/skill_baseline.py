@@ -101,19 +101,25 @@ class SkillBaseline:
         change = self.compute_directional_change(update, sign, limit)
         return change if exceeds_limit(change, limit) else None
 
-    def find_certain_violation(self, update: Vector, sign: int, limit: float) -> float | None:
-        """Costs dot products only. None leaves the rule to find_violation."""
-        change = self._estimate_directional_change(update, sign, limit)
-        return change if change is not None and exceeds_limit(change, limit) else None
-
     def find_measured_violation(self, update: Vector, sign: int, limit: float) -> float | None:
         """Costs a pass over the probe."""
         change = self.compute_measured_change(update, sign, limit)
         return change if exceeds_limit(change, limit) else None
 
+    def estimate_directional_change(self, update: Vector, sign: int, limit: float) -> float | None:
+        """Costs dot products only. Return None if the float64 change could be on the other side of limit."""
+        result = self._result
+        update_norm = compute_norm(update) + MIN_NORM
+        gradient_margin = result.gradient_error * update_norm
+        product_margin = DOT_PRODUCT_MARGIN * (result.gradient_norm + MIN_NORM) * update_norm
+        change = -sign * compute_dot_product(result.gradient, update)
+        if abs(change - limit) <= gradient_margin + product_margin:
+            change = -sign * compute_dot_product(result.gradient.astype(np.float64), update)
+        return None if abs(change - limit) <= gradient_margin else change
+
     def compute_directional_change(self, update: Vector, sign: int, limit: float) -> float:
         """Costs dot products, and a float64 gradient if the change is within gradient_error of limit."""
-        if (change := self._estimate_directional_change(update, sign, limit)) is not None:
+        if (change := self.estimate_directional_change(update, sign, limit)) is not None:
             return change
         if not update.any():
             return 0.0
@@ -133,17 +139,6 @@ class SkillBaseline:
         losses = self._evaluator.compute_sample_losses_float64(self._add_in_float64(update))
         return self._compute_change(update, losses, 1, 0.0)
 
-    def _estimate_directional_change(self, update: Vector, sign: int, limit: float) -> float | None:
-        """Return None if the float64 change could be on the other side of limit."""
-        result = self._result
-        update_norm = compute_norm(update) + MIN_NORM
-        gradient_margin = result.gradient_error * update_norm
-        product_margin = DOT_PRODUCT_MARGIN * (result.gradient_norm + MIN_NORM) * update_norm
-        change = -sign * compute_dot_product(result.gradient, update)
-        if abs(change - limit) <= gradient_margin + product_margin:
-            change = -sign * compute_dot_product(result.gradient.astype(np.float64), update)
-        return None if abs(change - limit) <= gradient_margin else change
-
     def _compute_change(self, update: Vector, losses: Float64Array, sign: int, limit: float) -> float:
         change = sign * float((self._result.sample_losses - losses).mean())
         if abs(change - limit) <= FLOAT64_MARGIN * max(1, self._result.loss):
@@ -160,7 +155,10 @@ class SkillBaseline:
         margins = 2 * logit_error * np.maximum(self._result.sample_losses, losses)
         # Those errors also change 1 - p itself.
         with np.errstate(all="ignore"):
-            margins = np.nan_to_num(margins * np.exp(2 * logit_error), nan=math.inf, posinf=math.inf)
+            margins *= np.exp(2 * logit_error)
+            if margins.sum() < abs(losses.sum() - threshold):
+                return
+        margins[np.isnan(margins)] = math.inf
         float32_rows = np.argsort(margins)
         # Element k is the combined margin of float32_rows[: k + 1].
         combined_margins = np.cumsum(margins[float32_rows])

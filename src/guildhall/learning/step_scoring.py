@@ -20,6 +20,7 @@ from guildhall.accounting.control import ControlState
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.records import ScoringSubset
 from guildhall.accounting.validation_draw import MAX_HELD_OUT_INTERVAL
+from guildhall.backends.interface import FloatArray
 from guildhall.data.batch import Batch
 from guildhall.data.held_out import MAX_HELD_OUT_SAMPLES
 from guildhall.formats.weights import Vector
@@ -101,14 +102,16 @@ class UpdateScorer:
 
     def __init__(self, model: FlatModel, samples: Batch, weights: Vector, baseline: ScoringBaseline) -> None:
         self._evaluator = _create_evaluator(model, samples, baseline.draw_weights, baseline.subset)
-        # A float64 pass then receives the sum with an update in one conversion, and unrounded.
+        # A float64 pass then receives the sum with an update unrounded.
         self._weights = weights if self._evaluator.permits_float32 else weights.astype(np.float64)
         self._baseline = baseline
 
     def score_update(self, update: Vector) -> UpdateScore:
         baseline = self._baseline
-        subset_loss = self._evaluator.compute_loss(self._weights + update)
-        loss = estimate_loss(subset_loss, baseline.correction_gradient, update)
+        # An addition of mixed types takes twice as long as these two operations.
+        weights: FloatArray = update.astype(self._weights.dtype)
+        weights += self._weights
+        loss = estimate_loss(self._evaluator.compute_loss(weights), baseline.correction_gradient, update)
         half_difference = compute_half_difference(baseline.half_difference_gradient, update)
         return UpdateScore(compute_score(baseline.loss, loss), half_difference)
 

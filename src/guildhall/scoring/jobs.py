@@ -13,7 +13,7 @@ from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.models import ModelState
 from guildhall.formats.weights import Vector
 from guildhall.learning.evaluation import LossEvaluator
-from guildhall.learning.filter import RuleContext, evaluate_rule
+from guildhall.learning.filter import RuleContext, SkillEvaluator, evaluate_rule
 from guildhall.learning.importance import Levels, draw_rows
 from guildhall.learning.sampling import Floats
 from guildhall.learning.skill_baseline import ProbeResult, SkillBaseline, evaluate_probe
@@ -47,6 +47,12 @@ class SharedBaseline(NamedTuple):
     samples: Shared[Batch]
     baseline: Shared[ScoringBaseline]
     drawn_rows: DrawnRows | None
+
+
+class _MeasuredCheck:
+    def __init__(self, baseline: SkillBaseline) -> None:
+        self.find_violation = baseline.find_measured_violation
+        self.compute_gain = baseline.compute_gain
 
 
 def evaluate_probe_rows(
@@ -111,9 +117,15 @@ def evaluate_skill_rule(
     rule: Rule,
     rule_index: int,
     skill_totals: MemberTotals,
+    is_direction_checked: bool = False,
 ) -> Verdict:
-    context = RuleContext(lambda _: create_skill_baseline(model, parent, probe), {}, skill_totals)
-    return evaluate_rule(update.value, rule, rule_index, context)
+    """is_direction_checked states that the directional change is within the rule's limit."""
+
+    def get_baseline(_: str) -> SkillEvaluator:
+        baseline = create_skill_baseline(model, parent, probe)
+        return _MeasuredCheck(baseline) if is_direction_checked else baseline
+
+    return evaluate_rule(update.value, rule, rule_index, RuleContext(get_baseline, {}, skill_totals))
 
 
 def sketch_pool(model: FlatModel, state: Shared[ModelState], pool: Shared[Batch], step: int) -> bytes:

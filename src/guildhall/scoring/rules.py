@@ -11,7 +11,7 @@ from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.models import ModelState
 from guildhall.formats.weights import Vector
 from guildhall.learning.filter import RuleContext, combine_verdicts, evaluate_rule
-from guildhall.learning.skill_baseline import SkillBaseline
+from guildhall.learning.skill_baseline import SkillBaseline, exceeds_limit
 from guildhall.learning.verdict import Verdict
 from guildhall.scoring.jobs import SharedProbe, create_skill_baseline, evaluate_skill_rule
 from guildhall.scoring.pipes import Priority
@@ -22,8 +22,17 @@ class _DirectionalCheck:
     """Finds only the violations that need no pass over the probe."""
 
     def __init__(self, baseline: SkillBaseline) -> None:
-        self.find_violation = baseline.find_certain_violation
+        self._baseline = baseline
         self.compute_gain = baseline.compute_gain
+        # Whether the directional change is known to be within the limit.
+        self.has_passed = False
+
+    def find_violation(self, update: Vector, sign: int, limit: float) -> float | None:
+        change = self._baseline.estimate_directional_change(update, sign, limit)
+        if change is not None and exceeds_limit(change, limit):
+            return change
+        self.has_passed = change is not None
+        return None
 
 
 class RuleEvaluator:
@@ -44,7 +53,7 @@ class RuleEvaluator:
         self._parent = parent
         self._receive_probe = functools.cache(receive_probe)
         self._probes: dict[str, SharedProbe] = {}
-        self._checks: dict[str, _DirectionalCheck] = {}
+        self._baselines: dict[str, SkillBaseline] = {}
 
     async def evaluate_rules(
         self,
@@ -53,16 +62,17 @@ class RuleEvaluator:
         task_counts: Mapping[str, int],
         skill_totals: MemberTotals,
     ) -> Verdict:
-        context = RuleContext(self._checks.__getitem__, task_counts, skill_totals)
         undecided = []
         for index, rule in enumerate(rules):
-            probe = await self._wait_for_probe(rule.skill) if isinstance(rule, SkillRule) else None
-            if not (probe and isinstance(rule, MaxTotalSkillGain)):
+            checks = await self._create_checks(rule)
+            if not (checks and isinstance(rule, MaxTotalSkillGain)):
+                context = RuleContext(checks.__getitem__, task_counts, skill_totals)
                 verdict = evaluate_rule(update.value, rule, index, context)
                 if verdict.status != Status.APPLIED:
                     return verdict
-            if probe:
-                undecided.append((self._parent, probe, update, rule, index, skill_totals))
+            for skill, check in checks.items():
+                probe = self._probes[skill]
+                undecided.append((self._parent, probe, update, rule, index, skill_totals, check.has_passed))
         passes = [self._queue.run_job(Priority.URGENT, evaluate_skill_rule, *each) for each in undecided]
         return combine_verdicts(await asyncio.gather(*passes))
 
@@ -73,9 +83,11 @@ class RuleEvaluator:
             probe.samples.verify()
             probe.result.verify()
 
-    async def _wait_for_probe(self, skill: str) -> SharedProbe | None:
-        probe = await self._receive_probe(skill)
-        if probe and skill not in self._probes:
-            self._probes[skill] = probe
-            self._checks[skill] = _DirectionalCheck(create_skill_baseline(self._model, self._parent, probe))
-        return probe
+    async def _create_checks(self, rule: Rule) -> dict[str, _DirectionalCheck]:
+        """Return the check of rule's skill. It is absent if rule names none or its probe has failed."""
+        if not (isinstance(rule, SkillRule) and (probe := await self._receive_probe(rule.skill))):
+            return {}
+        if rule.skill not in self._probes:
+            self._probes[rule.skill] = probe
+            self._baselines[rule.skill] = create_skill_baseline(self._model, self._parent, probe)
+        return {rule.skill: _DirectionalCheck(self._baselines[rule.skill])}
