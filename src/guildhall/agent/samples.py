@@ -14,6 +14,7 @@ class SampleReader:
 
     def __init__(self, dataset: Dataset) -> None:
         self._dataset = dataset
+        self._reads_files = isinstance(dataset, FileDataset)
         # The seed and node_index of the sequence from which _samples were read, and their positions in it.
         self._sequence = (0, 0)
         self._positions = range(0)
@@ -21,7 +22,7 @@ class SampleReader:
     def read_samples(self, seed: int, node_index: int, start: int, count: int) -> Batch:
         """Return the samples that get_sample_indexes selects. Raises DatasetChangedError."""
         size = self._dataset.sample_count
-        if isinstance(self._dataset, FileDataset):
+        if self._reads_files:
             # A buffer would keep using rows that the member has since edited or deleted.
             return self._dataset.read_batch(get_sample_indexes(seed, node_index, size, start, count))
         is_buffered = start in self._positions and start + count - 1 in self._positions

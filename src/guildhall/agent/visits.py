@@ -57,6 +57,7 @@ class VisitRunner:
             can_run_trunk=can_run_trunk(model),
         )
         self._model = model
+        self._has_masked_task = model.spec.has_masked_task
         self._samples = SampleReader(dataset)
         self._forward_passes: dict[VisitKey, EncoderPass] = {}
 
@@ -86,7 +87,7 @@ class VisitRunner:
             shape = (self._model.parameter_count - len(weights),)
             trunk_weights = view_tensor("trunk_weights", request.trunk_weights, np.float32, shape)
             return self._run_local(request, np.concatenate([weights, trunk_weights]), batch)
-        if len(find_masked_rows(self._model.spec, batch.tasks)):
+        if self._has_masked_task and len(find_masked_rows(self._model.spec, batch.tasks)):
             raise InvalidInputError("a request without trunk_weights would disclose the masked tokens")
         forward_pass = EncoderPass(self._model, weights, batch, request.dropout_seed)
         self._forward_passes = {request.visit: forward_pass}

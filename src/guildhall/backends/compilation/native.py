@@ -1,9 +1,8 @@
 """A kernel sequence as machine code, which processes one block of lane_count samples at a time."""
 
-import ctypes
-import struct
 from collections.abc import Mapping, Sequence
 
+import _cffi_backend
 import llvmlite.binding as llvm
 import numpy as np
 
@@ -16,8 +15,13 @@ from guildhall.backends.interface import FloatArray
 MAX_WORKSPACE_BYTES = 128 * 2**20
 _CACHE_LINE_FLOATS = 16
 _FLOAT32 = np.dtype(np.float32)
-# ctypes releases the GIL during each call.
-_ENTRY_POINT = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_void_p, ctypes.c_int32)
+# cffi releases the GIL during each call, and finds an array's address without running Python code.
+_FFI = _cffi_backend.FFI()
+_ENTRY_POINT = _FFI.typeof("void (*)(char **, char *, int32_t)")
+_ADDRESS = _FFI.typeof("uintptr_t")
+_get_pointer = _FFI.from_buffer
+_BYTES = _FFI.typeof("char[]")
+_allocate_uninitialized = _FFI.new_allocator(should_clear_after_alloc=False)
 
 
 class Target:
@@ -46,15 +50,13 @@ class NativeFunction:
     def __init__(self, kernels: Sequence[Kernel], parameters: Sequence[Buffer], target: Target) -> None:
         buffers = dict.fromkeys(buffer for kernel in kernels for buffer in list_arguments(kernel))
         self._constants = {buffer: buffer.constant for buffer in buffers if buffer.constant is not None}
-        self._constant_addresses = b"".join(
-            struct.pack("P", _get_address(x)) for x in self._constants.values()
-        )
+        self._constant_pointers = list(map(_get_pointer, self._constants.values()))
         self._parameters = parameters
-        self._address_table = struct.Struct(f"{len(parameters)}P")
-        self._dtype = target.dtype
-        assembly, self._workspace_size = _generate_module(kernels, [*parameters, *self._constants], target)
-        if (byte_count := target.dtype.itemsize * self._workspace_size) > MAX_WORKSPACE_BYTES:
+        assembly, workspace_size = _generate_module(kernels, [*parameters, *self._constants], target)
+        if (byte_count := target.dtype.itemsize * workspace_size) > MAX_WORKSPACE_BYTES:
             raise UnsupportedModelError(f"workspace_bytes={byte_count} exceeds {MAX_WORKSPACE_BYTES}")
+        # The generated code aligns the workspace.
+        self._workspace_bytes = byte_count + 64
         llvm.initialize_native_target()
         llvm.initialize_native_asmprinter()
         # LLVM maps code and constants separately. The small code model aborts the process if they are more
@@ -64,7 +66,7 @@ class NativeFunction:
         )
         self._engine = llvm.create_mcjit_compiler(llvm.parse_assembly(assembly), machine)
         self._engine.finalize_object()
-        self._entry_point = _ENTRY_POINT(self._engine.get_function_address("run"))
+        self._entry_point = _FFI.cast(_ENTRY_POINT, self._engine.get_function_address("run"))
 
     def run(self, arrays: Mapping[Buffer, FloatArray], sample_count: int) -> None:
         """The array of a per-sample buffer has the shape [block_count, buffer.size, lane_count]."""
@@ -72,23 +74,15 @@ class NativeFunction:
 
     def run_in_order(self, arrays: Sequence[FloatArray], sample_count: int) -> None:
         """arrays are contiguous, and in the order of parameters."""
-        # The generated code aligns the workspace.
-        workspace = np.empty(self._workspace_size + _CACHE_LINE_FLOATS, self._dtype)
-        table = self._address_table.pack(*map(_get_address, arrays)) + self._constant_addresses
-        self._entry_point(table, _get_address(workspace), sample_count)
+        pointers = [*map(_get_pointer, arrays), *self._constant_pointers]
+        self._entry_point(pointers, _allocate_uninitialized(_BYTES, self._workspace_bytes), sample_count)
 
 
 def allocate_aligned(size: int, dtype: FloatType) -> FloatArray:
     array = np.empty(size + _CACHE_LINE_FLOATS, dtype)
-    start = -(_get_address(array) // array.itemsize) % _CACHE_LINE_FLOATS
+    address = int(_FFI.cast(_ADDRESS, _get_pointer(array)))
+    start = -(address // dtype.itemsize) % _CACHE_LINE_FLOATS
     return array[start : start + size]
-
-
-def _get_address(array: FloatArray) -> int:
-    """from_buffer is much faster than array.ctypes, but accepts only writable, nonempty arrays."""
-    if array.flags.writeable and array.size:
-        return ctypes.addressof(ctypes.c_char.from_buffer(array.data))
-    return array.ctypes.data
 
 
 def _generate_module(kernels: Sequence[Kernel], external: list[Buffer], target: Target) -> tuple[str, int]:
