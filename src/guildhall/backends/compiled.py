@@ -4,6 +4,7 @@ The float64 programs are compared with eager execution on real samples and weigh
 cannot hide a wrong program. Callers in turn compare the float32 results with the float64 ones.
 """
 
+import functools
 import logging
 from collections.abc import Callable
 
@@ -45,6 +46,11 @@ class CompiledBackend:
         self._eager = EagerBackend(model)
         self._checks = _ProgramChecks()
 
+    @functools.cached_property
+    def _masks_by_length(self) -> FloatArray:
+        length = self._model.spec.sequence_length
+        return np.tri(length + 1, length, -1, np.float32)
+
     @property
     def description(self) -> str:
         if self._compiles_evaluation() and get_forward_program(self._model, True, np.float32):
@@ -79,13 +85,9 @@ class CompiledBackend:
         programs = get_encoder_programs(self._model)
         if programs is None:
             return self._eager.run_encoder(weights, batch, dropout_seed)
-        forward, backward = programs
-        inputs = batch.tokens.astype(np.float32), batch.create_mask().astype(np.float32)
-
-        def run_backward(cut_gradient: CutTensor) -> Vector:
-            return backward.run_once(weights, (*inputs, cut_gradient), dropout_seed)[0]
-
-        return forward.run_once(weights, inputs, dropout_seed)[0], run_backward
+        inputs = batch.tokens, self._masks_by_length.take(batch.lengths, 0)
+        activations, state = programs.run_first_pass(weights, inputs, dropout_seed)
+        return activations, functools.partial(programs.run_second_pass, state)
 
     def run_trunk(
         self,

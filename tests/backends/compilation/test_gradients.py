@@ -88,6 +88,18 @@ def test_encoder_that_depends_on_the_presence_of_a_mask_runs_eagerly():
     assert get_gradient_program(model, np.float32) is None
 
 
+@pytest.mark.parametrize("sample_count", [4, 5, 13])
+def test_visit_beyond_the_memory_bound_repeats_its_forward_pass(sample_count, monkeypatch):
+    model = build_model(create_small_spec(options={"dropout": 0.1}))
+    program = get_encoder_programs(model)
+    monkeypatch.setattr(program, "_chunk_size", 4)
+    batch, weights = create_padded_batch(model.spec, 0, sample_count), perturb_weights(model)
+    encoder_weights = weights[: model.encoder_parameter_count]
+    _, state = program.run_first_pass(encoder_weights, (batch.tokens, batch.create_mask()), 7)
+    assert state[-1].size == 4 * program._second.saved_size
+    assert max(compute_gradient_errors(model, weights, batch)) < 1e-5
+
+
 def test_gradient_of_confident_predictions_keeps_its_relative_precision():
     model = create_model(PoolingEncoder)
     samples, weights = create_validation_set(model.spec, 0, 9), model.initial_weights.copy()

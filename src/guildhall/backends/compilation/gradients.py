@@ -10,8 +10,10 @@ import torch
 from torch import Tensor
 
 from guildhall.backends.compilation.program import Program
+from guildhall.backends.compilation.two_passes import TwoPassProgram
 from guildhall.backends.compilation.verification import (
     CHECK_SAMPLE_COUNT,
+    compile_verified_passes,
     compile_verified_program,
     create_check_batch,
     ignores_full_mask,
@@ -29,35 +31,25 @@ from guildhall.models.tensors import count_dense_parameters
 
 # Selects training mode. The check of a program draws its dropout masks with the same seed.
 _DROPOUT_SEED = 0
-# In a larger encoder, repeating the forward pass costs as much as compilation saves.
+# In a larger encoder, one sample at a time is no faster than eager matrix products over the whole batch.
 MAX_ENCODER_PARAMETERS = 4_000_000
 
 
 @functools.lru_cache(maxsize=4)
-def get_encoder_programs(model: FlatModel) -> tuple[Program, Program] | None:
-    """Return (tokens, mask) -> activations, and (tokens, mask, cut_gradient) -> encoder gradient.
+def get_encoder_programs(model: FlatModel) -> TwoPassProgram | None:
+    """Return the passes (tokens, mask) -> activations, and cut_gradient -> encoder gradient."""
 
-    The second repeats the forward pass, so that no intermediate result has to leave the CPU cache.
-    """
-
-    def run_encoder_forward(weights: Tensor, tokens: Tensor, mask: Tensor) -> Outputs:
-        return [model.encoder.run_forward(model.split_weights(weights), (tokens, mask), _DROPOUT_SEED)]
-
-    def run_encoder_backward(weights: Tensor, tokens: Tensor, mask: Tensor, cut_gradient: Tensor) -> Outputs:
+    def run_encoder(weights: Tensor, tokens: Tensor, mask: Tensor, cut_gradient: Tensor) -> Outputs:
         parameters = model.split_weights(weights.requires_grad_())
         activations = model.encoder.run_forward(parameters, (tokens, mask), _DROPOUT_SEED)
-        return [backpropagate_gradient(activations, cut_gradient, parameters)]
+        return [activations, backpropagate_gradient(activations, cut_gradient, parameters)]
 
     if not _compiles_encoder(model):
         return None
-    weights, inputs = perturb_weights(model)[: model.encoder_parameter_count], _create_check_inputs(model)
-    backward = compile_verified_program(
-        "encoder gradient", run_encoder_backward, weights, [*inputs, _create_check_cut(model)], lane_count=1
-    )
-    forward = backward and compile_verified_program(
-        "encoder", run_encoder_forward, weights, inputs, lane_count=1
-    )
-    return (forward, backward) if forward and backward else None
+    weights = perturb_weights(model)[: model.encoder_parameter_count]
+    samples = [*_create_check_inputs(model), _create_check_cut(model)]
+    message = "the model runs eagerly for the encoder gradient"
+    return compile_verified_passes(message, TwoPassProgram, run_encoder, weights, samples)
 
 
 @functools.lru_cache(maxsize=4)

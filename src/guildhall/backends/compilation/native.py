@@ -8,7 +8,7 @@ import numpy as np
 
 from guildhall.backends.compilation.assembly import SCALAR_TYPES
 from guildhall.backends.compilation.codegen import generate_kernel, list_arguments
-from guildhall.backends.compilation.ir import Buffer, FloatType, Kernel, UnsupportedModelError
+from guildhall.backends.compilation.ir import Buffer, FloatType, Kernel, Source, UnsupportedModelError
 from guildhall.backends.interface import FloatArray
 
 # With larger intermediate results, memory traffic cancels the gain over eager execution.
@@ -45,14 +45,33 @@ class Target:
 
 
 class NativeFunction:
-    """Thread-safe. The caller supplies the buffers in parameters; the others are constant or temporary."""
+    """Thread-safe. The caller supplies the buffers in parameters; the others are constant or temporary.
 
-    def __init__(self, kernels: Sequence[Kernel], parameters: Sequence[Buffer], target: Target) -> None:
+    With saved, which requires lane_count=1, one more array follows. It has saved_size elements per sample.
+    """
+
+    def __init__(
+        self,
+        kernels: Sequence[Kernel],
+        parameters: Sequence[Buffer],
+        target: Target,
+        saved: Sequence[Buffer] | None = None,
+    ) -> None:
+        saved_offsets: dict[Buffer, int] = {}
+        self.saved_size = 0
+        for buffer in saved or ():
+            saved_offsets[buffer] = self.saved_size
+            self.saved_size += buffer.size + -buffer.size % _CACHE_LINE_FLOATS
+        record = Buffer(self.saved_size, Source.SAMPLES)
+        if saved is not None:
+            parameters = [*parameters, record]
         buffers = dict.fromkeys(buffer for kernel in kernels for buffer in list_arguments(kernel))
         self._constants = {buffer: buffer.constant for buffer in buffers if buffer.constant is not None}
         self._constant_pointers = list(map(_get_pointer, self._constants.values()))
         self._parameters = parameters
-        assembly, workspace_size = _generate_module(kernels, [*parameters, *self._constants], target)
+        assembly, workspace_size = _generate_module(
+            kernels, [*parameters, *self._constants], target, record, saved_offsets
+        )
         if (byte_count := target.dtype.itemsize * workspace_size) > MAX_WORKSPACE_BYTES:
             raise UnsupportedModelError(f"workspace_bytes={byte_count} exceeds {MAX_WORKSPACE_BYTES}")
         # The generated code aligns the workspace.
@@ -85,14 +104,25 @@ def allocate_aligned(size: int, dtype: FloatType) -> FloatArray:
     return array[start : start + size]
 
 
-def _generate_module(kernels: Sequence[Kernel], external: list[Buffer], target: Target) -> tuple[str, int]:
-    """Return the assembly of run(addresses of external, workspace, sample_count), and the workspace size."""
+def _generate_module(
+    kernels: Sequence[Kernel],
+    external: list[Buffer],
+    target: Target,
+    record: Buffer,
+    saved_offsets: Mapping[Buffer, int],
+) -> tuple[str, int]:
+    """Return the assembly of run(addresses of external, workspace, sample_count), and the workspace size.
+
+    The buffers of saved_offsets are parts of record, which is then among external.
+    """
     lane_count = target.lane_count
     scalar = SCALAR_TYPES[target.dtype.itemsize]
     block_kernels = [k for k in kernels if k.output.buffer.is_per_sample or k.output.buffer in external]
     block_buffers = {kernel.output.buffer for kernel in block_kernels}
     scalar_kernels = [kernel for kernel in kernels if kernel.output.buffer not in block_buffers]
-    offsets, workspace_size = _plan_workspace(scalar_kernels, block_kernels, external, lane_count)
+    offsets, workspace_size = _plan_workspace(
+        scalar_kernels, block_kernels, [*external, *saved_offsets], lane_count
+    )
     pointers = {buffer: f"%buffer{index}" for index, buffer in enumerate([*external, *offsets])}
     setup = [f"{pointers[b]} = getelementptr {scalar}, ptr %workspace, i64 {n}" for b, n in offsets.items()]
     loop = []
@@ -103,6 +133,9 @@ def _generate_module(kernels: Sequence[Kernel], external: list[Buffer], target: 
         if buffer.is_per_sample:
             loop += [f"{name}.block = getelementptr [{buffer.size} x {scalar}], ptr {name}, i32 %start"]
             pointers[buffer] = f"{name}.block"
+    for index, (buffer, offset) in enumerate(saved_offsets.items()):
+        pointers[buffer] = f"%saved{index}"
+        loop += [f"%saved{index} = getelementptr {scalar}, ptr {pointers[record]}, i64 {offset}"]
     # Repeated layers generate equal text and therefore share one function.
     functions: dict[str, str] = {}
     calls = (setup, scalar_kernels, 1, "poison"), (loop, block_kernels, lane_count, "%is_sample")

@@ -1,7 +1,7 @@
 """The compiler's interface: a function of one sample, compiled once and run on any number of samples."""
 
 import threading
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -11,6 +11,7 @@ from torch import Tensor
 
 from guildhall.backends.compilation.capture import Graph, capture_graph
 from guildhall.backends.compilation.ir import Buffer
+from guildhall.backends.compilation.lowering import DropoutMask
 from guildhall.backends.compilation.native import NativeFunction, Target, allocate_aligned
 from guildhall.backends.compilation.stages import split_stages
 from guildhall.backends.compilation.tabulation import ROWS_PER_BLOCK
@@ -21,7 +22,7 @@ from guildhall.errors import InvalidInputError
 
 # Capture saves and restores process-wide PyTorch flags. Also, in Python 3.11 a cached_property holds one lock
 # for all instances, so threads that recurse through different expression classes would deadlock.
-_COMPILATION_LOCK = threading.Lock()
+COMPILATION_LOCK = threading.Lock()
 
 
 def compile_function(
@@ -35,7 +36,7 @@ def compile_function(
     Each of samples is an example with a first dimension of 1. The program runs lane_count samples at a
     time, by default one per SIMD lane. With lane_count=1, it vectorizes within the sample instead.
     """
-    with _COMPILATION_LOCK:
+    with COMPILATION_LOCK:
         graph = capture_graph(function, weights, samples)
         return Program(graph, Target(lane_count, dtype=graph.dtype))
 
@@ -69,7 +70,9 @@ class Program:
 
     def bind(self, *samples: NDArray[Any], dropout_seed: int = 0) -> "BoundProgram":
         """Compute what depends only on samples, whose first dimension is the sample count."""
-        return BoundProgram(self, [*samples, *self._draw_dropout_masks(len(samples[0]), dropout_seed)])
+        return BoundProgram(
+            self, [*samples, *draw_dropout_masks(self.dropout_masks, len(samples[0]), dropout_seed)]
+        )
 
     def run_once(
         self,
@@ -83,7 +86,7 @@ class Program:
         If total is given, it receives the output that is summed over samples.
         """
         sample_count = len(samples[0])
-        inputs = weights, *samples, *self._draw_dropout_masks(sample_count, dropout_seed)
+        inputs = weights, *samples, *draw_dropout_masks(self.dropout_masks, sample_count, dropout_seed)
         arrays = [np.ascontiguousarray(values, self.dtype) for values in inputs]
         for buffer, shape in self.output_shapes.items():
             if buffer.is_per_sample:
@@ -126,18 +129,21 @@ class Program:
         self._table_function.run(arrays | outputs, block_count)
         return {table: outputs[block] for table, block in self.tables.blocks.items()}
 
-    def _draw_dropout_masks(self, sample_count: int, seed: int) -> list[FloatArray]:
-        """Return the masks that eager execution draws if seed is added to each seed of the capture."""
-        if not self.dropout_masks:
-            return []
-        offsets = {mask.seed_offset for mask in self.dropout_masks.values()}
-        generators = {offset: torch.Generator().manual_seed(seed + offset) for offset in offsets}
-        masks = []
-        for buffer, (keep_probability, outer_size, seed_offset) in self.dropout_masks.items():
-            generator = generators[seed_offset]
-            mask = torch.empty(outer_size, sample_count, buffer.size // outer_size)
-            masks.append(mask.bernoulli_(keep_probability, generator=generator).numpy().swapaxes(0, 1))
-        return masks
+
+def draw_dropout_masks(
+    dropout_masks: Mapping[Buffer, DropoutMask], sample_count: int, seed: int
+) -> list[FloatArray]:
+    """Return the masks that eager execution draws if seed is added to each seed of the capture."""
+    if not dropout_masks:
+        return []
+    offsets = {mask.seed_offset for mask in dropout_masks.values()}
+    generators = {offset: torch.Generator().manual_seed(seed + offset) for offset in offsets}
+    masks = []
+    for buffer, (keep_probability, outer_size, seed_offset) in dropout_masks.items():
+        generator = generators[seed_offset]
+        mask = torch.empty(outer_size, sample_count, buffer.size // outer_size)
+        masks.append(mask.bernoulli_(keep_probability, generator=generator).numpy().swapaxes(0, 1))
+    return masks
 
 
 class BoundProgram:

@@ -3,14 +3,18 @@
 import functools
 import logging
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from typing import Any, Protocol, TypeVar
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor
 
+from guildhall.backends.compilation.capture import Graph, capture_graph
 from guildhall.backends.compilation.ir import UnsupportedModelError
-from guildhall.backends.compilation.program import Program, compile_function
+from guildhall.backends.compilation.native import Target
+from guildhall.backends.compilation.program import COMPILATION_LOCK, Program, compile_function
 from guildhall.backends.interface import FloatArray
 from guildhall.backends.passes import TensorFunction, run_eagerly
 from guildhall.data.batch import Batch
@@ -27,6 +31,15 @@ MAX_FLOAT64_ERROR = 1e-10
 CHECK_SAMPLE_COUNT = 8
 
 
+class _VisitProgram(Protocol):
+    def run_once(
+        self, weights: FloatArray, samples: Sequence[NDArray[Any]], dropout_seed: int
+    ) -> list[FloatArray]: ...
+
+
+P = TypeVar("P", bound=_VisitProgram)
+
+
 def compile_verified_program(
     name: str,
     function: TensorFunction,
@@ -39,14 +52,43 @@ def compile_verified_program(
         # Other weights than those of the check, which thereby detects a captured value.
         program = compile_function(function, torch.tensor(weights / 2), [x[:1] for x in samples], lane_count)
         arrays = [tensor.numpy() for tensor in samples]
-        results = program.bind(*arrays).run(weights)
-        for result, expected in zip(results, run_eagerly(function, weights, arrays), strict=True):
-            check_result(result, expected)
+        _check_outputs(program.bind(*arrays).run(weights), function, weights, arrays)
     except Exception as reason:
         # Any pass can fail on an unusual model, for example with RecursionError.
         logger.warning("the model runs eagerly for the %s: %r", name, reason)
         return None
     return program
+
+
+def compile_verified_passes(
+    failure_message: str,
+    create_program: Callable[[Graph, Target], P],
+    function: TensorFunction,
+    weights: FloatArray,
+    samples: Sequence[Tensor],
+    log_level: int = logging.WARNING,
+) -> P | None:
+    """Like compile_verified_program, for a program with several passes that runs one sample at a time."""
+    try:
+        with COMPILATION_LOCK:
+            graph = capture_graph(function, torch.tensor(weights / 2), [x[:1] for x in samples])
+            program = create_program(graph, Target(1, dtype=graph.dtype))
+        arrays = [tensor.numpy() for tensor in samples]
+        _check_outputs(program.run_once(weights, arrays, dropout_seed=0), function, weights, arrays)
+    except Exception as reason:
+        logger.log(log_level, "%s: %r", failure_message, reason)
+        return None
+    return program
+
+
+def _check_outputs(
+    results: Sequence[FloatArray],
+    function: TensorFunction,
+    weights: FloatArray,
+    samples: Sequence[FloatArray],
+) -> None:
+    for result, expected in zip(results, run_eagerly(function, weights, samples), strict=True):
+        check_result(result, expected)
 
 
 def check_result(result: FloatArray, expected: FloatArray) -> None:
