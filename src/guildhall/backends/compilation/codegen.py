@@ -19,7 +19,12 @@ from guildhall.backends.compilation.ir import (
     Operation,
     Reduction,
 )
-from guildhall.backends.compilation.tiling import choose_tile, find_transposed_axis, order_loops
+from guildhall.backends.compilation.tiling import (
+    choose_tile,
+    find_copied_row_axis,
+    find_transposed_axis,
+    order_loops,
+)
 
 _IDENTITIES = {"add": 0.0, "maximum": -math.inf}
 _INTERLEAVED_POINT_COUNT = 4
@@ -153,6 +158,8 @@ class _KernelWriter:
                     self._values[key] = self._format_constant(value)
                 case Access(row=Expression() as row) if self._is_transposed(node):
                     self._write_transposed_lookup(node, row)
+                case Access() if find_copied_row_axis(self._kernel):
+                    self._write_transposed_block(node)
                 case Access():
                     self._values[key] = self._write_load(node, point)
                 case Operation(operator, operands):
@@ -270,6 +277,20 @@ class _KernelWriter:
         addresses = [self._write_instructions(templates, address, x) for x in offsets]
         vectors = [self._write_instructions(assembly.LOAD_VECTOR, x) for x in addresses[:count]]
         self._lines += [assembly.PREFETCH.format(x) for x in addresses[count:]]
+        self._write_transposition(load, vectors)
+
+    def _write_transposed_block(self, load: Access) -> None:
+        """Compute load at every point of the tile, from one contiguous row per lane."""
+        address = self._write_address(load, ())
+        stride = next(stride for axis, stride in load.strides if axis is self._kernel.vector_axis)
+        templates = ["getelementptr {scalar}, ptr {0}, i64 {1}", "load {floats}, ptr {last}, align 4"]
+        rows = [
+            self._write_instructions(templates, address, lane * stride) for lane in range(self._lane_count)
+        ]
+        self._write_transposition(load, rows)
+
+    def _write_transposition(self, load: Access, vectors: list[str]) -> None:
+        count = self._lane_count
         # Each pass exchanges one bit of the vector index with the same bit of the lane index.
         for bit in (1 << shift for shift in range(count.bit_length() - 1)):
             sources = [lane & ~bit | (count if lane & bit else 0) for lane in range(count)]

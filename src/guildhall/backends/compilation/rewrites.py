@@ -1,7 +1,7 @@
 """Rewrites of a kernel sequence that preserve its outputs up to rounding."""
 
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Hashable, Sequence
 from dataclasses import replace
 from functools import partial
 
@@ -38,8 +38,7 @@ def optimize_kernels(
     """If is_single_sample, the SIMD lanes hold elements of one sample instead of one sample each."""
     fused = factorize_products(_fuse_kernels(kernels, outputs))
     fused = _fuse_kernels([result for kernel in fused for result in _commute_sums(kernel)], outputs)
-    if not is_single_sample:
-        fused = pad_buffers(fused, outputs)
+    fused = _merge_equal_kernels(fused, outputs) if is_single_sample else pad_buffers(fused, outputs)
     vectorized: list[Kernel] = []
     for kernel in fused:
         runs_once = not kernel.output.buffer.is_per_sample and kernel.output.buffer not in outputs
@@ -57,6 +56,61 @@ def remove_dead_kernels(kernels: Sequence[Kernel], outputs: Collection[Buffer]) 
         if kernel.output.buffer in live_buffers:
             live_buffers.update(load.buffer for load in kernel.loads)
     return [kernel for kernel in kernels if kernel.output.buffer in live_buffers]
+
+
+def _merge_equal_kernels(kernels: Sequence[Kernel], outputs: Collection[Buffer]) -> list[Kernel]:
+    """Compute each temporary buffer once. A forward and a backward pass often pool the same values."""
+    store_counts = Counter(kernel.output.buffer for kernel in kernels)
+    buffers: dict[Hashable, Buffer] = {}
+    replacements: dict[Buffer, Buffer] = {}
+
+    def redirect_load(node: Expression) -> Expression:
+        if isinstance(node, Access) and node.buffer in replacements:
+            return replace(node, buffer=replacements[node.buffer])
+        return node
+
+    results = []
+    descriptions: dict[Hashable, int] = {}
+    for kernel in kernels:
+        kernel, store = Kernel(kernel.output, transform_nodes(kernel.value, redirect_load)), kernel.output
+        if store_counts[store.buffer] == 1 and store.buffer not in outputs:
+            names: dict[Axis, Hashable] = {axis: (axis.size, stride) for axis, stride in store.strides}
+            value = _number_expression(kernel.value, names, descriptions, {})
+            key = store.buffer.size, store.buffer.sources, store.offset, frozenset(names.values()), value
+            if buffers.setdefault(key, store.buffer) is not store.buffer:
+                replacements[store.buffer] = buffers[key]
+                continue
+        results.append(kernel)
+    return results
+
+
+def _number_expression(
+    node: Expression,
+    names: dict[Axis, Hashable],
+    descriptions: dict[Hashable, int],
+    numbers: dict[Expression, int],
+) -> int:
+    """Return a number that equal expressions share. names identifies each enclosing axis."""
+    if node in numbers:
+        return numbers[node]
+    description: Hashable
+    if isinstance(node, Reduction):
+        body = _number_expression(node.body, names | {node.axis: len(names)}, descriptions, {})
+        description = node.operator, node.axis.size, body
+    else:
+        children = [_number_expression(child, names, descriptions, numbers) for child in node.children]
+        if isinstance(node, Access):
+            strides = frozenset((names.get(axis, axis), stride) for axis, stride in node.strides)
+            description = node.buffer, node.offset, strides, node.row_stride, *children
+        elif isinstance(node, Operation):
+            description = (
+                node.operator,
+                tuple(sorted(children) if node.operator in ("add", "mul") else children),
+            )
+        else:
+            description = repr(node)
+    numbers[node] = descriptions.setdefault(description, len(descriptions))
+    return numbers[node]
 
 
 def _fuse_kernels(kernels: Sequence[Kernel], outputs: Collection[Buffer]) -> list[Kernel]:

@@ -32,8 +32,21 @@ def find_transposed_axis(kernel: Kernel, load: Access, lane_count: int) -> Axis 
     return next((x for x, stride in load.strides if stride == 1 and x in axes and x.size >= lane_count), None)
 
 
+def find_copied_row_axis(kernel: Kernel) -> Axis | None:
+    """Return the axis along which a transposing copy can load whole vectors, instead of gathering."""
+    load, lanes = kernel.value, kernel.vector_axis
+    if not isinstance(load, Access) or load.row or lanes is None or lanes.size.bit_count() != 1:
+        return None
+    if dict(load.strides).get(lanes, 1) == 1:
+        return None
+    axes = (axis for axis, stride in load.strides if stride == 1 and axis in kernel.output.axes)
+    return next((axis for axis in axes if axis.size % lanes.size == 0), None)
+
+
 def choose_tile(kernel: Kernel, lane_count: int, register_count: int) -> Tile:
     """Return the tile that minimizes the loads per iteration of the kernel's most expensive reduction."""
+    if kernel.vector_axis and (row_axis := find_copied_row_axis(kernel)):
+        return {row_axis: kernel.vector_axis.size}
     for load in kernel.loads:
         if transposed_axis := find_transposed_axis(kernel, load, lane_count):
             return {transposed_axis: lane_count}
