@@ -21,8 +21,9 @@ from guildhall.formats.wire.agent_messages import (
 )
 from guildhall.learning.exclusion import omit_tasks
 from guildhall.learning.traversal import EncoderPass, run_local_visit
+from guildhall.learning.vectors import is_finite
 from guildhall.models.flat import FlatModel
-from guildhall.transport.tensors import decode_tensor, view_tensor
+from guildhall.transport.tensors import view_tensor
 
 # A larger trunk stays on the workers, because the node would receive all of it in every visit.
 MAX_LOCAL_TRUNK_PARAMETERS = 4_000_000
@@ -112,5 +113,7 @@ class VisitRunner:
         if forward_pass is None:
             raise NotFoundError(f"the forward pass of step={request.visit.identity.step} was superseded")
         shape = forward_pass.activations.shape
-        cut_gradient = decode_tensor("cut_gradient", request.cut_gradient, np.float32, shape)
+        cut_gradient = view_tensor("cut_gradient", request.cut_gradient, np.float32, shape).copy()
+        if not is_finite(cut_gradient):
+            raise InvalidInputError("cut_gradient contains a non-finite value")
         return BackwardReply(request.visit, forward_pass.run_backward(cut_gradient).data)

@@ -11,6 +11,7 @@ from collections.abc import Callable
 import numpy as np
 import torch
 
+from guildhall.backends.compilation.deferred_sums import DeferredSumProgram
 from guildhall.backends.compilation.forward import get_forward_program, get_small_batch_program
 from guildhall.backends.compilation.gradients import (
     get_encoder_programs,
@@ -22,8 +23,8 @@ from guildhall.backends.compilation.ir import UnsupportedModelError
 from guildhall.backends.compilation.native import Target
 from guildhall.backends.compilation.program import BoundProgram
 from guildhall.backends.compilation.verification import CHECK_SAMPLE_COUNT, check_result, ignores_full_mask
-from guildhall.backends.eager import EagerBackend, EagerBatch, run_split_visit
-from guildhall.backends.interface import BackwardPass, BoundBatch, CutTensor, FloatArray
+from guildhall.backends.eager import EagerBackend, EagerBatch, defer_copy, run_split_visit
+from guildhall.backends.interface import BackwardPass, BoundBatch, CutTensor, FloatArray, GradientWriter
 from guildhall.backends.periodic_check import PeriodicCheck
 from guildhall.data.batch import Batch, IntArray
 from guildhall.formats.weights import Vector
@@ -36,6 +37,8 @@ PASSES_PER_CHECK = 32
 MAX_SMALL_BATCH_SIZE = 7
 # Small batches have their own program, whose check costs about ten of their passes.
 SMALL_PASSES_PER_CHECK = 512
+# Samples times parameters. A worker writes a deferred gradient on its event loop; this takes about 5 ms.
+MAX_DEFERRED_PRODUCT_COUNT = 1 << 27
 
 logger = logging.getLogger(__name__)
 
@@ -104,6 +107,16 @@ class CompiledBackend:
         samples = activations, *self._model.mask_labels(tasks, labels)
         cut_gradient, gradient = program.run_once(weights, samples, dropout_seed, out)
         return cut_gradient, gradient
+
+    def start_trunk(
+        self, weights: Vector, activations: CutTensor, tasks: IntArray, labels: IntArray, dropout_seed: int
+    ) -> tuple[CutTensor, GradientWriter]:
+        program = get_trunk_program(self._model)
+        if type(program) is not DeferredSumProgram or len(tasks) * len(weights) > MAX_DEFERRED_PRODUCT_COUNT:
+            return defer_copy(*self.run_trunk(weights, activations, tasks, labels, dropout_seed, None))
+        samples = activations, *self._model.mask_labels(tasks, labels)
+        cut_gradient, factors = program.run_first_pass(weights, samples, dropout_seed)
+        return cut_gradient, functools.partial(program.write_sums, factors)
 
     def run_visit(
         self, weights: Vector, batch: Batch, dropout_seed: int, out: Vector | None

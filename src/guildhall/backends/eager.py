@@ -7,7 +7,14 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from guildhall.backends.interface import Backend, BackwardPass, BoundBatch, CutTensor, FloatArray
+from guildhall.backends.interface import (
+    Backend,
+    BackwardPass,
+    BoundBatch,
+    CutTensor,
+    FloatArray,
+    GradientWriter,
+)
 from guildhall.backends.passes import (
     TensorFunction,
     backpropagate_gradient,
@@ -79,6 +86,11 @@ class EagerBackend:
         out[:] = gradient
         return cut_gradient, out
 
+    def start_trunk(
+        self, weights: Vector, activations: CutTensor, tasks: IntArray, labels: IntArray, dropout_seed: int
+    ) -> tuple[CutTensor, GradientWriter]:
+        return defer_copy(*self.run_trunk(weights, activations, tasks, labels, dropout_seed, None))
+
     def run_visit(
         self, weights: Vector, batch: Batch, dropout_seed: int, out: Vector | None
     ) -> tuple[CutTensor, Vector]:
@@ -93,6 +105,11 @@ def _warm_up_model(model: FlatModel, dtype: type) -> None:
     """The first pass in each precision converts or reorders the frozen weights."""
     batch = EagerBatch(model, create_validation_set(model.spec, 0, 1), np.ones(1))
     batch.compute_gradient(model.initial_weights.astype(dtype))
+
+
+def defer_copy(cut_gradient: CutTensor, gradient: Vector) -> tuple[CutTensor, GradientWriter]:
+    """Convert the result of run_trunk to that of start_trunk."""
+    return cut_gradient, lambda out: np.copyto(out, gradient)
 
 
 def run_split_visit(

@@ -18,6 +18,8 @@ FloatArray = NDArray[Any]
 CutTensor = NDArray[np.float32]
 # Maps the cut gradient to the encoder gradient, summed over samples. Call it at most once.
 BackwardPass = Callable[[CutTensor], Vector]
+# Overwrites a parameter vector with a gradient.
+GradientWriter = Callable[[Vector], None]
 
 
 class BoundBatch(Protocol):
@@ -61,6 +63,14 @@ class Backend(Protocol):
         out: Vector | None,
     ) -> tuple[CutTensor, Vector]:
         """Return the summed loss's gradients at activations and at weights. out receives the second."""
+
+    def start_trunk(
+        self, weights: Vector, activations: CutTensor, tasks: IntArray, labels: IntArray, dropout_seed: int
+    ) -> tuple[CutTensor, GradientWriter]:
+        """Like run_trunk, but the gradient at weights is written later, which takes little time.
+
+        weights and activations must not change until then.
+        """
 
     def run_visit(
         self, weights: Vector, batch: Batch, dropout_seed: int, out: Vector | None

@@ -4,13 +4,14 @@ import math
 
 import numpy as np
 
-from guildhall.backends.interface import CutTensor
+from guildhall.backends.interface import CutTensor, GradientWriter
 from guildhall.backends.selection import get_backend
-from guildhall.data.batch import Batch, IntArray, validate_targets
+from guildhall.data.batch import Batch, IntArray
 from guildhall.data.masking import find_labelled_rows, move_masks
 from guildhall.errors import InvalidInputError
 from guildhall.formats.weights import Vector
 from guildhall.learning.sketches import VALIDATION_INDEX, VALIDATION_SKETCHES_PER_STEP, sketch_samples
+from guildhall.learning.vectors import is_finite
 from guildhall.models.flat import FlatModel
 
 
@@ -33,6 +34,24 @@ class EncoderPass:
         return self._run_backward(cut_gradient)
 
 
+def start_trunk(
+    model: FlatModel, weights: Vector, activations: CutTensor, tasks: IntArray, labels: IntArray, seed: int
+) -> tuple[CutTensor, GradientWriter]:
+    """Return the summed loss's gradient at activations, and the function that writes its gradient at weights.
+
+    The encoder prefix of the second is zero except at parameters tied across the cut; the caller adds the
+    encoder gradient to it. weights and activations must not change until it is written.
+    Raises InvalidInputError for a wrong shape, task or label, and for values that are not finite.
+    """
+    _check_shape("activations", activations.shape, (len(tasks), *model.cut_shape))
+    _check_shape("labels", labels.shape, tasks.shape)
+    model.validate_targets(tasks, labels)
+    cut_gradient, write_gradient = get_backend(model).start_trunk(weights, activations, tasks, labels, seed)
+    if not (is_finite(activations) and is_finite(cut_gradient)):
+        raise InvalidInputError("activations are not finite, or overflow in the trunk")
+    return np.ascontiguousarray(cut_gradient), write_gradient
+
+
 def run_trunk(
     model: FlatModel,
     weights: Vector,
@@ -42,19 +61,11 @@ def run_trunk(
     seed: int,
     out: Vector | None = None,
 ) -> tuple[CutTensor, Vector]:
-    """Return the gradients of the summed loss with respect to activations and to weights.
-
-    The encoder prefix of the second is zero except at parameters tied across the cut; the caller adds the
-    encoder gradient to it. It is written to out if that is given, fastest if aligned to 64 bytes.
-    Raises InvalidInputError for a wrong shape, task or label, and for values that are not finite.
-    """
-    _check_shape("activations", activations.shape, (len(tasks), *model.cut_shape))
-    _check_shape("labels", labels.shape, tasks.shape)
-    validate_targets(model.spec, tasks, labels)
-    cut_gradient, gradient = get_backend(model).run_trunk(weights, activations, tasks, labels, seed, out)
-    if not (np.isfinite(activations).all() and np.isfinite(cut_gradient).all()):
-        raise InvalidInputError("activations are not finite, or overflow in the trunk")
-    return np.ascontiguousarray(cut_gradient), gradient
+    """Like start_trunk, but return the gradient at weights, in out if that is given."""
+    cut_gradient, write_gradient = start_trunk(model, weights, activations, tasks, labels, seed)
+    gradient = np.empty(model.parameter_count, np.float32) if out is None else out
+    write_gradient(gradient)
+    return cut_gradient, gradient
 
 
 def run_visit(
@@ -68,7 +79,7 @@ def run_local_visit(
     model: FlatModel, weights: Vector, batch: Batch, seed: int, out: Vector | None = None
 ) -> tuple[CutTensor, Vector]:
     """Return the activations and the result of run_visit. This takes less time than the separate passes."""
-    validate_targets(model.spec, batch.tasks, batch.labels)
+    model.validate_targets(batch.tasks, batch.labels)
     return get_backend(model).run_visit(weights, move_masks(model.spec, batch, seed), seed, out)
 
 

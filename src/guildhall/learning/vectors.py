@@ -16,5 +16,10 @@ def compute_dot_product(first: NDArray[np.floating], second: NDArray[np.floating
         return float(sum(products.tolist(), float(first[end:] @ second[end:])))
 
 
+def is_finite(array: NDArray[np.floating]) -> bool:
+    """For a small array, searching the bytes takes a fraction of the time of a NumPy reduction."""
+    return 0 not in np.isfinite(array).tobytes()
+
+
 def compute_norm(vector: NDArray[np.floating]) -> float:
     return math.sqrt(compute_dot_product(vector, vector))

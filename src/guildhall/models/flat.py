@@ -16,7 +16,7 @@ from torch import Tensor, nn
 from torch.nn import functional
 
 from guildhall.accounting.manifest import ModelSpec, ReferenceOutput
-from guildhall.data.batch import Batch, IntArray, count_labels
+from guildhall.data.batch import Batch, IntArray, count_labels, validate_targets
 from guildhall.data.synthetic import create_validation_set
 from guildhall.formats.weights import Vector
 from guildhall.models.precision import Float64Mode
@@ -51,11 +51,14 @@ class FlatModel:
         self.encoder, self.trunk = _create_parts(module)
         # "encoder." sorts before "trunk.", so the encoder's parameters are a prefix of the flat vector.
         self.encoder_parameter_count = self.encoder.prefix_length
+        self.has_tied_parameters = self.trunk.uses_parameter_of(self.encoder)
         self.digest = compute_model_digest(module, spec)
 
         label_counts = count_labels(spec)
         self._label_offsets = np.cumsum(label_counts) - label_counts
         self._is_other_task = ~np.repeat(np.eye(len(spec.tasks), dtype=bool), label_counts, axis=1)
+        self._label_counts: dict[int, int] = dict(enumerate(label_counts.tolist()))
+        self._logit_indexes = np.arange(label_counts.sum())
         activations = self.run_encoder(torch.tensor(self.initial_weights), create_validation_set(spec, 0, 2))
         self.cut_shape = tuple(activations.shape[1:])
         self.reference_output = _compute_reference_output(self)
@@ -104,8 +107,14 @@ class FlatModel:
 
     def mask_labels(self, tasks: IntArray, labels: IntArray) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
         """Return, for each logit, whether it is the label and whether it is of another task."""
-        targets = self._label_offsets[tasks] + labels
-        return np.arange(self._is_other_task.shape[1]) == targets[:, None], self._is_other_task[tasks]
+        targets = self._label_offsets.take(tasks) + labels
+        return self._logit_indexes == targets[:, None], self._is_other_task.take(tasks, 0)
+
+    def validate_targets(self, tasks: IntArray, labels: IntArray) -> None:
+        """Like the function validate_targets, which takes several times as long for a visit's few samples."""
+        for task, label in zip(tasks.tolist(), labels.tolist(), strict=True):
+            if not 0 <= label < self._label_counts.get(task, 0):
+                validate_targets(self.spec, tasks, labels)
 
     def select_task_logits(self, logits: Tensor, task_index: int) -> Tensor:
         """Return the columns of the output of run_trunk that belong to one task."""
@@ -137,6 +146,11 @@ class _Part:
             if parameter.requires_grad
         }
         self.prefix_length = sum(p.numel() for p in layout[: max(self._indexes.values(), default=-1) + 1])
+
+    def uses_parameter_of(self, other: "_Part") -> bool:
+        """Return whether this part uses a parameter within the prefix_length of other."""
+        last_index = max(other._indexes.values(), default=-1)
+        return any(index <= last_index for index in self._indexes.values())
 
     def run_forward(
         self,

@@ -11,7 +11,6 @@ from guildhall.computation_runner import ComputationRunner
 from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.models import ModelState
 from guildhall.errors import InvalidInputError
-from guildhall.formats.weights import Vector
 from guildhall.transport.connection import Connection
 from guildhall.worker.actions import Send
 from guildhall.worker.passes import TrunkResult, VisitPasses
@@ -84,7 +83,7 @@ class GradientCollector:
             self.perform_actions(self._shard.handle_timers(now))
 
     def _start_trunk_job(self, job: TrunkJob) -> None:
-        compute = functools.partial(self._run_trunk, job, self._passes.allocate_gradient())
+        compute = functools.partial(self._run_trunk, job)
 
         async def run_on_thread() -> None:
             self._record_trunk_result(job.attempt, await self._runner.run_computation("trunk", compute))
@@ -94,9 +93,9 @@ class GradientCollector:
         else:
             self._start_task(run_on_thread())
 
-    def _run_trunk(self, job: TrunkJob, gradient: Shared[Vector]) -> TrunkResult | None:
+    def _run_trunk(self, job: TrunkJob) -> TrunkResult | None:
         try:
-            return self._passes.run_trunk(job.attempt, job.reply, self._parent, gradient)
+            return self._passes.run_trunk(job.attempt, job.reply, self._parent.value.weights)
         except InvalidInputError as error:
             logger.warning(
                 "member_id=%s sent an invalid reply: %s", job.attempt.request.member.member_id, error

@@ -4,7 +4,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from guildhall.data.batch import IntArray, validate_targets
+from guildhall.backends.interface import GradientWriter
+from guildhall.data.batch import IntArray
 from guildhall.data.masking import find_labelled_rows
 from guildhall.dataplane.arena import Arena, Shared
 from guildhall.dataplane.models import ModelState
@@ -13,10 +14,11 @@ from guildhall.formats.weights import Vector
 from guildhall.formats.wire.agent_messages import ForwardReply, ForwardRequest
 from guildhall.formats.wire.protocols import AGENT_PROTOCOL
 from guildhall.learning.sketches import sketch_visit
-from guildhall.learning.traversal import run_trunk
+from guildhall.learning.traversal import start_trunk
+from guildhall.learning.vectors import is_finite
 from guildhall.models.flat import FlatModel
 from guildhall.transport.connection import encode_frame
-from guildhall.transport.tensors import decode_tensor, view_tensor
+from guildhall.transport.tensors import view_tensor
 from guildhall.worker.visits import Attempt
 
 
@@ -27,8 +29,8 @@ class TrunkResult(NamedTuple):
     tasks: IntArray
     labels: IntArray
     cut_gradient: Vector
-    # Has the length of the whole parameter vector; the encoder's gradient is added to its prefix.
-    gradient: Shared[Vector]
+    # Reads the step's parent model. The encoder's gradient is added to the prefix of its result.
+    write_gradient: GradientWriter
 
     @property
     def is_computed_by_node(self) -> bool:
@@ -38,6 +40,7 @@ class TrunkResult(NamedTuple):
 class VisitPasses:
     def __init__(self, model: FlatModel, arena: Arena, sketch_generator: np.random.Generator) -> None:
         self._model = model
+        self._has_masked_task = model.spec.has_masked_task
         self._arena = arena
         self._sketch_generator = sketch_generator
 
@@ -64,53 +67,51 @@ class VisitPasses:
     def allocate_gradient(self) -> Shared[Vector]:
         return self._arena.allocate_vector(self._model.parameter_count)
 
-    def run_trunk(
-        self, attempt: Attempt, reply: ForwardReply, state: Shared[ModelState], gradient: Shared[Vector]
-    ) -> TrunkResult:
+    def run_trunk(self, attempt: Attempt, reply: ForwardReply, weights: Vector) -> TrunkResult:
         """Raises InvalidInputError if reply is invalid.
 
         The worker runs the trunk in a local visit too, so that a node cannot choose the trunk's gradient.
         That is impossible if a sample is unlabelled.
         """
-        tasks = decode_tensor("tasks", reply.tasks, np.int32, (attempt.row_count,))
-        validate_targets(self._model.spec, tasks, np.zeros_like(tasks))
-        labelled_tasks = tasks[find_labelled_rows(self._model.spec, tasks)]
+        model = self._model
+        tasks = view_tensor("tasks", reply.tasks, np.int32, (attempt.row_count,)).copy()
+        labelled_tasks = tasks
+        if self._has_masked_task:
+            model.validate_targets(tasks, np.zeros_like(tasks))
+            labelled_tasks = tasks[find_labelled_rows(model.spec, tasks)]
         shape = labelled_tasks.shape
-        activations = decode_tensor(
-            "activations", reply.activations, np.float32, shape + self._model.cut_shape
+        activations = view_tensor(
+            "activations", reply.activations, np.float32, shape + model.cut_shape
+        ).copy()
+        labels = view_tensor("labels", reply.labels, np.int32, shape).copy()
+        if len(labels) == len(tasks):
+            seed = attempt.request.dropout_seed
+            return TrunkResult(
+                activations, tasks, labels, *start_trunk(model, weights, activations, tasks, labels, seed)
+            )
+        model.validate_targets(labelled_tasks, labels)
+        if not is_finite(activations):
+            raise InvalidInputError("activations contains a non-finite value")
+        return TrunkResult(
+            activations, tasks, labels, np.empty(0, np.float32), self._read_trunk_gradient(reply)
         )
-        labels = decode_tensor("labels", reply.labels, np.int32, shape)
-        if len(labels) < len(tasks):
-            validate_targets(self._model.spec, labelled_tasks, labels)
-            self._copy_trunk_gradient(reply, gradient.value)
-            return TrunkResult(activations, tasks, labels, np.empty(0, np.float32), gradient)
-        cut_gradient, _ = run_trunk(
-            self._model,
-            state.value.weights,
-            activations,
-            tasks,
-            labels,
-            attempt.request.dropout_seed,
-            out=gradient.value,
-        )
-        return TrunkResult(activations, tasks, labels, cut_gradient, gradient)
 
-    def _copy_trunk_gradient(self, reply: ForwardReply, gradient: Vector) -> None:
+    def _read_trunk_gradient(self, reply: ForwardReply) -> GradientWriter:
         if reply.encoder_gradient is None or reply.trunk_gradient is None:
             raise InvalidInputError("unlabelled samples require encoder_gradient and trunk_gradient")
-        trunk_gradient = gradient[self._model.encoder_parameter_count :]
-        trunk_gradient[:] = view_tensor(
-            "trunk_gradient", reply.trunk_gradient, np.float32, trunk_gradient.shape
-        )
+        size = self._model.parameter_count - self._model.encoder_parameter_count
+        trunk_gradient = view_tensor("trunk_gradient", reply.trunk_gradient, np.float32, (size,))
+        return lambda out: np.copyto(out[len(out) - size :], trunk_gradient)
 
     def complete_gradient(self, attempt: Attempt) -> Shared[Vector]:
         """Return the gradient of a completed attempt, which may not be finite. Raises InvalidInputError."""
-        gradient: Shared[Vector] = attempt.trunk_result.gradient
         size = self._model.encoder_parameter_count
         data = attempt.encoder_gradient or memoryview(b"")
         encoder_gradient = view_tensor("encoder_gradient", data, np.float32, (size,))
-        if attempt.is_local:
-            # The node has already added the trunk's term for the parameters that are tied across the cut.
+        gradient = self.allocate_gradient()
+        attempt.trunk_result.write_gradient(gradient.value)
+        # In a local visit, the node has already added the trunk's term for the parameters that are tied.
+        if attempt.is_local or not self._model.has_tied_parameters:
             gradient.value[:size] = encoder_gradient
         else:
             with np.errstate(all="ignore"):

@@ -5,6 +5,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from guildhall.backends.compilation.deferred_sums import DeferredSumProgram
 from guildhall.backends.compilation.gradients import (
     get_encoder_programs,
     get_gradient_program,
@@ -12,7 +13,7 @@ from guildhall.backends.compilation.gradients import (
     get_visit_program,
 )
 from guildhall.backends.compilation.verification import perturb_weights
-from guildhall.backends.eager import run_split_visit
+from guildhall.backends.eager import EagerBackend, run_split_visit
 from guildhall.backends.selection import get_backend
 from guildhall.data.batch import Batch
 from guildhall.data.synthetic import create_validation_set
@@ -90,7 +91,7 @@ def test_encoder_that_depends_on_the_presence_of_a_mask_runs_eagerly():
 
 @pytest.mark.parametrize("sample_count", [4, 5, 13])
 def test_visit_beyond_the_memory_bound_repeats_its_forward_pass(sample_count, monkeypatch):
-    model = build_model(create_small_spec(options={"dropout": 0.1}))
+    model = build_model(create_small_spec(dropout=0.1))
     program = get_encoder_programs(model)
     monkeypatch.setattr(program, "_chunk_size", 4)
     batch, weights = create_padded_batch(model.spec, 0, sample_count), perturb_weights(model)
@@ -98,6 +99,21 @@ def test_visit_beyond_the_memory_bound_repeats_its_forward_pass(sample_count, mo
     _, state = program.run_first_pass(encoder_weights, (batch.tokens, batch.create_mask()), 7)
     assert state[-1].size == 4 * program._second.saved_size
     assert max(compute_gradient_errors(model, weights, batch)) < 1e-5
+
+
+@pytest.mark.parametrize("sample_count", [1, 9, 10, 1280])
+def test_deferred_trunk_gradient_overwrites_its_vector_and_equals_eager_execution(sample_count):
+    model = build_model(create_small_spec(dropout=0.1))
+    assert isinstance(get_trunk_program(model), DeferredSumProgram)
+    batch = create_validation_set(model.spec, 0, sample_count)
+    activations = np.random.default_rng(0).standard_normal((sample_count, *model.cut_shape), np.float32)
+    arguments = perturb_weights(model), activations, batch.tasks, batch.labels, 7
+    cut_gradient, write_gradient = get_backend(model).start_trunk(*arguments)
+    gradient = np.full(model.parameter_count, np.nan, np.float32)
+    write_gradient(gradient)
+    expected_cut_gradient, expected = EagerBackend(model).run_trunk(*arguments, None)
+    assert compute_relative_error(cut_gradient, expected_cut_gradient) < 1e-5
+    assert compute_relative_error(gradient, expected) < 1e-5
 
 
 def test_gradient_of_confident_predictions_keeps_its_relative_precision():

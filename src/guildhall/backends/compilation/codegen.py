@@ -9,6 +9,7 @@ import numpy as np
 
 from guildhall.backends.compilation import assembly
 from guildhall.backends.compilation.ir import (
+    SAMPLE_AXIS,
     Access,
     Axis,
     Buffer,
@@ -39,7 +40,7 @@ def list_arguments(kernel: Kernel) -> list[Buffer]:
 def generate_kernel(
     kernel: Kernel, lane_count: int, register_count: int, is_summed: bool, dtype: FloatType
 ) -> str:
-    """Return a function's parameters and body. It takes a lane mask, then the buffers of list_arguments.
+    """Return a function's parameters and body. It takes a lane mask, the sample count and list_arguments.
 
     If is_summed, the function adds the value of each sample to the output.
     """
@@ -83,7 +84,8 @@ class _KernelWriter:
                 self._write_store(output, point, result)
         parameters = "".join(f", ptr noalias {pointer}" for pointer in self._pointers.values())
         body = "\n".join(self._lines)
-        return f"(<{self._block_size} x i1> %is_sample{parameters}) nounwind {{\n{body}\nret void\n}}"
+        signature = f"(<{self._block_size} x i1> %is_sample, i64 %sample_count{parameters})"
+        return f"{signature} nounwind {{\n{body}\nret void\n}}"
 
     def _write_instructions(self, templates: Sequence[str], *operands: object) -> str:
         last = ""
@@ -118,7 +120,8 @@ class _KernelWriter:
             self._counters[axis] = self._write_instructions(templates, counter, axis.size - step)
         yield accumulators
         next_counter = self._write_instructions(["add nuw nsw i64 {0}, {1}"], counter, step)
-        is_running = self._write_instructions(["icmp ult i64 {0}, {1}"], next_counter, axis.size)
+        bound = "%sample_count" if axis is SAMPLE_AXIS else axis.size
+        is_running = self._write_instructions(["icmp ult i64 {0}, {1}"], next_counter, bound)
         variables = [
             ("i64", counter, "0", next_counter),
             *((self._types["floats"], *x) for x in accumulators),

@@ -4,11 +4,13 @@ The encoder always receives a mask, which costs less than a second compilation f
 """
 
 import functools
+import logging
 
 import numpy as np
 import torch
 from torch import Tensor
 
+from guildhall.backends.compilation.deferred_sums import DeferredSumProgram
 from guildhall.backends.compilation.program import Program
 from guildhall.backends.compilation.two_passes import TwoPassProgram
 from guildhall.backends.compilation.verification import (
@@ -53,11 +55,15 @@ def get_encoder_programs(model: FlatModel) -> TwoPassProgram | None:
 
 
 @functools.lru_cache(maxsize=4)
-def get_trunk_program(model: FlatModel) -> Program | None:
+def get_trunk_program(model: FlatModel) -> DeferredSumProgram | Program | None:
     """Return (activations, *model.mask_labels(...)) -> (cut gradient, gradient) of the summed loss."""
     samples = [_create_check_cut(model), *_create_check_labels(model)]
     function = functools.partial(differentiate_trunk, model, _DROPOUT_SEED)
-    return compile_verified_program("trunk gradient", function, perturb_weights(model), samples, lane_count=1)
+    weights = perturb_weights(model)
+    message = "the trunk's gradient is summed one sample at a time"
+    return compile_verified_passes(
+        message, DeferredSumProgram, function, weights, samples, logging.DEBUG
+    ) or compile_verified_program("trunk gradient", function, weights, samples, lane_count=1)
 
 
 @functools.lru_cache(maxsize=4)

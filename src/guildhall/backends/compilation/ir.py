@@ -37,6 +37,10 @@ class Axis:
     size: int
 
 
+# Runs over the sample_count of a call. Its size only estimates costs, and is odd so that no loop unrolls it.
+SAMPLE_AXIS = Axis(9)
+
+
 @dataclass(frozen=True, eq=False)
 class Buffer:
     size: int

@@ -48,6 +48,7 @@ class NativeFunction:
     """Thread-safe. The caller supplies the buffers in parameters; the others are constant or temporary.
 
     With saved, which requires lane_count=1, one more array follows. It has saved_size elements per sample.
+    With has_sample_axis, every kernel runs once and overwrites its output.
     """
 
     def __init__(
@@ -56,11 +57,12 @@ class NativeFunction:
         parameters: Sequence[Buffer],
         target: Target,
         saved: Sequence[Buffer] | None = None,
+        has_sample_axis: bool = False,
     ) -> None:
-        saved_offsets: dict[Buffer, int] = {}
+        self.saved_offsets: dict[Buffer, int] = {}
         self.saved_size = 0
         for buffer in saved or ():
-            saved_offsets[buffer] = self.saved_size
+            self.saved_offsets[buffer] = self.saved_size
             self.saved_size += buffer.size + -buffer.size % _CACHE_LINE_FLOATS
         record = Buffer(self.saved_size, Source.SAMPLES)
         if saved is not None:
@@ -70,7 +72,7 @@ class NativeFunction:
         self._constant_pointers = list(map(_get_pointer, self._constants.values()))
         self._parameters = parameters
         assembly, workspace_size = _generate_module(
-            kernels, [*parameters, *self._constants], target, record, saved_offsets
+            kernels, [*parameters, *self._constants], target, record, self.saved_offsets, has_sample_axis
         )
         if (byte_count := target.dtype.itemsize * workspace_size) > MAX_WORKSPACE_BYTES:
             raise UnsupportedModelError(f"workspace_bytes={byte_count} exceeds {MAX_WORKSPACE_BYTES}")
@@ -110,6 +112,7 @@ def _generate_module(
     target: Target,
     record: Buffer,
     saved_offsets: Mapping[Buffer, int],
+    has_sample_axis: bool,
 ) -> tuple[str, int]:
     """Return the assembly of run(addresses of external, workspace, sample_count), and the workspace size.
 
@@ -118,6 +121,8 @@ def _generate_module(
     lane_count = target.lane_count
     scalar = SCALAR_TYPES[target.dtype.itemsize]
     block_kernels = [k for k in kernels if k.output.buffer.is_per_sample or k.output.buffer in external]
+    if has_sample_axis:
+        block_kernels = []
     block_buffers = {kernel.output.buffer for kernel in block_kernels}
     scalar_kernels = [kernel for kernel in kernels if kernel.output.buffer not in block_buffers]
     offsets, workspace_size = _plan_workspace(
@@ -145,10 +150,11 @@ def _generate_module(
             code = generate_kernel(kernel, width, target.register_count, is_summed, target.dtype)
             name = functions.setdefault(code, f"@kernel{len(functions)}")
             arguments = "".join(f", ptr {pointers[buffer]}" for buffer in list_arguments(kernel))
-            lines.append(f"call void {name}(<{width} x i1> {mask}{arguments})")
+            lines.append(f"call void {name}(<{width} x i1> {mask}, i64 %wide_count{arguments})")
     lines = [
         *(f"define internal void {name}{code}" for code, name in functions.items()),
         "define void @run(ptr %table, ptr %memory, i32 %sample_count) nounwind {\nentry:",
+        "%wide_count = zext i32 %sample_count to i64",
         "%unaligned = getelementptr i8, ptr %memory, i64 63",
         "%workspace = call ptr @llvm.ptrmask(ptr %unaligned, i64 -64)",
         *setup,
