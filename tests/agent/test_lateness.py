@@ -9,11 +9,11 @@ def test_node_that_the_worker_excludes_as_late_logs_that_once(caplog):
     session = AgentSession(Mock(), Mock(), Mock())
 
     async def count_warnings():
-        service = AgentService(Mock(workers=()), Mock(), Mock(), None)
+        service = AgentService(Mock(workers=()), Mock(), Mock(), Mock(), None)
         counts = []
         for is_excluded in False, True, True:
             session.missed_timeout_seconds = 1.0 if is_excluded else None
-            await service._compute_reply(session.send_ping(0.0).message)
+            service._answer_ping(Mock(), session.send_ping(0.0).message)
             counts.append(caplog.text.count("answers too late"))
         return counts
 

@@ -46,17 +46,19 @@ def run_faulty_agent(config_path):
     """Inject the fault that the agent's member_id names."""
     member_id = config_path.stem.removesuffix("-node-0")
 
-    async def intercept_reply(request, reply):
-        if member_id == "duplicating":
-            return [reply, reply]
-        if isinstance(reply, Pong) or not is_faulty_step(reply.visit.identity.step):
-            return [reply]
-        if getattr(reply, LATE_FIELDS.get(member_id, ""), None) is not None:
-            await asyncio.sleep(2 * DEADLINE_SECONDS)
+    def intercept_reply(request, reply, send_message):
         field, corrupt_field = CORRUPTIONS.get(member_id, ("", None))
-        if getattr(reply, field, None) is not None:
-            return [replace(reply, **{field: corrupt_field(getattr(reply, field))})]
-        return [reply]
+        if member_id == "duplicating":
+            send_message(reply)
+            send_message(reply)
+        elif isinstance(reply, Pong) or not is_faulty_step(reply.visit.identity.step):
+            send_message(reply)
+        elif getattr(reply, LATE_FIELDS.get(member_id, ""), None) is not None:
+            asyncio.get_running_loop().call_later(2 * DEADLINE_SECONDS, send_message, reply)
+        elif getattr(reply, field, None) is not None:
+            send_message(replace(reply, **{field: corrupt_field(getattr(reply, field))}))
+        else:
+            send_message(reply)
 
     run_agent(config_path, intercept_reply)
 
@@ -64,11 +66,10 @@ def run_faulty_agent(config_path):
 def run_distant_agent(config_path):
     """Delay the replies of DISTANT_MEMBER_ID, and log the sample_start of each of its local visits."""
 
-    async def intercept_reply(request, reply):
+    def intercept_reply(request, reply, send_message):
         if getattr(request, "trunk_weights", None) is not None:
             logging.warning("local visit with sample_start=%d", request.sample_start)
-        await asyncio.sleep(DISTANT_ROUND_TRIP_SECONDS)
-        return [reply]
+        asyncio.get_running_loop().call_later(DISTANT_ROUND_TRIP_SECONDS, send_message, reply)
 
     run_agent(config_path, intercept_reply if config_path.stem.startswith(DISTANT_MEMBER_ID) else None)
 
@@ -77,8 +78,7 @@ def run_jittering_agent(config_path):
     """Delay each reply by a random time, so that the arrival order differs from step to step."""
     generator = random.Random(config_path.stem)
 
-    async def intercept_reply(request, reply):
-        await asyncio.sleep(generator.uniform(0, 0.03))
-        return [reply]
+    def intercept_reply(request, reply, send_message):
+        asyncio.get_running_loop().call_later(generator.uniform(0, 0.03), send_message, reply)
 
     run_agent(config_path, intercept_reply)

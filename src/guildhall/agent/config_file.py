@@ -1,11 +1,13 @@
 """An agent's configuration file, whose saved content decides what the agent may send."""
 
 import asyncio
+import os
 from pathlib import Path
 
 from guildhall.config import AgentConfig, load_config
 
 POLL_INTERVAL_SECONDS = 5.0
+READ_BYTES = 1 << 16
 
 
 class ConfigChangedError(Exception):
@@ -15,6 +17,7 @@ class ConfigChangedError(Exception):
 class ConfigFile:
     def __init__(self, path: Path) -> None:
         self._path = path
+        self._encoded_path = os.fsencode(path)
         self._content: bytes | None = None
 
     def load_config(self) -> AgentConfig:
@@ -33,7 +36,15 @@ class ConfigFile:
             self.require_unchanged()
 
     def _read_content(self) -> bytes | None:
+        """This precedes every reply. A buffered file would double its system calls."""
         try:
-            return self._path.read_bytes()
+            descriptor = os.open(self._encoded_path, os.O_RDONLY)
+            try:
+                content = b""
+                while chunk := os.read(descriptor, READ_BYTES):
+                    content += chunk
+                return content
+            finally:
+                os.close(descriptor)
         except OSError:
             return None

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-from collections.abc import Sequence
 from pathlib import Path
 
 from guildhall.agent.config_file import ConfigChangedError, ConfigFile
@@ -16,7 +15,6 @@ from guildhall.config import AgentConfig
 from guildhall.data.consent import NO_CONSENT_REASON, get_disclosure
 from guildhall.data.sources import Dataset
 from guildhall.errors import GuildhallError
-from guildhall.formats.wire.step_messages import Message
 from guildhall.models.disclosure import check_disclosure
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
@@ -41,13 +39,7 @@ def run_agent(config_path: Path, intercept_reply: ReplyInterceptor | None = None
     configure_process(config.name)
     # At the start, a refused model ends the process.
     _prepare_model(config)
-
-    async def check_reply(request: Message, reply: Message) -> Sequence[Message]:
-        messages = await intercept_reply(request, reply) if intercept_reply else [reply]
-        config_file.require_unchanged()
-        return messages
-
-    run_until_signal(_follow_config(config_file, check_reply))
+    run_until_signal(_follow_config(config_file, intercept_reply))
 
 
 def _prepare_model(config: AgentConfig) -> FlatModel | None:
@@ -60,19 +52,19 @@ def _prepare_model(config: AgentConfig) -> FlatModel | None:
     return model
 
 
-async def _follow_config(config_file: ConfigFile, check_reply: ReplyInterceptor) -> None:
+async def _follow_config(config_file: ConfigFile, intercept_reply: ReplyInterceptor | None) -> None:
     computations = ComputationRunner()
     while True:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(config_file.poll_changes())
-                await _serve_saved_config(config_file, computations, check_reply)
+                await _serve_saved_config(config_file, computations, intercept_reply)
         except* ConfigChangedError:
             logger.info("the configuration file changed; all sessions are closed, and it is loaded again")
 
 
 async def _serve_saved_config(
-    config_file: ConfigFile, computations: ComputationRunner, check_reply: ReplyInterceptor
+    config_file: ConfigFile, computations: ComputationRunner, intercept_reply: ReplyInterceptor | None
 ) -> None:
     try:
         config = config_file.load_config()
@@ -90,7 +82,10 @@ async def _serve_saved_config(
         while True:
             logger.info("serving sample_count=%d, dataset_digest=%s", dataset.sample_count, dataset.digest)
             runner = VisitRunner(model, dataset, config.region, sample_seconds)
-            await run_until_renewal(config, AgentService(config, runner, computations, check_reply).run())
+            service = AgentService(
+                config, runner, computations, config_file.require_unchanged, intercept_reply
+            )
+            await run_until_renewal(config, service.run())
 
     await serve_datasets(config, serve_dataset)
 

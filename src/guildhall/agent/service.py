@@ -2,9 +2,10 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -32,8 +33,8 @@ from guildhall.transport.connection import Connection
 MAX_CONCURRENT_REQUESTS = 32
 EXCLUSION_WARNING_INTERVAL_SECONDS = 60.0
 
-# Maps a request and its reply to the messages to send instead of that reply.
-ReplyInterceptor = Callable[[Message, Message], Awaitable[Sequence[Message]]]
+# Receives a request, its reply and the function that sends a message. It may call that function at any time.
+ReplyInterceptor = Callable[[Message, Message, Callable[[Message], None]], None]
 
 logger = logging.getLogger(__name__)
 
@@ -44,8 +45,11 @@ class AgentService:
         config: AgentConfig,
         runner: VisitRunner,
         computations: ComputationRunner,
+        check_consent: Callable[[], None],
         intercept_reply: ReplyInterceptor | None,
     ) -> None:
+        """check_consent precedes each reply. An error from it withholds the reply, and ends run."""
+        self._check_consent = check_consent
         self._config = config
         self._runner = runner
         self._computations = computations
@@ -53,52 +57,90 @@ class AgentService:
         self._connector = Connector(config.workers, self._serve_worker)
         self._request_limit = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
         self._tasks = asyncio.TaskGroup()
+        self._errors: asyncio.Queue[Exception] = asyncio.Queue()
+        self._threaded_request_count = 0
         self._next_warning_time = time.monotonic()
 
     async def run(self) -> None:
         """Serve until the data files change, which raises DatasetChangedError in an ExceptionGroup."""
         async with self._tasks:
-            await self._connector.run()
+            self._tasks.create_task(self._connector.run())
+            raise await self._errors.get()
 
     async def _serve_worker(self, endpoint: Endpoint) -> None:
         hello = replace(self._runner.hello, discloses_to_members=get_disclosure(self._config) == "members")
         with contextlib.closing(await connect_to_worker(endpoint, self._config.tls, hello)) as connection:
+            connection.offer_messages(functools.partial(self._answer_inline, connection))
             while True:
                 request = await receive_request(connection)
+                arrival_time = time.monotonic()
                 if isinstance(request, Route):
                     self._connector.set_route(endpoint, request.workers)
-                else:
+                elif isinstance(request, Ping):
+                    self._answer_ping(connection, request)
+                elif not self._answer_inline(connection, request):
                     await self._request_limit.acquire()
-                    self._tasks.create_task(self._answer_request(connection, request))
+                    self._threaded_request_count += 1
+                    self._tasks.create_task(self._answer_on_thread(connection, request, arrival_time))
 
-    async def _answer_request(
-        self, connection: Connection, request: ForwardRequest | BackwardRequest | Ping
+    def _answer_ping(self, connection: Connection, ping: Ping) -> None:
+        if ping.is_excluded:
+            self._log_exclusion()
+        self._send_reply(connection, ping, Pong(ping.send_time), time.monotonic())
+
+    def _answer_inline(self, connection: Connection, request: Message) -> bool:
+        """Answer request if it is a short pass, and return whether it was.
+
+        An agent wakes with cold caches, so creating and scheduling a task would take about 0.2 ms.
+        """
+        arrival_time = time.monotonic()
+        if (
+            (type(request) is not ForwardRequest and type(request) is not BackwardRequest)
+            or self._threaded_request_count
+            or self._runner.estimate_seconds(request) > MAX_INLINE_SECONDS
+            or not self._computations.is_thread_idle
+        ):
+            return False
+        try:
+            self._send_reply(connection, request, self._compute_reply(request), arrival_time)
+        except Exception as error:
+            self._errors.put_nowait(error)
+        return True
+
+    async def _answer_on_thread(
+        self, connection: Connection, request: ForwardRequest | BackwardRequest, arrival_time: float
     ) -> None:
-        start_time = time.monotonic()
-        reply = await self._compute_reply(request)
-        if isinstance(reply, ForwardReply):
-            reply = replace(reply, busy_seconds=time.monotonic() - start_time)
-        for message in await self._intercept_reply(request, reply) if self._intercept_reply else [reply]:
-            connection.send_message(message)
+        reply = await self._computations.run_computation(None, lambda: self._compute_reply(request))
+        self._send_reply(connection, request, reply, arrival_time)
+        self._threaded_request_count -= 1
         self._request_limit.release()
 
-    async def _compute_reply(self, request: ForwardRequest | BackwardRequest | Ping) -> Message:
-        if isinstance(request, Ping):
-            if request.is_excluded:
-                self._log_exclusion()
-            return Pong(request.send_time)
+    def _compute_reply(self, request: ForwardRequest | BackwardRequest) -> Message:
         try:
-            if (
-                self._runner.estimate_seconds(request) <= MAX_INLINE_SECONDS
-                and self._computations.is_thread_idle
-            ):
-                return self._runner.run_request(request)
-            return await self._computations.run_computation(None, lambda: self._runner.run_request(request))
+            return self._runner.run_request(request)
         except DatasetChangedError:
             raise
         except GuildhallError as error:
             logger.warning("visit of step=%d failed: %s", request.visit.identity.step, error)
             return VisitFailed(request.visit)
+
+    def _send_reply(
+        self, connection: Connection, request: Message, reply: Message, arrival_time: float
+    ) -> None:
+        if type(reply) is ForwardReply:
+            reply = replace(reply, busy_seconds=time.monotonic() - arrival_time)
+        if self._intercept_reply:
+            self._intercept_reply(request, reply, functools.partial(self._send_with_consent, connection))
+        else:
+            self._send_with_consent(connection, reply)
+
+    def _send_with_consent(self, connection: Connection, message: Message) -> None:
+        try:
+            self._check_consent()
+        except Exception as error:
+            self._errors.put_nowait(error)
+        else:
+            connection.send_message(message)
 
     def _log_exclusion(self) -> None:
         if time.monotonic() >= self._next_warning_time:

@@ -77,6 +77,7 @@ class Connection(asyncio.Protocol):
         self._messages: deque[Any] = deque()
         self._is_readable = asyncio.Event()
         self._handle_message: Callable[[Any], None] | None = None
+        self._try_message: Callable[[Any], bool] | None = None
         self._handler_error: Exception | None = None
         self._error: ConnectionClosedError | None = None
         self._idle_tick_count = 0
@@ -121,6 +122,10 @@ class Connection(asyncio.Protocol):
             raise self._handler_error or error from None
         finally:
             self._handle_message = None
+
+    def offer_messages(self, try_message: Callable[[Any], bool]) -> None:
+        """Pass each message to try_message while none is queued, and queue it if the result is False."""
+        self._try_message = try_message
 
     def close(
         self, reason: str = "closed locally", error_type: type[ConnectionClosedError] = ConnectionClosedError
@@ -189,6 +194,8 @@ class Connection(asyncio.Protocol):
             except Exception as error:
                 self._handler_error = error
                 self.close(f"the message handler failed: {error}")
+            return
+        if self._try_message and not self._messages and self._try_message(message):
             return
         self._messages.append(message)
         self._is_readable.set()

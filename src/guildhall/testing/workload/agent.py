@@ -1,7 +1,7 @@
 """The production agent, with the workload's absences, delays and invalid replies applied to what it sends."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -29,19 +29,25 @@ class ReplyFaults:
         self._link = AgentLink(workload, member_id, node_id)
         self._schedule = StragglerSchedule(workload, node_id)
 
-    async def intercept_reply(self, request: Message, reply: Message) -> Sequence[Message]:
+    def intercept_reply(
+        self, request: Message, reply: Message, send_message: Callable[[Message], None]
+    ) -> None:
         now = read_clock()
         delay_seconds = self._schedule.get_delay(now)
         if delay_seconds == ABSENT:
-            return []
+            return
         delay_seconds += self._link.compute_delay(request, reply, now)
         if delay_seconds:
-            await asyncio.sleep(delay_seconds)
-        if isinstance(reply, ForwardReply | BackwardReply) and reply.encoder_gradient is not None:
+            asyncio.get_running_loop().call_later(delay_seconds, self._send_reply, reply, send_message)
+        else:
+            self._send_reply(reply, send_message)
+
+    def _send_reply(self, reply: Message, send_message: Callable[[Message], None]) -> None:
+        if isinstance(reply, (ForwardReply, BackwardReply)) and reply.encoder_gradient is not None:
             self._state.stop_if_armed(Breakpoint.BEFORE_BACKWARD_REPLY)
             if self._cohort.invalid_reply_fraction:
-                return [self._corrupt_reply(reply, reply.encoder_gradient)]
-        return [reply]
+                reply = self._corrupt_reply(reply, reply.encoder_gradient)
+        send_message(reply)
 
     def _corrupt_reply(self, reply: ForwardReply | BackwardReply, encoder_gradient: memoryview) -> Message:
         """With probability invalid_reply_fraction, make the gradient non-finite or one element short."""

@@ -39,9 +39,14 @@ class AgentLink:
         self._jitter_generator = workload.create_generator("jitter", node_id)
         self._download = _Direction(cohort.download_megabits_per_second)
         self._upload = _Direction(cohort.upload_megabits_per_second)
+        self._is_constant = not (
+            cohort.jitter_seconds or cohort.download_megabits_per_second or cohort.upload_megabits_per_second
+        )
 
     def compute_delay(self, request: msgspec.Struct, reply: msgspec.Struct, now: float) -> float:
         """Return the seconds that the link adds to an exchange whose reply is ready at now."""
+        if self._is_constant:
+            return self.latency_seconds
         end_time = self._upload.transmit_message(reply, self._download.transmit_message(request, now))
         jitter_seconds = self._jitter_seconds * self._jitter_generator.expovariate(1.0)
         return end_time - now + self.latency_seconds + jitter_seconds
