@@ -32,11 +32,14 @@ SEGMENT_BYTES = 1 << 38
 # A cache line, which is also the widest SIMD vector. The header of a slot has this size.
 ALIGNMENT = 64
 SIZE_CLASSES_PER_DOUBLING = 8
+FLOAT32_BYTES = 4
 # The token, which is 0 in a free slot, and the pid of the process that last called mark_reader.
 _HEADER = struct.Struct("=QQ")
 _HEADER_FIELD = struct.Struct("=Q")
 
 _segments: dict[SharedDescriptor, mmap.mmap] = {}
+# By identity. Each keeps its arena alive, and releases its slot once that is unreferenced.
+_slot_references: dict[int, weakref.ref[Any]] = {}
 
 
 class ExpiredHandleError(IntegrityError):
@@ -52,7 +55,8 @@ class Shared(Generic[T]):
         self._lease = lease
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Shared, (self.handle,)
+        # Plain values, because pickling a named tuple runs Python code and looks up its class.
+        return _restore_shared, (*self.handle.segment, *self.handle[1:])
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, Shared) and self.handle == other.handle
@@ -81,7 +85,9 @@ class Shared(Generic[T]):
 
     def verify(self) -> None:
         """Raise ExpiredHandleError unless the slot still has this value."""
-        if (token := self._read_header()[0]) != self.handle.token:
+        handle = self.handle
+        segment = _segments.get(handle.segment) or _map_segment(handle.segment)
+        if (token := _HEADER_FIELD.unpack_from(segment, handle.offset)[0]) != handle.token:
             raise ExpiredHandleError(f"a shared slot has token={token}; expected {self.handle.token}")
 
     def mark_reader(self) -> None:
@@ -94,6 +100,10 @@ class Shared(Generic[T]):
 
     def _read_header(self) -> tuple[int, ...]:
         return _HEADER.unpack_from(_map_segment(self.handle.segment), self.handle.offset)
+
+
+def _restore_shared(pid: int, number: int, inode: int, *fields: Any) -> Shared[Any]:
+    return Shared(Handle(SharedDescriptor(pid, number, inode), *fields))
 
 
 class Arena:
@@ -112,8 +122,8 @@ class Arena:
 
     def allocate_vector(self, length: int) -> Shared[Vector]:
         """Return an uninitialized vector."""
-        shared, (_, array) = self._allocate_slot(0, (length * np.float32().itemsize,))
-        vars(shared)["value"] = np.frombuffer(array, np.float32)
+        shared, slot = self._allocate_slot(0, (length * FLOAT32_BYTES,))
+        vars(shared)["value"] = np.frombuffer(slot.data, np.float32, length, ALIGNMENT)
         return shared
 
     def share_value(self, value: T) -> Shared[T]:
@@ -121,7 +131,9 @@ class Arena:
         buffers: list[pickle.PickleBuffer] = []
         pickled = pickle.dumps(value, protocol=5, buffer_callback=buffers.append)
         arrays = [buffer.raw() for buffer in buffers]
-        shared, destinations = self._allocate_slot(len(pickled), tuple(map(len, arrays)))
+        array_sizes = tuple(map(len, arrays))
+        shared, slot = self._allocate_slot(len(pickled), array_sizes)
+        destinations = _split_slot(slot.data, [len(pickled), *array_sizes])
         for destination, source in zip(destinations, [memoryview(pickled), *arrays], strict=True):
             destination[:] = source
         vars(shared)["value"] = value
@@ -135,23 +147,23 @@ class Arena:
 
     def _allocate_slot(
         self, pickle_size: int, array_sizes: tuple[int, ...]
-    ) -> tuple[Shared[Any], list[memoryview]]:
-        sizes = [pickle_size, *array_sizes]
-        used_size = ALIGNMENT + sum(_round_up(size, ALIGNMENT) for size in sizes)
-        granularity = (1 << used_size.bit_length() - 1) // SIZE_CLASSES_PER_DOUBLING
-        slot_size = _round_up(used_size, max(mmap.PAGESIZE, granularity))
+    ) -> tuple[Shared[Any], NDArray[np.uint8]]:
+        slot_size = _compute_slot_size(pickle_size, array_sizes)
         if free_offsets := self._free_offsets[slot_size]:
             offset = free_offsets.pop()
         else:
             offset = self._end_offset
             self._end_offset += slot_size
         slot: NDArray[np.uint8] = np.frombuffer(self._memory, np.uint8, slot_size, offset)
-        weakref.finalize(slot, self._release_slot, offset, slot_size).atexit = False
+        release_slot = functools.partial(self._release_slot, offset, slot_size)
+        reference = weakref.ref(slot, release_slot)
+        _slot_references[id(reference)] = reference
         handle = Handle(self._descriptor, offset, next(self._tokens), pickle_size, array_sizes)
         _HEADER.pack_into(self._memory, offset, handle.token, 0)
-        return Shared(handle, slot), _split_slot(slot.data, sizes)
+        return Shared(handle, slot), slot
 
-    def _release_slot(self, offset: int, slot_size: int) -> None:
+    def _release_slot(self, offset: int, slot_size: int, reference: object) -> None:
+        del _slot_references[id(reference)]
         # A forked child inherits the finalizers of its parent's slots.
         if os.getpid() == self._descriptor.pid:
             _HEADER.pack_into(self._memory, offset, 0, 0)
@@ -169,6 +181,13 @@ def _map_segment(descriptor: SharedDescriptor) -> mmap.mmap:
         except OSError as error:
             raise ExpiredHandleError(f"cannot map the memory of pid={descriptor.pid}: {error}") from error
     return _segments[descriptor]
+
+
+@functools.lru_cache(256)
+def _compute_slot_size(pickle_size: int, array_sizes: tuple[int, ...]) -> int:
+    used_size = ALIGNMENT + sum(_round_up(size, ALIGNMENT) for size in (pickle_size, *array_sizes))
+    granularity = (1 << used_size.bit_length() - 1) // SIZE_CLASSES_PER_DOUBLING
+    return _round_up(used_size, max(mmap.PAGESIZE, granularity))
 
 
 def _split_slot(slot: memoryview, sizes: Sequence[int]) -> list[memoryview]:

@@ -17,7 +17,8 @@ from guildhall.data.batch import Batch, IntArray
 
 def list_excluded_tasks(spec: ModelSpec, rules: Iterable[Rule]) -> tuple[int, ...]:
     """Return the indexes of the tasks that rules exclude."""
-    names = get_omitted_task_names(rules)
+    if not (names := get_omitted_task_names(rules)):
+        return ()
     return tuple(index for index, task in enumerate(spec.tasks) if task.name in names)
 
 

@@ -25,7 +25,7 @@ Sketches = NDArray[np.void]
 
 
 def sketch_samples(
-    activations: NDArray[np.float32], tasks: IntArray, labels: IntArray, member_index: int
+    activations: NDArray[np.float32], tasks: IntArray, labels: IntArray, member_index: int | IntArray
 ) -> bytes:
     """activations are finite, with shape [sample_count, *cut_shape]."""
     if activations.shape[-1] < MIN_CUT_WIDTH:
@@ -46,13 +46,14 @@ def sketch_visit(
     activations: NDArray[np.float32],
     tasks: IntArray,
     labels: IntArray,
-    member_index: int,
+    member_index: int | IntArray,
     batch_size: int,
     generator: np.random.Generator,
 ) -> bytes:
-    """Sketch the visit's share of SKETCHES_PER_STEP. A node must be unable to predict generator."""
+    """Sketch the samples' share of SKETCHES_PER_STEP. A node must be unable to predict generator."""
     rows = np.flatnonzero(generator.random(len(tasks)) < SKETCHES_PER_STEP / batch_size)
-    return sketch_samples(activations[rows], tasks[rows], labels[rows], member_index)
+    member_indexes = member_index[rows] if isinstance(member_index, np.ndarray) else member_index
+    return sketch_samples(activations[rows], tasks[rows], labels[rows], member_indexes)
 
 
 def measure_trunk_norm(update: Vector, encoder_parameter_count: int, discount: int) -> float:

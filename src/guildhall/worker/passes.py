@@ -1,5 +1,6 @@
 """The tensors of one visit on the worker: the weights that it sends, and the trunk's pass."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -118,10 +119,15 @@ class VisitPasses:
                 gradient.value[:size] += encoder_gradient
         return gradient
 
-    def sketch_samples(self, attempt: Attempt, batch_size: int) -> bytes:
-        result: TrunkResult = attempt.trunk_result
-        member_index = attempt.request.member.index
-        tasks = result.tasks[find_labelled_rows(self._model.spec, result.tasks)]
+    def sketch_samples(self, attempts: Sequence[Attempt], batch_size: int) -> bytes:
+        results: list[TrunkResult] = [attempt.trunk_result for attempt in attempts]
+        tasks = np.concatenate([result.tasks for result in results])
+        member_indexes = np.array([attempt.request.member.index for attempt in attempts], np.int32)
         return sketch_visit(
-            result.activations, tasks, result.labels, member_index, batch_size, self._sketch_generator
+            np.concatenate([result.activations for result in results]),
+            tasks[find_labelled_rows(self._model.spec, tasks)],
+            np.concatenate([result.labels for result in results]),
+            member_indexes.repeat([len(result.labels) for result in results]),
+            batch_size,
+            self._sketch_generator,
         )

@@ -115,8 +115,5 @@ class ShardUpdates:
         return entries
 
     def sketch_applied_samples(self, decisions: Sequence[Decision]) -> bytes:
-        return b"".join(
-            self._passes.sketch_samples(decision.attempt, self._plan.batch_size)
-            for decision in decisions
-            if decision.attempt and decision.member.index in self.applied
-        )
+        attempts = [each.attempt for each in decisions if each.attempt and each.member.index in self.applied]
+        return self._passes.sketch_samples(attempts, self._plan.batch_size) if attempts else b""
