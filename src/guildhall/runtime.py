@@ -109,17 +109,18 @@ async def _monitor_descriptors() -> None:
             )
 
 
-def run_until_signal(coroutine: Coroutine[Any, Any, object]) -> None:
+def run_until_signal(coroutine: Coroutine[Any, Any, object], *, accepts_connections: bool = True) -> None:
     """Run coroutine on uvloop until it returns, or until SIGTERM or SIGINT cancels it."""
 
     async def supervise_task() -> None:
         task = asyncio.create_task(coroutine)
-        monitor = asyncio.create_task(_monitor_descriptors())
+        monitor = asyncio.create_task(_monitor_descriptors()) if accepts_connections else None
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
         with contextlib.suppress(asyncio.CancelledError):
             await task
-        monitor.cancel()
+        if monitor:
+            monitor.cancel()
 
     # A full collection of the imported modules' objects would stall the event loop for 100 ms or more.
     gc.freeze()

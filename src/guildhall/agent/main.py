@@ -39,7 +39,7 @@ def run_agent(config_path: Path, intercept_reply: ReplyInterceptor | None = None
     configure_process(config.name)
     # At the start, a refused model ends the process.
     _prepare_model(config)
-    run_until_signal(_follow_config(config_file, intercept_reply))
+    run_until_signal(_follow_config(config_file, intercept_reply), accepts_connections=False)
 
 
 def _prepare_model(config: AgentConfig) -> FlatModel | None:

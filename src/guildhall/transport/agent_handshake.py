@@ -22,7 +22,12 @@ from guildhall.transport.tls import create_tls_context
 
 CONNECT_TIMEOUT_SECONDS = 10.0
 
-AGENT_CHANNEL = Channel(AGENT_PROTOCOL, msgspec.msgpack.Decoder(MessageToAgent), AGENT_IDLE_TIMEOUT_SECONDS)
+AGENT_CHANNEL = Channel(
+    AGENT_PROTOCOL,
+    msgspec.msgpack.Decoder(MessageToAgent),
+    AGENT_IDLE_TIMEOUT_SECONDS,
+    answers_heartbeats=True,
+)
 
 
 async def connect_to_worker(

@@ -26,6 +26,8 @@ from guildhall.transport.tls import PeerIdentity, get_peer_identity
 
 FRAME_HEADER = struct.Struct(">BI")
 HEARTBEATS_PER_TIMEOUT = 4
+# With answers_heartbeats, the timer is this much longer, so that it expires only if the peer is silent.
+ANSWER_TIMER_FACTOR = 1.05
 # Reading from the socket pauses while this many messages wait for receive_message.
 MAX_QUEUED_MESSAGES = 64
 INITIAL_RECEIVE_BUFFER_BYTES = 1 << 20
@@ -52,6 +54,8 @@ class Channel:
     max_frame_bytes: int = 1 << 30
     # The connection is closed when a send finds this much earlier output unsent.
     max_buffered_bytes: int = 1 << 30
+    # Send each heartbeat in answer to one of the peer's, which saves a wake-up. At most one end may set this.
+    answers_heartbeats: bool = False
 
 
 def encode_frame(message: msgspec.Struct, protocol: WireProtocol) -> bytearray:
@@ -181,6 +185,10 @@ class Connection(asyncio.Protocol):
                 frame, self._buffer = self._buffer, self._buffer[frame_size:]
                 if body_size:
                     self._enqueue_message(memoryview(frame)[FRAME_HEADER.size : frame_size])
+                elif self._channel.answers_heartbeats and self._timer:
+                    self._timer.cancel()
+                    self._handle_tick()
+                    self._idle_tick_count = 0
 
     def _enqueue_message(self, body: memoryview) -> None:
         try:
@@ -204,6 +212,8 @@ class Connection(asyncio.Protocol):
 
     def _send_heartbeat(self) -> None:
         interval_seconds = self._channel.idle_timeout_seconds / HEARTBEATS_PER_TIMEOUT
+        if self._channel.answers_heartbeats:
+            interval_seconds *= ANSWER_TIMER_FACTOR
         self._timer = asyncio.get_running_loop().call_later(interval_seconds, self._handle_tick)
         self.send_frame(FRAME_HEADER.pack(self._channel.protocol.version, 0))
 
