@@ -26,13 +26,13 @@ from guildhall.learning.contribution import (
     FilterResult,
     UpdateParameters,
     filter_gradient,
-    record_filter_result,
+    record_filter_results,
 )
 from guildhall.learning.exclusion import count_tasks, list_excluded_tasks, omit_tasks
 from guildhall.learning.filter import RuleContext, evaluate_rules
 from guildhall.learning.inspection import SampleInspector
 from guildhall.learning.planner import derive_visit_seed, get_sample_indexes
-from guildhall.learning.sketches import measure_trunk_norm, sketch_visit
+from guildhall.learning.sketches import sketch_visit
 from guildhall.learning.skill_baseline import ProbeResult, SkillBaseline, evaluate_probe
 from guildhall.learning.traversal import (
     EncoderPass,
@@ -192,17 +192,19 @@ class ShardRunner:
         score_update = self.scorer.bind_step(plan.scoring, plan.weights)
         update_sum = np.zeros_like(plan.weights)
         sketches = []
+        results = []
         entries = create_entries(len(members))
         scores = np.zeros((len(members), len(self.scorer.subset_sizes)), np.int64)
         for member, entry, member_scores in zip(members, entries, scores, strict=True):
             entry["member_index"] = member.index
             entry["profile_version"] = member.profile.version
             result = self._visit_member(member, entry, plan, baselines)
-            record_filter_result(entry, result)
+            results.append(result)
             if result.update is not None:
                 member_scores[:] = score_update(result.update, member.index)
                 update_sum += result.update
                 sketches.append(result.sketches)
+        record_filter_results(entries, results)
         entries["score"] = scores[:, 0]
         return ShardResult(update_sum, b"".join(sketches), entries, scores)
 
@@ -249,10 +251,8 @@ class ShardRunner:
             activations[rows], batch.tasks[rows], batch.labels[rows], member.index, plan.batch_size, generator
         )
         discount = plan.discounts[member.member_id]
-        result = filter_gradient(plan, gradient, len(batch), evaluate_profile, discount, sketches)
-        if result.update is not None and is_split:
-            entry["trunk_norm"] = measure_trunk_norm(result.update, model.encoder_parameter_count, discount)
-        return result
+        trunk_start = model.encoder_parameter_count if is_split else model.parameter_count
+        return filter_gradient(plan, gradient, len(batch), evaluate_profile, discount, trunk_start, sketches)
 
 
 def _run_split_visit(

@@ -1,17 +1,15 @@
 """What a step does with one member's gradient. It depends on no other member's visit."""
 
 import functools
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-
-import numpy as np
+from typing import NamedTuple
 
 from guildhall.accounting.control import ControlState
-from guildhall.accounting.entries import Status
+from guildhall.accounting.entries import Entries, Status
 from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.formats.weights import Vector
-from guildhall.learning.update import build_update, discount_update
-from guildhall.learning.vectors import compute_norm
+from guildhall.learning.update import UpdateBuilder, UpdateNorms, discount_update
 from guildhall.learning.verdict import Verdict
 
 _get_fingerprinter = functools.lru_cache(1)(Fingerprinter)
@@ -26,16 +24,19 @@ class UpdateParameters:
     learning_rate: float
     batch_size: int
 
+    @functools.cached_property
+    def builder(self) -> UpdateBuilder:
+        return UpdateBuilder(self.scale, self.control.policy, self.learning_rate, self.batch_size)
 
-@dataclass(frozen=True, eq=False)
-class FilterResult:
+
+class FilterResult(NamedTuple):
     """The fields after verdict are set only if the update passed."""
 
     verdict: Verdict
     update: Vector | None = None
     fingerprint: Vector | None = None
     # Before the discount.
-    update_norm: float = 0.0
+    norms: UpdateNorms = UpdateNorms(0.0, 0.0)
     sketches: bytes = b""
 
 
@@ -45,45 +46,47 @@ def filter_gradient(
     sample_count: int,
     evaluate_profile: Callable[[Vector], Verdict],
     discount: int,
+    trunk_start: int,
     sketches: bytes = b"",
 ) -> FilterResult:
     """Overwrite gradient, which is summed over sample_count samples, with its update, and filter that.
 
-    discount is the member's in step, even if the visit began earlier. sketches come from sketch_visit.
+    The trunk's norm covers the elements from trunk_start on. sketches come from sketch_visit.
     Raises InvalidInputError if gradient is not finite.
     """
-    update_norm = create_update(step, gradient, sample_count, discount)
+    norms = create_update(step, gradient, sample_count, discount, trunk_start)
     verdict = evaluate_profile(gradient)
     if verdict.status != Status.APPLIED:
         return FilterResult(verdict)
-    return create_filter_result(step, gradient, update_norm, verdict, sketches)
+    return create_filter_result(step, gradient, norms, verdict, sketches)
 
 
-def create_update(step: UpdateParameters, gradient: Vector, sample_count: int, discount: int) -> float:
-    """The part of filter_gradient before the rules. Returns the update's norm before the discount."""
-    policy = step.control.policy
-    update = build_update(gradient, step.scale, policy, step.learning_rate, sample_count, step.batch_size)
-    update_norm = compute_norm(update)
-    discount_update(update, discount)
-    return update_norm
+def create_update(
+    step: UpdateParameters, gradient: Vector, sample_count: int, discount: int, trunk_start: int
+) -> UpdateNorms:
+    """The part of filter_gradient before the rules. Returns the update's norms before the discount."""
+    norms = step.builder.scale_gradient(gradient, sample_count, trunk_start)
+    discount_update(gradient, discount)
+    return norms
 
 
 def create_filter_result(
-    step: UpdateParameters, update: Vector, update_norm: float, verdict: Verdict, sketches: bytes = b""
+    step: UpdateParameters, update: Vector, norms: UpdateNorms, verdict: Verdict, sketches: bytes = b""
 ) -> FilterResult:
     """The part of filter_gradient after the rules, for an update that passed them."""
     fingerprinter = _get_fingerprinter(step.control.manifest.seed, update.size)
-    return FilterResult(verdict, update, fingerprinter.compute_fingerprint(update), update_norm, sketches)
+    return FilterResult(verdict, update, fingerprinter.compute_fingerprint(update), norms, sketches)
 
 
-def record_filter_result(entry: np.void, result: FilterResult) -> None:
-    """Set the columns of entry that result determines. The path and the score are not among them."""
-    entry["status"] = result.verdict.status
-    entry["reason"] = result.verdict.reason
-    entry["rule_index"] = result.verdict.rule_index
-    entry["measurement"] = result.verdict.measurement
-    if gains := result.verdict.skill_gains:
-        entry["skill_gains"][: len(gains)] = gains
-    entry["update_norm"] = result.update_norm
-    if result.fingerprint is not None:
-        entry["fingerprint"] = result.fingerprint
+def record_filter_results(entries: Entries, results: Sequence[FilterResult]) -> None:
+    """Set the columns of new entries that results determine. The path and the score are not among them."""
+    for column in "status", "reason", "rule_index", "measurement":
+        entries[column] = [getattr(result.verdict, column) for result in results]
+    entries["update_norm"] = [result.norms.total for result in results]
+    entries["trunk_norm"] = [result.norms.trunk for result in results]
+    fingerprints, skill_gains = entries["fingerprint"], entries["skill_gains"]
+    for row, result in enumerate(results):
+        if result.fingerprint is not None:
+            fingerprints[row] = result.fingerprint
+        if gains := result.verdict.skill_gains:
+            skill_gains[row, : len(gains)] = gains

@@ -1,4 +1,4 @@
-"""What a worker measures of a split visit: sketches of its samples, and the norm of its trunk update."""
+"""What a worker measures of a split visit: sketches of its samples."""
 
 import functools
 
@@ -6,9 +6,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.data.batch import IntArray
-from guildhall.formats.entries import DISCOUNT_SCALE
-from guildhall.formats.weights import Vector
-from guildhall.learning.vectors import compute_norm
 
 SKETCH_WIDTH = 64
 # In fewer dimensions, unrelated samples would often match.
@@ -54,11 +51,6 @@ def sketch_visit(
     rows = np.flatnonzero(generator.random(len(tasks)) < SKETCHES_PER_STEP / batch_size)
     member_indexes = member_index[rows] if isinstance(member_index, np.ndarray) else member_index
     return sketch_samples(activations[rows], tasks[rows], labels[rows], member_indexes)
-
-
-def measure_trunk_norm(update: Vector, encoder_parameter_count: int, discount: int) -> float:
-    """Return the trunk_norm column of an applied update whose trunk gradient the worker computed itself."""
-    return compute_norm(update[encoder_parameter_count:]) / (1 - discount / DISCOUNT_SCALE)
 
 
 @functools.cache

@@ -2,6 +2,7 @@
 
 import dataclasses
 import math
+from typing import NamedTuple
 
 import numpy as np
 
@@ -12,11 +13,12 @@ from guildhall.errors import InvalidInputError
 from guildhall.formats.entries import DISCOUNT_SCALE, count_used_samples
 from guildhall.formats.weights import Checkpoint, Vector
 from guildhall.learning.planner import advance_cursors
-from guildhall.learning.vectors import compute_norm
+from guildhall.learning.vectors import compute_dot_product
 
 # One member's finite gradients can multiply an element in every step. At infinity it would become NaN, which
 # makes every later update of every member invalid.
 MAX_SECOND_MOMENT = np.float32(1e24)
+MAX_FLOAT32 = float(np.finfo(np.float32).max)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -27,6 +29,12 @@ class MomentTransition:
     learning_rate: float
     applied_sample_count: int
     batch_size: int
+
+
+class UpdateNorms(NamedTuple):
+    total: float
+    # Of the elements from trunk_start on, which the worker computed itself.
+    trunk: float
 
 
 def get_learning_rate(policy: TrainingPolicy, step: int) -> float:
@@ -45,6 +53,37 @@ def compute_scale(policy: TrainingPolicy, second_moment: Vector) -> Vector:
     return np.float32(1) / (np.sqrt(second_moment) + np.float32(policy.epsilon))
 
 
+class UpdateBuilder:
+    """Turns gradients into clipped updates, with the values of one step. scale is from compute_scale."""
+
+    def __init__(self, scale: Vector, policy: TrainingPolicy, learning_rate: float, batch_size: int) -> None:
+        rate = learning_rate / batch_size
+        self._factors = scale * np.float32(-rate)
+        self._max_squared_norm = rate**2 * MAX_FLOAT32
+        # The limit does not decay with learning_rate, so clipping becomes rare. Clipping most updates makes
+        # the model overconfident, and random labels then lower the validation loss (journal/incentives.md).
+        self._max_sample_norm = policy.clip_factor * policy.learning_rate * math.sqrt(len(scale) / batch_size)
+
+    def scale_gradient(self, gradient: Vector, sample_count: int, trunk_start: int = 0) -> UpdateNorms:
+        """Overwrite gradient, which is summed over sample_count samples, with its update.
+
+        Raises InvalidInputError if gradient is not finite, or its scaled squares overflow float32.
+        """
+        with np.errstate(over="ignore", invalid="ignore"):
+            update = np.multiply(gradient, self._factors, out=gradient)
+        encoder, trunk = update[:trunk_start], update[trunk_start:]
+        trunk_squares = compute_dot_product(trunk, trunk)
+        squares = trunk_squares + compute_dot_product(encoder, encoder)
+        norm = math.sqrt(squares)
+        if not squares <= self._max_squared_norm:
+            raise InvalidInputError(f"gradient is not finite or overflows float32: the update has {norm=}")
+        max_norm = self._max_sample_norm * math.sqrt(sample_count)
+        if norm <= max_norm:
+            return UpdateNorms(norm, math.sqrt(trunk_squares))
+        update *= np.float32(max_norm / norm)
+        return UpdateNorms(max_norm, max_norm / norm * math.sqrt(trunk_squares))
+
+
 def build_update(
     gradient: Vector,
     scale: Vector,
@@ -53,21 +92,9 @@ def build_update(
     sample_count: int,
     batch_size: int,
 ) -> Vector:
-    """Overwrite gradient, which is summed over sample_count samples, with its clipped update and return it.
-
-    Raises InvalidInputError if gradient is not finite, or the squared norm of the update overflows float32.
-    """
-    with np.errstate(over="ignore", invalid="ignore"):
-        update = np.multiply(gradient, scale, out=gradient)
-    norm = learning_rate / batch_size * compute_norm(update)
-    if not math.isfinite(norm):
-        raise InvalidInputError(f"gradient is not finite or overflows float32: the update has norm={norm}")
-    # max_norm does not decay with learning_rate, so clipping becomes rare. Clipping most updates makes the
-    # model overconfident, and random labels then lower the validation loss; see journal/incentives.md.
-    sample_share = int(sample_count) / batch_size
-    max_norm = policy.clip_factor * policy.learning_rate * math.sqrt(len(update) * sample_share)
-    update *= np.float32(-learning_rate / batch_size * max_norm / max(norm, max_norm))
-    return update
+    """Apply UpdateBuilder.scale_gradient to one gradient, and return that."""
+    UpdateBuilder(scale, policy, learning_rate, batch_size).scale_gradient(gradient, sample_count)
+    return gradient
 
 
 def discount_update(update: Vector, discount: int) -> Vector:

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Sequence
+from typing import cast
 
 import numpy as np
 
@@ -17,10 +18,9 @@ from guildhall.learning.contribution import (
     UpdateParameters,
     create_filter_result,
     create_update,
-    record_filter_result,
+    record_filter_results,
 )
 from guildhall.learning.exclusion import count_tasks
-from guildhall.learning.sketches import measure_trunk_norm
 from guildhall.learning.update import compute_scale
 from guildhall.learning.verdict import PASSED, Verdict
 from guildhall.scoring.rules import RuleEvaluator
@@ -48,7 +48,6 @@ class ShardUpdates:
         # By member index.
         self.applied: dict[int, Shared[Vector]] = {}
         self._results: dict[int, FilterResult] = {}
-        self._trunk_norms: dict[int, float] = {}
         self._encoder_size = scoring.model.encoder_parameter_count
         self._plan = plan
         self._passes = passes
@@ -63,7 +62,10 @@ class ShardUpdates:
         discount = self._plan.message.discounts[member.index]
         try:
             update = self._passes.complete_gradient(attempt)
-            update_norm = create_update(self._parameters, update.value, attempt.row_count, discount)
+            trunk_start = (
+                len(update.value) if attempt.trunk_result.is_computed_by_node else self._encoder_size
+            )
+            norms = create_update(self._parameters, update.value, attempt.row_count, discount, trunk_start)
         except InvalidInputError as error:
             logger.warning("step=%d skips member_id=%s: %s", self._plan.step, member.member_id, error)
             return Verdict(Status.SKIPPED, Reason.INVALID)
@@ -72,12 +74,7 @@ class ShardUpdates:
             task_counts = count_tasks(self._plan.control.manifest.model, attempt.trunk_result.tasks)
             verdict = await self._evaluator.evaluate_rules(update, rules, task_counts, job.skill_totals)
         if verdict.status == Status.APPLIED:
-            self._results[member.index] = create_filter_result(
-                self._parameters, update.value, update_norm, verdict
-            )
-            if not attempt.trunk_result.is_computed_by_node:
-                trunk_norm = measure_trunk_norm(update.value, self._encoder_size, discount)
-                self._trunk_norms[member.index] = trunk_norm
+            self._results[member.index] = create_filter_result(self._parameters, update.value, norms, verdict)
             self.applied[member.index] = update
             self._applied_attempts.append(attempt)
             np.add(self.total.value, update.value, out=self.total.value)
@@ -95,23 +92,24 @@ class ShardUpdates:
 
     def create_entries(self, decisions: Sequence[Decision]) -> Entries:
         entries = create_entries(len(decisions))
-        for entry, decision in zip(entries, decisions, strict=True):
-            member = decision.member
-            entry["member_index"] = member.index
-            entry["profile_version"] = member.profile.version
-            entry["discount"] = self._plan.message.discounts[member.index]
-            entry["period_exponent"] = self._plan.message.period_exponents[member.index]
-            entry["trunk_norm"] = self._trunk_norms.get(member.index, 0.0)
-            if decision.verdict:
-                record_filter_result(entry, self._results.get(member.index) or FilterResult(decision.verdict))
-            if attempt := decision.attempt:
-                entry["node_index"] = attempt.node.index
-                entry["attempt"] = attempt.key.attempt
-                entry["sample_start"] = attempt.sample_start
-                entry["sample_count"] = attempt.sample_count
-                if excluded_count := attempt.sample_count - attempt.row_count:
-                    entry["excluded_count"] = excluded_count
-                    entry["exclusion_version"] = member.profile.version
+        indexes = [each.member.index for each in decisions]
+        entries["member_index"] = indexes
+        entries["profile_version"] = [each.member.profile.version for each in decisions]
+        entries["discount"] = [self._plan.message.discounts[index] for index in indexes]
+        entries["period_exponent"] = [self._plan.message.period_exponents[index] for index in indexes]
+        results = [
+            self._results.get(each.member.index) or FilterResult(cast(Verdict, each.verdict))
+            for each in decisions
+        ]
+        record_filter_results(entries, results)
+        rows = [row for row, each in enumerate(decisions) if each.attempt]
+        attempts = [each.attempt for each in decisions if each.attempt]
+        entries["node_index"][rows] = [each.node.index for each in attempts]
+        entries["attempt"][rows] = [each.key.attempt for each in attempts]
+        entries["sample_start"][rows] = [each.sample_start for each in attempts]
+        entries["sample_count"][rows] = [each.sample_count for each in attempts]
+        entries["excluded_count"][rows] = [each.sample_count - each.row_count for each in attempts]
+        entries["exclusion_version"] = entries["profile_version"] * (entries["excluded_count"] > 0)
         return entries
 
     def sketch_applied_samples(self, decisions: Sequence[Decision]) -> bytes:
