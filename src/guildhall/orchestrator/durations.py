@@ -19,7 +19,9 @@ RECENT_COUNT = 5
 # Fewer visits, such as the first ones of cold processes, say too little about a member's distance.
 MIN_VISIT_COUNT = 3
 # A member's nodes are slow if its latest visit overran, and MIN_VISIT_COUNT of this many did.
-OVERRUN_HISTORY_LENGTH = 32
+HISTORY_LENGTH = 32
+# Which visits queue longest varies from step to step, so any visit may take as long as this quantile of all.
+QUEUEING_QUANTILE = 0.9
 # Apart from its round trip, a visit may take this many typical visits of its size, and the margin.
 ALLOWANCE_FACTOR = 3.0
 ALLOWANCE_MARGIN_SECONDS = 0.15
@@ -50,15 +52,18 @@ class DurationEstimate:
         self.typical_visit_seconds = 0.0
         # The least of the recent measurements, because the others include the worker's own queueing.
         self.round_trip_seconds = np.zeros(0)
+        # The least of the whole history. On busy hosts, even several visits in a row can all queue.
+        self.min_round_trip_seconds = np.zeros(0)
         self.is_round_trip_reliable = np.zeros(0, bool)
         # By how much the visits of a member with slow nodes exceed their allowance.
         self.overrun_seconds = np.zeros(0)
         # Without the round trip, and for a visit of period 1.
         self._work_seconds = np.zeros(0)
         self._typical_work_seconds = 0.0
-        self._round_trip_history = np.zeros((0, RECENT_COUNT))
+        self._queued_work_seconds = 0.0
+        self._round_trip_history = np.zeros((0, HISTORY_LENGTH))
         self._work_history = np.zeros((0, RECENT_COUNT))
-        self._overrun_history = np.zeros((0, OVERRUN_HISTORY_LENGTH))
+        self._overrun_history = np.zeros((0, HISTORY_LENGTH))
         self._step_durations: deque[float] = deque(maxlen=RECENT_COUNT)
 
     @property
@@ -74,8 +79,7 @@ class DurationEstimate:
                 setattr(self, name, np.concatenate([array, padding]))
 
     def estimate_visit_seconds(self, periods: Integers) -> Floats:
-        # Queueing varies from step to step, so no member is expected to be faster than the typical one.
-        work_seconds = np.maximum(self._work_seconds * periods, self._typical_work_seconds)
+        work_seconds = np.maximum(self._work_seconds * periods, self._queued_work_seconds)
         return np.asarray((self.round_trip_seconds + work_seconds) * (self._work_seconds > 0))
 
     def record_step(self, visits: Visits, step_seconds: float | None) -> None:
@@ -88,8 +92,9 @@ class DurationEstimate:
         round_trips = self.round_trip_seconds[indexes]
         work_seconds = np.maximum(visits.visit_seconds - round_trips, 1e-6)
         if is_measured.any():
-            self.typical_visit_seconds = _compute_median(visits.visit_seconds[is_measured])
-            self._typical_work_seconds = _compute_median(work_seconds[is_measured])
+            self.typical_visit_seconds = _compute_quantile(visits.visit_seconds[is_measured])
+            self._typical_work_seconds = _compute_quantile(work_seconds[is_measured])
+            self._queued_work_seconds = _compute_quantile(work_seconds[is_measured], QUEUEING_QUANTILE)
         allowances = self._compute_allowances(visits, work_seconds)
         history = _append_column(
             self._work_history,
@@ -113,9 +118,9 @@ class DurationEstimate:
 
     def _record_round_trips(self, indexes: Integers, seconds: Floats) -> None:
         history = _append_column(self._round_trip_history, indexes, seconds)
-        self.round_trip_seconds[indexes] = history.min(
-            axis=1, where=history > 0, initial=MAX_ROUND_TRIP_SECONDS
-        )
+        measured = np.where(history > 0, history, np.inf).clip(max=MAX_ROUND_TRIP_SECONDS)
+        self.round_trip_seconds[indexes] = measured[:, -RECENT_COUNT:].min(axis=1)
+        self.min_round_trip_seconds[indexes] = measured.min(axis=1)
         self.is_round_trip_reliable[indexes] = history[:, -MIN_VISIT_COUNT] > 0
 
     def _compute_allowances(self, visits: Visits, work_seconds: Floats) -> Floats:
@@ -126,7 +131,7 @@ class DurationEstimate:
         typical_seconds = np.maximum(
             self._typical_work_seconds, (medians * (counts > 1))[visits.worker_indexes]
         )
-        sizes = np.maximum(1, visits.quotas / _compute_median(visits.quotas))
+        sizes = np.maximum(1, visits.quotas / _compute_quantile(visits.quotas))
         return np.asarray(ALLOWANCE_FACTOR * typical_seconds * sizes + ALLOWANCE_MARGIN_SECONDS)
 
 
@@ -136,5 +141,5 @@ def _append_column(history: Floats, indexes: Integers, values: Floats) -> Floats
     return rows
 
 
-def _compute_median(values: Floats | Integers) -> float:
-    return float(np.sort(values)[(len(values) - 1) // 2])
+def _compute_quantile(values: Floats | Integers, quantile: float = 0.5) -> float:
+    return float(np.sort(values)[int(quantile * (len(values) - 1))])

@@ -72,7 +72,7 @@ class Planner:
             quotas=tuple(quotas.tolist()),
             discounts=tuple(discounts.tolist()),
             period_exponents=self._period_exponents,
-            local_flags=((estimate.round_trip_seconds >= min_local_seconds) | (periods > 1)).tobytes(),
+            local_flags=((estimate.min_round_trip_seconds >= min_local_seconds) | (periods > 1)).tobytes(),
             visit_seconds=tuple(estimate.estimate_visit_seconds(periods).tolist()),
             admits_protected_nodes=self._admit_protected_nodes(reasons, quotas, discounts),
         )

@@ -8,8 +8,8 @@ from typing import NamedTuple
 from guildhall.formats.wire.step_messages import StartStep
 
 # In expected visits. A split visit has two requests, so each takes about half of one.
-LOCAL_HEDGE_FACTOR = 1.4
-SPLIT_HEDGE_FACTOR = 1.1
+LOCAL_HEDGE_FACTOR = 1.25
+SPLIT_HEDGE_FACTOR = 1.0
 HEDGE_MARGIN_SECONDS = 0.005
 # A request fails once it exceeds the expected visit by this many typical visits, or by min_deadline_seconds.
 TIMEOUT_FACTOR = 3.0
