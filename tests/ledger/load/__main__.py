@@ -34,7 +34,7 @@ PHASE_SECONDS = 5
 
 @contextlib.contextmanager
 def run_process(*command):
-    with subprocess.Popen(list(map(str, command))) as process:
+    with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True) as process:
         try:
             yield process
         finally:
@@ -97,13 +97,17 @@ async def record_intervals(cluster, workload, flood_reads_per_second, fsync_dela
 async def run_flood(cluster, reads_per_second, duration_seconds):
     before_time = read_clock()
     await asyncio.sleep(PHASE_SECONDS)
-    start_time = read_clock()
+    connect_time = read_clock()
     with run_module("flood", cluster.directory / "admin", reads_per_second, duration_seconds) as flood:
-        await asyncio.to_thread(flood.wait)
-    end_time = read_clock()
+        await asyncio.to_thread(flood.stdout.readline)
+        start_time = read_clock()
+        print(
+            "flood's reads per second, by outcome:", (await asyncio.to_thread(flood.stdout.readline)).strip()
+        )
+        end_time = read_clock()
     await asyncio.sleep(2 * PHASE_SECONDS)
     return {
-        "before": (before_time, start_time),
+        "before": (before_time, connect_time),
         "flood": (start_time, end_time),
         f"{PHASE_SECONDS} s later": (end_time + PHASE_SECONDS, read_clock()),
     }

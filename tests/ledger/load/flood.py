@@ -1,6 +1,7 @@
 """Sends balance reads of all members at a fixed rate, at a fraction of an HTTP library's CPU time.
 
 Usage: python -m tests.ledger.load.flood ADMIN_DIRECTORY READS_PER_SECOND DURATION_SECONDS
+It prints one line once its connections are open, and another at the end.
 """
 
 import asyncio
@@ -18,8 +19,8 @@ import uvloop
 from guildhall.cluster.admin import AdminDirectory
 from guildhall.runtime import exit_with_parent, raise_descriptor_limit
 
-# A read that finds no idle connection opens another one. At this number, it is not sent.
-MAX_CONNECTIONS = 4000
+# A read that finds no idle connection is not sent.
+CONNECTION_COUNT = 8000
 TICK_SECONDS = 0.005
 
 
@@ -51,25 +52,26 @@ async def send_reads(admin, reads_per_second, duration_seconds):
         f"Authorization: Bearer {admin.read_token(member_id)}\r\n\r\n".encode()
         for member_id in admin.member_ids
     )
-    idle_transports, outcomes, connections = deque(), Counter(), []
+    idle_transports, outcomes = deque(), Counter()
+    for server in itertools.islice(servers, CONNECTION_COUNT):
+        await loop.create_connection(
+            lambda: Connection(next(requests), idle_transports, outcomes),
+            server.hostname,
+            server.port,
+            ssl=context,
+        )
+    outcomes.clear()
+    print("connected", flush=True)
     start_time, read_count = time.monotonic(), 0
     while (elapsed_seconds := time.monotonic() - start_time) < duration_seconds:
         while read_count < reads_per_second * elapsed_seconds:
             read_count += 1
             if idle_transports:
-                if not (transport := idle_transports.popleft()).is_closing():
-                    transport.write(next(requests))
-            elif len(connections) < MAX_CONNECTIONS:
-                server, connection = next(servers), Connection(next(requests), idle_transports, outcomes)
-                opening = loop.create_connection(
-                    lambda connection=connection: connection, server.hostname, server.port, ssl=context
-                )
-                connections.append(asyncio.create_task(opening))
+                idle_transports.popleft().write(next(requests))
             else:
                 outcomes["not sent"] += 1
         await asyncio.sleep(TICK_SECONDS)
-    rates = {outcome: round(count / duration_seconds) for outcome, count in outcomes.items()}
-    print(f"flood: {len(connections)} connections; reads per second by outcome: {rates}", flush=True)
+    print({outcome: round(count / duration_seconds) for outcome, count in outcomes.items()}, flush=True)
 
 
 if __name__ == "__main__":
