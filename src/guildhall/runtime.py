@@ -19,6 +19,7 @@ HEAP_TRIM_INTERVAL_SECONDS = 30
 DESCRIPTOR_CHECK_INTERVAL_SECONDS = 10.0
 DESCRIPTOR_WARNING_SHARE = 0.95
 _PR_SET_PDEATHSIG = 1
+_PR_SET_TIMERSLACK = 29
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 _LIBC = ctypes.CDLL(None, use_errno=True)
 
@@ -125,6 +126,11 @@ def run_until_signal(coroutine: Coroutine[Any, Any, object], *, accepts_connecti
     # A full collection of the imported modules' objects would stall the event loop for 100 ms or more.
     gc.freeze()
     uvloop.run(supervise_task())
+
+
+def set_timer_slack(slack_seconds: float) -> None:
+    """Let the timers of this thread, and of the threads and programs that it starts, expire late."""
+    _LIBC.prctl(_PR_SET_TIMERSLACK, round(1e9 * slack_seconds), 0, 0, 0)
 
 
 def exit_with_parent(parent_pid: int | None = None) -> None:

@@ -13,18 +13,20 @@ from guildhall.config import LedgerConfig, ReplicaEndpoint
 from guildhall.errors import UnavailableError
 from guildhall.ledger.etcd.gateway import format_address, get_client_url
 from guildhall.ledger.etcd.quota import UNLIMITED_QUOTA_BYTES
-from guildhall.runtime import exit_with_parent
+from guildhall.runtime import exit_with_parent, set_timer_slack
 
-# The ledger reads only current values, so history is kept just long enough to batch the compactions.
-HISTORY_RETENTION_SECONDS = 10
 # A new member replays every membership change since the last snapshot, and each one is expensive.
 SNAPSHOT_ENTRY_COUNT = 500
-# No transaction is applied during the two fsync calls of a database commit. With the default of 0.1 s, a slow
-# disk is nearly always in one. Durability depends only on the write-ahead log.
-BACKEND_BATCH_INTERVAL_SECONDS = 10
+# A member neither applies nor reads during the two fsync calls of a database commit, so commits must be rare
+# for slow disks. Each compaction causes two more. Durability depends only on the write-ahead log.
+BACKEND_BATCH_INTERVAL_SECONDS = 120
+HISTORY_RETENTION_SECONDS = 120
 RETAINED_OUTPUT_BYTES = 4096
 # With the default of one thread per core, idle Go schedulers take processor time from training.
 MAX_THREAD_COUNT = 1
+# Without slack, Go's monitor thread wakes every 70 microseconds after each request, for a fifth of etcd's
+# CPU time.
+TIMER_SLACK_SECONDS = 0.001
 
 
 class EtcdExitedError(UnavailableError):
@@ -101,6 +103,11 @@ def _create_environment() -> dict[str, str]:
     return environment
 
 
+def _prepare_child(parent_pid: int) -> None:
+    exit_with_parent(parent_pid)
+    set_timer_slack(TIMER_SLACK_SECONDS)
+
+
 @contextlib.asynccontextmanager
 async def run_etcd(
     binary: Path, member_directory: Path, options: Mapping[str, object], working_directory: str | None = None
@@ -114,7 +121,7 @@ async def run_etcd(
         stdin=subprocess.DEVNULL,
         stdout=subprocess.DEVNULL,
         stderr=subprocess.PIPE,
-        preexec_fn=functools.partial(exit_with_parent, os.getpid()),
+        preexec_fn=functools.partial(_prepare_child, os.getpid()),
     )
     try:
         pipe, process = await asyncio.get_running_loop().connect_read_pipe(
