@@ -3,6 +3,8 @@
 import inspect
 
 from fastapi import FastAPI, Response
+from starlette.middleware.errors import ServerErrorMiddleware
+from starlette.types import ASGIApp
 
 from guildhall.api.anonymous import AnonymousRequestLimit
 from guildhall.api.context import Services
@@ -10,7 +12,7 @@ from guildhall.api.dashboard import add_dashboard
 from guildhall.api.dispatch import encode_unavailability, start_deadline
 from guildhall.api.node_renewal import add_renewal_route
 from guildhall.api.openapi import HEALTH_PATH, create_openapi_document
-from guildhall.api.responses import add_error_handlers, encode_result
+from guildhall.api.responses import add_error_handlers, encode_result, handle_error
 from guildhall.api.router import OperationRouter
 from guildhall.api.routes import (
     certificates,
@@ -51,13 +53,10 @@ DESCRIPTION = (
 )
 
 
-def create_app(services: Services) -> FastAPI:
+def create_app(services: Services) -> ASGIApp:
     # Without openapi_url FastAPI serves no documentation pages, which would load scripts from other hosts.
     app = FastAPI(title="Guildhall", version="1", description=DESCRIPTION, openapi_url=None)
     add_error_handlers(app)
-    app.add_middleware(OperationRouter, services, OPERATIONS)
-    # Added last, so that it runs first.
-    app.add_middleware(AnonymousRequestLimit, lambda: services.ledger.metadata.latest_view)
     for group in GROUPS:
         for operation in group.operations:
             app.add_api_route(
@@ -72,7 +71,9 @@ def create_app(services: Services) -> FastAPI:
     _add_public_routes(app, services)
     add_renewal_route(app, services)
     add_dashboard(app)
-    return app
+    # These wrap app, so that an operation passes through none of FastAPI's own middleware.
+    router = ServerErrorMiddleware(OperationRouter(app, services, OPERATIONS), handle_error)
+    return AnonymousRequestLimit(router, lambda: services.ledger.metadata.latest_view)
 
 
 def _add_public_routes(app: FastAPI, services: Services) -> None:

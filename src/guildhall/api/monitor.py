@@ -32,10 +32,15 @@ class ClusterMonitor:
 
     async def poll_leader(self) -> None:
         """Run until cancelled. The ledger keeps naming a failed leader until a standby replaces it."""
+        metadata = self._ledger.metadata
         last_revision, change_time = None, time.monotonic()
         while True:
             with contextlib.suppress(UnavailableError, RateLimitError):
-                revision = (await self._ledger.metadata.read_view()).heartbeat_revision
+                # A request's view since the last poll saves a read, if it shows a new heartbeat.
+                view = metadata.latest_view
+                if view is None or view.heartbeat_revision == last_revision:
+                    view = await metadata.read_view()
+                revision = view.heartbeat_revision
                 if revision != last_revision:
                     last_revision, change_time = revision, time.monotonic()
                 self.is_heartbeat_overdue = time.monotonic() - change_time > self._leader_timeout_seconds

@@ -57,12 +57,12 @@ def encode_problem(status: int, detail: str, headers: Mapping[str, str] | None =
     return Response(msgspec.json.encode(problem), status, all_headers, PROBLEM_MEDIA_TYPE)
 
 
+async def handle_error(_: Request, error: Exception) -> Response:
+    return encode_error(error)
+
+
 def add_error_handlers(app: FastAPI) -> None:
     """Give the errors that FastAPI itself raises, and unexpected ones, a problem body."""
-
-    async def handle_error(_: Request, error: Exception) -> Response:
-        return encode_error(error)
-
     for error_type in (HTTPException, Exception):
         app.add_exception_handler(error_type, handle_error)
 

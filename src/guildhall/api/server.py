@@ -8,8 +8,7 @@ from collections.abc import Generator
 from typing import ClassVar, cast
 
 import uvicorn
-from fastapi import FastAPI
-from starlette.types import Scope
+from starlette.types import ASGIApp, Scope
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
 from guildhall.api.anonymous import KNOWN_TOKEN_KEY
@@ -128,7 +127,7 @@ class _Server(uvicorn.Server):
         yield
 
 
-async def serve_https(app: FastAPI, host: str, port: int, tls: TlsConfig) -> None:
+async def serve_https(app: ASGIApp, host: str, port: int, tls: TlsConfig) -> None:
     """Serve app until cancelled."""
     config = uvicorn.Config(
         app,

@@ -14,12 +14,17 @@ PRESENCE_PREFIX = "orchestrator-presence/1/"
 async def report_presence(store: TransactionStore, name: str, interval_seconds: float) -> None:
     """Advance the revision of name's key until cancelled, once the ledger is initialized."""
     key = PRESENCE_PREFIX + name
+    reads = [Get(keys.HEAD), Get(key)]
+    result = None
     while True:
         with contextlib.suppress(GuildhallError):
-            result = await store.run_transaction([], [Get(keys.HEAD), Get(key)])
+            if result is None or keys.HEAD not in result.values:
+                result = await store.run_transaction([], reads)
             keys.get_required(result, keys.HEAD)
-            revision = result.values[key].mod_revision if key in result.values else 0
-            await store.run_transaction([RevisionCondition(key, revision)], [Put(key, name.encode())])
+            is_unchanged = RevisionCondition(
+                key, result.values[key].mod_revision if key in result.values else 0
+            )
+            result = await store.run_transaction([is_unchanged], [Put(key, name.encode()), *reads], reads)
         await asyncio.sleep(interval_seconds)
 
 
