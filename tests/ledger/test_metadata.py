@@ -10,6 +10,7 @@ from guildhall.accounting.verification import verify_successor
 from guildhall.errors import ConflictError, FencedError, InvalidInputError, UnavailableError
 from guildhall.ledger import keys
 from guildhall.ledger.control_log import RETAINED_EVENT_COUNT
+from guildhall.ledger.metadata import MetadataStore
 from guildhall.testing.memory_store import MemoryStore
 from tests.support.coroutines import run_async
 from tests.support.faulty_store import FAULTS, InterleavingStore
@@ -59,6 +60,54 @@ async def test_append_after_a_read_costs_one_transaction_and_detects_an_outdated
     assert ledger.store.transaction_count == 1
     with pytest.raises(ConflictError, match="already enrolled"):
         await other.append_change(MemberAdmitted("elm"), has_read_view=True)
+
+
+@run_async
+async def test_append_reads_the_state_for_its_retry_and_for_the_next_append():
+    ledger = MemoryLedger()
+    other = ledger.create_metadata()
+    await asyncio.gather(ledger.metadata.read_view(), other.read_view())
+    transaction_counts = []
+    for index, metadata in enumerate([ledger.metadata, ledger.metadata, other]):
+        ledger.store.transaction_count = 0
+        await metadata.append_change(MemberAdmitted(f"member-{index}"), has_read_view=True)
+        transaction_counts.append(ledger.store.transaction_count)
+    assert transaction_counts == [1, 1, 2]
+
+
+@run_async
+async def test_later_read_overtakes_a_slow_one_whose_result_then_reverts_nothing():
+    ledger, is_slow, release = MemoryLedger(), asyncio.Event(), asyncio.Event()
+
+    async def delay_first_view(result):
+        if keys.CALENDAR in result.values and not is_slow.is_set():
+            is_slow.set()
+            await release.wait()
+
+    store = InterleavingStore(ledger.store, delay_first_view)
+    metadata = MetadataStore(store, ledger.replicas.get_control_state, max_running_reads=2)
+    slow_read = asyncio.create_task(metadata.read_view())
+    await is_slow.wait()
+    await ledger.metadata.append_change(ProfileEdited("alder", 1, ()))
+    assert (await metadata.read_view()).control.members["alder"].profile.version == 1
+    release.set()
+    assert (await slow_read).control.members["alder"].profile.version == 0
+    # The state of the slow read would refuse this version.
+    await metadata.append_change(ProfileEdited("alder", 2, ()), has_read_view=True)
+
+
+@run_async
+async def test_appends_adapt_to_a_step_that_begins_during_each_transaction():
+    ledger, failure_counts = MemoryLedger(), Counter()
+
+    async def commit_step(result):
+        failure_counts[version] += not result.succeeded and keys.CALENDAR not in result.values
+        await ledger.commit_step()
+
+    metadata = ledger.create_metadata(InterleavingStore(ledger.store, commit_step))
+    for version in (1, 2, 3):
+        await metadata.append_change(ProfileEdited("alder", version, ()))
+    assert failure_counts == {1: 1, 2: 0, 3: 0}
 
 
 @run_async

@@ -1,11 +1,14 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from guildhall.accounting.records import compute_sha256
 from guildhall.errors import FencedError, NotFoundError, UnavailableError
 from guildhall.ledger import replica_group, replica_transfer
 from guildhall.ledger.replica.server import ReplicaServer
+from guildhall.ledger.replica_client import ReplicaClient
+from guildhall.ledger.replica_messages import GetBalances
 from guildhall.transport import connection
 from tests.support.replica_chain import Chain
 from tests.support.replica_set import REPLICA_NAMES, run_with_replicas
@@ -116,3 +119,27 @@ def test_large_model_is_sent_in_bounded_frames(tmp_path, monkeypatch):
 
     monkeypatch.setattr(connection.Connection, "send_frame", record_frame)
     run_with_replicas(tmp_path, run_scenario, Chain(member_count=1, parameter_count=2_500_000))
+
+
+def test_reads_across_regions_start_at_the_replica_whose_status_arrives_first(tmp_path, monkeypatch):
+    nearest_names, queried_names = [], []
+    handle_request = ReplicaServer._handle_request
+
+    async def handle_with_distance(server, request, peer):
+        if isinstance(request, GetBalances):
+            queried_names.append(server._config.name)
+        if nearest_names and server._config.name != nearest_names[-1]:
+            await asyncio.sleep(0.5)
+        return await handle_request(server, request, peer)
+
+    async def run_scenario(replicas):
+        topology = replace(replicas.topology, round_trip_seconds=5.0)
+        async with ReplicaClient(topology, replicas.certificates.create_service_tls("api", "api")) as client:
+            for name in REPLICA_NAMES:
+                nearest_names.append(name)
+                await client.get_statuses()
+                await client.get_balances(replicas.head, 0)
+        assert queried_names == list(REPLICA_NAMES)
+
+    monkeypatch.setattr(ReplicaServer, "_handle_request", handle_with_distance)
+    run_with_replicas(tmp_path, run_scenario)

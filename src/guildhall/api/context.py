@@ -24,7 +24,7 @@ class Services:
         self.ledger = ledger
         self.topology = topology
         self.agent_authority = agent_authority
-        self.views = ViewThrottle(ledger.metadata.read_view)
+        self.views = ViewThrottle(ledger.metadata.read_view, ledger.max_running_reads)
         self.reader = LedgerReader(ledger.replicas)
         self.monitor = ClusterMonitor(ledger, topology)
         self.long_task_lock = asyncio.Lock()

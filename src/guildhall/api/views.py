@@ -7,7 +7,8 @@ from collections.abc import Awaitable, Callable, Sequence
 from guildhall.ledger.batching import Batcher
 from guildhall.ledger.metadata import LedgerView
 
-# A transaction costs every etcd member an fsync. See journal/service-overhead.md for the trade-off.
+# A read costs more CPU time in etcd than five requests in this server.
+# See journal/service-overhead.md for the trade-off.
 READ_INTERVAL_SECONDS = 0.02
 # The interval applies for this long after two requests overlapped. A sequential client is never delayed.
 CONCURRENCY_WINDOW_SECONDS = 0.1
@@ -16,9 +17,11 @@ CONCURRENCY_WINDOW_SECONDS = 0.1
 class ViewThrottle:
     """Delays a read so that more requests share it. No view is reused, so each one is linearizable."""
 
-    def __init__(self, read_view: Callable[[], Awaitable[LedgerView]]) -> None:
+    def __init__(self, read_view: Callable[[], Awaitable[LedgerView]], max_running_count: int = 1) -> None:
         self._read_view = read_view
-        self._reads: Batcher[None, LedgerView] = Batcher(self._read_batch)
+        self._reads: Batcher[None, LedgerView] = Batcher(
+            self._read_batch, max_running_count=max_running_count
+        )
         self._request_count = 0
         self._overlap_time = -math.inf
 

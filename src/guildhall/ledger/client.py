@@ -10,6 +10,8 @@ from guildhall.ledger.treasury import Treasury
 
 # Across regions, up to this many steps begin between an append's read and its write.
 REGIONAL_STEP_SLACK = 2
+# Across regions, a read starts without waiting for the round trips of up to this many earlier ones.
+REGIONAL_RUNNING_READS = 16
 
 
 class LedgerClient:
@@ -19,7 +21,10 @@ class LedgerClient:
         self.store = store_type(topology, tls)
         self.replicas = ReplicaClient(topology, tls)
         step_slack = REGIONAL_STEP_SLACK if topology.spans_regions else 0
-        self.metadata = MetadataStore(self.store, self.replicas.get_control_state, step_slack)
+        self.max_running_reads = REGIONAL_RUNNING_READS if topology.spans_regions else 1
+        self.metadata = MetadataStore(
+            self.store, self.replicas.get_control_state, step_slack, self.max_running_reads
+        )
         self.treasury = Treasury(self.store, self.metadata, self.replicas, topology.quorum_size)
 
     async def __aenter__(self) -> Self:

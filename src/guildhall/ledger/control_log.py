@@ -69,9 +69,11 @@ def add_initial_changes(key_values: Mapping[str, bytes], changes: Sequence[Chang
 
 
 async def append_events(
-    store: TransactionStore, after_sequence: int, next_step: int, changes: Sequence[Change]
-) -> tuple[Event, ...] | None:
-    """Append changes directly after after_sequence. Return None if another writer did so first.
+    store: TransactionStore, after_sequence: int, next_step: int, changes: Sequence[Change], min_slack: int
+) -> tuple[tuple[Event, ...] | None, TransactionResult]:
+    """Append changes directly after after_sequence, effective at least min_slack steps after next_step.
+
+    Returns their events, or None if another writer was first, and the view read after after_sequence.
 
     An attempt that failed because a step began can still succeed later, when a new epoch lowers NEXT_STEP.
     All attempts therefore compete for the same sequence under one append_id, and the outcome is known
@@ -81,7 +83,7 @@ async def append_events(
     first_key = keys.get_event_key(after_sequence + 1)
     unknown_count = 0
     for slack in _EFFECTIVE_STEP_SLACK:
-        stored_events = [_StoredEvent(append_id, change, next_step + slack) for change in changes]
+        stored_events = [_StoredEvent(append_id, change, next_step + min_slack + slack) for change in changes]
         try:
             result = await _run_append(store, after_sequence, stored_events)
         except UnavailableError:
@@ -91,7 +93,7 @@ async def append_events(
             continue
         if first := result.values.get(first_key):
             is_own_append = decode_stored_event(first.value, _StoredEvent).append_id == append_id
-            return decode_events(result) if is_own_append else None
+            return (decode_events(result)[: len(changes)] if is_own_append else None), result
         if keys.decode_number(result, keys.SEQUENCE) != after_sequence:
             break  # The deciding event was already trimmed.
         next_step = keys.decode_number(result, keys.NEXT_STEP)
@@ -106,12 +108,12 @@ async def _run_append(
         Put(keys.get_event_key(sequence), encode_stored_event(stored))
         for sequence, stored in enumerate(stored_events, after_sequence + 1)
     ]
-    event_read = Get(keys.get_event_key(after_sequence + 1), keys.get_event_key(last_sequence + 1))
+    view_read = keys.create_view_read(after_sequence)
     return await store.run_transaction(
         [
             ValueCondition(keys.SEQUENCE, keys.encode_number(after_sequence)),
             ValueCondition(keys.NEXT_STEP, keys.encode_number(stored_events[0].effective_step + 1), "LESS"),
         ],
-        [*writes, Put(keys.SEQUENCE, keys.encode_number(last_sequence)), event_read],
-        [Get(keys.SEQUENCE), Get(keys.NEXT_STEP), event_read],
+        [*writes, Put(keys.SEQUENCE, keys.encode_number(last_sequence)), view_read],
+        [view_read],
     )

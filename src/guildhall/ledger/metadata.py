@@ -4,6 +4,7 @@ import functools
 from collections.abc import Awaitable, Callable, Sequence
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from guildhall.accounting.control import ControlState, apply_events
 from guildhall.accounting.epochs import get_generation
@@ -21,6 +22,8 @@ from guildhall.ledger.transactions import Get, Put, RevisionCondition, Transacti
 
 # An attempt fails only because another writer's succeeded.
 _MAX_APPEND_ATTEMPTS = 256
+# Keeps one stalled append from giving the next one a distant effective_step.
+_MAX_STEP_SLACK = 4
 
 
 class _Append(Struct, frozen=True):
@@ -49,53 +52,66 @@ class LedgerView(Struct, frozen=True):
         return self.months[-1].month
 
 
-class _ViewCache(Struct):
-    """The parts of a view that are read incrementally."""
+class _LogState(Struct, frozen=True):
+    """The parts of a view that are read incrementally, as of revision."""
 
     generation: int
     control: ControlState
+    revision: int = 0
+    next_step: int = 0
     pending_events: tuple[Event, ...] = ()
+    # Possibly older than revision, because an append does not read it.
     calendar: keys.Calendar = keys.Calendar(())
     calendar_revision: int = 0
 
-    def apply_result(self, result: TransactionResult) -> bool:
-        """Advance to result. Return False if trimmed events or a restore make that impossible."""
+    def apply_result(self, result: TransactionResult) -> "_LogState | None":
+        """result has the view read after this state's sequence. Return None after a trim or a restore."""
         events = control_log.decode_events(result)
         sequence = keys.decode_number(result, keys.SEQUENCE)
         generation = get_generation(keys.decode_number(result, keys.EPOCH))
         if generation != self.generation or self.control.sequence + len(events) != sequence:
-            return False
-        self.control = apply_events(self.control, events)
-        events = self.pending_events + events
+            return None
+        known_events = self.pending_events + events
         pending_count = sequence - keys.get_head(result).control_sequence
-        self.pending_events = events[len(events) - pending_count :]
+        state = replace(
+            self,
+            control=apply_events(self.control, events),
+            revision=result.revision,
+            next_step=keys.decode_number(result, keys.NEXT_STEP),
+            pending_events=known_events[len(known_events) - pending_count :],
+        )
         if stored := result.values.get(keys.CALENDAR):
-            self.calendar, self.calendar_revision = decode_calendar(result), stored.mod_revision
-        return True
+            return replace(state, calendar=decode_calendar(result), calendar_revision=stored.mod_revision)
+        return state
 
 
 class MetadataStore:
     """load_control_state returns the state at a head, from the replicas.
 
-    step_slack is how many steps may begin during an append without causing a retry.
+    At least min_step_slack steps may begin during an append without causing a retry.
+    max_running_reads above 1 lets a read start while earlier ones wait for distant replicas.
     """
 
     def __init__(
         self,
         store: TransactionStore,
         load_control_state: Callable[[Head], Awaitable[ControlState]],
-        step_slack: int = 0,
+        min_step_slack: int = 0,
+        max_running_reads: int = 1,
     ) -> None:
         # The result of the last read_view, which may be outdated.
         self.latest_view: LedgerView | None = None
         self.record_budget = RecordBudget(store)
         self._store = store
         self._load_control_state = load_control_state
-        self._step_slack = step_slack
-        self._cache: _ViewCache | None = None
-        # The view that the last append extended, and so made outdated.
-        self._appended_view: LedgerView | None = None
-        self._reads: Batcher[None, LedgerView] = Batcher(self._read_batch)
+        self._min_step_slack = min_step_slack
+        # The steps that began during the last append. On slow disks, one begins during each transaction.
+        self._recent_step_slack = 0
+        # At least as recent as every view that read_view has returned.
+        self._state: _LogState | None = None
+        self._reads: Batcher[None, LedgerView] = Batcher(
+            self._read_batch, max_running_count=max_running_reads
+        )
         self._appends: Batcher[_Append, Event] = Batcher(self._append_batch, control_log.MAX_APPEND_SIZE)
 
     def close(self) -> None:
@@ -156,52 +172,68 @@ class MetadataStore:
         return {key: stored.value for key, stored in result.values.items()}
 
     async def _read_batch(self, requests: Sequence[None]) -> list[LedgerView]:
-        cache, result = await self._refresh_cache()
+        state, result = await self._read_state()
         head, leader = keys.get_head(result), decode_leader(result)
         view = self.latest_view = LedgerView(
             head=head,
-            control=cache.control,
+            control=state.control,
             epoch=leader.epoch,
             leader=leader.name,
             leader_status=leader.status,
-            steps_in_flight=keys.decode_number(result, keys.NEXT_STEP) - head.model_version,
-            months=cache.calendar.months,
-            pending_events=cache.pending_events,
+            steps_in_flight=state.next_step - head.model_version,
+            months=state.calendar.months,
+            pending_events=state.pending_events,
             heartbeat_revision=leader.heartbeat_revision,
         )
         return [view] * len(requests)
 
-    async def _refresh_cache(self) -> tuple[_ViewCache, TransactionResult]:
+    async def _read_state(self) -> tuple[_LogState, TransactionResult]:
+        """Each call extends its own copy of the state, so the results of concurrent calls cannot mix."""
+        state = self._state
         while True:
-            if self._cache is None:
+            if state is None:
                 epoch, head = await self.read_head()
-                self._cache = _ViewCache(get_generation(epoch), await self._load_control_state(head))
-            cache = self._cache
-            reads = [keys.create_view_read(cache.control.sequence)]
-            is_calendar_unchanged = RevisionCondition(keys.CALENDAR, cache.calendar_revision)
+                state = _LogState(get_generation(epoch), await self._load_control_state(head))
+            reads = [keys.create_view_read(state.control.sequence)]
+            is_calendar_unchanged = RevisionCondition(keys.CALENDAR, state.calendar_revision)
+            previous_state = self._state
             result = await self._store.run_transaction(
                 [is_calendar_unchanged], reads, [*reads, Get(keys.CALENDAR)]
             )
-            if not cache.apply_result(result):
-                self._cache = None
-            elif cache.calendar.is_ending:
-                await finish_month_end(self._store, cache.calendar, keys.get_head(result).model_version)
-            else:
-                return cache, result
+            if state := state.apply_result(result):
+                self._keep_newer_state(state, previous_state)
+                if not state.calendar.is_ending:
+                    return state, result
+                await finish_month_end(self._store, state.calendar, keys.get_head(result).model_version)
+
+    def _keep_newer_state(self, state: _LogState, previous_state: _LogState | None) -> None:
+        """state was requested after previous_state was kept, so it is newer even if a restore intervened."""
+        kept = self._state
+        if (
+            kept is None
+            or kept is previous_state
+            or (state.generation, state.revision) > (kept.generation, kept.revision)
+        ):
+            self._state = state
 
     async def _append_batch(self, appends: Sequence[_Append]) -> list[Event | GuildhallError]:
-        # The append's own condition detects an outdated view.
-        view = self.latest_view if all(append.has_read_view for append in appends) else None
+        # The append's own condition detects an outdated state, and its result has the current one.
+        state = self._state if all(append.has_read_view for append in appends) else None
         for _ in range(_MAX_APPEND_ATTEMPTS):
-            if view is None or view is self._appended_view:
-                view = await self.read_view()
-            refusals = _find_refusals(view, appends)
+            if state is None:
+                state, _ = await self._read_state()
+            refusals = _find_refusals(state, appends)
             accepted = [append.change for index, append in enumerate(appends) if index not in refusals]
             if not accepted:
                 return list(refusals.values())
-            self._appended_view = view
-            next_step = view.head.model_version + view.steps_in_flight + self._step_slack
-            events = await control_log.append_events(self._store, view.control.sequence, next_step, accepted)
+            previous_state = self._state
+            step_slack = max(self._min_step_slack, min(self._recent_step_slack, _MAX_STEP_SLACK))
+            events, result = await control_log.append_events(
+                self._store, state.control.sequence, state.next_step, accepted, step_slack
+            )
+            self._recent_step_slack = keys.decode_number(result, keys.NEXT_STEP) - state.next_step
+            if state := state.apply_result(result):
+                self._keep_newer_state(state, previous_state)
             # A refusal can depend on an earlier change of the batch, so it is final only after the append.
             if events is not None:
                 remaining = iter(events)
@@ -209,8 +241,8 @@ class MetadataStore:
         raise RateLimitError(f"other writers preceded this change {_MAX_APPEND_ATTEMPTS} times; retry it")
 
 
-def _find_refusals(view: LedgerView, appends: Sequence[_Append]) -> dict[int, GuildhallError]:
-    admission = ChangeAdmission(view.control, view.pending_events)
+def _find_refusals(state: _LogState, appends: Sequence[_Append]) -> dict[int, GuildhallError]:
+    admission = ChangeAdmission(state.control, state.pending_events)
     refusals = {}
     for index, append in enumerate(appends):
         try:

@@ -123,7 +123,7 @@ class ReplicaClient:
     async def get_statuses(self) -> dict[str, ReplicaStatus | None]:
         """Return each replica's status, or None if it does not answer within the failure timeout."""
         tasks = self._group.broadcast_request(messages.GetStatus(), ReplicaStatus)
-        await asyncio.wait(tasks.values())
+        await self._group.wait_for_broadcast(tasks)
         return {name: None if task.exception() else task.result() for name, task in tasks.items()}
 
 

@@ -5,7 +5,7 @@ import contextlib
 import random
 import time
 from collections import deque
-from collections.abc import Collection, Coroutine, Sequence
+from collections.abc import Collection, Coroutine, Mapping, Sequence
 from typing import Any, TypeVar
 
 import msgspec
@@ -72,6 +72,14 @@ class ReplicaGroup:
             name: self._start_task(self._call_replica(name, encoded, response_type, timeout_seconds))
             for name in self._clients
         }
+
+    async def wait_for_broadcast(self, tasks: Mapping[str, asyncio.Task[T]]) -> None:
+        """Wait for all tasks. Across regions, later reads start at the replica that answers first."""
+        done, _ = await asyncio.wait(tasks.values(), return_when=asyncio.FIRST_COMPLETED)
+        if self._topology.spans_regions:
+            nearest_names = {name for name, task in tasks.items() if task in done and not task.exception()}
+            self._read_order.sort(key=lambda name: name not in nearest_names)
+        await asyncio.wait(tasks.values())
 
     async def write_to_majority(
         self, requests: Sequence[ReplicaRequest], response_type: type[T]

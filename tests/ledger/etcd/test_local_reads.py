@@ -1,3 +1,4 @@
+import asyncio
 import contextlib
 import copy
 from unittest.mock import patch
@@ -86,3 +87,48 @@ async def test_replaced_member_that_still_answers_does_not_count_as_its_successo
         await cluster.run_transaction([], [Put(CLAIM_KEY, status["header"]["member_id"].encode())])
         old_answers.clear()
         await check_read_is_refused()
+
+
+@with_etcd_cluster()
+async def test_read_avoids_the_log_and_uses_the_member_that_is_furthest_ahead(cluster):
+    """The member that is asked for the values answers from before the last write."""
+    read_locally = Gateway.read_locally
+    outdated_answers = []
+
+    async def read_lagging_member(gateway, conditions, success, failure):
+        if list(success) != [Get(COUNTER_KEY), Get(CLAIM_KEY)]:
+            return await read_locally(gateway, conditions, success, failure)
+        outdated_answers.append(await read_locally(gateway, conditions, success, failure))
+        return copy.deepcopy(outdated_answers[0])
+
+    async with contextlib.AsyncExitStack() as stack:
+        client = LocalReadClient(cluster.topology, cluster.tls)
+        stack.push_async_callback(client.close)
+        # No hedge starts, however slow the machine is.
+        client._min_delay_seconds = 3600
+        for expected_count in range(3):
+            await cluster.wait_until_serving(*cluster.indexes)
+            with (
+                patch.object(EtcdClient, "run_transaction", side_effect=AssertionError),
+                patch.object(Gateway, "read_locally", read_lagging_member),
+            ):
+                result = await client.run_transaction([], [Get(COUNTER_KEY)])
+            assert int(result.values[COUNTER_KEY].value) == expected_count
+            await cluster.increment_counter()
+
+
+@with_etcd_cluster()
+async def test_reads_do_not_accumulate_at_a_paused_member(cluster):
+    async with contextlib.AsyncExitStack() as stack:
+        client = LocalReadClient(cluster.topology, cluster.tls)
+        stack.push_async_callback(client.close)
+        stalled_reads = []
+
+        async def stall_read(*_):
+            stalled_reads.append(asyncio.Future())
+            await stalled_reads[-1]
+
+        with patch.object(client, "_read_all_members", stall_read):
+            for _ in range(10):
+                await retry_until_available(lambda: client.run_transaction([], [Get(COUNTER_KEY)]))
+        assert len(stalled_reads) == 1

@@ -72,7 +72,6 @@ class EtcdClient:
     ) -> TransactionResult:
         """See TransactionStore.run_transaction."""
         members = self._rank_members()
-        self._probe_leader(members)
         rotation = itertools.cycle(members)
         deadline = time.monotonic() + self._timeout_seconds
         pending: set[_Attempt] = set()
@@ -109,10 +108,12 @@ class EtcdClient:
                 _Member(Gateway(self._session, get_client_url(replica), self._timeout_seconds))
                 for replica in self._topology.replicas
             ]
-        return sorted(
+        members = sorted(
             self._members,
             key=lambda member: (member.is_suspected, not member.is_leader, member.latency_seconds),
         )
+        self._probe_leader(members)
+        return members
 
     def _probe_leader(self, members: list[_Member]) -> None:
         """A follower forwards every transaction to the leader, which adds two messages and their latency."""

@@ -1,4 +1,4 @@
-"""Linearizable reads that wait for no disk, for periods in which the Raft log is slow.
+"""Linearizable reads that write no Raft entry, so they need one round trip and wait for no fsync.
 
 Every completed transaction was applied by the member that answered it, and a restarted member serves clients
 only after it has applied a new entry. So the highest revision among the local states of all members includes
@@ -7,18 +7,21 @@ every transaction that completed earlier. A majority would not suffice. See jour
 
 import asyncio
 import functools
+import math
 import time
-from collections.abc import Coroutine, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from typing import Any
 
 from guildhall.config import TlsConfig, Topology
 from guildhall.errors import UnavailableError
-from guildhall.ledger.etcd.client import MIN_HEDGE_DELAY_SECONDS, EtcdClient
+from guildhall.ledger.etcd.client import FAILOVER_DELAY_SECONDS, LATENCY_SMOOTHING, EtcdClient
 from guildhall.ledger.etcd.membership import CLAIM_KEY
 from guildhall.ledger.transactions import Condition, Get, Operation, TransactionResult
 
-# After a local read has overtaken the log, reads bypass the log for this long.
-BYPASS_SECONDS = 5.0
+# While reads go through the log, one in this interval also tries all members at once.
+LOCAL_RETRY_INTERVAL_SECONDS = 0.5
+
+_ReadFunction = Callable[[], Coroutine[Any, Any, TransactionResult]]
 
 
 class LocalReadClient(EtcdClient):
@@ -26,32 +29,55 @@ class LocalReadClient(EtcdClient):
 
     def __init__(self, topology: Topology, tls: TlsConfig) -> None:
         super().__init__(topology, tls)
-        self._delay_seconds = MIN_HEDGE_DELAY_SECONDS + 3 * topology.round_trip_seconds
-        self._bypass_end_time = 0.0
+        self._min_delay_seconds = FAILOVER_DELAY_SECONDS + topology.round_trip_seconds
+        self._read_latency_seconds = topology.round_trip_seconds
+        # Whether the log has answered the last hedged read, as it does while a member is unreachable.
+        self._is_log_faster = False
+        # The read that lost last, on the path that is now the second one.
+        self._slower_read: asyncio.Task[TransactionResult] | None = None
+        self._local_start_time = -math.inf
 
     async def run_transaction(
         self, conditions: Sequence[Condition], success: Sequence[Operation], failure: Sequence[Operation] = ()
     ) -> TransactionResult:
-        """A read starts on the path that answered last, and is hedged on the other one."""
         run_logged = functools.partial(super().run_transaction, conditions, success, failure)
         if not all(isinstance(operation, Get) for operation in (*success, *failure)):
             return await run_logged()
+        start_time = time.monotonic()
         run_local = functools.partial(self._read_all_members, conditions, success, failure)
-        is_bypassing = time.monotonic() < self._bypass_end_time
-        run_first, run_second = (run_local, run_logged) if is_bypassing else (run_logged, run_local)
-        first = self._start_read(run_first())
-        await asyncio.wait([first], timeout=self._delay_seconds)
+        result = await self._read_with_hedge(run_local, run_logged)
+        latency_seconds = time.monotonic() - start_time
+        self._read_latency_seconds += LATENCY_SMOOTHING * (latency_seconds - self._read_latency_seconds)
+        return result
+
+    async def _read_with_hedge(
+        self, run_local: _ReadFunction, run_logged: _ReadFunction
+    ) -> TransactionResult:
+        """A read starts on the path that answered last, and is hedged on the other one."""
+        is_log_first = self._is_log_faster
+        first = self._start_read(run_logged() if is_log_first else run_local())
+        await self._wait_until_hedge(first)
         if first.done() and not first.exception():
             return first.result()
-        second = self._start_read(run_second())
+        second = self._start_read(run_local() if is_log_first else run_logged())
+        logged = first if is_log_first else second
         pending = {first, second}
         while pending:
             done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
             if winner := next((task for task in done if not task.exception()), None):
-                if winner is second:
-                    self._bypass_end_time = 0.0 if is_bypassing else time.monotonic() + BYPASS_SECONDS
+                self._is_log_faster = winner is logged
+                self._slower_read = second if winner is first else first
                 return winner.result()
-        return (second if is_bypassing else first).result()
+        return logged.result()
+
+    async def _wait_until_hedge(self, first: asyncio.Task[TransactionResult]) -> None:
+        """Return when first has ended, or when the other path should be tried."""
+        is_retry_due = time.monotonic() - self._local_start_time > LOCAL_RETRY_INTERVAL_SECONDS
+        if not (self._is_log_faster and is_retry_due):
+            await asyncio.wait([first], timeout=self._min_delay_seconds + self._read_latency_seconds)
+        # Further reads on a stalled path would each open connections, and so deepen an overload.
+        if not first.done() and self._slower_read and not self._slower_read.done():
+            await asyncio.wait([first, self._slower_read], return_when=asyncio.FIRST_COMPLETED)
 
     def _start_read(self, read: Coroutine[Any, Any, TransactionResult]) -> asyncio.Task[TransactionResult]:
         """The slower read continues, because cancellation would close its connections."""
@@ -62,13 +88,25 @@ class LocalReadClient(EtcdClient):
     async def _read_all_members(
         self, conditions: Sequence[Condition], success: Sequence[Operation], failure: Sequence[Operation]
     ) -> TransactionResult:
-        branches = [(*operations, Get(CLAIM_KEY)) for operations in (success, failure)]
-        reads = (member.gateway.read_locally(conditions, *branches) for member in self._rank_members())
-        answers = await asyncio.gather(*reads)
-        if len({header.cluster_id for header, _ in answers}) > 1:
+        """Read the values from the leader, which is rarely behind, and only the revision from the others."""
+        self._local_start_time = time.monotonic()
+        gateways = [member.gateway for member in self._rank_members()]
+        claim_read = Get(CLAIM_KEY)
+        answers = await asyncio.gather(
+            gateways[0].read_locally(conditions, [*success, claim_read], [*failure, claim_read]),
+            *(gateway.read_locally([], [claim_read], []) for gateway in gateways[1:]),
+        )
+        headers = [header for header, _ in answers]
+        results = [result for _, result in answers]
+        if len({header.cluster_id for header in headers}) > 1:
             raise UnavailableError("the etcd members belong to different generations")
         # A member that was replaced at another address can still answer, and would hide its successor.
-        claim, *other_claims = {result.values.pop(CLAIM_KEY, None) for _, result in answers}
-        if other_claims or (claim and int(claim.value) in {header.member_id for header, _ in answers}):
+        claim, *other_claims = {result.values.pop(CLAIM_KEY, None) for result in results}
+        if other_claims or (claim and int(claim.value) in {header.member_id for header in headers}):
             raise UnavailableError("an etcd member may have been replaced")
-        return max((result for _, result in answers), key=lambda result: result.revision)
+        revisions = [header.revision for header in headers]
+        if revisions[0] == max(revisions):
+            return results[0]
+        # The member's revision cannot decrease, and a successor serves only once it has caught up.
+        _, result = await gateways[revisions.index(max(revisions))].read_locally(conditions, success, failure)
+        return result
