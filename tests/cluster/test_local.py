@@ -38,11 +38,19 @@ def has_exited(process):
 
 
 @pytest.mark.parametrize(
-    ("member_count", "core_count", "expected_workers", "expected_cores"),
-    [(4, 32, 2, 2), (400, 2, 2, 2), (400, 32, 16, 32)],
+    ("member_count", "core_count", "multiplication_count", "expected_workers", "expected_cores"),
+    [
+        (4, 32, 4_500_000, 2, 2),
+        (400, 2, 4_500_000, 2, 2),
+        (400, 32, 4_500_000, 16, 32),
+        (15, 8, 340_000_000, 2, 8),
+        (400, 32, 340_000_000, 16, 32),
+    ],
 )
-def test_worker_count_follows_cores_and_members(member_count, core_count, expected_workers, expected_cores):
-    host = create_local_host(create_synthetic_spec(member_count, 1), core_count)
+def test_process_counts_follow_cores_members_and_model(
+    member_count, core_count, multiplication_count, expected_workers, expected_cores
+):
+    host = create_local_host(create_synthetic_spec(member_count, 1), core_count, multiplication_count)
     assert (host.roles.count("worker"), host.cores) == (expected_workers, expected_cores)
 
 

@@ -5,7 +5,6 @@ import pytest
 import torch
 from msgspec.structs import replace
 
-from guildhall.backends.compilation.verification import perturb_weights
 from guildhall.data.examples import Example, encode_examples
 from guildhall.data.tokenizer import load_tokenizer
 from guildhall.errors import InvalidInputError
@@ -57,56 +56,6 @@ def test_visit_with_dropout_and_padding_equals_centralized_backpropagation(model
     assert compute_relative_error(run_visit(model, weights, batch, 3), expected) < 1e-4
     loss = LossEvaluator(model, batch).compute_loss_float64(weights)
     assert loss == pytest.approx(reference.compute_loss(weights, batch), abs=1e-12)
-
-
-def test_evaluation_runs_frozen_layers_once_and_no_layer_on_padding():
-    model = build_model(replace(SPEC, options={"adapted_layer_count": 2}))
-    batch = encode_examples(SPEC, EXAMPLES)
-    reference = CentralizedModel(model)
-    token_counts = []
-    for layer in model.module.encoder.backbone.encoder.layer:
-        layer.register_forward_hook(lambda _, x, states: token_counts.append(states.shape[:2].numel()))
-    for seed in range(3):
-        weights = (
-            model.initial_weights
-            + np.random.default_rng(seed).random(model.parameter_count, np.float32) / 100
-        )
-        gradient = LossEvaluator(model, batch).passes.compute_gradient(weights)[1] * len(batch)
-        assert compute_relative_error(gradient, reference.sum_gradients(weights, batch)) < 1e-5
-    assert token_counts == [batch.lengths.sum()] * (4 + 3 * 2)
-
-
-@pytest.mark.parametrize(
-    ("model_type", "options", "is_packed"),
-    [
-        ("distilbert", {}, True),
-        ("distilbert", {"adapted_layer_count": 1, "pretrained_dropout": False}, True),
-        ("roberta", {}, True),
-        ("bert", {"target_modules": "word_embeddings,query"}, False),
-        ("mpnet", {"adapted_layer_count": 5}, False),
-    ],
-)
-def test_visit_of_another_architecture_equals_centralized_backpropagation(
-    tmp_path, model_type, options, is_packed
-):
-    import transformers
-
-    from guildhall.data.huggingface import fetch_file
-
-    config = transformers.AutoConfig.for_model(
-        model_type,
-        vocab_size=SPEC.vocabulary_size,
-        hidden_size=24,
-        num_hidden_layers=2,
-        num_attention_heads=2,
-    )
-    transformers.AutoModel.from_config(config).save_pretrained(tmp_path)
-    (tmp_path / "tokenizer.json").symlink_to(fetch_file(PRETRAINED_MODEL, "tokenizer.json"))
-    model = build_model(replace(SPEC, tokenizer=str(tmp_path), options=options))
-    assert model.has_caching_encoder == is_packed
-    batch = encode_examples(SPEC, EXAMPLES)
-    expected = CentralizedModel(model).sum_gradients(perturb_weights(model), batch, dropout_seed=3)
-    assert compute_relative_error(run_visit(model, perturb_weights(model), batch, 3), expected) < 1e-5
 
 
 def test_padded_initial_activations_equal_the_unpadded_pretrained_model(model):

@@ -134,8 +134,6 @@ class CompiledBackend:
         return self._eager.bind_batch(batch, sample_weights)
 
     def _compiles_evaluation(self) -> bool:
-        if self._model.has_caching_encoder:
-            return False
         # Capture records one side of a branch, which training could leave between two checks.
         has_branch = get_smoothness(self._model) == Smoothness.BRANCHING
         return not (has_branch or self._checks.has_failed) and ignores_full_mask(self._model)

@@ -28,14 +28,9 @@ from guildhall.data.synthetic import create_validation_set
 from guildhall.formats.weights import Vector
 from guildhall.models.flat import FlatModel
 from guildhall.models.smoothness import get_smoothness
-from guildhall.models.split import EncoderCache
 
 # Bounds memory, and keeps a small model's intermediate tensors in the CPU cache.
 TOKENS_PER_CHUNK = 4096
-# The same for a CachingEncoder, which is wider. Both include padding.
-CACHED_TOKENS_PER_CHUNK = 1024
-# At most 1.5 MiB each, with a width of 384 in float32.
-MAX_CACHED_CHUNKS = 96
 
 
 class EagerBackend:
@@ -62,7 +57,7 @@ class EagerBackend:
 
     def run_encoder(self, weights: Vector, batch: Batch, dropout_seed: int) -> tuple[CutTensor, BackwardPass]:
         parameters = torch.tensor(weights, requires_grad=True)
-        activations = self._model.run_encoder(parameters, batch, dropout_seed, cache={})
+        activations = self._model.run_encoder(parameters, batch, dropout_seed)
 
         def run_backward(cut_gradient: CutTensor) -> Vector:
             return backpropagate_gradient(activations, torch.tensor(cut_gradient), [parameters])[0].numpy()
@@ -102,7 +97,7 @@ class EagerBackend:
 
 @functools.lru_cache(maxsize=8)
 def _warm_up_model(model: FlatModel, dtype: type) -> None:
-    """The first pass in each precision converts or reorders the frozen weights."""
+    """The first pass in float64 converts the frozen weights."""
     batch = EagerBatch(model, create_validation_set(model.spec, 0, 1), np.ones(1))
     batch.compute_gradient(model.initial_weights.astype(dtype))
 
@@ -147,8 +142,7 @@ class EagerBatch:
 
     @functools.cached_property
     def _chunks(self) -> list[slice]:
-        max_token_count = CACHED_TOKENS_PER_CHUNK if self._model.has_caching_encoder else TOKENS_PER_CHUNK
-        chunk_size = max(1, max_token_count // self._model.spec.sequence_length)
+        chunk_size = max(1, TOKENS_PER_CHUNK // self._model.spec.sequence_length)
         return [slice(start, start + chunk_size) for start in range(0, len(self._batch), chunk_size)]
 
     def _run_chunk(
@@ -156,12 +150,5 @@ class EagerBatch:
     ) -> list[FloatArray]:
         samples = self._batch[rows]
         mask = samples.create_mask()
-        cache = _get_cache(self._model, weights.dtype, samples.tokens.tobytes(), mask.tobytes())
         inputs = samples.tokens.astype(np.int64), None if mask.all() else mask, *targets
-        return run_eagerly(functools.partial(function, self._model, cache=cache), weights, inputs)
-
-
-@functools.lru_cache(maxsize=MAX_CACHED_CHUNKS)
-def _get_cache(model: FlatModel, dtype: np.dtype[Any], tokens: bytes, mask: bytes) -> EncoderCache:
-    """The key is the chunk's content, so that one bound covers all batches of the process."""
-    return {}
+        return run_eagerly(functools.partial(function, self._model), weights, inputs)

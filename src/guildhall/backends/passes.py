@@ -8,7 +8,6 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from guildhall.models.flat import FlatModel
-from guildhall.models.split import EncoderCache
 
 # A tensor has one row per sample. A sequence of tensors is flattened, concatenated and summed over samples.
 Outputs = Sequence[Tensor | Sequence[Tensor]]
@@ -18,14 +17,13 @@ TRUNK_SEED_OFFSET = 1
 
 
 @torch.no_grad()
-def compute_logits(
-    model: FlatModel,
-    weights: Tensor,
-    tokens: Tensor,
-    mask: Tensor | None = None,
-    cache: EncoderCache | None = None,
-) -> Outputs:
-    return [model.compute_logits(model.split_weights(weights), tokens, mask, cache)]
+def compute_logits(model: FlatModel, weights: Tensor, tokens: Tensor, mask: Tensor | None = None) -> Outputs:
+    return [model.compute_logits(model.split_weights(weights), tokens, mask)]
+
+
+@torch.no_grad()
+def compute_trunk_logits(model: FlatModel, weights: Tensor, activations: Tensor) -> Outputs:
+    return [model.compute_trunk_logits(model.split_weights(weights), activations)]
 
 
 def differentiate_model(
@@ -36,13 +34,28 @@ def differentiate_model(
     is_label: Tensor,
     is_other_task: Tensor,
     sample_weights: Tensor,
-    cache: EncoderCache | None = None,
 ) -> Outputs:
     """Return the logits and the gradient of the weighted loss, in evaluation mode."""
     parameters = model.split_weights(weights.requires_grad_())
-    logits = model.compute_logits(parameters, tokens, mask, cache)
+    logits = model.compute_logits(parameters, tokens, mask)
     logit_gradient = _differentiate_loss(logits, is_label, is_other_task) * sample_weights[:, None]
     return [logits, backpropagate_gradient(logits, logit_gradient, parameters)]
+
+
+def differentiate_trunk_loss(
+    model: FlatModel,
+    weights: Tensor,
+    activations: Tensor,
+    is_label: Tensor,
+    is_other_task: Tensor,
+    sample_weights: Tensor,
+) -> Outputs:
+    """Like differentiate_model for the trunk alone. The cut gradient follows the logits."""
+    parameters, cut = model.split_weights(weights.requires_grad_()), activations.requires_grad_()
+    logits = model.compute_trunk_logits(parameters, cut.clone())
+    logit_gradient = _differentiate_loss(logits, is_label, is_other_task) * sample_weights[:, None]
+    cut_gradient, *gradients = backpropagate_gradient(logits, logit_gradient, [cut, *parameters])
+    return [logits, cut_gradient, gradients]
 
 
 def differentiate_trunk(

@@ -7,15 +7,25 @@ from collections.abc import Callable
 from guildhall.backends.compiled import CompiledBackend
 from guildhall.backends.eager import EagerBackend
 from guildhall.backends.interface import Backend
+from guildhall.backends.post_norm.backend import PostNormBackend
 from guildhall.errors import InvalidInputError
 from guildhall.models.flat import FlatModel
+from guildhall.models.post_norm import PostNormEncoder
+
+
+def _create_compiled_backend(model: FlatModel) -> Backend:
+    return (PostNormBackend if isinstance(model.module.encoder, PostNormEncoder) else CompiledBackend)(model)
+
 
 # An environment variable, because commands that read no configuration file also run models.
 BACKEND_VARIABLE = "GUILDHALL_BACKEND"
 # "eager" needs no compilation and no executable memory. It is not the default because a small model's passes
 # take 2 to 5 times as long. Select it if the compiler fails on a machine, or to rule it out as the cause of a
 # result; see journal/compiler-checks.md.
-BACKENDS: dict[str, Callable[[FlatModel], Backend]] = {"compiled": CompiledBackend, "eager": EagerBackend}
+BACKENDS: dict[str, Callable[[FlatModel], Backend]] = {
+    "compiled": _create_compiled_backend,
+    "eager": EagerBackend,
+}
 
 
 @functools.lru_cache(maxsize=4)

@@ -79,7 +79,7 @@ def write_directories(
     spec: CooperativeSpec, placement: Placement, admin_directory: Path, host_directories: Mapping[str, Path]
 ) -> None:
     """Create new credentials and a new ledger, and write them with the configuration of placement."""
-    spec = replace(spec, model=pin_revision(complete_options(spec.model)))
+    spec = replace(spec, model=complete_new_model(spec.model))
     credentials = create_credentials(spec)
     serials = {node_id: agent.serial for node_id, agent in credentials.agents.items()}
     genesis = create_genesis(spec, serials, credentials.token_changes)
@@ -88,6 +88,11 @@ def write_directories(
         admin_directory, placement, credentials, tuple(member.member_id for member in spec.members)
     )
     _write_hosts(host_directories, spec, placement, credentials, genesis)
+
+
+def complete_new_model(model: ModelSpec) -> ModelSpec:
+    """Return model with the options and the revision that a new cooperative stores."""
+    return pin_revision(complete_options(model))
 
 
 def complete_existing_model(model: ModelSpec, previous: ModelSpec) -> ModelSpec:

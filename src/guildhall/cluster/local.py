@@ -1,6 +1,7 @@
 """A whole cluster on loopback: a deployment with one host, whose directory also contains admin/."""
 
 import logging
+import math
 import os
 import time
 from collections.abc import Iterable, Sequence
@@ -25,6 +26,8 @@ LOOPBACK_ADDRESS = "127.0.0.1"
 MAX_STORAGE_BYTES = 10**10
 CORES_PER_WORKER = 2
 MIN_MEMBERS_PER_CORE = 4
+# With a model that needs more for one sample, the scorers get cores in proportion. The stand-in needs 4.5e6.
+SMALL_MODEL_MULTIPLICATION_COUNT = 10**7
 START_TIMEOUT_SECONDS = 180.0
 PROBE_INTERVAL_SECONDS = 0.2
 WARNING_INTERVAL_SECONDS = 30.0
@@ -40,12 +43,15 @@ class LocalClusterStatus(Struct, frozen=True):
     processes: list[ProcessStatus]
 
 
-def create_local_host(spec: ClusterSpec, available_core_count: int) -> HostSpec:
-    core_count = min(available_core_count, max(2, len(spec.members) // MIN_MEMBERS_PER_CORE))
+def create_local_host(spec: ClusterSpec, available_core_count: int, multiplication_count: int) -> HostSpec:
+    """multiplication_count is that of one sample. It sets the scorers' work, but hardly the workers'."""
+    member_core_count = max(2, len(spec.members) // MIN_MEMBERS_PER_CORE)
+    model_factor = math.ceil(multiplication_count / SMALL_MODEL_MULTIPLICATION_COUNT)
+    core_count = min(available_core_count, member_core_count * model_factor)
     role_counts: dict[Role, int] = {
         "ledger": spec.replica_count,
         "orchestrator": spec.orchestrator_count,
-        "worker": spec.worker_count or max(2, core_count // CORES_PER_WORKER),
+        "worker": spec.worker_count or max(2, min(core_count, member_core_count) // CORES_PER_WORKER),
         "api": spec.api_count,
         "agent": 1,
     }
@@ -62,10 +68,14 @@ class LocalCluster(Host):
     def create(cls, directory: Path, spec: ClusterSpec) -> Self:
         """Write configuration, credentials and initial replica data in directory, which must be empty."""
         # Imported here, so that starting and stopping a cluster do not load PyTorch.
-        from guildhall.cluster.generation import write_directories
+        from guildhall.cluster.generation import complete_new_model, write_directories
         from guildhall.cluster.seeding import seed_replicas
+        from guildhall.models.factory import build_model
+        from guildhall.models.tensors import estimate_multiplication_count
 
-        host = create_local_host(spec, len(os.sched_getaffinity(0)))
+        model = build_model(complete_new_model(spec.model))
+        multiplication_count = estimate_multiplication_count(model.module, model.spec)
+        host = create_local_host(spec, len(os.sched_getaffinity(0)), multiplication_count)
         inventory = Inventory(
             hosts=(host,), listen_host=LOOPBACK_ADDRESS, max_storage_bytes=MAX_STORAGE_BYTES
         )

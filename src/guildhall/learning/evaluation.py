@@ -16,6 +16,7 @@ from guildhall.data.masking import find_masked_rows
 from guildhall.errors import InvalidInputError
 from guildhall.formats.weights import Vector
 from guildhall.models.flat import FlatModel
+from guildhall.models.post_norm import PostNormEncoder
 from guildhall.models.smoothness import Smoothness, get_smoothness
 
 # The largest difference between a score and its float64 evaluation.
@@ -104,7 +105,9 @@ class LossEvaluator:
         return self.compute_cross_entropies(logits), np.asarray(gradient, np.float32)
 
     def compute_gradient_eagerly(self, weights: Vector) -> tuple[float, Vector]:
-        """Compute in float32, for a caller that would not recover the time of a compilation."""
+        """Compute in float32, for a caller that would not recover the time of a small model's compilation."""
+        if isinstance(self.model.module.encoder, PostNormEncoder):
+            return self._compute_gradient(self.passes, weights)
         return self._compute_gradient(EagerBatch(self.model, self.batch, self._sample_weights), weights)
 
     def compute_gradient_float64(self, weights: FloatArray) -> tuple[float, Float64Array]:

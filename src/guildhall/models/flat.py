@@ -20,7 +20,7 @@ from guildhall.data.batch import Batch, IntArray, count_labels, validate_targets
 from guildhall.data.synthetic import create_validation_set
 from guildhall.formats.weights import Vector
 from guildhall.models.precision import Float64Mode
-from guildhall.models.split import CachingEncoder, EncoderCache, SplitModel
+from guildhall.models.split import SplitModel
 from guildhall.models.tensors import compute_model_digest, list_trainable_parameters
 
 # A forward pass replaces the parameters and mode of a shared module, and seeds PyTorch's global generator.
@@ -41,7 +41,6 @@ class FlatModel:
         torch.backends.mha.set_fastpath_enabled(False)
         self.module = module.eval()
         self.spec = spec
-        self.has_caching_encoder = isinstance(module.encoder, CachingEncoder)
         parameters = list_trainable_parameters(module)
         self.parameter_shapes = {name: tuple(parameter.shape) for name, parameter in parameters.items()}
         self._parameter_ends = list(itertools.accumulate(p.numel() for p in parameters.values()))
@@ -69,33 +68,20 @@ class FlatModel:
         slices = torch.split(weights, [math.prod(shape) for shape in shapes])
         return [values.view(shape) for values, shape in zip(slices, shapes, strict=True)]
 
-    def compute_logits(
-        self,
-        parameters: Sequence[Tensor],
-        tokens: Tensor,
-        mask: Tensor | None,
-        cache: EncoderCache | None = None,
-    ) -> Tensor:
+    def compute_logits(self, parameters: Sequence[Tensor], tokens: Tensor, mask: Tensor | None) -> Tensor:
         """Return the output of the whole module in evaluation mode."""
-        encoder, trunk = self._get_parts(parameters[0].dtype)
-        activations = encoder.run_forward(parameters, (tokens, mask), None, cache)
-        if self.has_caching_encoder and cache is not None and not torch.is_grad_enabled():
-            # Beside such an encoder, the trunk takes almost no time but adds much of a score's error.
-            _, trunk = self._float64_parts
-            parameters = [parameter.double() for parameter in parameters]
-            activations = activations.double()
+        encoder, _ = self._get_parts(parameters[0].dtype)
+        return self.compute_trunk_logits(parameters, encoder.run_forward(parameters, (tokens, mask), None))
+
+    def compute_trunk_logits(self, parameters: Sequence[Tensor], activations: Tensor) -> Tensor:
+        """Return the output of the trunk in evaluation mode."""
+        _, trunk = self._get_parts(parameters[0].dtype)
         return trunk.run_forward(parameters, (activations,), None)
 
-    def run_encoder(
-        self,
-        weights: Tensor,
-        batch: Batch,
-        dropout_seed: int | None = None,
-        cache: EncoderCache | None = None,
-    ) -> Tensor:
+    def run_encoder(self, weights: Tensor, batch: Batch, dropout_seed: int | None = None) -> Tensor:
         """Return the activations. weights is the flat vector or its encoder prefix."""
         encoder, _ = self._get_parts(weights.dtype)
-        return encoder.run_forward(self.split_weights(weights), create_inputs(batch), dropout_seed, cache)
+        return encoder.run_forward(self.split_weights(weights), create_inputs(batch), dropout_seed)
 
     def run_trunk(
         self, weights: Tensor, activations: Tensor, tasks: IntArray, dropout_seed: int | None = None
@@ -153,14 +139,9 @@ class _Part:
         return any(index <= last_index for index in self._indexes.values())
 
     def run_forward(
-        self,
-        parameters: Sequence[Tensor],
-        inputs: tuple[Tensor | None, ...],
-        dropout_seed: int | None,
-        cache: EncoderCache | None = None,
+        self, parameters: Sequence[Tensor], inputs: tuple[Tensor | None, ...], dropout_seed: int | None
     ) -> Tensor:
-        """parameters is the result of FlatModel.split_weights. Only a CachingEncoder receives cache."""
-        arguments = (*inputs, cache) if isinstance(self._module, CachingEncoder) else inputs
+        """parameters is the result of FlatModel.split_weights."""
         attributes = {name: parameters[index] for name, index in self._indexes.items()}
         with _FORWARD_LOCK, self._create_mode():
             # The two parts may share a layer, so they always have the same mode.
@@ -168,9 +149,7 @@ class _Part:
                 self._root.train(dropout_seed is not None)
             if dropout_seed is not None:
                 torch.default_generator.manual_seed(dropout_seed)
-            output: Tensor = torch.func.functional_call(
-                self._module, attributes, arguments, tie_weights=False
-            )
+            output: Tensor = torch.func.functional_call(self._module, attributes, inputs, tie_weights=False)
         return output
 
 

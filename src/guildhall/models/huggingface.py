@@ -1,7 +1,6 @@
 """A frozen pretrained Hugging Face encoder with trainable LoRA adapters, mean pooling and an MLP trunk."""
 
 import functools
-import logging
 from typing import Annotated
 
 import msgspec
@@ -13,7 +12,15 @@ from guildhall.config import PositiveInt, Settings
 from guildhall.errors import InvalidInputError
 from guildhall.models.masked_tokens import TokenPooling, create_task_trunk
 from guildhall.models.options import parse_options
-from guildhall.models.split import CachingEncoder, EncoderCache, SplitModel
+from guildhall.models.post_norm import (
+    Adapter,
+    Embeddings,
+    PostNormEncoder,
+    PostNormLayer,
+    PostNormStructure,
+    Projection,
+)
+from guildhall.models.split import SplitModel
 
 try:
     import peft
@@ -21,14 +28,11 @@ try:
 
     from guildhall.data.huggingface import find_local_file
     from guildhall.models.modeling_guildhall import create_trunk
-    from guildhall.models.packing import Packing, run_packed_layers
 except ImportError as error:
     raise ImportError(f"{error}; run pip install 'guildhall[huggingface]'") from error
 
 # The query and value projections of architectures for which PEFT has no default.
 QUERY_AND_VALUE_NAMES = ["query", "value", "q_lin", "v_lin", "q", "v", "q_proj", "v_proj"]
-
-logger = logging.getLogger(__name__)
 
 
 class LoraOptions(Settings, frozen=True, kw_only=True):
@@ -46,8 +50,8 @@ class LoraOptions(Settings, frozen=True, kw_only=True):
     trunk_width: PositiveInt = 128
 
 
-class PretrainedEncoder(nn.Module):
-    def __init__(self, backbone: nn.Module, pooling: TokenPooling) -> None:
+class PretrainedEncoder(PostNormEncoder):
+    def __init__(self, backbone: transformers.PreTrainedModel, pooling: TokenPooling) -> None:
         super().__init__()
         self.backbone = backbone
         self.pooling = pooling
@@ -56,28 +60,24 @@ class PretrainedEncoder(nn.Module):
         states = self.backbone(input_ids=tokens, attention_mask=mask).last_hidden_state
         return self.pooling.pool_states(states, tokens, mask)
 
-
-class PackedEncoder(PretrainedEncoder, CachingEncoder):
-    """Skips padding, and caches the output of the layers below the first adapter."""
-
-    def __init__(self, backbone: nn.Module, pooling: TokenPooling) -> None:
-        super().__init__(backbone, pooling)
-        layers = list(_find_layers(backbone))
-        is_adapted = [any(parameter.requires_grad for parameter in layer.parameters()) for layer in layers]
-        # Plain lists, so that the parameters keep their names.
-        self._frozen_layers = layers[: is_adapted.index(True)]
-        self._adapted_layers = layers[is_adapted.index(True) :]
-
-    def forward(self, tokens: Tensor, mask: Tensor | None, cache: EncoderCache | None = None) -> Tensor:
-        if cache is None:
-            return super().forward(tokens, mask)
-        packing = Packing(torch.ones_like(tokens, dtype=torch.bool) if mask is None else mask)
-        config = self.backbone.config
-        if "frozen_states" not in cache:
-            states = packing.pack_tokens(self.backbone.get_submodule("embeddings")(input_ids=tokens))
-            cache["frozen_states"] = run_packed_layers(config, self._frozen_layers, states, packing)
-        states = run_packed_layers(config, self._adapted_layers, cache["frozen_states"], packing)
-        return self.pooling.pool_states(packing.pad_tokens(states), tokens, mask)
+    def describe_structure(self) -> PostNormStructure:
+        config, embeddings = self.backbone.config, self.backbone.get_submodule("embeddings")
+        tables = dict(embeddings.named_children())
+        lists = (module for module in self.backbone.modules() if isinstance(module, nn.ModuleList))
+        layers = next(layers for layers in lists if len(layers) == config.num_hidden_layers)
+        return PostNormStructure(
+            Embeddings(
+                tables["word_embeddings"],
+                tables["position_embeddings"],
+                tables.get("token_type_embeddings"),
+                tables["LayerNorm"],
+                getattr(embeddings, "padding_idx", None),
+            ),
+            [_describe_layer(layer) for layer in layers],
+            config.num_attention_heads,
+            self.pooling,
+            has_dropout=any(isinstance(module, nn.Dropout) and module.p > 0 for module in self.modules()),
+        )
 
 
 def load_backbone(spec: ModelSpec) -> transformers.PreTrainedModel:
@@ -113,7 +113,7 @@ def create_lora_model(spec: ModelSpec) -> SplitModel:
     width = backbone.config.hidden_size
     create_classifier = functools.partial(create_trunk, width, options.trunk_width)
     trunk = create_task_trunk(spec, create_classifier, width, backbone.get_input_embeddings().weight)
-    return SplitModel(_create_encoder(backbone, TokenPooling(spec)), trunk)
+    return SplitModel(PretrainedEncoder(backbone, TokenPooling(spec)), trunk)
 
 
 def _add_adapters(backbone: transformers.PreTrainedModel, options: LoraOptions) -> None:
@@ -137,24 +137,17 @@ def create_adapter_config(backbone: transformers.PreTrainedModel, options: LoraO
     )
 
 
-def _create_encoder(backbone: nn.Module, pooling: TokenPooling) -> PretrainedEncoder:
-    """Return a PackedEncoder if backbone is just frozen embeddings and a stack of layers, as BERT is."""
-    tokens = torch.arange(10, 26).view(2, 8)
-    mask = torch.arange(8) < torch.tensor([[5], [8]])
-    try:
-        encoder = PackedEncoder(backbone, pooling).eval()
-        cache: EncoderCache = {}
-        if not torch.allclose(encoder(tokens, mask, cache), encoder(tokens, mask), rtol=0, atol=1e-5):
-            raise ValueError("the packed layers compute another function")
-        if cache["frozen_states"].requires_grad:
-            raise ValueError("the embeddings have an adapter")
-    except Exception as reason:
-        # Another architecture's layers can fail in any way.
-        logger.warning("the encoder runs with padding and without a cache: %r", reason)
-        return PretrainedEncoder(backbone, pooling)
-    return encoder
+def _describe_layer(layer: nn.Module) -> PostNormLayer:
+    """Transformers registers the projections and the normalizations of a layer in the order of their use."""
+    norms = [module for module in layer.modules() if isinstance(module, nn.LayerNorm)]
+    return PostNormLayer._make([*_list_projections(layer), *norms])
 
 
-def _find_layers(backbone: transformers.PreTrainedModel) -> nn.ModuleList:
-    lists = (module for module in backbone.modules() if isinstance(module, nn.ModuleList))
-    return next(layers for layers in lists if len(layers) == backbone.config.num_hidden_layers)
+def _list_projections(module: nn.Module) -> list[Projection]:
+    if isinstance(module, peft.tuners.lora.Linear):
+        (name,) = module.active_adapters
+        adapter = Adapter(module.lora_A[name], module.lora_B[name], module.scaling[name])
+        return [Projection(module.base_layer, adapter)]
+    if isinstance(module, nn.Linear):
+        return [Projection(module, None)]
+    return [projection for child in module.children() for projection in _list_projections(child)]

@@ -20,13 +20,17 @@ class TokenPooling:
 
     def pool_states(self, states: Tensor, tokens: Tensor, mask: Tensor | None) -> Tensor:
         """tokens and mask are the encoder's arguments."""
+        return pool_tokens(states, self.select_tokens(tokens, mask, states.dtype))
+
+    def select_tokens(self, tokens: Tensor, mask: Tensor | None, dtype: torch.dtype) -> Tensor | None:
+        """Return a mask, of dtype or bool, that is 1 at the tokens whose states are averaged."""
         if self._mask_token is None:
-            return pool_tokens(states, mask)
-        is_token = 1.0 if mask is None else mask.to(states.dtype)
+            return mask
+        is_token = 1.0 if mask is None else mask.to(dtype)
         # The hashing tokenizer's mask token is also its padding.
-        is_target = (tokens == self._mask_token).to(states.dtype) * is_token
-        has_no_target = (is_target.sum(1, keepdim=True) == 0).to(states.dtype)
-        return pool_tokens(states, is_target + has_no_target * is_token)
+        is_target = (tokens == self._mask_token).to(dtype) * is_token
+        has_no_target = (is_target.sum(1, keepdim=True) == 0).to(dtype)
+        return is_target + has_no_target * is_token
 
 
 class MaskedTokenTrunk(nn.Module):

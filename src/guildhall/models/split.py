@@ -29,17 +29,6 @@ class SplitModel(nn.Module):
         return logits
 
 
-EncoderCache = dict[str, Tensor]
-
-
-class CachingEncoder(nn.Module):
-    """An encoder whose forward(tokens, mask, cache) is a faster way to compute forward(tokens, mask).
-
-    It may store results that depend on no trainable parameter in cache. Calls in evaluation mode with
-    equal inputs and dtype may receive the same cache. It runs eagerly, since the compiler would ignore cache.
-    """
-
-
 ModelFactory = Callable[[ModelSpec], SplitModel]
 
 

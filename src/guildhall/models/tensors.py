@@ -29,6 +29,11 @@ def count_dense_parameters(module: nn.Module) -> int:
     return sum(parameter.numel() for layer in layers for parameter in layer.parameters(recurse=False))
 
 
+def estimate_multiplication_count(module: nn.Module, spec: ModelSpec) -> int:
+    """Return an upper estimate for the forward pass of one sample."""
+    return max(1, count_dense_parameters(module) * spec.sequence_length)
+
+
 def hash_tensor(tensor: Tensor) -> str:
     return compute_sha256(tensor.detach().numpy().tobytes())
 

@@ -91,8 +91,6 @@ def get_gradient_program(model: FlatModel, dtype: type[np.floating]) -> Program 
 
 
 def _compiles_encoder(model: FlatModel) -> bool:
-    if model.has_caching_encoder:
-        return False
     is_small = count_dense_parameters(model.module.encoder) <= MAX_ENCODER_PARAMETERS
     return is_small and model.encoder_parameter_count > 0 and ignores_full_mask(model)
 

@@ -78,15 +78,7 @@ class NativeFunction:
             raise UnsupportedModelError(f"workspace_bytes={byte_count} exceeds {MAX_WORKSPACE_BYTES}")
         # The generated code aligns the workspace.
         self._workspace_bytes = byte_count + 64
-        llvm.initialize_native_target()
-        llvm.initialize_native_asmprinter()
-        # LLVM maps code and constants separately. The small code model aborts the process if they are more
-        # than 2 GiB apart, as happens beside PyTorch's CUDA libraries.
-        machine = llvm.Target.from_default_triple().create_target_machine(
-            target.cpu, target.features, reloc="static", codemodel="large", jit=True
-        )
-        self._engine = llvm.create_mcjit_compiler(llvm.parse_assembly(assembly), machine)
-        self._engine.finalize_object()
+        self._engine = compile_assembly(assembly, target)
         self._entry_point = _FFI.cast(_ENTRY_POINT, self._engine.get_function_address("run"))
 
     def run(self, arrays: Mapping[Buffer, FloatArray], sample_count: int) -> None:
@@ -97,6 +89,25 @@ class NativeFunction:
         """arrays are contiguous, and in the order of parameters."""
         pointers = [*map(_get_pointer, arrays), *self._constant_pointers]
         self._entry_point(pointers, _allocate_uninitialized(_BYTES, self._workspace_bytes), sample_count)
+
+
+def compile_assembly(assembly: str, target: Target, has_variables: bool = False) -> llvm.ExecutionEngine:
+    """With has_variables, stack variables first move to registers. The code lives as long as the result."""
+    llvm.initialize_native_target()
+    llvm.initialize_native_asmprinter()
+    # LLVM maps code and constants separately. The small code model aborts the process if they are more
+    # than 2 GiB apart, as happens beside PyTorch's CUDA libraries.
+    machine = llvm.Target.from_default_triple().create_target_machine(
+        target.cpu, target.features, reloc="static", codemodel="large", jit=True
+    )
+    module = llvm.parse_assembly(assembly)
+    if has_variables:
+        passes = llvm.create_new_module_pass_manager()
+        passes.add_sroa_pass()
+        passes.run(module, llvm.create_pass_builder(machine, llvm.create_pipeline_tuning_options()))
+    engine = llvm.create_mcjit_compiler(module, machine)
+    engine.finalize_object()
+    return engine
 
 
 def allocate_aligned(size: int, dtype: FloatType) -> FloatArray:
