@@ -56,27 +56,31 @@ class SyntheticSupply:
         return SyntheticDataset(source, self.spec)
 
 
-class ClincSupply:
-    """CLINC150 (Larson et al., EMNLP 2019, CC BY 3.0), with one task per domain.
+def read_clinc_examples(directory: Path) -> tuple[tuple[Task, ...], dict[str, list[Example]]]:
+    """Return CLINC150 (Larson et al., EMNLP 2019, CC BY 3.0): one task per domain, and the splits by name.
 
     directory has domains.json and data_full.json.gz from https://github.com/clinc/oos-eval.
     """
+    domains = json.loads((directory / "domains.json").read_text())
+    rows = json.loads(gzip.decompress((directory / "data_full.json.gz").read_bytes()))
+    task_names = {intent: name for name, intents in domains.items() for intent in intents}
+    splits = {
+        name: [Example(text, task_names[label], label) for text, label in rows[name]]
+        for name in ("train", "val", "test")
+    }
+    return tuple(Task(name, tuple(intents)) for name, intents in domains.items()), splits
+
+
+class ClincSupply:
+    """The data of read_clinc_examples."""
 
     def __init__(
         self, seed: int, options: ModelOptions, directory: Path, member_count: int, **spec_fields: Any
     ) -> None:
-        domains = json.loads((directory / "domains.json").read_text())
-        splits = json.loads(gzip.decompress((directory / "data_full.json.gz").read_bytes()))
-        task_names = {intent: name for name, intents in domains.items() for intent in intents}
-        tasks = tuple(Task(name, tuple(intents)) for name, intents in domains.items())
+        tasks, splits = read_clinc_examples(directory)
         self.spec = ModelSpec(tasks=tasks, options=options, sequence_length=16, seed=seed, **spec_fields)
         self.generator = np.random.default_rng(seed)
-        training, self.pool, self.held_out = (
-            encode_examples(
-                self.spec, [Example(text, task_names[label], label) for text, label in splits[name]]
-            )
-            for name in ("train", "val", "test")
-        )
+        training, self.pool, self.held_out = (encode_examples(self.spec, rows) for rows in splits.values())
         training = training[self.generator.permutation(len(training))]
         self.probe = training[:PROBE_SAMPLE_COUNT]
         self._unused = training[PROBE_SAMPLE_COUNT:]
