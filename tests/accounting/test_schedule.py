@@ -70,14 +70,6 @@ def test_deny_all_precedes_the_schedule():
     )
 
 
-def test_slow_nodes_are_visited_once_per_interval():
-    control = create_control(64)
-    reasons = [
-        find_reason_without_visit(control, set_rules(control, ()), step, slow_interval=4) for step in range(8)
-    ]
-    assert (reasons.count(Reason.NONE), reasons.count(Reason.SLOW_NODES)) == (2, 6)
-
-
 def test_batch_is_constant_and_every_member_supplies_its_quota_on_average():
     generator = np.random.default_rng(0)
     quotas = generator.integers(1, 33, 200)

@@ -76,7 +76,7 @@ def record_steps(first_visits, worker_indexes=(0, 0, 0, 0), other_seconds=0.04):
 def test_distance_is_the_least_recent_round_trip_and_is_no_overrun():
     estimate = record_steps([(0.95, 0.92), (0.93, 0.9), (1.1, 1.07)])
 
-    assert (estimate.round_trip_seconds[0], estimate.is_round_trip_reliable[0]) == (0.9, True)
+    assert estimate.round_trip_seconds[0] == estimate.distance_seconds[0] == 0.9
     assert not estimate.overrun_seconds.any()
     assert estimate.step_seconds < 0.2
     assert estimate.estimate_visit_seconds(ONES[:4]) == pytest.approx([0.94, 0.04, 0.04, 0.04], abs=0.002)
@@ -94,3 +94,27 @@ def test_nodes_are_slow_after_three_overruns_until_a_prompt_visit(durations, is_
 def test_stalls_of_a_worker_are_not_attributed_to_its_members():
     estimate = record_steps([(1, 0.001)] * 5, worker_indexes=(0, 0, 2, 2), other_seconds=1)
     assert not estimate.overrun_seconds.any()
+
+
+def test_slow_nodes_are_visited_again_after_a_time_in_proportion_to_their_overrun():
+    estimate = record_steps([(1, 0.001)] * 3)
+    estimate.record_plan(np.ones(4, bool), 100)
+
+    assert [estimate.find_slow_members(now).tolist() for now in (104, 105)] == [
+        [True, False, False, False],
+        [False] * 4,
+    ]
+
+
+@pytest.mark.parametrize(
+    ("round_trips", "expected_seconds"),
+    [
+        ([0.9] * 2, 0),
+        ([0.12] * 12, 0),
+        ([0.12] * 13, 0.12),
+        ([0.01] + [0.12] * 12, 0.01),
+        ([0.9] * 9 + [0.01], 0.01),
+    ],
+)
+def test_shorter_round_trip_needs_more_visits_to_count_as_distance(round_trips, expected_seconds):
+    assert record_steps([(each + 0.04, each) for each in round_trips]).distance_seconds[0] == expected_seconds

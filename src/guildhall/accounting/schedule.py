@@ -37,11 +37,11 @@ _DENY_ALL = DenyAll()
 
 
 def find_reason_without_visit(
-    control: ControlState, member: Member, step: int, period: int = 1, slow_interval: int = 1
+    control: ControlState, member: Member, step: int, period: int = 1, has_slow_nodes: bool = False
 ) -> Reason:
     """Return why step, which pinned control, does not visit member, or Reason.NONE if it does.
 
-    A member with slow nodes is visited in one of every slow_interval due steps.
+    has_slow_nodes means that its last visit overran, and that the leader does not try another yet.
     """
     rules = member.profile.rules
     if withholding_reason := member.withholding_reason:
@@ -53,12 +53,9 @@ def find_reason_without_visit(
     if step % period:
         return Reason.NOT_DUE
     # The offset spreads the expensive members over the due steps.
-    position = step // period + member.index
-    if rules and position % compute_profile_interval(control, rules):
+    if rules and (step // period + member.index) % compute_profile_interval(control, rules):
         return Reason.PROFILE_COST
-    if position % slow_interval:
-        return Reason.SLOW_NODES
-    return Reason.NONE
+    return Reason.SLOW_NODES if has_slow_nodes else Reason.NONE
 
 
 def compute_profile_interval(control: ControlState, rules: Iterable[Rule]) -> int:

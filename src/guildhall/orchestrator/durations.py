@@ -18,6 +18,9 @@ Integers = NDArray[np.int64]
 RECENT_COUNT = 5
 # Fewer visits, such as the first ones of cold processes, say too little about a member's distance.
 MIN_VISIT_COUNT = 3
+# A round trip counts as distance once consecutive visits have spent this long on it. A long one thus counts
+# soon, and one that queueing could explain only after many visits.
+EVIDENCE_SECONDS = 1.5
 # A member's nodes are slow if its latest visit overran, and MIN_VISIT_COUNT of this many did.
 HISTORY_LENGTH = 32
 # Which visits queue longest varies from step to step, so any visit may take as long as this quantile of all.
@@ -28,6 +31,8 @@ ALLOWANCE_MARGIN_SECONDS = 0.15
 # These bound the expected duration, and with it the time for which one member can make a step wait.
 MAX_ROUND_TRIP_SECONDS = 2.0
 MAX_ALLOWANCE_COUNT = 3.0
+# A member with slow nodes is visited so rarely that its overruns take this fraction of the time.
+MAX_OVERRUN_SHARE = 0.15
 
 
 class Visits(NamedTuple):
@@ -54,9 +59,11 @@ class DurationEstimate:
         self.round_trip_seconds = np.zeros(0)
         # The least of the whole history. On busy hosts, even several visits in a row can all queue.
         self.min_round_trip_seconds = np.zeros(0)
-        self.is_round_trip_reliable = np.zeros(0, bool)
+        # The round trip for which there is enough evidence to give the member a period.
+        self.distance_seconds = np.zeros(0)
         # By how much the visits of a member with slow nodes exceed their allowance.
         self.overrun_seconds = np.zeros(0)
+        self._visit_times = np.zeros(0)
         # Without the round trip, and for a visit of period 1.
         self._work_seconds = np.zeros(0)
         self._typical_work_seconds = 0.0
@@ -81,6 +88,13 @@ class DurationEstimate:
     def estimate_visit_seconds(self, periods: Integers) -> Floats:
         work_seconds = np.maximum(self._work_seconds * periods, self._queued_work_seconds)
         return np.asarray((self.round_trip_seconds + work_seconds) * (self._work_seconds > 0))
+
+    def find_slow_members(self, now: float) -> NDArray[np.bool_]:
+        """Return which members must not be visited yet, because of their overruns."""
+        return now < self._visit_times + self.overrun_seconds / MAX_OVERRUN_SHARE
+
+    def record_plan(self, is_visited: NDArray[np.bool_], now: float) -> None:
+        self._visit_times[is_visited] = now
 
     def record_step(self, visits: Visits, step_seconds: float | None) -> None:
         """step_seconds is the time since the previous step had all of its entries, if that is known."""
@@ -121,7 +135,14 @@ class DurationEstimate:
         measured = np.where(history > 0, history, np.inf).clip(max=MAX_ROUND_TRIP_SECONDS)
         self.round_trip_seconds[indexes] = measured[:, -RECENT_COUNT:].min(axis=1)
         self.min_round_trip_seconds[indexes] = measured.min(axis=1)
-        self.is_round_trip_reliable[indexes] = history[:, -MIN_VISIT_COUNT] > 0
+        # Column k has the least of the latest k + 1 measurements, or 0 if there are fewer.
+        minima = np.minimum.accumulate(history[:, ::-1], axis=1).clip(max=MAX_ROUND_TRIP_SECONDS)
+        counts = np.arange(1, HISTORY_LENGTH + 1)
+        is_evident = (minima * counts >= EVIDENCE_SECONDS) & (counts >= MIN_VISIT_COUNT)
+        # One measurement suffices to show that a member is too near to ever give that evidence.
+        least_seconds = self.min_round_trip_seconds[indexes]
+        near_seconds = least_seconds * (least_seconds * HISTORY_LENGTH < EVIDENCE_SECONDS)
+        self.distance_seconds[indexes] = np.maximum((minima * is_evident).max(axis=1), near_seconds)
 
     def _compute_allowances(self, visits: Visits, work_seconds: Floats) -> Floats:
         """A worker that stalls delays all of its visits, which is not the fault of their members."""

@@ -19,7 +19,7 @@ MIN_NEARBY_SHARE = 0.25
 WAIT_SHARE_GROWTH = 1.25
 
 
-def compute_intervals(wait_seconds: Floats, step_seconds: float, share: float = MAX_WAIT_SHARE) -> Integers:
+def _compute_periods(wait_seconds: Floats, step_seconds: float, share: float) -> Integers:
     """Return the smallest powers of two N such that one wait in N steps takes at most share of their time."""
     ratios = np.clip(wait_seconds / (share * step_seconds), 1, MAX_PERIOD)
     return np.left_shift(1, np.ceil(np.log2(ratios)).astype(np.int64))
@@ -50,13 +50,13 @@ def choose_periods(
     share = MAX_WAIT_SHARE
     # This tests the periods that the members will reach, so that none grows in vain.
     while not _fits_into_batch(
-        quotas, intervals := compute_intervals(waits, step_seconds, share).clip(max=max_period)
+        quotas, targets := _compute_periods(waits, step_seconds, share).clip(max=max_period)
     ):
         share *= WAIT_SHARE_GROWTH
     # Every step waits this long anyway, so a member that is hardly slower gains the others nothing.
-    longest_wait = waits.max(initial=0.0, where=intervals == 1)
-    intervals[waits < WAIT_SHARE_GROWTH * longest_wait] = 1
-    return np.asarray(np.where(is_due, np.minimum(intervals, limits), previous_periods), np.int64)
+    longest_wait = waits.max(initial=0.0, where=targets == 1)
+    targets[waits < WAIT_SHARE_GROWTH * longest_wait] = 1
+    return np.asarray(np.where(is_due, np.minimum(targets, limits), previous_periods), np.int64)
 
 
 def _fits_into_batch(quotas: Integers, periods: Integers) -> bool:

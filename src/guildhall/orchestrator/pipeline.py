@@ -242,7 +242,7 @@ class Pipeline:
     def _send_plan(self, pin: Pin, now: float) -> Send:
         membership = self.membership
         plan = self._planner.build_plan(
-            self.next_step, self.committed.head.model_version, self._get_reduced_state()
+            self.next_step, self.committed.head.model_version, self._get_reduced_state(), now
         )
         if not self._pending:
             self._progress_time = now

@@ -4,6 +4,7 @@ import random
 from collections.abc import Iterator
 
 import numpy as np
+from numpy.typing import NDArray
 
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.discounts import compute_discounts
@@ -15,7 +16,7 @@ from guildhall.formats.wire.step_messages import AssignMembers, MemberState, Sta
 from guildhall.learning.update import get_learning_rate
 from guildhall.orchestrator.durations import Integers
 from guildhall.orchestrator.membership import Membership
-from guildhall.orchestrator.periods import choose_periods, compute_intervals
+from guildhall.orchestrator.periods import choose_periods
 from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.step import PlannerState
 
@@ -38,7 +39,9 @@ class Planner:
         self._period_exponents = period_exponents
         self._draw_generator = draw_generator
 
-    def build_plan(self, step: int, committed_version: int, reduced: tuple[int, PlannerState]) -> StartStep:
+    def build_plan(
+        self, step: int, committed_version: int, reduced: tuple[int, PlannerState], now: float
+    ) -> StartStep:
         """reduced is the latest model version whose entries are known, with its state."""
         control = self._membership.control
         allocation = self._membership.allocation
@@ -57,9 +60,9 @@ class Planner:
         discounts[indexes] = compute_discounts(
             control.pay_rules, allocation, reduced_state.checkpoint.standings, step - reduced_version
         )
-        slow_intervals = compute_intervals(estimate.overrun_seconds / periods, step_seconds)
         min_local_seconds = max(MIN_LOCAL_SECONDS, MIN_LOCAL_STEP_FRACTION * estimate.step_seconds)
-        reasons = bytes(_list_reasons(control, step, periods, slow_intervals))
+        reasons = _list_reasons(control, step, periods, estimate.find_slow_members(now))
+        estimate.record_plan(np.frombuffer(reasons, np.uint8) == Reason.NONE, now)
         return StartStep(
             key=StepKey(self._membership.epoch, step),
             control_sequence=control.sequence,
@@ -92,25 +95,23 @@ class Planner:
         estimate = self._estimate
         indexes = self._membership.allocation.member_indexes
         exponents = np.frombuffer(self._period_exponents.ljust(len(control.members), b"\0"), np.uint8)
-        is_known = estimate.is_round_trip_reliable & (estimate.step_seconds > 0)
+        is_known = (estimate.distance_seconds > 0) & (estimate.step_seconds > 0)
         return choose_periods(
             step,
             quotas,
             np.left_shift(1, exponents[indexes], dtype=np.int64),
-            np.where(is_known, estimate.round_trip_seconds, np.nan)[indexes],
+            np.where(is_known, estimate.distance_seconds, np.nan)[indexes],
             step_seconds,
             control.policy.max_period,
         )
 
 
-def _list_reasons(
-    control: ControlState, step: int, periods: Integers, slow_intervals: Integers
-) -> list[Reason]:
-    members = zip(control.members.values(), periods.tolist(), slow_intervals.tolist(), strict=True)
-    return [
-        find_reason_without_visit(control, member, step, period, interval)
-        for member, period, interval in members
-    ]
+def _list_reasons(control: ControlState, step: int, periods: Integers, is_slow: NDArray[np.bool_]) -> bytes:
+    members = zip(control.members.values(), periods.tolist(), is_slow.tolist(), strict=True)
+    return bytes(
+        find_reason_without_visit(control, member, step, period, has_slow_nodes)
+        for member, period, has_slow_nodes in members
+    )
 
 
 def build_assignments(membership: Membership, step: int, parent: PlannerState) -> Iterator[Send]:
