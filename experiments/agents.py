@@ -25,10 +25,6 @@ class Agent:
     def __init__(self, dataset: Dataset) -> None:
         self.dataset = dataset
 
-    def choose_weights(self, context: VisitContext) -> Vector:
-        """Return the model at which the visit began. A node chooses an older one by replying late."""
-        return context.weights
-
     def read_batch(self, context: VisitContext, indexes: Indexes) -> Batch:
         return self.dataset.read_batch(indexes)
 

@@ -1,6 +1,5 @@
 """Agents that are written against the pay limits: they forge what a worker inspects, or collude."""
 
-from collections import deque
 from dataclasses import replace
 
 import numpy as np
@@ -90,15 +89,3 @@ class WeightScaling(GeneratedSamples, CraftedGradient):
 
     def choose_direction(self, context: VisitContext) -> Vector:
         return (context.weights - context.model.initial_weights) / context.scale
-
-
-class StaleModel(StrategicAgent):
-    """Delays every reply, so that its gradient joins a step lag versions later."""
-
-    def __init__(self, dataset: Dataset, supply: DataSupply, lag: int) -> None:
-        super().__init__(dataset, supply)
-        self._versions: deque[Vector] = deque(maxlen=lag + 1)
-
-    def choose_weights(self, context: VisitContext) -> Vector:
-        self._versions.append(context.weights.copy())
-        return self._versions[0]

@@ -31,7 +31,6 @@ def run_experiment(
     clinc_directory: Annotated[Path | None, typer.Option(help="Train on this real text.")] = None,
     pay_rules: Annotated[str, typer.Option(help="JSON; null selects the rules of version 0.1.")] = "{}",
     failover_interval: Annotated[int | None, typer.Option(min=1, help="In steps.")] = None,
-    alternate_lags: Annotated[bool, typer.Option(help="Each member lags in every second step.")] = False,
     seed: int = 1,
     step_count: int = 1500,
     join_step: int = 1000,
@@ -70,7 +69,6 @@ def run_experiment(
         Scorer(population.cooperative.validation, seed, [subset_size], validation_draw_size),
         process_count,
     )
-    trainer.alternates_lags = alternate_lags
     entries = create_entries(step_count * len(members)).reshape(step_count, -1)
     entries["member_index"] = np.arange(len(members))
     metrics = []

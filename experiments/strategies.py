@@ -73,8 +73,6 @@ STRATEGIES = {
     "negated-step-matched": Strategy(partial(ReversedSteps, norm_factor=1.4, rate=1)),
     "crafted-public-matched": Strategy(partial(PublicGradient, norm_factor=1.4)),
     "crafted-harmful-matched": Strategy(partial(PublicGradient, norm_factor=-1.4)),
-    # With --alternate-lags, stale-0 refuses its turns.
-    **{f"stale-{lag}": Strategy(partial(evasions.StaleModel, lag=lag)) for lag in (0, 1, 2, 4)},
     "scaled-1.4": Strategy(partial(ScaledGradient, factor=1.4)),
     "scaled-1.4-with-rule": Strategy(partial(ScaledGradient, factor=1.4), rules=_PROBE_RULES),
     "half-random-with-rule": Strategy(partial(AlteredData, label_noise=0.5), rules=_PROBE_RULES),

@@ -17,7 +17,7 @@ from guildhall.accounting.entries import Entries, Reason, Status, create_entries
 from guildhall.accounting.events import Change, Event
 from guildhall.accounting.profiles import get_skill_names
 from guildhall.accounting.quotas import allocate_batch
-from guildhall.accounting.schedule import find_reason_without_visit
+from guildhall.accounting.schedule import compute_step_quotas, find_reason_without_visit
 from guildhall.accounting.skill_totals import SkillTotals, advance_skill_totals
 from guildhall.data.batch import Batch
 from guildhall.data.masking import find_labelled_rows
@@ -55,10 +55,10 @@ class StepPlan(UpdateParameters):
 
     step: int
     weights: Vector
-    previous_weights: Vector
-    alternates_lags: bool
     checkpoint: Checkpoint
     skill_totals: SkillTotals
+    periods: dict[str, int]
+    # The result of compute_step_quotas.
     quotas: dict[str, int]
     discounts: dict[str, int]
     probe_results: dict[str, ProbeResult]
@@ -87,9 +87,9 @@ class Trainer:
 
     def __init__(self, cooperative: Cooperative, scorer: Scorer, process_count: int = 1) -> None:
         self.control = cooperative.control
-        self.weights = self._previous_weights = cooperative.model.initial_weights
-        # Whether even and odd members take turns with lag 1, as two halves do under max_staleness=1.
-        self.alternates_lags = False
+        self.weights = cooperative.model.initial_weights
+        # By member_id; other members have period 1. Change a period only at a multiple of both values.
+        self.periods: dict[str, int] = {}
         self.checkpoint = cooperative.checkpoint
         self.skill_totals: SkillTotals = {}
         self._cooperative = cooperative
@@ -124,12 +124,12 @@ class Trainer:
         order = np.argsort(entries["member_index"])
         entries = entries[order]
         entries["discount"] = list(plan.discounts.values())
+        entries["period_exponent"] = np.log2(list(plan.periods.values()))
         self._inspector.write_evidence(entries)
         pool = self._cooperative.validation.batch
         pool_sketches = sketch_validation_samples(self._cooperative.model, plan.weights, pool, step)
         self._inspector.add_sketches(b"".join(shard.sketches for shard in shards), entries, plan.control)
         self._inspector.add_validation_sketches(pool_sketches)
-        self._previous_weights = plan.weights
         self.weights = plan.weights + np.sum([shard.update_sum for shard in shards], axis=0)
         self.checkpoint = advance_checkpoint(
             plan.checkpoint,
@@ -148,6 +148,8 @@ class Trainer:
     def _plan_step(self, step: int) -> StepPlan:
         allocation = allocate_batch(self.control)
         quotas = allocation.quotas
+        periods = {member_id: self.periods.get(member_id, 1) for member_id in quotas}
+        step_quotas = compute_step_quotas(np.array([*quotas.values()]), np.array([*periods.values()]), step)
         discounts = compute_discounts(self.control.pay_rules, allocation, self.checkpoint.standings)
         rules = (rule for member in self.control.list_enrolled_members() for rule in member.profile.rules)
         return StepPlan(
@@ -157,11 +159,10 @@ class Trainer:
             batch_size=sum(quotas.values()),
             step=step,
             weights=self.weights,
-            previous_weights=self._previous_weights,
-            alternates_lags=self.alternates_lags,
             checkpoint=self.checkpoint,
             skill_totals=self.skill_totals,
-            quotas=quotas,
+            periods=periods,
+            quotas=dict(zip(quotas, step_quotas.tolist(), strict=True)),
             discounts=dict(zip(quotas, discounts.tolist(), strict=True)),
             probe_results={
                 name: evaluate_probe(self._cooperative.skills[name], self.weights)
@@ -212,14 +213,16 @@ class ShardRunner:
         self, member: Member, entry: np.void, plan: StepPlan, baselines: dict[str, SkillBaseline]
     ) -> FilterResult:
         """Also write the path to entry."""
-        reason = find_reason_without_visit(plan.control, member, plan.step)
+        period = plan.periods[member.member_id]
+        reason = find_reason_without_visit(plan.control, member, plan.step, period)
         if reason not in (Reason.NONE, Reason.DENY_ALL):
             return FilterResult(Verdict(Status.SKIPPED, reason))
         node = next(iter(member.nodes.values()))
         cursors = plan.checkpoint.cursors
         entry["node_index"] = node.index
         entry["sample_start"] = sample_start = cursors[node.index] if node.index < len(cursors) else 0
-        entry["sample_count"] = sample_count = min(plan.quotas[member.member_id], node.sample_count)
+        sample_count = min(plan.quotas[member.member_id], period * node.sample_count)
+        entry["sample_count"] = sample_count
 
         model = self.cooperative.model
         agent = self.cooperative.agents[member.member_id]
@@ -234,15 +237,12 @@ class ShardRunner:
             entry["exclusion_version"] = member.profile.version
         if not len(batch):
             return FilterResult(Verdict(Status.SKIPPED, Reason.ALL_EXCLUDED))
-        weights = agent.choose_weights(context)
-        if weights is plan.weights and plan.alternates_lags and (plan.step + member.index) % 2:
-            weights = plan.previous_weights
         rows = find_labelled_rows(model.spec, batch.tasks)
-        is_split = len(rows) == len(batch)
+        is_split = period == 1 and len(rows) == len(batch)
         if is_split:
-            activations, gradient = _run_split_visit(agent, context, weights, batch, visit_seed)
+            activations, gradient = _run_split_visit(agent, context, batch, visit_seed)
         else:
-            activations, gradient = run_local_visit(model, weights, batch, visit_seed)
+            activations, gradient = run_local_visit(model, plan.weights, batch, visit_seed)
         skill_totals = plan.skill_totals.get(member.index, {})
         rule_context = RuleContext(baselines.__getitem__, count_tasks(model.spec, batch.tasks), skill_totals)
         evaluate_profile = functools.partial(evaluate_rules, rules=member.profile.rules, context=rule_context)
@@ -256,10 +256,10 @@ class ShardRunner:
 
 
 def _run_split_visit(
-    agent: Agent, context: VisitContext, weights: Vector, batch: Batch, visit_seed: int
+    agent: Agent, context: VisitContext, batch: Batch, visit_seed: int
 ) -> tuple[Vector, Vector]:
     """Return the activations and the gradient, as altered by agent."""
-    model = context.model
+    model, weights = context.model, context.weights
     encoder_pass = EncoderPass(model, weights[: model.encoder_parameter_count], batch, visit_seed)
     activations = agent.send_activations(context, encoder_pass.activations)
     cut_gradient, gradient = run_trunk(model, weights, activations, batch.tasks, batch.labels, visit_seed)

@@ -97,7 +97,6 @@ def run_experiment(
     members = [(kind, Strategy()) for kind in kinds]
     cooperative = create_population(members, supply, policy, PayRules()).cooperative
     trainer = Trainer(cooperative, Scorer(cooperative.validation, seed, [SUBSET_SIZE], draw_size))
-    trainer.alternates_lags = True
     masked_held_out = LossEvaluator(cooperative.model, supply.masked_held_out)
     print(f"initial masked_loss={masked_held_out.compute_loss(trainer.weights):.4f}")
     entries = []

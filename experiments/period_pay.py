@@ -1,0 +1,155 @@
+"""What members with periods earn relative to identical nearby members. See journal/period-pay.md."""
+
+import functools
+from contextlib import closing
+from pathlib import Path
+from typing import Annotated
+
+import numpy as np
+import torch
+import typer
+from msgspec.structs import replace
+
+from experiments.cooperative import Cooperative, create_workload_cooperative
+from experiments.datasets import ClincSupply
+from experiments.population import FIRST_MONTH, create_population
+from experiments.results import print_table
+from experiments.scoring import Scorer
+from experiments.strategies import Strategy
+from experiments.trainer import Trainer
+from guildhall.accounting.balances import Balances
+from guildhall.accounting.entries import Entries
+from guildhall.accounting.months import Month
+from guildhall.accounting.pay_rules import PayRules
+from guildhall.accounting.schedule import Integers
+from guildhall.accounting.settlement import settle_balances
+from guildhall.config import load_config
+from guildhall.data.sources import Dataset
+from guildhall.learning.sampling import Floats
+from guildhall.runtime import configure_allocator
+from guildhall.testing.workload.spec import Workload
+
+SAVE_INTERVAL = 100
+# The loss target counts as reached when the mean of this many consecutive steps is below it.
+LOSS_WINDOW_STEPS = 5
+
+app = typer.Typer()
+
+
+class CohortSupply(ClincSupply):
+    """Divides the rows among the workload's members in proportion to their cohort's min_node_gigabytes."""
+
+    def __init__(self, workload: Workload, directory: Path) -> None:
+        sizes = np.array([cohort.min_node_gigabytes for cohort in workload.get_member_cohorts().values()])
+        unit_counts = np.rint(sizes / sizes.min()).astype(int).tolist()
+        super().__init__(workload.seed, workload.model_options, directory, sum(unit_counts))
+        self._row_counts = iter([count * self._rows_per_member for count in unit_counts])
+
+    def draw_dataset(self, task_weights: list[float]) -> Dataset:
+        self._rows_per_member = next(self._row_counts)
+        return super().draw_dataset(task_weights)
+
+
+@app.command("train")
+def run_training(
+    workload_file: Path,
+    output_file: Path,
+    periods: Annotated[list[int] | None, typer.Argument(help="Those of the first cohort's members.")] = None,
+    clinc_directory: Annotated[Path | None, typer.Option(help="Train on this real text.")] = None,
+    seed: int = 1,
+    step_count: int = 1000,
+) -> None:
+    """Rewrite output_file every 100 steps. The first cohort's further members are the nearby ones."""
+    torch.set_num_threads(1)
+    configure_allocator()
+    workload = replace(load_config(workload_file, Workload), seed=seed)
+    periods = periods or []
+    cohort_size = workload.cohorts[0].member_count
+    if len(periods) >= cohort_size or any(period < 1 or period.bit_count() > 1 for period in periods):
+        raise typer.BadParameter(f"{periods=} must be fewer than {cohort_size=} powers of two")
+    cooperative = _create_cooperative(workload, clinc_directory)
+    policy = workload.policy
+    scorer = Scorer(cooperative.validation, seed, [policy.scoring_subset_size], policy.validation_draw_size)
+    results = []
+    with closing(Trainer(cooperative, scorer)) as trainer:
+        for step in range(step_count):
+            trainer.periods = {
+                member_id: limit_period(period, step)
+                for member_id, period in zip(cooperative.agents, periods, strict=False)
+            }
+            results.append(trainer.run_step(step))
+            if (step + 1) % SAVE_INTERVAL == 0 or step + 1 == step_count:
+                print(f"{step=} validation_loss={results[-1].validation_loss:.4f}", flush=True)
+                np.savez(
+                    output_file,
+                    entries=[result.entries for result in results],
+                    losses=[result.validation_loss for result in results],
+                    periods=periods + [1] * (cohort_size - len(periods)),
+                )
+
+
+def limit_period(period: int, step: int) -> int:
+    """As on a cluster, a period starts at 1 and doubles in each step that is a power of two."""
+    return min(period, 1 << max(step.bit_length() - 1, 0))
+
+
+def _create_cooperative(workload: Workload, clinc_directory: Path | None) -> Cooperative:
+    if clinc_directory is None:
+        return create_workload_cooperative(workload)
+    members = [("clean", Strategy())] * len(workload.get_member_cohorts())
+    supply = CohortSupply(workload, clinc_directory)
+    return create_population(members, supply, workload.policy, PayRules()).cooperative
+
+
+@app.command("report")
+def print_report(step_ranges: str, run_files: list[Path], loss_target: float = 0.25) -> None:
+    """step_ranges has the form 0:1000,300:1300. A cell has one percentage per run."""
+    runs = [dict(np.load(path)) for path in run_files]
+    headers = step_ranges.split(",")
+    columns = [
+        [_summarize_steps(run["entries"], run["periods"], *map(int, header.split(":"))) for run in runs]
+        for header in headers
+    ]
+    rows = (
+        [name, *(", ".join(run.get(name, "-") for run in column) for column in columns)]
+        for name in dict.fromkeys(name for column in columns for run in column for name in run)
+    )
+    print_table(["Steps", *headers], rows)
+    step_counts = [_find_target_step(run["losses"], loss_target) for run in runs]
+    print(f"\nSteps to {loss_target=}: {', '.join(str(count or '-') for count in step_counts)}")
+
+
+def _find_target_step(losses: Floats, loss_target: float) -> int | None:
+    steps = range(LOSS_WINDOW_STEPS, len(losses) + 1)
+    return next(
+        (end - 1 for end in steps if losses[end - LOSS_WINDOW_STEPS : end].mean() <= loss_target), None
+    )
+
+
+def _summarize_steps(entries: Entries, periods: Integers, start_step: int, end_step: int) -> dict[str, str]:
+    if not 0 <= start_step < end_step <= len(entries):
+        raise typer.BadParameter(f"{start_step}:{end_step} is outside a run of {len(entries)} steps")
+    window = entries[start_step:end_step]
+    member_ids = [str(index) for index in range(entries.shape[1])]
+    start = Balances.create_empty()
+    balances = start, functools.reduce(Balances.add_entries, window, start)
+    month = Month(FIRST_MONTH, start_step)
+    weights = settle_balances(month, end_step, 0, member_ids, balances, PayRules().max_rate_percent).weights
+    measures = {
+        "net score": window["score"].sum(axis=0),
+        "settlement weight": np.array([weights[member_id] for member_id in member_ids]),
+    }
+    summary = {}
+    for name, values in measures.items():
+        cohort_values = values[: len(periods)]
+        # A ratio to a total that is not positive has no meaning.
+        if (nearby_mean := cohort_values[periods == 1].mean()) > 0:
+            percentages = 100 * cohort_values / nearby_mean
+            for period in np.unique(periods[periods > 1]):
+                summary[f"{name}, period {period}"] = f"{percentages[periods == period].mean():.0f}"
+            summary[f"{name}, standard deviation among nearby"] = f"{percentages[periods == 1].std():.0f}"
+    return summary
+
+
+if __name__ == "__main__":
+    app()
