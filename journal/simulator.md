@@ -73,3 +73,5 @@ random seeds tolerate slow recovery.
 Before the relay tree, `guildhall simulate --seeds 10000` reported no violation in 217,751 committed steps and 103,900
 faults, with each of the 154 pairs of that time hit at least 261 times. It took 107 minutes of CPU time on an AMD EPYC.
 The runs with [bounded staleness](regions-and-staleness.md#choice) came later.
+With periods, seeds 200,000 to 200,499 had no violation in 28,716 steps and 4,785 faults. They had 3,893 visits with a period,
+1,439 changes of period, 320 failovers within a period and 2,348 skips for slow nodes.
