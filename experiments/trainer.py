@@ -238,7 +238,7 @@ class ShardRunner:
         if not len(batch):
             return FilterResult(Verdict(Status.SKIPPED, Reason.ALL_EXCLUDED))
         rows = find_labelled_rows(model.spec, batch.tasks)
-        is_split = period == 1 and len(rows) == len(batch)
+        is_split = len(rows) == len(batch)
         if is_split:
             activations, gradient = _run_split_visit(agent, context, batch, visit_seed)
         else:
