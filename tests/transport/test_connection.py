@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 from dataclasses import replace
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -11,6 +12,7 @@ from guildhall.transport.connection import (
     FRAME_HEADER,
     MAX_QUEUED_MESSAGES,
     Channel,
+    Connection,
     ConnectionClosedError,
     ProtocolError,
     encode_frame,
@@ -71,6 +73,22 @@ def test_messages_arrive_in_order_across_fragments_and_a_full_queue(link):
             return [await connection.receive_message() for _ in payloads]
 
     assert [bytes(message.data) for message in uvloop.run(run_scenario())] == payloads
+
+
+def test_receive_buffer_follows_the_received_bytes_and_is_released_between_frames():
+    connection = Connection({})
+    connection._channel = replace(CHANNEL, max_frame_bytes=1 << 30)
+    connection._transport = Mock()
+
+    def receive_bytes(data):
+        connection.get_buffer(len(data))[: len(data)] = data
+        connection.buffer_updated(len(data))
+
+    receive_bytes(encode_frame(Message(memoryview(bytes(1 << 16))), PROTOCOL))
+    assert len(connection.get_buffer(1)) < 1024
+    receive_bytes(FRAME_HEADER.pack(PROTOCOL.version, 1 << 30))
+    receive_bytes(bytes(4096))
+    assert len(connection.get_buffer(1)) < 2 << 20
 
 
 @pytest.mark.parametrize(

@@ -31,9 +31,12 @@ ANSWER_TIMER_FACTOR = 1.05
 # Reading from the socket pauses while this many messages wait for receive_message.
 MAX_QUEUED_MESSAGES = 64
 INITIAL_RECEIVE_BUFFER_BYTES = 1 << 20
+# Space beyond the expected bytes. A read that fills its buffer makes the event loop read again.
+SPARE_BUFFER_BYTES = 512
 
 logger = logging.getLogger(__name__)
 _encoder = msgspec.msgpack.Encoder()
+_EMPTY_BUFFER = memoryview(b"")
 
 
 class ConnectionClosedError(UnavailableError):
@@ -65,7 +68,7 @@ def encode_frame(message: msgspec.Struct, protocol: WireProtocol) -> bytearray:
     return frame
 
 
-class Connection(asyncio.Protocol):
+class Connection(asyncio.BufferedProtocol):
     """One end of a connection. channels maps each accepted peer role to its Channel."""
 
     peer: PeerIdentity
@@ -77,7 +80,10 @@ class Connection(asyncio.Protocol):
     ) -> None:
         self._channels = channels
         self._on_open = on_open
-        self._buffer = bytearray()
+        # The first _received_count bytes of _buffer are the start of a frame of _frame_size, or 0 if unknown.
+        self._buffer = _EMPTY_BUFFER
+        self._received_count = 0
+        self._frame_size = 0
         self._messages: deque[Any] = deque()
         self._is_readable = asyncio.Event()
         self._handle_message: Callable[[Any], None] | None = None
@@ -164,12 +170,25 @@ class Connection(asyncio.Protocol):
     def connection_lost(self, error: Exception | None) -> None:
         self.close(str(error or "closed by the peer"))
 
-    def data_received(self, data: bytes) -> None:
+    def get_buffer(self, size_hint: int) -> memoryview:
+        """Return memory for at least size_hint bytes, into which TLS decrypts."""
+        count = self._received_count
+        min_size = count + max(size_hint, 1)
+        if len(self._buffer) < min_size:
+            # A header alone cannot reserve much memory, and the copies of a large frame take linear time.
+            frame_size = min(self._frame_size, max(4 * count, INITIAL_RECEIVE_BUFFER_BYTES))
+            buffer = memoryview(bytearray(max(min_size, frame_size) + SPARE_BUFFER_BYTES))
+            if count:
+                buffer[:count] = self._buffer[:count]
+            self._buffer = buffer
+        return self._buffer[count:]
+
+    def buffer_updated(self, byte_count: int) -> None:
         self._idle_tick_count = 0
-        self._buffer += data
-        while not self._error and len(self._buffer) >= FRAME_HEADER.size:
+        self._received_count += byte_count
+        while not self._error and self._received_count >= FRAME_HEADER.size:
             version, body_size = FRAME_HEADER.unpack_from(self._buffer)
-            frame_size = FRAME_HEADER.size + body_size
+            self._frame_size = frame_size = FRAME_HEADER.size + body_size
             if version != (protocol := self._channel.protocol).version:
                 self.close(
                     f"protocol_version={version}; expected {protocol.version} on the {protocol.name} link; "
@@ -178,13 +197,16 @@ class Connection(asyncio.Protocol):
                 )
             elif body_size > (limit := self._channel.max_frame_bytes):
                 self.close(f"frame of {body_size} bytes exceeds max_frame_bytes={limit}", ProtocolError)
-            elif len(self._buffer) < frame_size:
+            elif self._received_count < frame_size:
                 return
             else:
-                # Decoded memoryview fields alias the old buffer, so it is replaced instead of resized.
-                frame, self._buffer = self._buffer, self._buffer[frame_size:]
+                # Decoded memoryview fields alias the frame, so its memory is never written again.
+                body = self._buffer[FRAME_HEADER.size : frame_size]
+                self._received_count -= frame_size
+                self._buffer = self._buffer[frame_size:] if self._received_count else _EMPTY_BUFFER
+                self._frame_size = 0
                 if body_size:
-                    self._enqueue_message(memoryview(frame)[FRAME_HEADER.size : frame_size])
+                    self._enqueue_message(body)
                 elif self._channel.answers_heartbeats and self._timer:
                     self._timer.cancel()
                     self._handle_tick()

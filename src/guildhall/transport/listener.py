@@ -37,7 +37,7 @@ class Listener:
     def __init__(
         self,
         sockets: Sequence[socket.socket],
-        create_protocol: Callable[[], asyncio.Protocol],
+        create_protocol: Callable[[], asyncio.BaseProtocol],
         context: ssl.SSLContext,
     ) -> None:
         self._loop = asyncio.get_running_loop()
@@ -111,7 +111,7 @@ class Listener:
 
 
 async def open_listener(
-    create_protocol: Callable[[], asyncio.Protocol], host: str, port: int, context: ssl.SSLContext
+    create_protocol: Callable[[], asyncio.BaseProtocol], host: str, port: int, context: ssl.SSLContext
 ) -> Listener:
     """Listen on every address of host."""
     results = await asyncio.get_running_loop().getaddrinfo(

@@ -118,7 +118,7 @@ class Process(VirtualLoop):
 class Listener:
     process: Process
     port: int
-    protocol_factory: Callable[[], asyncio.Protocol]
+    protocol_factory: Callable[[], asyncio.BufferedProtocol]
 
     def close(self) -> None:
         del self.process.network.listeners[self.port]
@@ -129,7 +129,7 @@ class Stream(asyncio.Transport):
 
     peer: "Stream"
 
-    def __init__(self, process: Process, protocol: asyncio.Protocol) -> None:
+    def __init__(self, process: Process, protocol: asyncio.BufferedProtocol) -> None:
         super().__init__({"ssl_object": self})
         self.process = process
         self.protocol = protocol
@@ -180,7 +180,8 @@ class Stream(asyncio.Transport):
         if self.is_closing():
             return
         if data:
-            self.protocol.data_received(data)
+            self.protocol.get_buffer(len(data))[: len(data)] = data
+            self.protocol.buffer_updated(len(data))
         else:
             self.protocol.connection_lost(None)
 
