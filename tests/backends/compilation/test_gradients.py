@@ -4,7 +4,10 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import torch
+from torch.nn import functional
 
+from guildhall.backends.compilation.capture import capture_graph
 from guildhall.backends.compilation.deferred_sums import DeferredSumProgram
 from guildhall.backends.compilation.gradients import (
     get_encoder_programs,
@@ -12,8 +15,11 @@ from guildhall.backends.compilation.gradients import (
     get_trunk_program,
     get_visit_program,
 )
-from guildhall.backends.compilation.verification import perturb_weights
+from guildhall.backends.compilation.ir import count_iterations, list_reductions
+from guildhall.backends.compilation.rewrites import remove_dead_kernels
+from guildhall.backends.compilation.verification import compile_verified_program, perturb_weights
 from guildhall.backends.eager import EagerBackend, run_split_visit
+from guildhall.backends.passes import backpropagate_gradient
 from guildhall.backends.selection import get_backend
 from guildhall.data.batch import Batch
 from guildhall.data.synthetic import create_validation_set
@@ -114,6 +120,31 @@ def test_deferred_trunk_gradient_overwrites_its_vector_and_equals_eager_executio
     expected_cut_gradient, expected = EagerBackend(model).run_trunk(*arguments, None)
     assert compute_relative_error(cut_gradient, expected_cut_gradient) < 1e-5
     assert compute_relative_error(gradient, expected) < 1e-5
+
+
+@pytest.mark.parametrize(("is_modified", "expected_product_count"), [(False, 2), (True, 3)])
+def test_linear_layer_after_a_first_norm_needs_no_input_gradient(is_modified, expected_product_count):
+    row_count, width, output_width = 32, 8, 24
+
+    def differentiate_layers(weights, rows):
+        parameters = gain, offset, matrix = weights.requires_grad_().split(
+            [width, width, output_width * width]
+        )
+        states = functional.layer_norm(rows, [width], gain, offset)
+        outputs = functional.linear(states.mul_(2) if is_modified else states, matrix.view(-1, width))
+        return [outputs, backpropagate_gradient(outputs, outputs.detach(), parameters)]
+
+    generator = torch.Generator().manual_seed(0)
+    weights = torch.randn((2 + output_width) * width, generator=generator)
+    rows = torch.randn(3, row_count, width, generator=generator)
+    graph = capture_graph(differentiate_layers, weights, [rows[:1]], is_single_sample=True)
+    sizes = [
+        count_iterations(reduction.body.axes)
+        for kernel in remove_dead_kernels(graph.kernels, graph.output_shapes)
+        for reduction in list_reductions(kernel.value)
+    ]
+    assert sizes.count(row_count * width * output_width) == expected_product_count
+    assert compile_verified_program("test", differentiate_layers, weights.numpy(), [rows], lane_count=1)
 
 
 def test_gradient_of_confident_predictions_keeps_its_relative_precision():

@@ -4,6 +4,7 @@ This uses the dispatcher hook on which make_fx is built. make_fx itself imports 
 longer than a whole compilation.
 """
 
+import contextlib
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -26,6 +27,7 @@ from guildhall.backends.compilation.ir import (
     UnsupportedModelError,
 )
 from guildhall.backends.compilation.lowering import LOWERINGS, DropoutMask, KernelRecorder
+from guildhall.backends.compilation.norm_folding import NormFoldingMode
 from guildhall.backends.compilation.substitutions import SUBSTITUTIONS
 from guildhall.backends.passes import TensorFunction
 from guildhall.models.dispatch import DispatchMode
@@ -63,8 +65,13 @@ class Graph:
     dtype: FloatType
 
 
-def capture_graph(function: TensorFunction, weights: Tensor, samples: Sequence[Tensor]) -> Graph:
-    """Run function(weights, *samples) once. Operators that depend on neither argument become constants."""
+def capture_graph(
+    function: TensorFunction, weights: Tensor, samples: Sequence[Tensor], is_single_sample: bool = False
+) -> Graph:
+    """Run function(weights, *samples) once. Operators that depend on neither argument become constants.
+
+    is_single_sample selects the rewrites for a program that runs one sample at a time.
+    """
     recorder = KernelRecorder(weights.dtype)
     weights, *samples = (_copy_contiguous(tensor) for tensor in (weights, *samples))
     weight_buffer = recorder.create_buffer(weights, Source.WEIGHTS)
@@ -74,7 +81,9 @@ def capture_graph(function: TensorFunction, weights: Tensor, samples: Sequence[T
         # While is_compiling() is true, nn.Transformer and Hugging Face models do not branch on the mask.
         # Without oneDNN, an LSTM consists of the operators of its cells.
         without_onednn = torch.backends.mkldnn.flags(False, allow_tf32=None)
-        with torch.compiler._compile_session_context(), without_onednn, _SubstitutionMode(recorder), mode:
+        folding = NormFoldingMode() if is_single_sample else contextlib.nullcontext()
+        session = torch.compiler._compile_session_context()
+        with session, without_onednn, folding, _SubstitutionMode(recorder), mode:
             outputs = function(weights, *samples)
         if mode.error:
             raise mode.error

@@ -71,7 +71,8 @@ def compile_verified_passes(
     """Like compile_verified_program, for a program with several passes that runs one sample at a time."""
     try:
         with COMPILATION_LOCK:
-            graph = capture_graph(function, torch.tensor(weights / 2), [x[:1] for x in samples])
+            examples = [x[:1] for x in samples]
+            graph = capture_graph(function, torch.tensor(weights / 2), examples, is_single_sample=True)
             program = create_program(graph, Target(1, dtype=graph.dtype))
         arrays = [tensor.numpy() for tensor in samples]
         _check_outputs(program.run_once(weights, arrays, dropout_seed=0), function, weights, arrays)
