@@ -197,6 +197,7 @@ def test_result_does_not_depend_on_the_lane_count(lane_count):
         (torch.sigmoid, 1e-37),
         (torch.erf, 5e-7),
         (functional.gelu, 1.5e-6),
+        (lambda x: torch.ops.aten.gelu_backward(torch.ones_like(x), x), 3e-7),
         (lambda x: functional.gelu(x[:, None] * torch.ones(2, 2)), 7e-7),
     ],
 )
@@ -214,6 +215,7 @@ def test_transcendental_function_is_accurate_over_its_domain(function, absolute_
         (functional.silu, 0),
         (torch.erf, 2e-15),
         (functional.gelu, 2e-15),
+        (lambda x: torch.ops.aten.gelu_backward(torch.ones_like(x), x), 2e-15),
         (nn.GELU("tanh"), 2e-15),
     ],
 )

@@ -1,6 +1,5 @@
 """Autograd's backward operators in terms of simpler ones. Each function has the signature of its operator."""
 
-import math
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
@@ -16,15 +15,6 @@ from guildhall.backends.compilation.decompositions import (
 
 # The gradient of indexing compares each index with each element of the indexed tensor.
 MAX_INDEX_COMPARISONS = 2**18
-
-
-def _differentiate_gelu(gradient: Tensor, x: Tensor, approximate: str = "none") -> Tensor:
-    if approximate == "tanh":
-        rate = math.sqrt(8 / math.pi)
-        gate = (x * (x * x * 0.044715 + 1) * rate).sigmoid()
-        return gradient * gate * (1 + x * (1 - gate) * (x * x * (3 * 0.044715) + 1) * rate)
-    density = (x * x * -0.5).exp() * math.sqrt(0.5 / math.pi)
-    return gradient * ((x * math.sqrt(0.5)).erf() * 0.5 + 0.5 + x * density)
 
 
 def _differentiate_silu(gradient: Tensor, x: Tensor) -> Tensor:
@@ -153,7 +143,6 @@ def _differentiate_view(
 
 
 BACKWARD_DECOMPOSITIONS: dict[str, Callable[..., Any]] = {
-    "gelu_backward": _differentiate_gelu,
     "silu_backward": _differentiate_silu,
     "glu_backward": _differentiate_glu,
     "tanh_backward": lambda gradient, y: gradient * (1 - y * y),

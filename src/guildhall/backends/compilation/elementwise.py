@@ -20,6 +20,16 @@ _EXP_POLYNOMIAL = (1, 1, 0.4999999344, 0.1666652045, 0.04166838993, 0.0083687384
 _CDF_NUMERATOR = (0.3989422346, 0.03385298649, 4.677280808e-3, 1.688290391e-4, 6.352130939e-6, 2.274907257e-8)
 _CDF_DENOMINATOR = (1, 0.2515227713, 0.02864606445, 1.88446386e-3, 7.364853052e-5, 1.197496375e-6)
 _CDF_LIMIT = 5.5
+# (gelu'(x) - 0.5) / x likewise for |x| <= _SLOPE_LIMIT, with an error of 4e-9:
+_SLOPE_NUMERATOR = (
+    *(0.7978845312, -0.0223711287, 0.01385733522, 2.027335756e-4),
+    *(3.409190399e-5, 9.225363417e-7, 1.704642241e-8),
+)
+_SLOPE_DENOMINATOR = (
+    *(1, 0.3052949098, 0.04413363901, 3.97151472e-3),
+    *(2.453247432e-4, 1.030776208e-5, 3.389805962e-7, 1.314772206e-9),
+)
+_SLOPE_LIMIT = 6.0
 # normal_cdf(-x) = (p(0) / p(x)) ** 32 / 2 for x >= 0, with an error of 2e-7 in GELU:
 _TAIL_POLYNOMIAL = (0.875, 0.02181695375, 8.975636124e-3, 1.217120555e-3, -7.019442985e-5, 1.740629446e-5)
 _TAIL_SQUARING_COUNT = 5
@@ -67,10 +77,15 @@ def _compute_log1p(x: Expression) -> Expression:
     return apply_operator("log", x + 1) + (bounded - (bounded + 1 - 1)) / (bounded + 1)
 
 
-def _compute_centered_cdf(x: Expression) -> Expression:
-    x = clamp_value(x, -_CDF_LIMIT, _CDF_LIMIT)
+def _evaluate_odd_rational(
+    numerator: Sequence[float], denominator: Sequence[float], limit: float, x: Expression
+) -> Expression:
+    x = clamp_value(x, -limit, limit)
     square = x * x
-    return x * (evaluate_polynomial(_CDF_NUMERATOR, square) / evaluate_polynomial(_CDF_DENOMINATOR, square))
+    return x * (evaluate_polynomial(numerator, square) / evaluate_polynomial(denominator, square))
+
+
+_compute_centered_cdf = partial(_evaluate_odd_rational, _CDF_NUMERATOR, _CDF_DENOMINATOR, _CDF_LIMIT)
 
 
 def _compute_tanh(x: Expression) -> Expression:
@@ -101,6 +116,19 @@ def _compute_gelu_from_tail(x: Expression) -> Expression:
     for _ in range(_TAIL_SQUARING_COUNT):
         power, scale = power * power, scale * scale
     return clamp_value(x, 0) - magnitude / power * (scale / 2)
+
+
+def compute_tanh_gelu_slope(x: Expression, compute_sigmoid: Callable[[Expression], Expression]) -> Expression:
+    rate = math.sqrt(8 / math.pi)
+    gate = compute_sigmoid(x * (x * x * 0.044715 + 1) * rate)
+    return gate * (x * (gate * -1 + 1) * (x * x * (3 * 0.044715) + 1) * rate + 1)
+
+
+def _differentiate_gelu(gradient: Expression, x: Expression, approximate: str = "none") -> Expression:
+    """One rational function takes half the operations of the distribution function and the density."""
+    if approximate == "tanh":
+        return gradient * compute_tanh_gelu_slope(x, _compute_sigmoid)
+    return gradient * (_evaluate_odd_rational(_SLOPE_NUMERATOR, _SLOPE_DENOMINATOR, _SLOPE_LIMIT, x) + 0.5)
 
 
 def _compute_power(x: Expression, exponent: Expression) -> Expression:
@@ -136,6 +164,7 @@ ELEMENTWISE_OPERATORS: dict[str, Callable[..., Expression]] = {
     "sigmoid": _compute_sigmoid,
     "silu": lambda x: x * _compute_sigmoid(x),
     "gelu": _compute_gelu,
+    "gelu_backward": _differentiate_gelu,
     "relu": lambda x: clamp_value(x, 0),
     "clamp": clamp_value,
     "masked_fill": lambda x, mask, value: apply_operator("where", mask, value, x),

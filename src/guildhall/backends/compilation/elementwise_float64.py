@@ -11,6 +11,7 @@ from guildhall.backends.compilation.elementwise import (
     ELEMENTWISE_OPERATORS,
     clamp_value,
     compute_exp,
+    compute_tanh_gelu_slope,
     evaluate_polynomial,
 )
 from guildhall.backends.compilation.ir import Expression, apply_operator
@@ -66,6 +67,13 @@ def _compute_gelu(x: Expression, approximate: str = "none") -> Expression:
     return clamp_value(x, 0) - magnitude * 0.5 * _compute_erfc(magnitude * math.sqrt(0.5))
 
 
+def _differentiate_gelu(gradient: Expression, x: Expression, approximate: str = "none") -> Expression:
+    if approximate == "tanh":
+        return gradient * compute_tanh_gelu_slope(x, _compute_sigmoid)
+    density = _compute_exp(x * x * -0.5) * math.sqrt(0.5 / math.pi)
+    return gradient * (_compute_erf(x * math.sqrt(0.5)) * 0.5 + 0.5 + x * density)
+
+
 FLOAT64_OPERATORS: dict[str, Callable[..., Expression]] = {
     **ELEMENTWISE_OPERATORS,
     "exp": _compute_exp,
@@ -75,4 +83,5 @@ FLOAT64_OPERATORS: dict[str, Callable[..., Expression]] = {
     "sigmoid": _compute_sigmoid,
     "silu": lambda x: x * _compute_sigmoid(x),
     "gelu": _compute_gelu,
+    "gelu_backward": _differentiate_gelu,
 }
