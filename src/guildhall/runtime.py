@@ -18,6 +18,8 @@ import uvloop
 HEAP_TRIM_INTERVAL_SECONDS = 30
 DESCRIPTOR_CHECK_INTERVAL_SECONDS = 10.0
 DESCRIPTOR_WARNING_SHARE = 0.95
+# Above the number of objects that a step holds, which reference counting frees without a collection.
+YOUNG_COLLECTION_THRESHOLD = 10_000
 _PR_SET_PDEATHSIG = 1
 _PR_SET_TIMERSLACK = 29
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
@@ -125,6 +127,7 @@ def run_until_signal(coroutine: Coroutine[Any, Any, object], *, accepts_connecti
 
     # A full collection of the imported modules' objects would stall the event loop for 100 ms or more.
     gc.freeze()
+    gc.set_threshold(YOUNG_COLLECTION_THRESHOLD)
     uvloop.run(supervise_task())
 
 
