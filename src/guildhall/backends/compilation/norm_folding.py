@@ -30,8 +30,11 @@ class NormFoldingMode(TorchFunctionMode):
         self._norms: list[_Norm] = []
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        replacements = {functional.layer_norm: self._normalize_rows, functional.linear: self._project_rows}
-        return replacements.get(func, func)(*args, **(kwargs or {}))
+        if func is functional.layer_norm:
+            func = self._normalize_rows
+        elif func is functional.linear:
+            func = self._project_rows
+        return func(*args, **(kwargs or {}))
 
     def _normalize_rows(
         self,

@@ -180,7 +180,7 @@ class Stream(asyncio.Transport):
         if self.is_closing():
             return
         if data:
-            self.protocol.get_buffer(len(data))[: len(data)] = data
+            memoryview(self.protocol.get_buffer(len(data)))[: len(data)] = data
             self.protocol.buffer_updated(len(data))
         else:
             self.protocol.connection_lost(None)
