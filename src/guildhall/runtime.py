@@ -20,6 +20,11 @@ DESCRIPTOR_CHECK_INTERVAL_SECONDS = 10.0
 DESCRIPTOR_WARNING_SHARE = 0.95
 # Above the number of objects that a step holds, which reference counting frees without a collection.
 YOUNG_COLLECTION_THRESHOLD = 10_000
+SINGLE_THREAD_ENVIRONMENT = {
+    **dict.fromkeys(("OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS"), "1"),
+    # Autograd starts a thread for each visible GPU, and then refuses backward passes in forked children.
+    "CUDA_VISIBLE_DEVICES": "",
+}
 _PR_SET_PDEATHSIG = 1
 _PR_SET_TIMERSLACK = 29
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
@@ -50,9 +55,7 @@ class JsonFormatter(logging.Formatter):
 
 def limit_thread_counts() -> None:
     """Use one compute thread per process. Call this before importing NumPy or PyTorch."""
-    # Autograd starts a thread for each visible GPU, and then refuses backward passes in forked children.
-    os.environ["CUDA_VISIBLE_DEVICES"] = ""
-    os.environ.update(OMP_NUM_THREADS="1", MKL_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
+    os.environ.update(SINGLE_THREAD_ENVIRONMENT)
 
 
 def configure_process(name: str) -> None:

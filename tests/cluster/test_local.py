@@ -87,6 +87,15 @@ def test_cluster_commands_start_restart_and_stop_every_process(tmp_path):
         assert wait_for_steps(cluster, 1) > version
 
 
+def test_agents_started_by_a_library_user_have_one_compute_thread(tmp_path, monkeypatch):
+    monkeypatch.setenv("OPENBLAS_NUM_THREADS", "4")
+    with LocalCluster.create(tmp_path, create_test_spec()) as cluster:
+        name = cluster.list_names("agent")[0]
+        cluster.start([name], wait=False)
+        # This is the environment with which the launcher started, and so imported NumPy.
+        assert psutil.Process(cluster.get_pid(name)).environ()["OPENBLAS_NUM_THREADS"] == "1"
+
+
 def test_start_reports_the_error_of_a_process_that_exits(tmp_path):
     with LocalCluster.create(tmp_path, create_test_spec()) as cluster:
         cluster.get_config_path("api-0").write_text("prot = 1")

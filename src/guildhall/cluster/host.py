@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import os
 import subprocess
 import sys
 from collections.abc import Iterable, Iterator
@@ -13,6 +14,7 @@ from msgspec import Struct
 from guildhall.cluster.layout import HostLayout, Role
 from guildhall.cluster.processes import kill_process_groups, read_running_pid, terminate_process_groups
 from guildhall.errors import NotFoundError, UnavailableError
+from guildhall.runtime import SINGLE_THREAD_ENVIRONMENT
 
 DEFAULT_AGENT_ENTRY_POINT = "guildhall.agent.main:run_agent"
 LOG_TAIL_BYTES = 2000
@@ -72,6 +74,8 @@ class Host(HostLayout):
                 stdin=subprocess.PIPE,
                 stdout=lock_file,
                 stderr=subprocess.PIPE,
+                # NumPy reads these when the launcher imports it.
+                env=os.environ | SINGLE_THREAD_ENVIRONMENT,
                 text=True,
                 process_group=0,
             )

@@ -20,7 +20,6 @@ from guildhall.cluster.layout import HostLayout
 from guildhall.cluster.processes import write_pid_file
 from guildhall.config import AgentConfig, load_config
 from guildhall.errors import GuildhallError
-from guildhall.runtime import limit_thread_counts
 
 AGENT_NICENESS = 10
 
@@ -77,7 +76,6 @@ def run_forked_agent(host: HostLayout, name: str, run_agent: Callable[[Path], No
 
 
 def launch_processes(directory: Path, names: Sequence[str], agent_entry_point: str, main_module: str) -> None:
-    limit_thread_counts()
     host = HostLayout(directory)
     for name in names:
         if host.get_role(name) != "agent":
