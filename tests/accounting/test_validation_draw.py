@@ -1,8 +1,10 @@
 import random
 
+import pytest
 from msgspec.structs import replace
 
 from guildhall.accounting.control import apply_events
+from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.records import decode_record
 from guildhall.accounting.validation_draw import (
@@ -34,3 +36,18 @@ def test_held_out_loss_is_due_at_multiples_of_the_interval():
     assert [step + 1 for step in range(-1, 9) if is_held_out_loss_due(control, step)] == [0, 4, 8]
     due_versions = [step + 1 for step in range(120, 170) if is_held_out_loss_due(control, step)]
     assert due_versions == [124, 128, 144, 160]
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        ({}, [256, 256, 512, 1024]),
+        ({"scoring": "direct"}, [256] * 4),
+        ({"max_validation_draw_size": 0}, [256] * 4),
+        ({"validation_draw_size": 2048}, [2048] * 4),
+    ],
+)
+def test_draw_grows_with_the_duration_of_a_step(fields, expected):
+    control = replace(CONTROL, policy=TrainingPolicy(**fields))
+    draws = [create_draw(control, random.Random(0), seconds) for seconds in (0, 0.2, 0.3, 3)]
+    assert [draw.sample_count for draw in draws] == expected

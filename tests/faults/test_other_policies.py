@@ -8,7 +8,9 @@ from tests.support.scenarios import continue_through_faults, create_test_workloa
 
 POLICIES = {
     "background-scorers": TrainingPolicy(target_batch_size=48, scoring="direct"),
-    "partial-draws": TrainingPolicy(target_batch_size=48, scoring_subset_size=16, validation_draw_size=32),
+    "partial-draws": TrainingPolicy(
+        target_batch_size=48, scoring_subset_size=16, validation_draw_size=32, max_validation_draw_size=32
+    ),
 }
 
 

@@ -26,6 +26,7 @@ def run_directory(tmp_path_factory):
             scoring="sampled",
             scoring_subset_size=16,
             validation_draw_size=32,
+            max_validation_draw_size=32,
             task_weights={"sentiment": 2.0, "news-topic": 0.5},
         ),
         rules=RuleMix(member_fraction=0.5, probe_sample_count=16),

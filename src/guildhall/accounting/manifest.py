@@ -138,6 +138,8 @@ class TrainingPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     scoring_subset_size: Annotated[int, Meta(ge=1, le=1024)] = 4
     # Each step draws this many samples from the validation pool.
     validation_draw_size: Annotated[int, Meta(ge=2, le=65536)] = 256
+    # A month has fewer slow steps, so with sampled scoring their draws grow up to this size, if it is larger.
+    max_validation_draw_size: Annotated[int, Meta(ge=0, le=65536)] = 1024
     # By task name, a factor on the loss of that task's drawn samples, and so on the pay for lowering it.
     # Other tasks have 1. Updates and the held-out loss do not depend on it.
     task_weights: dict[str, Annotated[float, Meta(ge=0.001, le=100)]] = {}

@@ -1,5 +1,6 @@
 """Which samples a step is scored on, and on which and when its model's loss is reported."""
 
+import math
 import random
 
 import numpy as np
@@ -7,10 +8,13 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from guildhall.accounting.control import ControlState
-from guildhall.accounting.manifest import Manifest
+from guildhall.accounting.manifest import Manifest, TrainingPolicy
 
 SEED_BIT_COUNT = 63
 HALF_DIFFERENCE_DTYPE = np.dtype("<f4")
+# A month's payout error depends on the samples drawn in it. A step draws validation_draw_size samples for
+# each such period that it takes; see journal/sampled-scoring.md.
+SECONDS_PER_DRAW = 0.2
 # After these steps the held-out loss changes slowly, and every model measures it at the longest interval.
 EARLY_STEP_COUNT = 128
 MAX_HELD_OUT_INTERVAL = 16
@@ -49,17 +53,28 @@ def encode_drawn_rows(rows: NDArray[np.int64], weights: NDArray[np.float64]) -> 
 
 
 def get_draw_size(control: ControlState) -> int | None:
-    """Return how many samples a step that pins control draws, or None if it uses the whole pool."""
+    """Return the smallest draw of a step that pins control, or None if it uses the whole pool."""
     return control.policy.validation_draw_size if control.pay_rules else None
 
 
-def create_draw(control: ControlState, generator: random.Random) -> ValidationDraw | None:
-    """Return a new draw for a step that pins control.
+def get_max_draw_size(policy: TrainingPolicy) -> int:
+    """A directly scored step takes as much longer as its draw is larger, so growth would gain nothing."""
+    if policy.scoring == "direct":
+        return policy.validation_draw_size
+    return max(policy.validation_draw_size, policy.max_validation_draw_size)
+
+
+def create_draw(
+    control: ControlState, generator: random.Random, step_seconds: float = 0.0
+) -> ValidationDraw | None:
+    """Return a new draw for a step that pins control and is expected to take step_seconds.
 
     Outside of simulations, generator must be a SystemRandom: recorded seeds reveal the state of any other.
     """
-    sample_count = get_draw_size(control)
-    return ValidationDraw(generator.getrandbits(SEED_BIT_COUNT), sample_count) if sample_count else None
+    if (min_size := get_draw_size(control)) is None:
+        return None
+    size = min_size * max(1, math.ceil(step_seconds / SECONDS_PER_DRAW))
+    return ValidationDraw(generator.getrandbits(SEED_BIT_COUNT), min(size, get_max_draw_size(control.policy)))
 
 
 def get_held_out_samples(control: ControlState) -> tuple[str, ValidationDraw | None]:

@@ -13,7 +13,12 @@ from guildhall.accounting.manifest import MAX_PERIOD, TrainingPolicy
 from guildhall.accounting.profiles import VETO_REASONS, DenyAll, get_omitted_task_names
 from guildhall.accounting.records import GENESIS_STEP, StepRecord
 from guildhall.accounting.schedule import find_reason_without_visit
-from guildhall.accounting.validation_draw import HALF_DIFFERENCE_DTYPE, get_draw_size, is_held_out_loss_due
+from guildhall.accounting.validation_draw import (
+    HALF_DIFFERENCE_DTYPE,
+    get_draw_size,
+    get_max_draw_size,
+    is_held_out_loss_due,
+)
 from guildhall.errors import IntegrityError
 from guildhall.formats.entries import get_periods
 from guildhall.formats.migrations import VERSION_1_MAX_STALENESS
@@ -167,9 +172,11 @@ def _verify_field(record: StepRecord, name: str, expected: object) -> None:
 
 def _verify_validation_fields(record: StepRecord, entries: Entries, control: ControlState) -> None:
     draw_size = record.validation_draw.sample_count if record.validation_draw else None
-    expected_size = None if record.step == GENESIS_STEP else get_draw_size(control)
-    if draw_size != expected_size:
-        raise IntegrityError(f"step={record.step} has {draw_size=}; expected {expected_size}")
+    min_size = None if record.step == GENESIS_STEP else get_draw_size(control)
+    max_size = get_max_draw_size(control.policy)
+    if draw_size != min_size and not (min_size and draw_size and min_size <= draw_size <= max_size):
+        expected = f"{min_size} to {max_size}" if min_size else None
+        raise IntegrityError(f"step={record.step} has {draw_size=}; expected {expected}")
     if (drawn := record.drawn_rows) and not (
         len(drawn.row_differences) == len(drawn.weight_indexes) == draw_size
     ):

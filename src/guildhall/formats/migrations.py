@@ -31,6 +31,7 @@ POLICY_MIGRATION = Migration(
         "probe_sample_budget": 512,
         # Has no effect until the cooperative adopts the pay rules of version 2.
         "validation_draw_size": 1024,
+        "max_validation_draw_size": 1024,
         "task_weights": {},
         # Periods keep every gradient fresh and every member's quota, so they suit any earlier policy.
         "max_period": 128,

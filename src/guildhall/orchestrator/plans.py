@@ -68,7 +68,7 @@ class Planner:
             control_sequence=control.sequence,
             committed_version=committed_version,
             learning_rate=get_learning_rate(control.policy, step),
-            validation_draw=create_draw(control, self._draw_generator),
+            validation_draw=create_draw(control, self._draw_generator, estimate.step_seconds),
             batch_size=int(base_quotas.sum()),
             typical_visit_seconds=estimate.typical_visit_seconds,
             reasons=reasons,

@@ -93,6 +93,7 @@ def create_genesis(
     policy = TrainingPolicy(
         target_batch_size=target_batch_size,
         validation_draw_size=12,
+        max_validation_draw_size=24,
         scoring=scoring,
         scoring_subset_size=6,
         learning_rate=0.02,
