@@ -42,14 +42,15 @@ def test_member_cannot_find_pool_texts_by_registering_them_as_a_probe(clients):
 
 def test_changed_sizes_apply_from_the_first_step_that_pins_them(clients, tmp_path):
     operator = clients["operator"]
-    policy = replace(operator.get_cooperative().policy, scoring="sampled")
+    policy = replace(operator.get_cooperative().policy, scoring="sampled", max_validation_draw_size=0)
     for draw_size, subset_size in (64, 16), (64, 8), (32, 8):
         operator.set_policy(replace(policy, validation_draw_size=draw_size, scoring_subset_size=subset_size))
         wait_for_new_steps(operator, 12)
     clients["auditor"].download_export(tmp_path / "ledger.export")
     ledger = ExportedLedger(read_export(tmp_path / "ledger.export"))
     for record, policy in zip(ledger.steps, ledger.policies, strict=True):
-        assert record.validation_draw.sample_count == policy.validation_draw_size
+        max_size = policy.max_validation_draw_size or policy.validation_draw_size
+        assert policy.validation_draw_size <= record.validation_draw.sample_count <= max_size
         assert len(record.scoring_subset.indexes) == policy.scoring_subset_size
     assert len(ledger.steps[-1].scoring_subset.indexes) == 8
     assert len({record.validation_draw.seed for record in ledger.steps}) == ledger.step_count
