@@ -55,6 +55,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | --- | --- |
 | [Baseline](baseline.md) | The unoptimized system's rate and CPU profile, beside Flower |
 | [Scoring compiler](scoring-compiler.md) | Compiling the validation loss, one sample per SIMD lane |
+| [Probes on many hosts](probe-exchange.md) | One owner per probe, 16-bit gradients with an error bound, and why float32 probes lost |
 | [Gradient passes](gradient-passes.md) | Compiling the encoder, trunk and probe gradients |
 | [Pretrained encoders](pretrained-encoders.md) | Packing, cached layers and adapter placement; why bfloat16 and curvature terms lost |
 | [Checking the compiler](compiler-checks.md) | Differential tests, and comparisons on real samples and weights |

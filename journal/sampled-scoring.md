@@ -162,3 +162,51 @@ Further importances, as the RMS error relative to the product's:
 | `1 - p` to the power 0.75 or 0.5 | 1.06 to 1.48 |
 | Offset of 30% | 1.02 to 1.04 |
 | `(p + 0.6) (1 - p)` | 0.91 before step 100, 1.03 to 1.08 later |
+
+## Sizes for a month
+
+The sizes above meet 0.1% within 1,000 steps, but pay is settled over a month: 26 million steps of 0.1 s, or 864,000 of 3 s. The target is now
+that distance to direct scores on the whole pool. Both estimators are unbiased, so two independent draws from one pool give the error of
+either. The table extrapolates each range's variance to 864,000 such steps, for every 13th of 400 members and one seed.
+
+| Workload | Draw | Subset | Steps 0-100 | 100-250 | 250-450 | 450-700 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Reference | 256 | 2 | 0.025% | 0.211% | 0.070% | 0.013% |
+| | 256 | 4 | 0.024% | 0.209% | 0.068% | 0.013% |
+| | 256 | The draw | 0.024% | 0.207% | 0.067% | 0.012% |
+| | 1,024 | 4 | 0.011% | 0.052% | 0.034% to step 350 | |
+| Little noise | 256 | 4 | 0.024% | 0.326% | 0.350% | 0.385% |
+| | 1,024 | 4 | 0.011% | 0.077% | 0.084% to step 300 | |
+
+**The subset hardly matters, and the draw does.** We expected a draw of 256 to suit every model, but it misses the target with 3 s steps.
+The error depends on the samples drawn per second, so a step now draws 256 for each 0.2 s that it takes, up to 1,024. With 0.1 s
+steps, the worst range has 0.038% on the reference workload and 0.070% with little noise. A subset of 2 would save 0.17 ms per update;
+4 was kept because members also read single scores, whose error against the draw's is 3 to 11% with 4 and 5 to 19% with 2.
+
+A subset of 4 first gained little, because a batch that fills less than half of the SIMD lanes ran eagerly. It is also too small to
+average out float32 errors, or to measure them. Batches below 16 samples now run in float64, and those below 8 one sample at a time.
+The largest error of a score in three benchmark runs was 2.3e-8.
+
+CPU ms per step of the scorers' jobs, with 80 members on six shared cores with AVX-512, in one run each. Only rules and scores grow with
+the number of members.
+
+| Job | Before | After | Change |
+| --- | --- | --- | --- |
+| Scores | 103 | 32 | A subset of 4 in float64: 0.74 ms per update instead of 2.4 |
+| Draw and baseline | 140 | 36 | A draw of 256 |
+| Held-out loss | 30 | 2 | Every 16th version after the first 128; the second figure is computed from the interval |
+| Measured rules | 37 | 32 | 2.2 ms per pass instead of 2.7; the scorer no longer repeats the worker's dot products |
+| Probes | 149 | 129 | A float32 result of a third of the size, and checks after the reply |
+
+Unchanged jobs took 5 to 12% less in the second run, so the last two gains are partly noise. Smaller effects, in ms per update:
+
+| Option | AVX-512 | AVX2 | Outcome |
+| --- | --- | --- | --- |
+| 4 samples in float64, one per lane | 0.63 | 0.57 | |
+| One sample at a time | 0.42 | 0.60 | Kept |
+| Adding a float32 update to float64 weights in one call | 0.23 | | |
+| Converting it first | 0.11 | | Kept |
+
+A float64 probe gradient takes 12.7 ms with AVX-512 and 18.4 with AVX2. One sample at a time is no faster, and free transcendental functions
+would save only 12 and 21%. A measured rule needs every sample's loss: a partial sum decides it only if the remaining losses are smaller
+than the update's effect, which is far below a single loss.
