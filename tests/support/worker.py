@@ -1,5 +1,6 @@
 """Drives a worker's state machines without sockets or tensors."""
 
+import math
 from collections import deque
 
 from guildhall.accounting import events
@@ -111,6 +112,7 @@ class WorkerHarness:
             "batch_size": QUOTA * member_count,
             "typical_visit_seconds": VISIT_SECONDS,
             "visit_seconds": (VISIT_SECONDS,) * member_count,
+            "round_trip_seconds": (math.inf,) * member_count,
             "reasons": bytes(
                 find_reason_without_visit(control, each, step) for each in control.members.values()
             ),
@@ -184,7 +186,7 @@ class WorkerHarness:
         session = self.sessions.by_link[link]
         for _ in range(self.reply_count):
             if isinstance(reply, messages.Pong):
-                self.sessions.record_pong(session, self.now - reply.send_time)
+                self.sessions.record_pong(session, reply.send_time, self.now)
             else:
                 self.perform_actions(self.shard.handle_reply(session, reply, self.now))
 

@@ -78,3 +78,24 @@ def test_first_step_of_a_joining_worker_has_the_deadlines_of_the_cluster(ping_se
 
     assert worker.run_step(**UNMEASURED | {"typical_visit_seconds": 0.03})[-1].verdict.reason == Reason.LATE
     assert worker.now < max_step_seconds
+
+
+SLOW_MODEL = {"typical_visit_seconds": 4, "visit_seconds": (4,) * 4, "round_trip_seconds": (0.05,) * 4}
+
+
+def test_absent_member_does_not_delay_a_step_of_a_slow_model():
+    worker = SlowAgentHarness([2] * 4, ping_seconds=0.9)
+    worker.silent_links = {link for link in worker.sessions.by_link if link[0] == MEMBER_IDS[3]}
+
+    decisions = worker.run_step(**SLOW_MODEL)
+
+    assert [decision.verdict.reason for decision in decisions] == [Reason.NONE] * 3 + [Reason.LATE]
+    assert worker.now < 4.5
+
+
+def test_ping_may_wait_for_the_transfers_of_a_slow_link():
+    worker = SlowAgentHarness([4] * 4, ping_seconds=3.5)
+
+    decisions = worker.run_step(**SLOW_MODEL | {"round_trip_seconds": (1.5,) * 4})
+
+    assert [decision.attempt.key.attempt for decision in decisions] == [0] * 4

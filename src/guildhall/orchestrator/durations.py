@@ -85,6 +85,11 @@ class DurationEstimate:
                 padding = np.zeros((member_count - len(array), *array.shape[1:]), array.dtype)
                 setattr(self, name, np.concatenate([array, padding]))
 
+    def estimate_round_trip_seconds(self) -> Floats:
+        """Infinity stands for an unknown round trip, which includes one beyond MAX_ROUND_TRIP_SECONDS."""
+        seconds = self.round_trip_seconds
+        return np.where((seconds > 0) & (seconds < MAX_ROUND_TRIP_SECONDS), seconds, np.inf)
+
     def estimate_visit_seconds(self, periods: Integers) -> Floats:
         work_seconds = np.maximum(self._work_seconds * periods, self._queued_work_seconds)
         return np.asarray((self.round_trip_seconds + work_seconds) * (self._work_seconds > 0))

@@ -77,6 +77,7 @@ class Planner:
             period_exponents=self._period_exponents,
             local_flags=((estimate.min_round_trip_seconds >= min_local_seconds) | (periods > 1)).tobytes(),
             visit_seconds=tuple(estimate.estimate_visit_seconds(periods).tolist()),
+            round_trip_seconds=tuple(estimate.estimate_round_trip_seconds().tolist()),
             admits_protected_nodes=self._admit_protected_nodes(reasons, quotas, discounts),
         )
 

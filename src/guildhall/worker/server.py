@@ -162,7 +162,7 @@ class WorkerServer:
         if session.link not in self.sessions.by_link:
             return
         if isinstance(message, agent_messages.Pong):
-            self.sessions.record_pong(session, max(0.0, now - message.send_time))
+            self.sessions.record_pong(session, message.send_time, now)
         elif isinstance(message, agent_messages.VisitReply) and (trainer := self._trainer):
             trainer.perform_actions(trainer.shard.handle_reply(session, message, now))
 

@@ -23,6 +23,7 @@ class AgentSession:
     # How long its latest answer to a ping took. Infinite from check_responsiveness until the next answer.
     ping_seconds: float = 0.0
     next_ping_time: float = 0.0
+    pong_time: float = 0.0
     # The timeout of a request that failed. The node is not visited until it answers a ping within that time.
     missed_timeout_seconds: float | None = None
     consecutive_timeout_count: int = 0
@@ -98,8 +99,9 @@ class SessionRegistry:
             self._failed_sessions[session.link] = session
             self.is_status_stale = True
 
-    def record_pong(self, session: AgentSession, ping_seconds: float) -> None:
-        session.ping_seconds = ping_seconds
+    def record_pong(self, session: AgentSession, send_time: float, now: float) -> None:
+        session.ping_seconds = ping_seconds = max(0.0, now - send_time)
+        session.pong_time = now
         if session.missed_timeout_seconds is not None and ping_seconds < session.missed_timeout_seconds:
             session.missed_timeout_seconds = None
             del self._failed_sessions[session.link]

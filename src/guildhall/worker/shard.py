@@ -151,9 +151,12 @@ class Shard:
     def _compute_timers(self, request: VisitRequest) -> Timers:
         timers = self._timer_settings.compute_timers(
             self._plan.message.visit_seconds[request.member.index],
+            self._plan.message.round_trip_seconds[request.member.index],
             is_local=request.prefers_local_visit or request.requires_local_visit,
         )
-        self._min_timer_seconds = min(self._min_timer_seconds, timers.hedge_seconds)
+        self._min_timer_seconds = min(
+            self._min_timer_seconds, timers.hedge_seconds, timers.ping_interval_seconds
+        )
         return timers
 
     def _advance_visit(self, visit: Visit, actions: list[VisitAction], now: float) -> list[ShardAction]:

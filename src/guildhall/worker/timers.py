@@ -1,8 +1,11 @@
 """The two timers of a request to a node: after the first it is hedged, and after the second it fails. No I/O.
 
-Both scale with the leader's estimate of the visit's duration, so they hold for any model.
+Both scale with the leader's estimate of the visit's duration, so they hold for any model. With a slow
+model, a step would then wait seconds for each absent node. So a node is pinged during a long request, which
+also fails once the node is silent.
 """
 
+import math
 from typing import NamedTuple
 
 from guildhall.formats.wire.step_messages import StartStep
@@ -15,11 +18,20 @@ HEDGE_MARGIN_SECONDS = 0.005
 TIMEOUT_FACTOR = 3.0
 # Stands in for the round trip of a member without an estimate.
 UNKNOWN_ROUND_TRIP_SECONDS = 0.25
+REQUEST_PING_INTERVAL_SECONDS = 0.25
+# A ping may wait for the transfer of a request, and its answer for that of a reply.
+SILENCE_ROUND_TRIP_COUNT = 2
 
 
 class Timers(NamedTuple):
     hedge_seconds: float
     timeout_seconds: float
+    # For the answer to a ping. Infinite, and no ping is sent, if timeout_seconds would expire first.
+    silence_seconds: float
+
+    @property
+    def ping_interval_seconds(self) -> float:
+        return REQUEST_PING_INTERVAL_SECONDS if self.silence_seconds < math.inf else math.inf
 
 
 class TimerSettings:
@@ -49,8 +61,8 @@ class TimerSettings:
         """Call this if not is_measured, when half of the worker's visits of the step have finished."""
         self._typical_seconds = elapsed_seconds
 
-    def compute_timers(self, expected_seconds: float, *, is_local: bool) -> Timers:
-        """expected_seconds is the member's element of StartStep.visit_seconds."""
+    def compute_timers(self, expected_seconds: float, round_trip_seconds: float, *, is_local: bool) -> Timers:
+        """The first two are the member's elements of StartStep.visit_seconds and round_trip_seconds."""
         typical_seconds = self._typical_seconds
         expected_seconds = expected_seconds or typical_seconds + UNKNOWN_ROUND_TRIP_SECONDS
         hedge_factor = LOCAL_HEDGE_FACTOR if is_local else SPLIT_HEDGE_FACTOR
@@ -59,4 +71,7 @@ class TimerSettings:
             slack_seconds = max(self._min_deadline_seconds, TIMEOUT_FACTOR * typical_seconds)
             timeout_seconds = min(timeout_seconds, expected_seconds + slack_seconds)
         hedge_seconds = hedge_factor * expected_seconds + HEDGE_MARGIN_SECONDS
-        return Timers(min(hedge_seconds, timeout_seconds), timeout_seconds)
+        silence_seconds = self._min_deadline_seconds + SILENCE_ROUND_TRIP_COUNT * round_trip_seconds
+        if REQUEST_PING_INTERVAL_SECONDS + silence_seconds >= timeout_seconds:
+            silence_seconds = math.inf
+        return Timers(min(hedge_seconds, timeout_seconds), timeout_seconds, silence_seconds)

@@ -68,6 +68,7 @@ class Attempt:
     request_time: float
     reply_type: type[ForwardReply | BackwardReply] = ForwardReply
     is_hedged: bool = False
+    ping_time: float = 0.0
     # See ShardUpdate.
     round_trip_seconds: float = 0.0
     # The samples that the node used. Only an exclusion makes them fewer than sample_count.
@@ -110,6 +111,10 @@ def create_visit_request(plan: StepPlan, member: Member) -> VisitRequest:
         requires_local_visit=manifest.model.has_masked_task,
         admits_protected_nodes=message.admits_protected_nodes,
     )
+
+
+def _awaits_pong(attempt: Attempt) -> bool:
+    return attempt.ping_time > max(attempt.request_time, attempt.session.pong_time)
 
 
 class Visit:
@@ -203,14 +208,12 @@ class Visit:
 
     def get_timer_time(self) -> float:
         """Return when handle_timers is due next, if no reply arrives."""
-        hedge_seconds, timeout_seconds = self.timers
-        return min(
-            (
-                each.request_time + (timeout_seconds if each.is_hedged else hedge_seconds)
-                for each in self._attempts
-            ),
-            default=math.inf,
-        )
+        hedge_seconds, timeout_seconds, _ = self.timers
+        times = [math.inf]
+        for attempt in self._attempts:
+            times.append(attempt.request_time + (timeout_seconds if attempt.is_hedged else hedge_seconds))
+            times += self._get_ping_time(attempt), self._get_silence_time(attempt)
+        return min(times)
 
     def handle_timers(self, now: float) -> list[VisitAction]:
         actions: list[VisitAction] = []
@@ -222,7 +225,23 @@ class Visit:
             elif now >= attempt.request_time + self.timers.timeout_seconds:
                 self._sessions.record_timeout(attempt.session, self.timers.timeout_seconds, now)
                 actions += self._replace_attempt(attempt, Reason.LATE, now)
+            elif now >= self._get_silence_time(attempt):
+                self._sessions.record_timeout(attempt.session, self.timers.silence_seconds, now)
+                actions += self._replace_attempt(attempt, Reason.LATE, now)
+            elif now >= self._get_ping_time(attempt):
+                attempt.ping_time = now
+                actions.append(attempt.session.send_ping(now))
         return actions
+
+    def _get_ping_time(self, attempt: Attempt) -> float:
+        """At most one of these pings is unanswered."""
+        if _awaits_pong(attempt):
+            return math.inf
+        return max(attempt.request_time, attempt.session.pong_time) + self.timers.ping_interval_seconds
+
+    def _get_silence_time(self, attempt: Attempt) -> float:
+        """Counts from the ping, because a worker that stalls sends it late."""
+        return attempt.ping_time + self.timers.silence_seconds if _awaits_pong(attempt) else math.inf
 
     def _ping_next_nodes(self, now: float) -> list[Send]:
         nodes = order_nodes(self.request.permutation_seed, self._order_index + 1, self.request.member)

@@ -107,6 +107,8 @@ class StartStep(Message, frozen=True):
     local_flags: bytes
     # How long the member's visit is expected to take, or 0 if that is unknown.
     visit_seconds: tuple[float, ...]
+    # The member's round trip, transfers included, or infinity if that is unknown.
+    round_trip_seconds: tuple[float, ...]
     # Whether the nodes that need the minimum group may be visited.
     admits_protected_nodes: bool = True
 
