@@ -7,6 +7,7 @@ from guildhall.accounting.events import PolicyChanged, ProfileEdited, SkillRegis
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxUpdateNorm
 from guildhall.accounting.schedule import (
+    compute_max_periods,
     compute_profile_interval,
     compute_step_quotas,
     find_reason_without_visit,
@@ -86,3 +87,10 @@ def test_batch_is_constant_and_every_member_supplies_its_quota_on_average():
 def test_without_periods_each_step_has_the_quotas_themselves():
     quotas = np.array([0, 1, 2, 17, 32])
     assert all((compute_step_quotas(quotas, np.ones(5, int), step) == quotas).all() for step in range(50))
+
+
+@pytest.mark.parametrize(
+    ("step", "expected_periods"), [(0, [1, 1, 1]), (31, [1, 1, 1]), (64, [4, 4, 1]), (10**6, [128, 26, 1])]
+)
+def test_period_is_bounded_by_the_steps_so_far_and_by_the_size_of_its_visit(step, expected_periods):
+    assert compute_max_periods(TrainingPolicy(), np.array([2, 10, 4084]), step).tolist() == expected_periods

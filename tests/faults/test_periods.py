@@ -1,6 +1,7 @@
 """Every guarantee holds for distant members while the steps of their periods are aborted."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from guildhall.accounting.entries import Reason
 from guildhall.testing.checks.evidence import Evidence
@@ -14,6 +15,8 @@ def run_with_lost_worker_and_leader(directory, *cohorts):
     workload = create_test_workload(
         Fault(kind="kill", role="worker"), Fault(kind="pause", role="orchestrator"), cohorts=cohorts
     )
+    # With the default share, none of six members could have a period.
+    workload = replace(workload, policy=replace(workload.policy, max_period_share=1))
     run_verified_scenario(directory, workload, continue_through_faults)
     return Evidence.load(RunDirectory(directory)).ledger
 

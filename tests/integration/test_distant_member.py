@@ -31,12 +31,17 @@ def wait_for_local_entry_with_period(cluster, status):
     return wait_for_entry(cluster, DISTANT_MEMBER_ID, is_local_with_period)
 
 
+def create_spec_with_periods(**options):
+    spec = create_training_spec(MEMBER_COUNT, **options)
+    return replace(spec, policy=replace(spec.policy, max_period_share=1))
+
+
 def count_samples(entries):
     return sum(visit.sample_count for entry in entries for visit in entry.path)
 
 
 def test_distant_member_supplies_its_whole_quota_in_a_constant_batch(tmp_path):
-    spec = create_training_spec(MEMBER_COUNT)
+    spec = create_spec_with_periods()
     distant_member = replace(spec.members[0], rules=(MaxSkillGain("insurance-risk"),))
     spec = replace(spec, members=(distant_member, *spec.members[1:]))
     with run_cluster(tmp_path, spec, RUN_AGENT) as cluster, cluster.create_client("auditor") as client:
@@ -66,7 +71,7 @@ def test_distant_member_supplies_its_whole_quota_in_a_constant_batch(tmp_path):
 
 
 def test_distant_member_verifies_its_entry(tmp_path):
-    spec = create_training_spec(MEMBER_COUNT, model=create_small_spec(dropout=0.3))
+    spec = create_spec_with_periods(model=create_small_spec(dropout=0.3))
     with (
         run_cluster(tmp_path, spec, RUN_AGENT) as cluster,
         cluster.create_client(DISTANT_MEMBER_ID) as client,

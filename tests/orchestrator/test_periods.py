@@ -23,7 +23,7 @@ def choose_final_periods(distant_seconds, step_seconds=STEP_SECONDS, max_period=
 def test_period_is_the_shortest_that_bounds_the_wait(seconds):
     periods = choose_final_periods([seconds])
 
-    share = (seconds - STEP_SECONDS / 2) / (periods[0] * STEP_SECONDS)
+    share = (seconds - STEP_SECONDS / 3) / (periods[0] * STEP_SECONDS)
     assert MAX_WAIT_SHARE / 2 < share <= MAX_WAIT_SHARE
     assert set(periods[1:]) == {1}
 

@@ -11,7 +11,11 @@ from guildhall.accounting.events import PayRulesAdopted
 from guildhall.accounting.months import Month, get_month_of_step
 from guildhall.accounting.quotas import QUOTA_CHANGES, allocate_batch
 from guildhall.accounting.records import GENESIS_STEP, StepRecord
-from guildhall.accounting.schedule import compute_step_quotas, find_illegal_period_changes
+from guildhall.accounting.schedule import (
+    compute_max_periods,
+    compute_step_quotas,
+    find_illegal_period_changes,
+)
 from guildhall.accounting.settlement import Settlement
 from guildhall.accounting.standings import advance_standings
 from guildhall.errors import IntegrityError
@@ -73,7 +77,9 @@ class PayAuditor:
         # A model change ends every period. No other step withholds every member.
         if np.isin(entries["reason"], (Reason.MODEL_CHANGE, Reason.UNCONFIRMED, Reason.UNREVIEWED)).all():
             return
-        is_too_long = (periods > control.policy.max_period) & (step % periods == 0)
+        quotas = np.fromiter(self._allocation.quotas.values(), np.int64)
+        max_periods = compute_max_periods(control.policy, quotas, step)
+        is_too_long = (periods > max_periods) & (step % periods == 0)
         for row in [
             *find_illegal_period_changes(previous_periods, periods, step),
             *np.flatnonzero(is_too_long),
@@ -81,7 +87,7 @@ class PayAuditor:
             raise IntegrityError(
                 f"{step=}: entry of member_id={list(self._allocation.quotas)[row]!r} has "
                 f"period={periods[row]} after period={previous_periods[row]}; "
-                f"max_period={control.policy.max_period}"
+                f"the policy allows max_period={max_periods[row]}"
             )
 
     def _verify_quotas(self, record: StepRecord, entries: Entries) -> None:

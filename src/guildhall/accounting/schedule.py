@@ -24,6 +24,7 @@ from numpy.typing import NDArray
 
 from guildhall.accounting.control import ControlState, Member
 from guildhall.accounting.entries import Reason
+from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profiles import DenyAll, Rule, SkillRule
 from guildhall.data.hashing import hash_counter
 
@@ -74,6 +75,18 @@ def compute_profile_interval(control: ControlState, rules: Iterable[Rule]) -> in
     while interval * control.policy.probe_sample_budget**2 < sample_count**2:
         interval *= 2
     return interval
+
+
+def compute_max_periods(policy: TrainingPolicy, quotas: Integers, step: int) -> Integers:
+    """Return the bound on a period that starts in step. Beyond it, a member would earn less than its share.
+
+    A large visit scores less per sample, because the loss is curved. And a few of the first steps hold most
+    of their credit, so it would be chance whether a member is due in them.
+    """
+    share = policy.max_period_share
+    added_counts = np.minimum(int(share * quotas.sum()), MAX_STEP_QUOTA - quotas)
+    max_periods = 1 + added_counts // np.maximum(quotas, 1)
+    return np.asarray(max_periods.clip(1, max(1, min(policy.max_period, int(share * step)))), np.int64)
 
 
 def compute_step_quotas(quotas: Integers, periods: Integers, step: int) -> Integers:

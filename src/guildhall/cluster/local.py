@@ -24,7 +24,7 @@ from guildhall.output_directory import create_output_directory
 
 LOOPBACK_ADDRESS = "127.0.0.1"
 MAX_STORAGE_BYTES = 10**10
-CORES_PER_WORKER = 2
+CORES_PER_WORKER = 3
 MIN_MEMBERS_PER_CORE = 4
 # With a model that needs more for one sample, the scorers get cores in proportion. The stand-in needs 4.5e6.
 SMALL_MODEL_MULTIPLICATION_COUNT = 10**7
@@ -51,7 +51,8 @@ def create_local_host(spec: ClusterSpec, available_core_count: int, multiplicati
     role_counts: dict[Role, int] = {
         "ledger": spec.replica_count,
         "orchestrator": spec.orchestrator_count,
-        "worker": spec.worker_count or max(2, min(core_count, member_core_count) // CORES_PER_WORKER),
+        "worker": spec.worker_count
+        or max(2, math.ceil(min(core_count, member_core_count) / CORES_PER_WORKER)),
         "api": spec.api_count,
         "agent": 1,
     }

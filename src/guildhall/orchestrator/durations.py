@@ -28,6 +28,8 @@ QUEUEING_QUANTILE = 0.9
 # Apart from its round trip, a visit may take this many typical visits of its size, and the margin.
 ALLOWANCE_FACTOR = 3.0
 ALLOWANCE_MARGIN_SECONDS = 0.15
+# A step waits for the part of a round trip that exceeds this fraction of its own work.
+HIDDEN_SHARE = 1 / 3
 # These bound the expected duration, and with it the time for which one member can make a step wait.
 MAX_ROUND_TRIP_SECONDS = 2.0
 MAX_ALLOWANCE_COUNT = 3.0
@@ -130,9 +132,8 @@ class DurationEstimate:
         history = _append_column(self._overrun_history, indexes, overruns)
         self.overrun_seconds[indexes] = np.minimum(history[:, -1], np.sort(history)[:, -MIN_VISIT_COUNT])
         if step_seconds is not None:
-            # A step waits for the part of the longest round trip that exceeds half of its own duration.
             longest_seconds = float(np.max(round_trips + self.overrun_seconds[indexes]))
-            own_seconds = min(step_seconds, 2 * (step_seconds - longest_seconds))
+            own_seconds = min(step_seconds, (step_seconds - longest_seconds) / (1 - HIDDEN_SHARE))
             self._step_durations.append(max(own_seconds, self.typical_visit_seconds))
 
     def _record_round_trips(self, indexes: Integers, seconds: Floats) -> None:

@@ -6,8 +6,7 @@ accounting.schedule says what follows from a period. Arrays have one element per
 import numpy as np
 
 from guildhall.accounting.manifest import MAX_PERIOD
-from guildhall.accounting.schedule import MAX_STEP_QUOTA
-from guildhall.orchestrator.durations import Floats, Integers
+from guildhall.orchestrator.durations import HIDDEN_SHARE, Floats, Integers
 
 # Waiting for a member may lengthen the average step by this fraction.
 MAX_WAIT_SHARE = 0.12
@@ -31,18 +30,17 @@ def choose_periods(
     previous_periods: Integers,
     round_trip_seconds: Floats,
     step_seconds: float,
-    max_period: int,
+    max_period: Integers | int,
 ) -> Integers:
     """Return the periods in step. A member whose round trip is NaN keeps its period if that still fits.
 
     A period changes only at a multiple of both values, so each step's quota is supplied exactly once.
     """
     is_due = step % previous_periods == 0
-    # The largest power of two that divides step, and that neither max_period nor an entry's size forbids.
-    limits = np.minimum(min(step & -step or MAX_PERIOD, max_period), MAX_STEP_QUOTA // np.maximum(quotas, 1))
-    limits = np.left_shift(1, np.log2(limits).astype(np.int64))
-    # The step's other work hides this much of a round trip.
-    waits = np.where(round_trip_seconds >= MIN_DISTANT_SECONDS, round_trip_seconds - step_seconds / 2, 0.0)
+    limits = np.left_shift(1, np.log2(max_period).astype(np.int64))
+    waits = np.where(
+        round_trip_seconds >= MIN_DISTANT_SECONDS, round_trip_seconds - HIDDEN_SHARE * step_seconds, 0.0
+    )
     waits = np.where(
         np.isnan(round_trip_seconds), MAX_WAIT_SHARE * step_seconds * (previous_periods - 0.5), waits
     )
@@ -50,13 +48,16 @@ def choose_periods(
     share = MAX_WAIT_SHARE
     # This tests the periods that the members will reach, so that none grows in vain.
     while not _fits_into_batch(
-        quotas, targets := _compute_periods(waits, step_seconds, share).clip(max=max_period)
+        quotas, targets := _compute_periods(waits, step_seconds, share).clip(max=limits)
     ):
         share *= WAIT_SHARE_GROWTH
     # Every step waits this long anyway, so a member that is hardly slower gains the others nothing.
     longest_wait = waits.max(initial=0.0, where=targets == 1)
     targets[waits < WAIT_SHARE_GROWTH * longest_wait] = 1
-    return np.asarray(np.where(is_due, np.minimum(targets, limits), previous_periods), np.int64)
+    # step & -step is the largest power of two that divides step.
+    return np.asarray(
+        np.where(is_due, targets.clip(max=step & -step or MAX_PERIOD), previous_periods), np.int64
+    )
 
 
 def _fits_into_batch(quotas: Integers, periods: Integers) -> bool:

@@ -10,7 +10,7 @@ from guildhall.accounting.control import ControlState
 from guildhall.accounting.discounts import compute_discounts
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.groups import count_masking_samples, get_min_sample_count
-from guildhall.accounting.schedule import compute_step_quotas, find_reason_without_visit
+from guildhall.accounting.schedule import compute_max_periods, compute_step_quotas, find_reason_without_visit
 from guildhall.accounting.validation_draw import create_draw
 from guildhall.formats.wire.step_messages import AssignMembers, MemberState, StartStep, StepKey
 from guildhall.learning.update import get_learning_rate
@@ -103,7 +103,7 @@ class Planner:
             np.left_shift(1, exponents[indexes], dtype=np.int64),
             np.where(is_known, estimate.distance_seconds, np.nan)[indexes],
             step_seconds,
-            control.policy.max_period,
+            compute_max_periods(control.policy, quotas, step),
         )
 
 

@@ -127,12 +127,16 @@ class ReferenceSchedule:
             if record.step % previous_period:
                 is_legal = period == previous_period or index not in exponents
             else:
-                is_legal = record.step % period == 0 and period <= self._policy.max_period
+                share = self._policy.max_period_share
+                is_small = (period - 1) * self.quotas[index] <= share * self.quotas.sum()
+                is_short = period <= min(self._policy.max_period, max(1, share * record.step))
+                is_legal = record.step % period == 0 and is_small and is_short
             if not is_legal:
                 yield (
                     ScheduleRule.PERIOD,
                     f"{_describe_entry(record, member)} has {period=} after {previous_period=}, "
-                    f"with max_period={self._policy.max_period}",
+                    f"with max_period={self._policy.max_period} and "
+                    f"max_period_share={self._policy.max_period_share}",
                 )
 
     def _check_reason(

@@ -110,6 +110,7 @@ class SimulatedClient:
             target_batch_size=round(self._mean_batch_size * self._random.uniform(2 / 3, 4 / 3)),
             scoring=self._random.choice(("direct", "sampled")),
             max_period=self._random.choice((1, 3, 128, 128)),
+            max_period_share=self._random.choice((0.2, 1, 1)),
             # With 64, a profile with two skill rules is expensive.
             probe_sample_budget=self._random.choice((64, 512)),
         )

@@ -98,6 +98,8 @@ def create_genesis(
         scoring_subset_size=6,
         learning_rate=0.02,
         decay_start_step=20,
+        # A few members and steps then have periods.
+        max_period_share=1,
     )
     validation_set, held_out_set, *probes = map(compute_sha256, ASSETS)
     changes: list[events.Change] = [
