@@ -19,9 +19,11 @@ from experiments.strategies import Strategy
 from experiments.trainer import Trainer
 from guildhall.accounting.balances import Balances
 from guildhall.accounting.entries import Entries
+from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.months import Month
 from guildhall.accounting.pay_rules import PayRules
-from guildhall.accounting.schedule import Integers
+from guildhall.accounting.quotas import allocate_batch
+from guildhall.accounting.schedule import Integers, compute_max_periods
 from guildhall.accounting.settlement import settle_balances
 from guildhall.config import load_config
 from guildhall.data.sources import Dataset
@@ -54,7 +56,9 @@ class CohortSupply(ClincSupply):
 def run_training(
     workload_file: Path,
     output_file: Path,
-    periods: Annotated[list[int] | None, typer.Argument(help="Those of the first cohort's members.")] = None,
+    periods: Annotated[
+        list[int] | None, typer.Argument(help="Of the first members; the policy bounds them.")
+    ] = None,
     clinc_directory: Annotated[Path | None, typer.Option(help="Train on this real text.")] = None,
     seed: int = 1,
     step_count: int = 1000,
@@ -70,13 +74,14 @@ def run_training(
     cooperative = _create_cooperative(workload, clinc_directory)
     policy = workload.policy
     scorer = Scorer(cooperative.validation, seed, [policy.scoring_subset_size], policy.validation_draw_size)
+    allocation = allocate_batch(cooperative.control)
+    quotas = np.array([*allocation.quotas.values()])
+    member_periods = np.array(periods + [1] * (len(quotas) - len(periods)))
     results = []
     with closing(Trainer(cooperative, scorer)) as trainer:
         for step in range(step_count):
-            trainer.periods = {
-                member_id: limit_period(period, step)
-                for member_id, period in zip(cooperative.agents, periods, strict=False)
-            }
+            step_periods = limit_periods(member_periods, policy, quotas, step)
+            trainer.periods = dict(zip(allocation.quotas, step_periods.tolist(), strict=True))
             results.append(trainer.run_step(step))
             if (step + 1) % SAVE_INTERVAL == 0 or step + 1 == step_count:
                 print(f"{step=} validation_loss={results[-1].validation_loss:.4f}", flush=True)
@@ -84,13 +89,15 @@ def run_training(
                     output_file,
                     entries=[result.entries for result in results],
                     losses=[result.validation_loss for result in results],
-                    periods=periods + [1] * (cohort_size - len(periods)),
+                    periods=member_periods[:cohort_size],
                 )
 
 
-def limit_period(period: int, step: int) -> int:
-    """As on a cluster, a period starts at 1 and doubles in each step that is a power of two."""
-    return min(period, 1 << max(step.bit_length() - 1, 0))
+def limit_periods(periods: Integers, policy: TrainingPolicy, quotas: Integers, step: int) -> Integers:
+    """Return the periods that a cluster has reached in step, if its members need periods from step 0 on."""
+    # Under a max_period_share that is a power of two, a period doubles only in a step that it divides.
+    max_periods = compute_max_periods(policy, quotas, step)
+    return np.minimum(periods, 1 << np.log2(max_periods).astype(np.int64))
 
 
 def _create_cooperative(workload: Workload, clinc_directory: Path | None) -> Cooperative:

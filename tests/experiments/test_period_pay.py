@@ -4,6 +4,8 @@ import typer
 
 from experiments import period_pay
 from guildhall.accounting.entries import Status, create_entries
+from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.schedule import compute_max_periods
 from guildhall.formats.entries import get_periods
 from guildhall.orchestrator.periods import choose_periods
 from tests.support.docs import REPOSITORY_DIRECTORY
@@ -14,13 +16,20 @@ WORKLOAD_FILE = REPOSITORY_DIRECTORY / "experiments/workloads/16-small-members.t
 def test_period_grows_as_in_the_orchestrator():
     quotas, periods = np.full(400, 10), np.ones(400, np.int64)
     round_trip_seconds = np.array([5.0] + [0.0] * 399)
-    for step in range(1, 100):
-        periods = choose_periods(step, quotas, periods, round_trip_seconds, step_seconds=0.1, max_period=4)
-        assert period_pay.limit_period(4, step) == periods[0]
+    policy = TrainingPolicy()
+    for step in range(600):
+        max_periods = compute_max_periods(policy, quotas, step)
+        periods = choose_periods(step, quotas, periods, round_trip_seconds, 0.1, max_periods)
+        assert period_pay.limit_periods(np.full(400, 128), policy, quotas, step)[0] == periods[0]
+    assert periods[0] > 1
 
 
 def test_training_gives_the_periods_to_the_first_members(tmp_path):
-    period_pay.run_training(WORKLOAD_FILE, tmp_path / "run.npz", [2], step_count=4)
+    workload_file = tmp_path / "workload.toml"
+    workload_file.write_text(
+        WORKLOAD_FILE.read_text().replace("policy = {", "policy = { max_period_share = 1.0,")
+    )
+    period_pay.run_training(workload_file, tmp_path / "run.npz", [2], step_count=4)
     entries = np.load(tmp_path / "run.npz")["entries"]
     assert entries["sample_count"][:, 0].tolist() == [4, 4, 8, 0]
     assert get_periods(entries[-1])[:2].tolist() == [2, 1]
