@@ -208,5 +208,5 @@ Unchanged jobs took 5 to 12% less in the second run, so the last two gains are p
 | Converting it first | 0.11 | | Kept |
 
 A float64 probe gradient takes 12.7 ms with AVX-512 and 18.4 with AVX2. One sample at a time is no faster, and free transcendental functions
-would save only 12 and 21%. A measured rule needs every sample's loss: a partial sum decides it only if the remaining losses are smaller
+would save only 12 and 21%. Folding the first layer norm, as a visit does, then saved 6 and 7%. A measured rule needs every sample's loss: a partial sum decides it only if the remaining losses are smaller
 than the update's effect, which is far below a single loss.

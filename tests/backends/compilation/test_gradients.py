@@ -137,7 +137,7 @@ def test_linear_layer_after_a_first_norm_needs_no_input_gradient(is_modified, ex
     generator = torch.Generator().manual_seed(0)
     weights = torch.randn((2 + output_width) * width, generator=generator)
     rows = torch.randn(3, row_count, width, generator=generator)
-    graph = capture_graph(differentiate_layers, weights, [rows[:1]], is_single_sample=True)
+    graph = capture_graph(differentiate_layers, weights, [rows[:1]])
     sizes = [
         count_iterations(reduction.body.axes)
         for kernel in remove_dead_kernels(graph.kernels, graph.output_shapes)

@@ -4,7 +4,6 @@ This uses the dispatcher hook on which make_fx is built. make_fx itself imports 
 longer than a whole compilation.
 """
 
-import contextlib
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -65,13 +64,8 @@ class Graph:
     dtype: FloatType
 
 
-def capture_graph(
-    function: TensorFunction, weights: Tensor, samples: Sequence[Tensor], is_single_sample: bool = False
-) -> Graph:
-    """Run function(weights, *samples) once. Operators that depend on neither argument become constants.
-
-    is_single_sample selects the rewrites for a program that runs one sample at a time.
-    """
+def capture_graph(function: TensorFunction, weights: Tensor, samples: Sequence[Tensor]) -> Graph:
+    """Run function(weights, *samples) once. Operators that depend on neither argument become constants."""
     recorder = KernelRecorder(weights.dtype)
     weights, *samples = (_copy_contiguous(tensor) for tensor in (weights, *samples))
     weight_buffer = recorder.create_buffer(weights, Source.WEIGHTS)
@@ -81,9 +75,8 @@ def capture_graph(
         # While is_compiling() is true, nn.Transformer and Hugging Face models do not branch on the mask.
         # Without oneDNN, an LSTM consists of the operators of its cells.
         without_onednn = torch.backends.mkldnn.flags(False, allow_tf32=None)
-        folding = NormFoldingMode() if is_single_sample else contextlib.nullcontext()
         session = torch.compiler._compile_session_context()
-        with session, without_onednn, folding, _SubstitutionMode(recorder), mode:
+        with session, without_onednn, NormFoldingMode(), _SubstitutionMode(recorder), mode:
             outputs = function(weights, *samples)
         if mode.error:
             raise mode.error

@@ -37,7 +37,7 @@ def compile_function(
     time, by default one per SIMD lane. With lane_count=1, it vectorizes within the sample instead.
     """
     with COMPILATION_LOCK:
-        graph = capture_graph(function, weights, samples, is_single_sample=lane_count == 1)
+        graph = capture_graph(function, weights, samples)
         return Program(graph, Target(lane_count, dtype=graph.dtype))
 
 

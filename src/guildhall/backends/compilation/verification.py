@@ -72,7 +72,7 @@ def compile_verified_passes(
     try:
         with COMPILATION_LOCK:
             examples = [x[:1] for x in samples]
-            graph = capture_graph(function, torch.tensor(weights / 2), examples, is_single_sample=True)
+            graph = capture_graph(function, torch.tensor(weights / 2), examples)
             program = create_program(graph, Target(1, dtype=graph.dtype))
         arrays = [tensor.numpy() for tensor in samples]
         _check_outputs(program.run_once(weights, arrays, dropout_seed=0), function, weights, arrays)
