@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from guildhall.accounting.events import Change, Event, TokenIssued
 from guildhall.api.access import get_unrevoked_token
 from guildhall.api.monitor import ClusterMonitor
-from guildhall.api.overload import ReadAdmission
+from guildhall.api.overload import ReadAdmission, RefusalPacer
 from guildhall.api.rate_limits import RequestQueues
 from guildhall.api.reader import LedgerReader
 from guildhall.api.views import ViewThrottle
@@ -30,6 +30,7 @@ class Services:
         self.long_task_lock = asyncio.Lock()
         self.queues = RequestQueues()
         self.reads = ReadAdmission(self.views.read_view)
+        self.refusals = RefusalPacer()
 
 
 @dataclass

@@ -13,7 +13,7 @@ from starlette.requests import ClientDisconnect
 from starlette.types import Send
 
 from guildhall.api.access import authenticate_token, authorize_caller, parse_bearer_token
-from guildhall.api.anonymous import KNOWN_TOKEN_KEY, REFUSAL_DELAY_SECONDS
+from guildhall.api.anonymous import KNOWN_TOKEN_KEY
 from guildhall.api.context import RequestContext, Services
 from guildhall.api.operations import Operation
 from guildhall.api.overload import OverloadError
@@ -69,7 +69,7 @@ class Exchange:
             return await self._run_stages()
         except (QueueFullError, OverloadError) as error:
             self._admissions.close()
-            await asyncio.sleep(REFUSAL_DELAY_SECONDS)
+            await asyncio.sleep(self._services.refusals.reserve_delay(time.monotonic()))
             return encode_error(error)
         except (UnavailableError, TimeoutError) as error:
             return encode_unavailability(self._services, error)

@@ -1,8 +1,10 @@
 """Keeps a server responsive when all callers together send more reads than it can answer."""
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable
 
+from guildhall.api.anonymous import REFUSAL_DELAY_SECONDS
 from guildhall.errors import UnavailableError
 from guildhall.ledger.metadata import LedgerView
 
@@ -11,10 +13,27 @@ MAX_WAITING_READS = 512
 MAX_READS_PER_CALLER_UNDER_OVERLOAD = 4
 # An edit takes about 20 iterations of the event loop, so each iteration must be short.
 READS_PER_ITERATION = 4
+# A refusal costs half as much as a read, so without this limit many connections would leave no time for reads.
+MAX_REFUSALS_PER_SECOND = 500
+MAX_REFUSAL_DELAY_SECONDS = 8.0
 
 
 class OverloadError(UnavailableError):
     """The read was refused before any work."""
+
+
+class RefusalPacer:
+    """A refused connection sends no further request until it has its response."""
+
+    def __init__(self) -> None:
+        self._last_send_time = -math.inf
+
+    def reserve_delay(self, now: float) -> float:
+        """Return how many seconds one more refusal waits before it is sent."""
+        queue_seconds = self._last_send_time + 1 / MAX_REFUSALS_PER_SECOND - now
+        delay_seconds = min(max(REFUSAL_DELAY_SECONDS, queue_seconds), MAX_REFUSAL_DELAY_SECONDS)
+        self._last_send_time = now + delay_seconds
+        return delay_seconds
 
 
 class ReadAdmission:

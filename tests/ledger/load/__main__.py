@@ -5,6 +5,7 @@ The workload's traffic and its faults of those two roles are real. trainer.py su
 
 import asyncio
 import contextlib
+import re
 import subprocess
 import sys
 import tempfile
@@ -88,7 +89,7 @@ async def record_intervals(cluster, workload, flood_reads_per_second, fsync_dela
                     intervals = {"whole run": (start_time, read_clock())}
                 duration_seconds = read_clock() - start_time
                 stop.set()
-                print_usage(await asyncio.to_thread(meter.read_usage), duration_seconds)
+                print_usage(cluster, await asyncio.to_thread(meter.read_usage), duration_seconds)
     for index, fault in enumerate(injector.records):
         intervals[f"{index}: {fault.kind}"] = fault.start_time, fault.end_time + PHASE_SECONDS
     return intervals
@@ -113,11 +114,17 @@ async def run_flood(cluster, reads_per_second, duration_seconds):
     }
 
 
-def print_usage(usage, duration_seconds):
+def read_peak_mebibytes(process):
+    return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text())[1]) // 1024
+
+
+def print_usage(cluster, usage, duration_seconds):
+    """A restarted process counts only from its last start."""
     for role in MEASURED_ROLES:
         sizes = [each[role].pss_bytes / 2**20 for each in (usage.initial_footprints, usage.final_footprints)]
         cores = usage.cpu_seconds[role] / duration_seconds
-        print(f"{role}: {cores:.2f} cores; {sizes[0]:.0f} to {sizes[1]:.0f} MiB each")
+        peak = max(map(read_peak_mebibytes, list_processes_by_role(cluster)[role]))
+        print(f"{role}: {cores:.2f} cores; {sizes[0]:.0f} to {sizes[1]:.0f} MiB each; peak RSS {peak} MiB")
     print(f"total: {sum(map(usage.cpu_seconds.get, MEASURED_ROLES)) / duration_seconds:.2f} cores")
 
 
