@@ -65,6 +65,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Worker speed](worker-speed.md) | The host cache, hedging delay, worker count and scheduling priorities |
 | [Member isolation](member-isolation.md) | Requests charged by CPU time, and a budget of permanent records |
 | [Overload](overload.md) | Bounded queues, the index by member, and reads on slow disks |
+| [Ledger reads](ledger-reads.md) | Reads without the Raft log, edits with fewer transactions, and paced refusals |
 | [Service overhead](service-overhead.md) | The CPU time and latency of requests and commits |
 | [Host arena](host-arena.md) | Shared memory and one scoring queue, each change's gain, and the CPU roofline |
 | [Worker failures](worker-failures.md) | Results that outlive their scorer, forks beside a thread, and descriptor reserves |

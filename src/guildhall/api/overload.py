@@ -13,7 +13,7 @@ MAX_WAITING_READS = 512
 MAX_READS_PER_CALLER_UNDER_OVERLOAD = 4
 # An edit takes about 20 iterations of the event loop, so each iteration must be short.
 READS_PER_ITERATION = 4
-# A refusal costs half as much as a read, so without this limit many connections would leave no time for reads.
+# Without this limit, the refusals for thousands of connections would leave no CPU time for reads.
 MAX_REFUSALS_PER_SECOND = 500
 MAX_REFUSAL_DELAY_SECONDS = 8.0
 

@@ -2,7 +2,7 @@
 
 Every completed transaction was applied by the member that answered it, and a restarted member serves clients
 only after it has applied a new entry. So the highest revision among the local states of all members includes
-every transaction that completed earlier. A majority would not suffice. See journal/overload.md.
+every transaction that completed earlier. A majority would not suffice. See journal/ledger-reads.md.
 """
 
 import asyncio
