@@ -4,6 +4,7 @@ import errno
 import math
 from unittest.mock import patch
 
+import numpy as np
 import pytest
 from prometheus_client import REGISTRY
 
@@ -119,7 +120,7 @@ def test_workers_that_cannot_reach_each_other_all_continue(cluster):
 
 def test_status_gives_the_reason_for_repeated_aborts(cluster):
     with (
-        patch("guildhall.scoring.jobs.compute_loss_sum", return_value=math.nan),
+        patch("guildhall.scoring.jobs.compute_sample_losses", return_value=np.array([math.nan])),
         patch.object(cluster.checker, "_check_commit"),
     ):
         cluster.scheduler.advance_time(4)

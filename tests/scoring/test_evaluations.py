@@ -142,7 +142,11 @@ async def test_changed_probe_or_model_is_not_answered_from_a_cache():
         result = probe.result.value
         assert result.sample_losses == pytest.approx(compute_losses(weights, samples))
         assert result.gradient == pytest.approx(compute_gradients(weights, samples).mean(axis=0))
-        assert held_out_loss == pytest.approx(compute_losses(weights, samples).mean())
+        losses = compute_losses(weights, samples)
+        assert held_out_loss.mean == pytest.approx(losses.mean())
+        task_indexes = range(len(control.manifest.model.tasks))
+        expected_task_losses = [losses[samples.tasks == index].mean() for index in task_indexes]
+        assert held_out_loss.task_losses == pytest.approx(expected_task_losses)
 
 
 @pytest.mark.parametrize("host_count", [1, 4])

@@ -62,6 +62,8 @@ class StepRecord(Struct, frozen=True, kw_only=True):
     validation_loss: float | None
     weights_sha256: str
     checkpoint_sha256: str | None
+    # See HeldOutLoss. Empty unless a worker measured validation_loss, and before format version 3.
+    task_losses: tuple[float, ...] = ()
     workers: tuple[str, ...]
     # The distinct backends with which those workers started.
     backends: tuple[str, ...] = ()

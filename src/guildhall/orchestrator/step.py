@@ -161,7 +161,7 @@ class PendingStep:
         differences = sorted(
             item for message in self._list_applied_scores() for item in message.half_differences.items()
         )
-        losses = (result.held_out_loss for result in self._host_results)
+        loss = next((result.held_out_loss for result in self._host_results if result.held_out_loss), None)
         record = StepRecord(
             step=self.key.step,
             parent_hash="",
@@ -180,7 +180,8 @@ class PendingStep:
             half_differences=np.array(
                 [value for _, value in differences if draw], HALF_DIFFERENCE_DTYPE
             ).tobytes(),
-            validation_loss=next((loss for loss in losses if loss is not None), None),
+            validation_loss=loss.mean if loss else None,
+            task_losses=loss.task_losses if loss else (),
             weights_sha256=self._host_results[0].weights_sha256,
             checkpoint_sha256=None,
             workers=tuple(self._shards),

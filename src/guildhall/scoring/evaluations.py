@@ -7,11 +7,11 @@ import math
 import numpy as np
 
 from guildhall.accounting.control import ControlState
+from guildhall.accounting.held_out_loss import HeldOutLoss, summarize_losses
 from guildhall.accounting.validation_draw import ValidationDraw, get_held_out_samples, is_held_out_loss_due
 from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.collective import Collective, CountedSum
 from guildhall.dataplane.models import ModelState
-from guildhall.errors import IntegrityError
 from guildhall.learning.step_scoring import choose_scoring_subset
 from guildhall.learning.validation_pool import DrawEvaluation, DrawTotals, select_samples, split_draw
 from guildhall.scoring import jobs
@@ -47,7 +47,7 @@ class HostEvaluations:
 
     async def compute_held_out_loss(
         self, control: ControlState, step: int, model: Shared[ModelState]
-    ) -> float | None:
+    ) -> HeldOutLoss | None:
         """Return the loss of the model that step produced, if it is due and it is this host's turn."""
         if not is_held_out_loss_due(control, step) or not self._has_turn(step):
             return None
@@ -55,15 +55,14 @@ class HostEvaluations:
         samples = await self._scoring.load_asset(sha256)
         if draw:
             samples = self._scoring.arena.share_value(select_samples(samples.value, draw))
-        sums = await asyncio.gather(
+        parts = await asyncio.gather(
             *(
-                self._queue.run_job(Priority.NORMAL, jobs.compute_loss_sum, model, samples, rows)
+                self._queue.run_shared_job(Priority.NORMAL, jobs.compute_sample_losses, model, samples, rows)
                 for rows in self._scoring.split_rows(len(samples.value))
             )
         )
-        if not math.isfinite(loss := sum(sums) / len(samples.value)):
-            raise IntegrityError(f"validation {loss=} is not finite")
-        return loss
+        sample_losses = np.concatenate([part.value for part in parts])
+        return summarize_losses(sample_losses, samples.value.tasks, len(control.manifest.model.tasks))
 
     async def sketch_pool(self, control: ControlState, step: int, model: Shared[ModelState]) -> bytes:
         if not self._has_turn(step):

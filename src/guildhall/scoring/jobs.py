@@ -78,10 +78,10 @@ def evaluate_draw_rows(
     return evaluate_part(model, _copy_samples(samples, rows), parent.value.weights, part_weights)
 
 
-def compute_loss_sum(
+def compute_sample_losses(
     model: FlatModel, state: Shared[ModelState], samples: Shared[Batch], rows: range
-) -> float:
-    return float(_get_evaluator(model, samples, rows).compute_sample_losses(state.value.weights).sum())
+) -> Floats:
+    return _get_evaluator(model, samples, rows).compute_sample_losses(state.value.weights)
 
 
 def create_baseline(

@@ -10,6 +10,7 @@ from msgspec import Struct
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.events import Event, NodeDataChanged
 from guildhall.accounting.groups import GroupCounts
+from guildhall.accounting.held_out_loss import HeldOutLoss
 from guildhall.accounting.records import Head, ScoringSubset, StepRecord
 from guildhall.accounting.skill_totals import MemberTotals
 from guildhall.accounting.validation_draw import DrawnRows, ValidationDraw
@@ -170,7 +171,7 @@ class HostResult(Struct, frozen=True):
     weights_sha256: str
     scoring_subset: ScoringSubset | None
     # The hosts take turns to supply these.
-    held_out_loss: float | None = None
+    held_out_loss: HeldOutLoss | None = None
     validation_sketches: bytes = b""
     # See StepRecord.
     drawn_rows: DrawnRows | None = None
