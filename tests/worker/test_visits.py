@@ -235,3 +235,17 @@ def test_node_that_fails_while_it_is_not_in_use_delays_no_step(worker):
 def test_equal_nodes_supply_equally_many_visits(worker):
     node_ids = [worker.run_step()["archive"].attempt.node.node_id for _ in range(3200)]
     assert node_ids.count("first") == pytest.approx(1600, rel=0.15)
+
+
+def test_member_that_seems_distant_through_one_node_moves_to_a_nearer_one(worker):
+    worker.silent_links = ARCHIVE_LINKS
+    worker.start_step(visit_seconds=(2.0, 2.0))
+    slow_link = worker.list_attempts("archive")[0].session.link
+    # Forward reply, backward reply and pong each take half a second.
+    while worker.unanswered:
+        worker.advance_time(0.5)
+        worker.deliver_reply(*worker.unanswered.popleft())
+    assert worker.finish_step()["archive"].attempt.session.link == slow_link
+    worker.silent_links = {slow_link}
+
+    assert worker.run_step(visit_seconds=(2.0, 2.0))["archive"].attempt.session.link != slow_link

@@ -36,6 +36,9 @@ class AgentSession:
         self.next_ping_time = now + PING_INTERVAL_SECONDS
         return Send(self.link, Ping(now, self.has_failed))
 
+    def send_due_ping(self, now: float) -> list[Send]:
+        return [self.send_ping(now)] if now >= self.next_ping_time else []
+
     def check_responsiveness(self, now: float) -> Send:
         """Until the node answers the returned ping, it is visited only if its siblings are no better."""
         self.ping_seconds = math.inf
@@ -108,7 +111,7 @@ class SessionRegistry:
             self.is_status_stale = True
 
     def ping_failed_nodes(self, now: float) -> list[Send]:
-        return [each.send_ping(now) for each in self._failed_sessions.values() if now >= each.next_ping_time]
+        return [ping for session in self._failed_sessions.values() for ping in session.send_due_ping(now)]
 
     def invalidate_status(self) -> None:
         self.is_status_stale = True

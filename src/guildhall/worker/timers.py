@@ -18,6 +18,7 @@ HEDGE_MARGIN_SECONDS = 0.005
 TIMEOUT_FACTOR = 3.0
 # Stands in for the round trip of a member without an estimate.
 UNKNOWN_ROUND_TRIP_SECONDS = 0.25
+MIN_TOLERANCE_SECONDS = 0.1
 REQUEST_PING_INTERVAL_SECONDS = 0.25
 # A ping may wait for the transfer of a request, and its answer for that of a reply.
 SILENCE_ROUND_TRIP_COUNT = 2
@@ -28,6 +29,8 @@ class Timers(NamedTuple):
     timeout_seconds: float
     # For the answer to a ping. Infinite, and no ping is sent, if timeout_seconds would expire first.
     silence_seconds: float
+    # A node is avoided while its pings take this much longer than a sibling's.
+    tolerance_seconds: float
 
     @property
     def ping_interval_seconds(self) -> float:
@@ -74,4 +77,7 @@ class TimerSettings:
         silence_seconds = self._min_deadline_seconds + SILENCE_ROUND_TRIP_COUNT * round_trip_seconds
         if REQUEST_PING_INTERVAL_SECONDS + silence_seconds >= timeout_seconds:
             silence_seconds = math.inf
-        return Timers(min(hedge_seconds, timeout_seconds), timeout_seconds, silence_seconds)
+        tolerance_seconds = 2 * typical_seconds + MIN_TOLERANCE_SECONDS
+        return Timers(
+            min(hedge_seconds, timeout_seconds), timeout_seconds, silence_seconds, tolerance_seconds
+        )

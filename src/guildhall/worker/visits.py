@@ -180,7 +180,9 @@ class Visit:
             attempt.row_count = min(attempt.sample_count, reply.tasks.nbytes // TASK_INDEX_BYTES)
         if not attempt.row_count:
             return self._complete_attempt(attempt, Reason.ALL_EXCLUDED)
-        return [TrunkJob(attempt, reply)]
+        # The ping shows whether the node is slower than its siblings, or the member is distant.
+        is_slow = attempt.round_trip_seconds > session.ping_seconds + self.timers.tolerance_seconds
+        return [TrunkJob(attempt, reply), *(session.send_due_ping(now) if is_slow else ())]
 
     def handle_trunk_result(
         self, attempt: Attempt, cut_gradient: memoryview | None, now: float
@@ -208,7 +210,7 @@ class Visit:
 
     def get_timer_time(self) -> float:
         """Return when handle_timers is due next, if no reply arrives."""
-        hedge_seconds, timeout_seconds, _ = self.timers
+        hedge_seconds, timeout_seconds, *_ = self.timers
         times = [math.inf]
         for attempt in self._attempts:
             times.append(attempt.request_time + (timeout_seconds if attempt.is_hedged else hedge_seconds))
@@ -302,15 +304,16 @@ class Visit:
 
         Also return pings to the slow nodes that precede it, so that they are used again once they recover.
         """
-        slow_choices = []
+        choices = [
+            (node, session)
+            for node in self._untried_nodes
+            if (session := self._find_session(node)) and not session.has_failed and self._is_admitted(session)
+        ]
+        least_seconds = min((session.ping_seconds for _, session in choices), default=0.0)
+        limit_seconds = min(self.timers.hedge_seconds, least_seconds + self.timers.tolerance_seconds)
         pings: list[VisitAction] = []
-        for node in self._untried_nodes:
-            session = self._find_session(node)
-            if session is None or session.has_failed or not self._is_admitted(session):
-                continue
-            if session.ping_seconds <= self.timers.hedge_seconds:
+        for node, session in choices:
+            if session.ping_seconds <= limit_seconds:
                 return (node, session), pings
-            slow_choices.append((node, session))
-            if now >= session.next_ping_time:
-                pings.append(session.send_ping(now))
-        return min(slow_choices, key=lambda choice: choice[1].ping_seconds, default=None), pings
+            pings += session.send_due_ping(now)
+        return min(choices, key=lambda choice: choice[1].ping_seconds, default=None), pings
