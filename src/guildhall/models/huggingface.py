@@ -84,8 +84,10 @@ def load_backbone(spec: ModelSpec) -> transformers.PreTrainedModel:
     """Load the weights from the model or directory that spec.tokenizer names, so that the two match."""
     if spec.tokenizer == "hashing":
         raise InvalidInputError("factory='huggingface' requires tokenizer to name a pretrained model")
-    # Progress bars would interleave with the process's JSON logs.
+    # Progress bars and Transformers' own log format would interleave with the process's JSON logs.
     transformers.logging.disable_progress_bar()
+    transformers.logging.disable_default_handler()
+    transformers.logging.enable_propagation()
     revision = spec.revision or None
     weights_file = find_local_file(spec.tokenizer, transformers.utils.SAFE_WEIGHTS_NAME, revision)
     source = weights_file.parent if weights_file else spec.tokenizer

@@ -7,7 +7,7 @@ import numpy as np
 
 from guildhall.dataplane.arena import Arena
 from guildhall.models.flat import FlatModel
-from guildhall.models.tensors import count_dense_parameters
+from guildhall.models.tensors import estimate_multiplication_count
 from guildhall.scoring.assets import AssetLoader
 from guildhall.scoring.queue import ScoringQueue
 from guildhall.slices import split_range
@@ -29,8 +29,7 @@ class ScoringService:
 
     @functools.cached_property
     def sample_multiplication_count(self) -> int:
-        """An upper estimate for the forward pass of one sample."""
-        return max(1, count_dense_parameters(self.model.module) * self.model.spec.sequence_length)
+        return estimate_multiplication_count(self.model.module, self.model.spec)
 
     @property
     def samples_per_job(self) -> int:

@@ -7,7 +7,7 @@ from guildhall.learning.skill_baseline import evaluate_probe
 from guildhall.learning.step_scoring import evaluate_part
 from guildhall.learning.traversal import sketch_validation_samples
 from guildhall.models.flat import FlatModel
-from guildhall.models.tensors import count_dense_parameters
+from guildhall.models.tensors import estimate_multiplication_count
 from guildhall.scoring.service import MULTIPLICATIONS_PER_JOB
 
 SAMPLE_COUNT = 2
@@ -31,7 +31,7 @@ def warm_up_scorer(model: FlatModel) -> None:
 
     Beside the passes of a larger model they are negligible.
     """
-    multiplication_count = count_dense_parameters(model.module) * model.spec.sequence_length
+    multiplication_count = estimate_multiplication_count(model.module, model.spec)
     if SCORER_SAMPLE_COUNT * multiplication_count <= MULTIPLICATIONS_PER_JOB:
         samples = create_validation_set(model.spec, 0, SCORER_SAMPLE_COUNT)
         evaluate_probe(LossEvaluator(model, samples), model.initial_weights)
