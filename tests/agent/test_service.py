@@ -1,0 +1,100 @@
+import asyncio
+import time
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+
+from guildhall.agent import service
+from guildhall.agent.config_file import ConfigChangedError
+from guildhall.computation_runner import ComputationRunner
+from guildhall.config import Endpoint
+from guildhall.data.sources import DatasetChangedError
+from guildhall.exception_groups import raise_first_error
+from guildhall.formats.wire.agent_messages import ForwardReply, ForwardRequest, Hello, VisitIdentity, VisitKey
+from guildhall.transport.agent_handshake import AGENT_CHANNEL
+from guildhall.transport.connection import Connection, encode_frame
+from tests.support.coroutines import run_async
+
+EMPTY = memoryview(b"")
+REQUEST = ForwardRequest(VisitKey(VisitIdentity(0, 0, ""), 0), 0, 0, 0, 0, 1, EMPTY)
+COMPUTATION_SECONDS = 0.02
+inline_and_threaded = pytest.mark.parametrize("estimated_seconds", [0.0, 1.0])
+
+
+def compute_reply(request):
+    time.sleep(COMPUTATION_SECONDS)
+    return ForwardReply(request.visit, EMPTY, EMPTY, EMPTY)
+
+
+async def serve_request(monkeypatch, estimated_seconds, run_request, check_consent, intercept_reply):
+    """Return the agent's first reply to REQUEST, or raise the error that ends its service."""
+    connection = Connection({})
+    connection._channel = AGENT_CHANNEL
+    reply = asyncio.get_running_loop().create_future()
+    connection.send_message, connection.close = reply.set_result, Mock()
+
+    def receive_request():
+        frame = encode_frame(REQUEST, AGENT_CHANNEL.protocol)
+        connection.get_buffer(len(frame))[: len(frame)] = frame
+        connection.buffer_updated(len(frame))
+
+    async def connect_to_worker(*_):
+        asyncio.get_running_loop().call_soon(receive_request)
+        return connection
+
+    monkeypatch.setattr(service, "connect_to_worker", connect_to_worker)
+    monkeypatch.setattr(service, "get_disclosure", Mock())
+    config = Mock(workers=[Endpoint(name="worker-0", host="localhost", port=1)])
+    runner = SimpleNamespace(
+        hello=Hello("", 1, ""), estimate_seconds=lambda _: estimated_seconds, run_request=run_request
+    )
+    agent = service.AgentService(config, runner, ComputationRunner(), check_consent, intercept_reply)
+    task = asyncio.create_task(agent.run())
+    await asyncio.wait([task, reply], timeout=30, return_when=asyncio.FIRST_COMPLETED)
+    if reply.done():
+        task.cancel()
+        return reply.result()
+    with raise_first_error():
+        return task.result()
+
+
+@inline_and_threaded
+@run_async
+async def test_busy_seconds_covers_the_computation_but_no_later_delay(monkeypatch, estimated_seconds):
+    elapsed_seconds = []
+    start_time = time.monotonic()
+
+    def delay_reply(request, reply, send_message):
+        elapsed_seconds.append(time.monotonic() - start_time)
+        asyncio.get_running_loop().call_later(0.2, send_message, reply)
+
+    reply = await serve_request(monkeypatch, estimated_seconds, compute_reply, Mock(), delay_reply)
+
+    assert COMPUTATION_SECONDS <= reply.busy_seconds <= elapsed_seconds[0]
+
+
+@inline_and_threaded
+@run_async
+async def test_reply_is_withheld_if_the_configuration_changes_before_it_is_sent(
+    monkeypatch, estimated_seconds
+):
+    check_consent = Mock()
+
+    def change_configuration(request, reply, send_message):
+        check_consent.side_effect = ConfigChangedError
+        asyncio.get_running_loop().call_soon(send_message, reply)
+
+    with pytest.raises(ConfigChangedError):
+        await serve_request(
+            monkeypatch, estimated_seconds, compute_reply, check_consent, change_configuration
+        )
+
+
+@inline_and_threaded
+@run_async
+async def test_changed_dataset_ends_the_service(monkeypatch, estimated_seconds):
+    with pytest.raises(DatasetChangedError):
+        await serve_request(
+            monkeypatch, estimated_seconds, Mock(side_effect=DatasetChangedError), Mock(), None
+        )
