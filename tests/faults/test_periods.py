@@ -16,7 +16,9 @@ def run_with_lost_worker_and_leader(directory, *cohorts):
         Fault(kind="kill", role="worker"), Fault(kind="pause", role="orchestrator"), cohorts=cohorts
     )
     # With the default share, none of six members could have a period.
-    workload = replace(workload, policy=replace(workload.policy, max_period_share=1))
+    policy = replace(workload.policy, max_period_share=1)
+    # The first fault must find the period established.
+    workload = replace(workload, policy=policy, warmup_step_count=12)
     run_verified_scenario(directory, workload, continue_through_faults)
     return Evidence.load(RunDirectory(directory)).ledger
 

@@ -13,7 +13,7 @@ def test_export_records_its_format_version_and_is_never_overwritten(tmp_path):
     with pytest.raises(ConflictError, match="already exists"):
         write_model_export(tmp_path, replace(metadata, model_version=1), weights)
     assert read_model_export(tmp_path)[0] == metadata
-    assert "format_version = 2" in (tmp_path / "model.toml").read_text()
+    assert "format_version = 3" in (tmp_path / "model.toml").read_text()
 
 
 def test_corrupt_weights_are_refused(tmp_path):
