@@ -14,6 +14,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Profile cost](profile-cost.md) | Fewer contributions for a member with many probe samples |
 | [Pay limits](pay-limits.md) | Discounts and the rate limit, their ablation, and what they cost honest members |
 | [Strategies against the limits](strategies-against-the-limits.md) | Forged activations, collusion, reported digests, and what a lag costs |
+| [Pay with periods](period-pay.md) | Why early and long periods underpay, and the bounds on them |
 | [Sample inspection](sample-inspection.md) | Finding repeats and wrong labels from activations |
 | [Fingerprints](fingerprints.md) | Detecting a dropped or doubled update without storing updates |
 | [Member recomputation](member-recomputation.md) | Previews and entry verification from a member's own data |

@@ -1,0 +1,90 @@
+# Pay with periods
+
+A distant member should earn 90 to 110% of an identical nearby one over any 1,000 steps, and periods should need at most 1.15 times the steps to the
+loss target. We expected long periods to underpay. They do, but the larger error came from short periods in the first 32 steps.
+
+## Method
+
+`experiments.period_pay` trains with the product's quotas and schedule. Pay is the net score in percent of the identical nearby members' mean, with one
+figure per seed. Noise is the standard deviation among those members. Every measured member supplies 1/400 of the batch. Scores use a subset of 8 and a
+draw of 512, which is noisier than the defaults. The text is CLINC150 (Larson et al., 2019), with 33 rows per measured member; it overfits from about step 300.
+
+The narrow model has a batch of 1,600, most of it from members that are eight times as large. *Replayed* figures come from runs without periods:
+each step also scored the merged gradients of N identical members, without applying them, which gives the pay of any schedule on that run's models.
+
+## Pay before the bounds
+
+Periods started at 1 and doubled in steps 2, 4, 8 and so on. The mix has 12, 6 and 1% of the batch at periods 2, 4 and 8, as `workloads/internet.toml` does.
+
+| Mix | Steps | Period 2 | Period 4 | Period 8 | Noise |
+| --- | --- | --- | --- | --- | --- |
+| Narrow, synthetic | 0-1,000 | 96, 98, 104 | 93, 101, 101 | 93, 105, 103 | 12-15 |
+| The same, settlement weight | 0-1,000 | 95, 98, 102 | 93, 99, 100 | 94, 103, 102 | 11-14 |
+| Narrow, synthetic | 300-1,000 | 86, 115, 112 | 104, 98, 122 | 152, 116, 43 | 37-54 |
+| Narrow, text | 0-300 | 109, 103, 99 | 107, 102, 98 | 105, 110, 76 | 16-19 |
+| Narrow, text | 0-1,000 | 120, 106 | 118, 105 | 114, 100 | 35-43 |
+| Default model, 400 identical members | 0-100 | **59** | **38** | **47** | |
+
+| One member each, narrow | Steps | Period 16 | Period 32 | Period 64 | Period 128 | Noise |
+| --- | --- | --- | --- | --- | --- | --- |
+| Synthetic | 0-1,000 | 96, 121, 99 | 82, 115, 90 | 100, 90, 83 | 102, 102, 104 | 10-14 |
+| Synthetic | 300-1,300 | -25, 118, 69 | 82, 131, -17 | 132, 149, 47 | -12, 85, -10 | 38-46 |
+| Text | 0-1,000 | 105 | 48 | 26 | 17 | 20 |
+
+The first row looks right because two errors cancel. A visit supplies its period's samples in advance, when they are worth more, and a large visit earns less per sample.
+
+## Causes
+
+**A few early steps hold most of the credit.** With the reference workload's model, rules and noise, steps 0 to 31 had 85 to 90% of the credit of steps 0 to 99,
+and one step had 13 to 47%: it undoes an overshoot. The narrow model has no such steps, and hid this.
+
+| Replayed, steps 0-100, three seeds | Period 2 | Period 4 | Periods 8 to 128 | Waits by step 1,024 at period 64 |
+| --- | --- | --- | --- | --- |
+| No bound | 88-136 | 49-170 | 29-83 | 22 |
+| Period 1 before step 32 | 99-101 | 97-102 | 95-119 | |
+| Period 1 before step 64 | 100 | 100 | 96-101 | 79 |
+| At most an eighth of the steps so far | 94-99 | 92-101 | 91-100 | |
+| At most a sixteenth of the steps so far | 99-101 | 99-101 | 99-101 | 112 |
+
+Under a bound, periods stay short in these steps; that is its effect. A linear warm-up of the learning rate over 48 steps only moved the overshoot: pay was 40 to 98% (one seed).
+
+**A large visit earns less per sample.** The loss is curved, and the clipping bound grows with the square root of a visit's size while a shared gradient grows linearly.
+
+| Replayed pay per sample; share of the batch | 1% | 2% | 4% | 8% | 16% | 32% |
+| --- | --- | --- | --- | --- | --- | --- |
+| Reference workload, steps 0-100, three seeds | 82-91 | 70-81 | 58-68 | 45-54 | 34-40 | 23-26 |
+| The same with each part clipped alone, which leaves the curvature | 96-97 | 92-93 | 83-86 | 70-75 | 52-58 | 35-41 |
+| Narrow, synthetic, steps 0-1,300 | 99 | 97 | 92 | 85 | 74 | 58 |
+| The same, steps 500-900, when nothing is clipped | 97 | 97 | 95 | 91 | 80 | 62 |
+| Narrow, text, steps 0-500 | 102 | 101 | 98 | 93 | 82 | 66 |
+
+Removing the clipping made the scores negative. On the text, a member's own visit at periods 32 to 128 also repeats its 33 rows 4 to 16 times, which probably explains its still lower pay.
+
+**Few visits are few samples.** In steps 256 to 1,280 of one run, the choice of the due steps alone gave a standard deviation of 4, 8, 15, 23, 35, 45 and 78% at periods 2 to 128.
+
+## Choice
+
+`max_period_share` bounds a period by a sixteenth of the steps so far, and its added samples by a sixteenth of the batch. One member of 400 then has a period of at most 16.
+The cost is speed: at a round trip of 0.9 s and steps of 0.1 s, the others keep about 65% of their rate by calculation, against a target of 85%. No bound meets both targets.
+Scoring one visit as several small updates would, but it changes the entry format and was not built.
+
+| With the bounds, narrow | Steps | Net score | Settlement weight | Noise | Steps to the loss target |
+| --- | --- | --- | --- | --- | --- |
+| 10% at period 4, synthetic | 0-300 | 99, 95 | 98, 95 | 14-15 | 122, 117 |
+| 10% at period 4, text | 0-300 | 104, 107 | 104, 106 | 17-19 | 147, 130 |
+| Four members at period 16, synthetic | 0-1,000 | 100 | 101 | 16 | 132 |
+| Four members at period 16, text | 0-300 | 103, 91 | 103, 93 | 14-20 | 151, 135 |
+
+The loss target is 0.25 for synthetic data and 1.0 for text. Without periods, seed 1 needed 124 and 145 steps; with the unbounded mix, 121 and 152.
+
+## Still open
+
+- The bound of 90 to 110% is shown only for windows that start at step 0. After convergence, identical nearby members differ by more than that.
+- Short periods may overpay while most updates are clipped. With the default model and the mix from step 64 on, net scores in steps 64 to 600 were 118 to 122%,
+  and settlement weights 101 to 114% (one seed, noise 36).
+- The steps after a model change were not measured.
+
+## A wrong turn
+
+The trainer first recorded no trunk norm for a distant member, which was then discounted by up to 60% after convergence. A worker runs the trunk in local visits too,
+so distance does not cause this on a cluster. Visits with unlabelled text do lack that norm; whether they are discounted in the same way was not measured.
