@@ -19,7 +19,7 @@ import typer
 from msgspec.structs import replace
 
 from experiments.datasets import read_clinc_examples
-from guildhall.accounting.manifest import ModelSpec
+from guildhall.accounting.manifest import ModelSpec, TrainingPolicy
 from guildhall.cluster.local import LocalCluster
 from guildhall.cluster.spec import ClusterSpec, MemberSpec
 from guildhall.config import FileSource
@@ -111,7 +111,13 @@ def train_on_cluster(
             for index in range(member_count)
         )
         validation = _write_examples(root / "validation.jsonl", splits["val"])
-        cluster_spec = ClusterSpec(model=spec, validation=validation, members=members, seed=seed)
+        cluster_spec = ClusterSpec(
+            model=spec,
+            validation=validation,
+            members=members,
+            seed=seed,
+            policy=TrainingPolicy(pause_on_convergence=False),
+        )
         with LocalCluster.create(root / "cluster", cluster_spec) as cluster:
             versions = list(_record_versions(cluster, step_count, step_stride))
     test = encode_examples(spec, splits["test"])

@@ -13,7 +13,9 @@ groups:
         for: 1m
       - alert: NoCommits
         # The counter has no series while all orchestrators are down.
-        expr: (sum(rate(guildhall_committed_steps_total[2m])) or vector(0)) == 0
+        expr: >-
+          (sum(rate(guildhall_committed_steps_total[2m])) or vector(0)) == 0
+          unless max(guildhall_ledger_converged) == 1
         for: 3m
       - alert: RepeatedFailover
         expr: sum(increase(guildhall_epochs_total[10m])) > 10

@@ -80,14 +80,22 @@ class Client:
     def get_latest_model(self) -> schemas.ModelVersion:
         return self._call("GET", "/models/latest", schemas.ModelVersion)
 
+    def get_best_model(self) -> schemas.ModelVersion:
+        return self._call("GET", "/models/best", schemas.ModelVersion)
+
     def get_model(self, version: int) -> schemas.ModelVersion:
         return self._call("GET", f"/models/{version}", schemas.ModelVersion)
 
     def get_model_manifest(self, version: int) -> schemas.ModelManifest:
         return self._call("GET", f"/models/{version}/manifest", schemas.ModelManifest)
 
-    def download_weights(self, version: int) -> bytes:
-        """Return a safetensors file. Raises ExpiredError if the retention policy removed it."""
+    def download_weights(self, version: int | None = None) -> bytes:
+        """Return a safetensors file, by default of the best version.
+
+        Raises ExpiredError if the retention policy removed it.
+        """
+        if version is None:
+            version = self.get_best_model().version
         return self._download(f"/models/{version}/weights")
 
     def download_optimizer_state(self, version: int) -> bytes:

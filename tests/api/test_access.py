@@ -24,6 +24,7 @@ ALLOWED_CALLERS = {
     "PUT /v1/training/policy": {"operator"},
     "PUT /v1/training/retention": {"operator"},
     "GET /v1/models/latest": READERS,
+    "GET /v1/models/best": READERS,
     "GET /v1/models/{version}": READERS,
     "GET /v1/models/{version}/manifest": READERS,
     "GET /v1/models/{version}/weights": READERS,

@@ -29,6 +29,7 @@ HEALTHY = {get_up_series(role): "1x20" for role in ("ledger", "orchestrator", "w
     [
         ({}, []),
         ({COMMITS: "0+60x5 300x15"}, ["NoCommits"]),
+        ({COMMITS: "0+60x5 300x15", "guildhall_ledger_converged": "0x5 1x15"}, []),
         ({COMMITS: "0+60x5 stale", get_up_series("orchestrator"): FAILING}, ["NoCommits", "ProcessDown"]),
         ({get_up_series("api"): FAILING}, ["ApiUnavailable", "ProcessDown"]),
         ({get_up_series("ledger"): "1x5 stale"}, ["ProcessDown"]),
@@ -40,6 +41,7 @@ HEALTHY = {get_up_series(role): "1x20" for role in ("ledger", "orchestrator", "w
     ids=[
         "healthy",
         "stalled",
+        "converged",
         "orchestrators-down",
         "api-down",
         "no-ledger-targets",

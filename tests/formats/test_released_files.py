@@ -13,6 +13,7 @@ import pytest
 from guildhall.accounting.audit import audit_export
 from guildhall.accounting.control import apply_events
 from guildhall.accounting.entries import Reason, Status, decode_entries
+from guildhall.accounting.events import PolicyChanged
 from guildhall.accounting.export_format import StepFrame, read_export
 from guildhall.accounting.manifest import ModelSpec, TrainingPolicy
 from guildhall.accounting.records import compute_sha256, decode_record
@@ -36,6 +37,7 @@ from guildhall.data.synthetic import SYNTHETIC_TASKS
 from guildhall.data.tokenizer import HashingTokenizer
 from guildhall.errors import IntegrityError
 from guildhall.formats import indexes, migrations
+from guildhall.formats.events import decode_stored_event
 from guildhall.formats.weights import decode_checkpoint, decode_weights
 from guildhall.learning.planner import get_sample_indexes
 from guildhall.ledger.etcd.bootstrap import read_bootstrap
@@ -268,6 +270,28 @@ def test_synthetic_samples_are_unchanged(release, tmp_path):
     assert dataset.digest == release.expected["synthetic_digest"]
     for name, expected in release.expected["synthetic_samples"].items():
         assert getattr(batch, name).tolist() == expected
+
+
+def test_released_policies_do_not_pause_on_convergence(directory):
+    store = StepStore(directory / "backup")
+    changes = [
+        event.change
+        for data in store.read_segment(1) + store.read_segment(0)
+        for event in decode_record(data).events
+    ]
+    policies = [change.policy for change in changes if hasattr(change, "policy")]
+    policies.append(store.read_latest_snapshot().control.policy)
+
+    assert len(policies) > 1 and not any(policy.pause_on_convergence for policy in policies)
+
+
+@pytest.mark.parametrize(("format_version", "is_pause_expected"), [(1, False), (2, False), (3, True)])
+def test_pending_policy_of_a_release_does_not_pause_on_convergence(format_version, is_pause_expected):
+    data = msgspec.msgpack.encode(["", {"type": "PolicyChanged", "policy": {}}, 0, format_version])
+
+    _, change, _ = decode_stored_event(data, tuple[str, PolicyChanged, int])
+
+    assert change.policy.pause_on_convergence == is_pause_expected
 
 
 def test_policy_migration_lists_every_added_and_removed_field():

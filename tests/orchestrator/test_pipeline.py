@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from guildhall.accounting.control import apply_events
 from guildhall.accounting.entries import Status, create_entries, decode_entries
 from guildhall.accounting.events import Event, MemberRemoved, PauseChanged, ProfileEdited
+from guildhall.accounting.progress import Progress
 from guildhall.accounting.records import Head, compute_sha256, decode_record
 from guildhall.config import Endpoint, OrchestratorConfig, Topology
 from guildhall.formats.weights import decode_checkpoint
@@ -38,7 +39,7 @@ class Driver:
             decode_checkpoint(genesis.checkpoint), second_moment=np.empty(0, np.float32)
         )
         head = Head(0, compute_sha256(genesis.record), control.sequence)
-        snapshot = Snapshot(head, 0, PlannerState(checkpoint, control, {}))
+        snapshot = Snapshot(head, 0, PlannerState(checkpoint, control, {}), Progress())
         self.pool = WorkerPool(1)
         topology = Topology(replicas=(), workers=(), round_trip_seconds=round_trip_seconds)
         self.pacer = Pacer(OrchestratorConfig(name="leader", tls=None, topology=topology, **settings))
@@ -84,7 +85,7 @@ class Driver:
         group = self.pipeline.get_commit_group()
         record = group[-1].draft.record
         head = Head(record.model_version, "hash", record.control_sequence)
-        self.pipeline.record_commit(group, Snapshot(head, EPOCH, group[-1].state))
+        self.pipeline.record_commit(group, Snapshot(head, EPOCH, group[-1].state, Progress()))
 
     def fill_pipeline(self):
         keys = []

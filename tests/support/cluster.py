@@ -2,6 +2,9 @@
 
 import contextlib
 
+from msgspec.structs import replace
+
+from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.cluster.host import DEFAULT_AGENT_ENTRY_POINT
 from guildhall.cluster.local import LocalCluster
 from guildhall.cluster.spec import SyntheticValidation, create_synthetic_spec
@@ -10,10 +13,11 @@ from tests.support.waiting import wait_until
 
 
 def create_test_spec(member_count=4, nodes_per_member=2, overrides=None, **fields):
-    """Return a ClusterSpec that needs little CPU time. fields replace those of the spec."""
+    """Return a ClusterSpec that needs little CPU time and never converges. fields replace the spec's."""
     overrides = dict(overrides or {})
     overrides["orchestrator"] = {"min_step_interval_seconds": 0.1} | overrides.get("orchestrator", {})
     fields.setdefault("validation", SyntheticValidation(sample_count=128))
+    fields["policy"] = replace(fields.get("policy", TrainingPolicy()), pause_on_convergence=False)
     return create_synthetic_spec(member_count, nodes_per_member, overrides=overrides, **fields)
 
 

@@ -52,6 +52,8 @@ class Chain:
         )
         self.payloads, self.heads, self.entries, self.weights, self.checkpoints = [], [], [], [], []
         self.control = None
+        # The records of these model versions have a held-out loss for each task.
+        self.task_losses_by_version = {}
         self._revision = 0
         self._generator = np.random.default_rng(0)
         self._fingerprinter = Fingerprinter(manifest.seed, parameter_count)
@@ -138,6 +140,7 @@ class Chain:
             scoring=control.policy.scoring,
             validation_set=control.validation_set,
             validation_loss=1.0,
+            task_losses=self.task_losses_by_version.get(version, ()),
             weights_sha256=compute_sha256(encoded_weights),
             checkpoint_sha256=encoded_checkpoint and compute_sha256(encoded_checkpoint),
             workers=("worker-0",),

@@ -89,6 +89,9 @@ class ControlState(Struct, frozen=True, kw_only=True):
     held_out_set: str | None = None
     retention: RetentionPolicy = RetentionPolicy()
     is_paused: bool = False
+    # The sequence of the last event that ends a pause on convergence. It advances only while the policy has
+    # such pauses, so it is 0 in every state of a release before 0.3.0.
+    resume_sequence: int = 0
     # None in a cooperative that version 0.1 created, until it adopts pay rules.
     pay_rules: PayRules | None = None
     scheduled_pay_rules: events.PayRulesScheduled | None = None
@@ -166,7 +169,10 @@ def apply_events(state: ControlState | None, log: Iterable[events.Event]) -> Con
         if event.sequence != expected_sequence:
             raise IntegrityError(f"event has sequence={event.sequence}; expected {expected_sequence}")
         if state is not None:
+            is_resumed = _is_resuming_change(state, event.change)
             state = replace(_apply_change(state, event), sequence=event.sequence)
+            if is_resumed and state.policy.pause_on_convergence:
+                state = replace(state, resume_sequence=event.sequence)
         elif isinstance(first := event.change, events.CooperativeCreated):
             state = ControlState(
                 sequence=1, manifest=first.manifest, policy=first.policy, validation_set=first.validation_set
@@ -212,6 +218,18 @@ def validate_rules(state: ControlState, member_id: str, rules: Sequence[Rule]) -
             f"the probes of the rules have sample_count={sample_count} in total; "
             f"the limit is {MAX_PROBE_SAMPLES_PER_PROFILE}"
         )
+
+
+def _is_resuming_change(state: ControlState, change: events.Change) -> bool:
+    """Return whether change, which follows state, can let a converged model improve again."""
+    match change:
+        case events.PauseChanged(is_paused):
+            return not is_paused
+        case events.NodeDataChanged(sample_count=sample_count):
+            return sample_count > 0
+        case events.ProfileEdited(member_id, _, rules):
+            return any(rule not in rules for rule in state.get_member(member_id).profile.rules)
+    return isinstance(change, events.MemberAdmitted | events.ModelChanged | events.PolicyChanged)
 
 
 def _apply_change(state: ControlState, event: events.Event) -> ControlState:

@@ -149,6 +149,8 @@ class TrainingPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     task_weights: dict[str, Annotated[float, Meta(ge=0.001, le=100)]] = {}
     # A member whose rules have more probe samples in total contributes less often; see schedule.py.
     probe_sample_budget: Annotated[int, Meta(ge=64, le=1 << 17)] = 512
+    # Whether training pauses once the held-out losses no longer improve; see accounting/convergence.py.
+    pause_on_convergence: bool = True
 
     def __post_init__(self) -> None:
         if self.min_quota > self.max_quota:

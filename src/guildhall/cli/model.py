@@ -10,6 +10,7 @@ import typer
 from guildhall.cli.connection import pass_client
 from guildhall.cli.model_change import change_model
 from guildhall.client import Client
+from guildhall.errors import InvalidInputError
 from guildhall.models.export import ExportMetadata, write_model_export
 
 app = typer.Typer(help="Export, use and change the model.", add_completion=False, no_args_is_help=True)
@@ -23,13 +24,19 @@ app.command("change")(change_model)
 def export_model(
     client: Client,
     output_directory: Annotated[Path, typer.Argument(help="Receives model.toml and weights.safetensors.")],
-    version: Annotated[int | None, typer.Option(min=0, help="Model version.", show_default="latest")] = None,
+    version: Annotated[int | None, typer.Option(min=0, help="Model version.", show_default="best")] = None,
+    is_latest: Annotated[bool, typer.Option("--latest", help="Export the latest version.")] = False,
 ) -> None:
-    """Download a committed model version and verify its SHA-256.
+    """Download a committed model version, by default the best, and verify its SHA-256.
 
     The export of a Hugging Face model also loads in transformers and PEFT.
     """
-    model = client.get_latest_model() if version is None else client.get_model(version)
+    if version is None:
+        model = client.get_latest_model() if is_latest else client.get_best_model()
+    elif is_latest:
+        raise InvalidInputError(f"--latest excludes --version {version}")
+    else:
+        model = client.get_model(version)
     manifest = client.get_model_manifest(model.version).manifest
     metadata = ExportMetadata(
         model_version=model.version,

@@ -35,6 +35,8 @@ def show_status(client: Client, as_json: JsonOption = False) -> None:
             "too small to hide their words from the other members; see docs/privacy.md"
         )
     print(f"Model version: {latest.version}, validation loss {latest.validation_loss:.4f}")
+    best = client.get_best_model()
+    print(f"Best version: {best.version}, validation loss {best.validation_loss:.4f}")
     if history.steps_per_second is not None:
         print(f"Rate of the latest steps: {history.steps_per_second:.2f} per second")
     print(f"Leader: {status.leader or 'none'}, epoch {status.epoch}")

@@ -31,7 +31,7 @@ def pause_training(client: Client) -> None:
 @app.command("resume")
 @pass_client
 def resume_training(client: Client) -> None:
-    """Resume paused training."""
+    """Resume training that the operator paused, or that paused because it no longer improved."""
     client.set_paused(False)
     print("Training is resumed.")
 

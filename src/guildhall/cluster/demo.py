@@ -55,7 +55,11 @@ def create_demo_spec() -> ClusterSpec:
         validation=SyntheticValidation(sample_count=256),
         # The demo's month has too few steps to average out the errors of the default estimators.
         policy=TrainingPolicy(
-            target_batch_size=768, max_quota=128, scoring_subset_size=64, validation_draw_size=1024
+            target_batch_size=768,
+            max_quota=128,
+            scoring_subset_size=64,
+            validation_draw_size=1024,
+            pause_on_convergence=False,
         ),
     )
 

@@ -25,18 +25,19 @@ def decode_document(
     data: bytes,
     document_type: type[T],
     stored_format: StoredFormat,
-    migrate_version_1: Callable[[Fields], None] | None = None,
+    migrate_fields: Callable[[Fields, int], None] | None = None,
 ) -> T:
     """Raises UnsupportedFormatError for an unknown version, and IntegrityError for malformed data.
 
     Verify the checksum or digest of data first, so that damage to the version is reported as damage.
+    migrate_fields receives the fields and the version of a document of an earlier version.
     """
     try:
         version = decode_version(data)
         stored_format.check_version(version)
-        if version == 1 and migrate_version_1:
+        if version < stored_format.version and migrate_fields:
             fields = msgspec.msgpack.decode(data)
-            migrate_version_1(fields)
+            migrate_fields(fields, version)
             return msgspec.convert(fields, document_type, builtin_types=(bytes,))
         return msgspec.msgpack.decode(data, type=document_type)
     # A migration reads fields before their types are validated.

@@ -21,6 +21,5 @@ def decode_stored_event(data: bytes, event_type: type[T]) -> T:
     append_id, change, effective_step, *suffix = msgspec.msgpack.decode(data)
     version = suffix[0] if suffix else 1
     EVENT_FORMAT.check_version(version)
-    if version == 1:
-        migrate_policy(change)
+    migrate_policy(change, version)
     return msgspec.convert((append_id, change, effective_step), event_type, builtin_types=(bytes,))

@@ -1,4 +1,4 @@
-"""What version 2 changed in the structures of version 1. Data is migrated in memory, on every read."""
+"""What changed in the structures of earlier versions. Data is migrated in memory, on every read."""
 
 from collections.abc import Mapping
 from dataclasses import dataclass, field
@@ -11,7 +11,7 @@ VERSION_1_MAX_STALENESS = 2
 
 @dataclass(frozen=True, kw_only=True)
 class Migration:
-    # For each field that version 1 lacks, the value that keeps the behavior of release 0.1.0.
+    # For each field that the stored version lacks, the value that keeps the behavior of its release.
     added: Mapping[str, object] = field(default_factory=dict)
     removed: tuple[str, ...] = ()
 
@@ -22,6 +22,8 @@ class Migration:
             fields.pop(name, None)
 
 
+# Only a decision of the operator paused training in release 0.2.0.
+VERSION_2_POLICY_MIGRATION = Migration(added={"pause_on_convergence": False})
 # Lists every new field of TrainingPolicy, whose own defaults are those of a new cooperative.
 POLICY_MIGRATION = Migration(
     added={
@@ -36,6 +38,7 @@ POLICY_MIGRATION = Migration(
         # Periods keep every gradient fresh and every member's quota, so they suit any earlier policy.
         "max_period": 128,
         "max_period_share": 0.0625,
+        **VERSION_2_POLICY_MIGRATION.added,
     },
     removed=(),
 )
@@ -48,10 +51,14 @@ CONFIG_MIGRATIONS = {
 }
 
 
-def migrate_policy(owner: Fields) -> None:
-    """Migrate the policy of owner, a version 1 change or control state, if it has one."""
-    if "policy" in owner:
-        policy = owner["policy"]
+def migrate_policy(owner: Fields, version: int) -> None:
+    """Migrate the policy of owner, a change or control state of that format version, if it has one."""
+    if "policy" not in owner:
+        return
+    policy = owner["policy"]
+    if version == 2:
+        VERSION_2_POLICY_MIGRATION.migrate_fields(policy)
+    elif version == 1:
         POLICY_MIGRATION.migrate_fields(policy)
         # In version 1, all members lagged equally. Only 1 keeps that: 2 would underpay distant members.
         if policy.get("max_staleness") == VERSION_1_MAX_STALENESS:

@@ -36,11 +36,11 @@ def check_record_format(data: bytes, record_type: type) -> None:
         ) from error
 
 
-def _migrate_record(record: Fields) -> None:
+def _migrate_record(record: Fields, version: int) -> None:
     for event in record["events"]:
-        migrate_policy(event["change"])
+        migrate_policy(event["change"], version)
     # Version 1 has one lag for the whole step.
-    if lag := record["staleness"]:
+    if version == 1 and (lag := record["staleness"]):
         entries = decode_entries(record["entries"])
         entries["lag"][entries["sample_count"] > 0] = lag
         record["entries"] = encode_entries(entries)

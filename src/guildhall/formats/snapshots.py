@@ -34,5 +34,5 @@ def _decompress_snapshot(data: bytes) -> bytes:
         raise IntegrityError(f"snapshot cannot be decoded: {error}") from error
 
 
-def _migrate_snapshot(snapshot: Fields) -> None:
-    migrate_policy(snapshot["control"])
+def _migrate_snapshot(snapshot: Fields, version: int) -> None:
+    migrate_policy(snapshot["control"], version)

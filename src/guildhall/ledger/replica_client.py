@@ -14,6 +14,7 @@ from guildhall.accounting.control import ControlState
 from guildhall.accounting.entries import Entries, decode_entries
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profiles import Profile
+from guildhall.accounting.progress import Progress
 from guildhall.accounting.records import Head, StepPayload, compute_sha256
 from guildhall.config import TlsConfig, Topology
 from guildhall.ledger import replica_messages as messages
@@ -90,6 +91,9 @@ class ReplicaClient:
 
     async def get_control_state(self, head: Head) -> ControlState:
         return await self._group.read_from_any(messages.GetControlState(head), ControlState)
+
+    async def get_progress(self, head: Head) -> Progress:
+        return await self._group.read_from_any(messages.GetProgress(head), Progress)
 
     async def get_policy(self, head: Head, version: int) -> TrainingPolicy:
         return await self._group.read_from_any(messages.GetPolicy(head, version), TrainingPolicy)

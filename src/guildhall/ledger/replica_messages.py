@@ -81,6 +81,10 @@ class GetControlState(BaseRead, frozen=True):
     """The ControlState at head."""
 
 
+class GetProgress(BaseRead, frozen=True):
+    """The Progress at head."""
+
+
 class GetPolicy(BaseRead, frozen=True):
     """The TrainingPolicy that the step before model_version pinned."""
 
@@ -120,6 +124,7 @@ ReadRequest = (
     | GetBlob
     | GetSnapshot
     | GetControlState
+    | GetProgress
     | GetPolicy
     | GetMemberState
     | GetProfile

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.events import NodeDataChanged
+from guildhall.accounting.progress import describe_convergence
 from guildhall.errors import ConflictError, GuildhallError, IntegrityError, UnavailableError
 from guildhall.formats.wire.step_messages import StoreResult, WorkerMessage
 from guildhall.ledger.leadership import Leadership
@@ -83,6 +84,10 @@ class EpochRunner:
 
     def get_warm_up(self) -> WarmUp | None:
         return self._pipeline.get_warm_up()
+
+    def get_pause_reason(self, now: float) -> str | None:
+        convergence = describe_convergence(self._pipeline.committed.progress, self.membership.control)
+        return self.membership.get_pause_reason(now) or convergence
 
     def handle_connect(self, name: str) -> None:
         self._connections.send_messages(self.membership.initialize_workers([name]))
@@ -169,7 +174,7 @@ class EpochRunner:
                 continue
             try:
                 committed = await self._components.writer.commit_group(
-                    self.membership.epoch, head, group, self._uploader, self._timer
+                    self.membership.epoch, pipeline.committed, group, self._uploader, self._timer
                 )
             except (IntegrityError, ConflictError) as error:
                 pipeline.abort_steps(head.model_version, f"the steps cannot be stored: {error}")

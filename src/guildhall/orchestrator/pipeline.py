@@ -14,6 +14,7 @@ from dataclasses import dataclass
 
 from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.events import Event
+from guildhall.accounting.progress import Progress, describe_convergence
 from guildhall.accounting.records import Head
 from guildhall.errors import IntegrityError
 from guildhall.formats.wire import step_messages as messages
@@ -38,6 +39,7 @@ class Snapshot:
     head: Head
     epoch: int
     state: PlannerState
+    progress: Progress
 
 
 @dataclass(frozen=True)
@@ -105,6 +107,7 @@ class Pipeline:
             and now >= self._pacer.get_next_begin_time()
             and self._pacer.has_capacity(self._count_unreduced_steps(), len(self._pending), len(self._scored))
             and self.membership.can_start_step(now)
+            and not describe_convergence(self.committed.progress, self.membership.control)
         )
 
     def get_warm_up(self) -> WarmUp | None:

@@ -121,7 +121,7 @@ class Orchestrator:
         return None if self._pool.statuses else WarmUp("workers", 0, len(self._topology.workers))
 
     def _get_status(self, now: float) -> LeaderStatus:
-        pause_reason = self._runner.membership.get_pause_reason(now) if self._runner else None
+        pause_reason = self._runner.get_pause_reason(now) if self._runner else None
         return LeaderStatus(
             live_workers=tuple(sorted(self._pool.connected_names)),
             agent_count=self._pool.count_agents(),

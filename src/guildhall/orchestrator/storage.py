@@ -9,6 +9,7 @@ from typing import TypeVar
 import numpy as np
 
 from guildhall.accounting.entries import decode_entries
+from guildhall.accounting.progress import advance_progress
 from guildhall.accounting.records import Head, chain_records, create_head, decode_record
 from guildhall.config import Topology
 from guildhall.errors import ConflictError, IntegrityError, UnavailableError
@@ -49,12 +50,13 @@ class LedgerWriter:
     async def commit_group(
         self,
         epoch: int,
-        previous_head: Head,
+        previous: Snapshot,
         group: Sequence[ScoredStep],
         uploader: Uploader,
         timer: StageTimer,
     ) -> Snapshot:
         """Return once group is committed. Raises IntegrityError or ConflictError if it cannot be stored."""
+        previous_head, progress, control = previous.head, previous.progress, previous.state.control
         drafts = [step.draft for step in group]
         store = partial(uploader.store_steps, previous_head, drafts)
         stored = await self._call_replicas(store)
@@ -81,7 +83,10 @@ class LedgerWriter:
                 )
                 await asyncio.sleep(RETRY_DELAY_SECONDS)
                 stored = await self._call_replicas(store)
-        self._committed = Snapshot(head, epoch, group[-1].state)
+        for scored in group:
+            progress = advance_progress(progress, control, scored.state.control, scored.draft.record)
+            control = scored.state.control
+        self._committed = Snapshot(head, epoch, group[-1].state, progress)
         for step in steps:
             timer.end_stage(step, "commit")
         await self._replicas.announce_head(head)
@@ -101,7 +106,7 @@ class LedgerWriter:
         planner_state = PlannerState(
             checkpoint, state.control, state.skill_totals, period_exponents.tobytes()
         )
-        return Snapshot(head, record.epoch, planner_state)
+        return Snapshot(head, record.epoch, planner_state, state.progress)
 
     async def _call_replicas(self, call: Callable[[], Awaitable[T]]) -> T:
         loop = asyncio.get_running_loop()

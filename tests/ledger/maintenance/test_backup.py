@@ -48,6 +48,31 @@ def test_incremental_backup_restores_history_and_pending_events(tmp_path):
     run_with_replicas(tmp_path / "restored", run_restored, chain)
 
 
+def test_restore_keeps_the_best_version_and_the_pause_on_convergence(tmp_path):
+    chain, backup = Chain(), tmp_path / "backup"
+    chain.task_losses_by_version = {1: (0.9,), 3: (0.1,), 100: (0.5,), 304: (0.6,)}
+    progresses = []
+
+    async def run_original(replicas):
+        await replicas.metadata.append_change(RetentionChanged(RetentionPolicy(keep_latest=1)))
+        await replicas.commit_steps(304)
+        await create_backup(replicas.metadata, replicas.client, backup)
+        progresses.append(await replicas.client.get_progress(replicas.head))
+
+    async def run_restored(replicas):
+        progress = await replicas.client.get_progress(replicas.head)
+        assert [progress] == progresses
+        assert progress.has_converged((await replicas.metadata.read_view()).control)
+        assert (
+            await replicas.client.get_weights(replicas.head, progress.best.version)
+            == chain.payloads[3].weights
+        )
+
+    run_with_replicas(tmp_path / "original", run_original, chain)
+    restore_replicas(backup, tmp_path / "restored")
+    run_with_replicas(tmp_path / "restored", run_restored, chain)
+
+
 def test_interrupted_update_leaves_the_previous_backup_restorable(tmp_path):
     manifest = tmp_path / "backup" / "manifest"
 

@@ -2,12 +2,16 @@ import contextlib
 import errno
 import os
 import shutil
+from unittest.mock import Mock
 
 import pytest
 
 from guildhall.accounting.events import RetentionChanged
 from guildhall.accounting.manifest import RetentionPolicy
 from guildhall.errors import ConflictError, ExpiredError, UnavailableError
+from guildhall.ledger.replica.sweeper import Sweeper
+from guildhall.ledger.store.layout import STEPS_PER_SEGMENT, get_segment_index
+from guildhall.ledger.store.retention import Retention, RetentionPeriod
 from guildhall.ledger.training_state import load_training_state
 from guildhall.ledger.treasury import Treasury
 from tests.support.replica_chain import Chain
@@ -101,6 +105,37 @@ def test_retention_keeps_entries_and_what_recovery_needs(tmp_path):
         assert balances.get_totals(0) == replicas.chain.sum_scores(0, 5)
 
     run_with_replicas(tmp_path, run_scenario)
+
+
+def test_retention_keeps_the_best_version_until_a_better_one_is_committed(tmp_path):
+    chain = Chain()
+    chain.task_losses_by_version = {1: (0.9,), 3: (0.5,), 5: (0.6,), 27: (0.4,)}
+
+    async def run_scenario(replicas):
+        await replicas.metadata.append_change(RetentionChanged(RetentionPolicy(keep_latest=1)))
+        await replicas.commit_steps(17)
+        await wait_for_stored_versions(tmp_path, [3, 16, 17])
+        await replicas.stop_replicas("ledger-0")
+        shutil.rmtree(tmp_path / "ledger-0" / "store")
+        await replicas.start_replicas("ledger-0")
+        await wait_for_stored_versions(tmp_path, [3, 16, 17])
+        await replicas.commit_steps(STEPS_PER_SEGMENT + 15)
+        await wait_for_stored_versions(tmp_path, [27, STEPS_PER_SEGMENT + 32])
+
+    run_with_replicas(tmp_path, run_scenario, chain)
+
+
+def test_sweeper_returns_to_the_segment_of_a_replaced_best_version():
+    store = Mock()
+    sweeper = Sweeper(store)
+    periods = (RetentionPeriod(RetentionPolicy(keep_latest=1), 3 * STEPS_PER_SEGMENT),)
+    sweeper.delete_expired_blobs(Retention(periods, best_versions=frozenset({3})))
+    store.reset_mock()
+
+    retention = Retention(periods, best_versions=frozenset({3 * STEPS_PER_SEGMENT}))
+    sweeper.delete_expired_blobs(retention)
+
+    store.delete_expired_blobs.assert_called_once_with(get_segment_index(3), retention)
 
 
 def test_deleted_versions_stay_expired_after_the_policy_is_lifted(tmp_path):

@@ -70,8 +70,13 @@ async def get_cooperative(context: RequestContext) -> schemas.Cooperative:
 
 @group.add_operation("PUT", "/v1/training/pause", ("operator",))
 async def set_paused(context: RequestContext, body: schemas.PauseState) -> schemas.PauseState:
-    """Pause or resume training. Steps that are in flight still commit."""
-    if body.is_paused != context.view.control.is_paused:
+    """Pause or resume training. Steps that are in flight still commit.
+
+    Resuming also ends a pause on convergence.
+    """
+    if body.is_paused != context.view.control.is_paused or (
+        not body.is_paused and await _has_converged(context)
+    ):
         await context.append_change(events.PauseChanged(body.is_paused))
     return body
 
@@ -91,6 +96,11 @@ async def set_retention(context: RequestContext, body: RetentionPolicy) -> Reten
     if body != context.view.control.retention:
         await context.append_change(events.RetentionChanged(body))
     return body
+
+
+async def _has_converged(context: RequestContext) -> bool:
+    progress = await context.ledger.replicas.get_progress(context.view.head)
+    return progress.has_converged(context.view.control)
 
 
 def _describe_replica(name: str, status: ReplicaStatus | None) -> schemas.ReplicaHealth:

@@ -28,6 +28,17 @@ async def get_latest_model(context: RequestContext) -> schemas.ModelVersion:
     return await get_model(context, context.view.head.model_version)
 
 
+@group.add_operation("GET", "/v1/models/best", READERS)
+async def get_best_model(context: RequestContext) -> schemas.ModelVersion:
+    """Describe the version of the current model with the best held-out losses. It never expires.
+
+    Until a version is measured on the current held-out samples, this is the latest version.
+    """
+    head = context.view.head
+    best = (await context.ledger.replicas.get_progress(head)).best
+    return await get_model(context, best.version if best else head.model_version)
+
+
 @group.add_operation("GET", "/v1/models/{version}", READERS)
 async def get_model(context: RequestContext, version: PathNumber) -> schemas.ModelVersion:
     """Describe a committed model version, even one whose weights have expired."""

@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 
 from guildhall.accounting.events import list_event_assets
-from guildhall.accounting.records import Head
+from guildhall.accounting.records import Head, decode_record
 from guildhall.durable_files import PRIVATE_FILE_MODE, write_file_atomically
 from guildhall.errors import ConflictError, ExpiredError, IntegrityError, InvalidInputError
 from guildhall.formats.documents import decode_document
@@ -122,6 +122,11 @@ async def _copy_missing_files(history: History, writer: Writer, replicas: Replic
                 raise ExpiredError(
                     f"{error} during the backup; raise keep_latest or pause training"
                 ) from None
+    # Then the best version, which expires as soon as training finds a better one.
+    if best := history.get_state(head.model_version).progress.best:
+        record = decode_record((await replicas.get_records(head, best.version - 1, best.version))[0])
+        with contextlib.suppress(ExpiredError):
+            await writer.copy_blob(head, record, "weights")
     await writer.write_due_snapshots()
     repairer = Repairer(history, writer, replicas)
     await repairer.repair_assets()

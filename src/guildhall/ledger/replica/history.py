@@ -71,6 +71,7 @@ class History:
         self.retention = Retention(
             tuple(RetentionPeriod(p.policy, min(p.head_version, view.head.model_version)) for p in periods),
             get_month_ends(view.months),
+            state.progress.retained_versions if state else frozenset(),
         )
 
     def is_expired(self, model_version: int) -> bool:

@@ -17,6 +17,8 @@ def classify_query(history: History, request: messages.ReadRequest) -> ReadCost:
             cost = ReadCost.MEMORY if history.is_recent(end_step) else ReadCost.FILE
         case messages.GetBalances(_, version) if history.is_recent(version):
             cost = ReadCost.MEMORY
+        case messages.GetProgress():
+            cost = ReadCost.MEMORY
         case messages.GetMemberEntries(start_step=start_step) if history.is_recent(start_step + 1):
             cost = ReadCost.MEMORY
         # Edits can depend on the last two, so they must not wait behind scans.
@@ -40,6 +42,8 @@ def answer_query(history: History, request: messages.ReadRequest) -> object:
             return encode_snapshot(history.get_state(_check_version(head, version)))
         case messages.GetControlState():
             return history.get_state(head.model_version).control
+        case messages.GetProgress():
+            return history.get_state(head.model_version).progress
         case messages.GetBalances(_, version):
             return encode_balances(history.get_state(_check_version(head, version)).balances)
         case messages.GetPolicy(_, version):

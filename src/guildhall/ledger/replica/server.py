@@ -8,6 +8,7 @@ import shutil
 import time
 from collections.abc import Awaitable, Callable, Iterator
 
+from msgspec.structs import replace
 from prometheus_client import Gauge, Histogram
 
 from guildhall.accounting.records import Head
@@ -41,6 +42,7 @@ SCRUB_INTERVAL_SECONDS = 10.0
 
 MODEL_VERSION = Gauge("guildhall_ledger_model_version", "The latest committed version that the replica holds")
 STORAGE_BYTES = Gauge("guildhall_ledger_storage_bytes", "The size of the step store")
+IS_CONVERGED = Gauge("guildhall_ledger_converged", "1 while training is paused because it no longer improves")
 SECONDS_UNTIL_FULL = Gauge("guildhall_ledger_seconds_until_full", "Projected time until training pauses")
 PENDING_REPAIRS = Gauge("guildhall_ledger_pending_repairs", "Segments and assets to check or copy")
 STORE_SECONDS = Histogram("guildhall_ledger_store_seconds", "Time to verify and store one group of steps")
@@ -212,7 +214,12 @@ class ReplicaServer:
         # Deleting by the previous view leaves readers that hold a slightly old head one interval to finish.
         if retention := self._history.retention:
             await asyncio.to_thread(self._sweeper.delete_expired_blobs, retention)
-        self._history.update_retention(await self._metadata.read_view())
+        view = await self._metadata.read_view()
+        if state := self._history.get_committed_state():
+            # Any version that this replica has not committed yet can be the best one, so none may expire.
+            head = min(view.head, state.head, key=lambda head: head.model_version)
+            self._history.update_retention(replace(view, head=head))
+            IS_CONVERGED.set(state.progress.has_converged(view.control))
 
     async def _measure_capacity(self) -> None:
         def measure_sizes() -> tuple[int, int]:

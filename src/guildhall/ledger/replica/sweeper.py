@@ -12,12 +12,17 @@ class Sweeper:
         self._policies: set[RetentionPolicy] = set()
         # Under _policies, no version below this one has an expired file.
         self._swept_version = 0
+        self._best_versions: frozenset[int] = frozenset()
 
     def delete_expired_blobs(self, retention: Retention) -> None:
-        """Blocks on the disk. Visits old segments again only after a change of policy."""
+        """Blocks on the disk. Visits old segments again only after a change of policy or best version."""
         policies = {period.policy for period in retention.periods}
         if policies != self._policies:
             self._policies, self._swept_version = policies, 0
+        for version in self._best_versions - retention.best_versions:
+            if version < self._swept_version:
+                self._store.delete_expired_blobs(get_segment_index(version), retention)
+        self._best_versions = retention.best_versions
         end_version = retention.first_recent_version
         if end_version > self._swept_version:
             for index in range(get_segment_index(self._swept_version), get_segment_index(end_version) + 1):

@@ -70,10 +70,14 @@ class Retention(Struct, frozen=True):
 
     periods: tuple[RetentionPeriod, ...] = ()
     month_ends: frozenset[int] = frozenset()
+    # No policy removes these.
+    best_versions: frozenset[int] = frozenset()
 
     @property
     def first_recent_version(self) -> int:
         return max((period.first_recent_version for period in self.periods), default=0)
 
     def is_retained(self, model_version: int) -> bool:
+        if model_version in self.best_versions:
+            return True
         return all(period.is_retained(model_version, self.month_ends) for period in self.periods)

@@ -11,6 +11,7 @@ from guildhall.accounting import events
 from guildhall.accounting.balances import Balances, decode_balances, encode_balances
 from guildhall.accounting.control import ControlState, apply_events
 from guildhall.accounting.entries import decode_entries
+from guildhall.accounting.progress import Progress, advance_progress
 from guildhall.accounting.records import (
     GENESIS_STEP,
     Head,
@@ -35,6 +36,7 @@ class LedgerState:
     control: ControlState
     balances: Balances
     skill_totals: SkillTotals
+    progress: Progress
     # The number of entries so far, by member index.
     entry_counts: NDArray[np.int64]
     # The SHA-256 of every validation set and probe that an event has named.
@@ -67,6 +69,7 @@ class _Snapshot(_SnapshotHeader, frozen=True, kw_only=True):
     control: ControlState
     balances: bytes
     skill_totals: SkillTotals = {}
+    progress: Progress = Progress()
     assets: list[str]
     past_retention: tuple[RetentionPeriod, ...]
 
@@ -102,6 +105,7 @@ def advance_state(parent: LedgerState | None, encoded_record: bytes) -> LedgerSt
         control=control,
         balances=(parent.balances if parent else Balances.create_empty()).add_entries(entries),
         skill_totals=advance_skill_totals(parent.skill_totals if parent else {}, control, entries),
+        progress=advance_progress(parent.progress, parent.control, control, record) if parent else Progress(),
         entry_counts=entry_counts,
         assets=assets,
         past_retention=past_retention,
@@ -114,6 +118,7 @@ def encode_snapshot(state: LedgerState) -> bytes:
         control=state.control,
         balances=encode_balances(state.balances),
         skill_totals=state.skill_totals,
+        progress=state.progress,
         entry_counts=state.entry_counts.tolist(),
         profile_versions=[member.profile.version for member in state.control.members.values()],
         assets=sorted(state.assets),
@@ -139,6 +144,7 @@ def decode_snapshot(data: bytes) -> LedgerState:
         control=snapshot.control,
         balances=decode_balances(snapshot.balances),
         skill_totals=snapshot.skill_totals,
+        progress=snapshot.progress,
         entry_counts=np.array(snapshot.entry_counts, np.int64),
         assets=frozenset(snapshot.assets),
         past_retention=snapshot.past_retention,

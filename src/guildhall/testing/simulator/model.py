@@ -98,6 +98,7 @@ def create_genesis(
         scoring_subset_size=6,
         learning_rate=0.02,
         decay_start_step=20,
+        pause_on_convergence=False,
         # A few members and steps then have periods.
         max_period_share=1,
     )

@@ -3,6 +3,8 @@
 import random
 from typing import Any
 
+from msgspec.structs import replace
+
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.accounting.profiles import (
     DenyAll,
@@ -44,7 +46,8 @@ def create_cluster_spec(workload: Workload) -> ClusterSpec:
         ),
         members=create_members(workload),
         skills=(*_create_skills(workload), *own_skills),
-        policy=workload.policy,
+        # A run measures and checks steps until its end, however little they improve the model.
+        policy=replace(workload.policy, pause_on_convergence=False),
         seed=workload.seed,
         overrides=overrides,
         replica_count=service.replica_count,
