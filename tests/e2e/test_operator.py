@@ -5,6 +5,7 @@ import re
 
 import httpx
 import pytest
+from msgspec.structs import replace
 
 from guildhall.cluster.local import LocalCluster
 from guildhall.errors import ExpiredError
@@ -57,6 +58,7 @@ def are_replicas_complete(client, version):
 def test_operator_follows_the_runbook(tmp_path, runner):
     runner.run_section("Start a cluster")
     with LocalCluster(tmp_path / "cluster") as cluster, cluster.create_client("operator") as client:
+        client.set_policy(replace(client.get_cooperative().policy, pause_on_convergence=False))
         wait_for_steps(cluster, 3)
         first_step = client.get_step(0)
         assert "Open month:" in runner.run_section("Check health")

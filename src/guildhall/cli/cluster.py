@@ -82,7 +82,8 @@ def start_cluster(directory: DirectoryArgument, names: NamesOption = None) -> No
     typer.echo(f"The API and the dashboard answer at {', '.join(cluster.admin.api_urls)}")
     quoted_directory = shlex.quote(str(directory))
     typer.echo(
-        f"Training runs continuously, by default until each replica stores {MAX_STORAGE_BYTES / 1e9:.0f} GB."
+        "By default, training runs until it no longer improves, "
+        f"or until each replica stores {MAX_STORAGE_BYTES / 1e9:.0f} GB."
     )
     typer.echo(f'Connect this shell with: eval "$(guildhall cluster env {quoted_directory})"')
     typer.echo(f"Stop the cluster with: guildhall cluster down {quoted_directory}")
