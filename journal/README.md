@@ -59,7 +59,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Scoring compiler](scoring-compiler.md) | Compiling the validation loss, one sample per SIMD lane |
 | [Probes on many hosts](probe-exchange.md) | One owner per probe, 16-bit gradients with an error bound, and why float32 probes lost |
 | [Gradient passes](gradient-passes.md) | Compiling the encoder, trunk and probe gradients |
-| [Pretrained encoders](pretrained-encoders.md) | Packing, cached layers and adapter placement; why bfloat16 and curvature terms lost |
+| [Pretrained encoders](pretrained-encoders.md) | Cached layers, adapter placement, handwritten kernels and the wait for absent nodes; why bfloat16 and curvature terms lost |
 | [Checking the compiler](compiler-checks.md) | Differential tests, and comparisons on real samples and weights |
 | [The compiled passes on AVX2](avx2-kernels.md) | Kernel profile, SMT tuning and agent read-ahead |
 | [Validation pool](validation-pool.md) | Draws from a pool, and the noise that remains in pay |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A step of `workloads/minilm.toml` should take 6 s on 32 cores. MiniLM-L6 needs 3.54 MFLOP per token and layer. With padding and
+A step of `workloads/minilm.toml` should take 6 s on 32 cores; the target later became 3 s, which the [last part](#handwritten-kernels) pursues. MiniLM-L6 needs 3.54 MFLOP per token and layer. With padding and
 adapters in all layers, a sampled step has about 38,000 passes of one sample, or 26 TFLOP. Each worker also compiled the model for 12 s.
 
 All CPU times below come from a shared AMD Zen 4 machine, where equal runs differ by up to 1.8x. Compare only within a column.
@@ -82,3 +82,81 @@ CLINC150 with two adapted layers, at steps 2 and 30. Root mean square errors ove
 - **A bound for measured rules.** The only exact and cheap one that we found is that a loss cannot fall below 0, so samples whose losses sum to less than the distance
   to the limit need no pass. With the stand-in and 3% wrong labels, that skips 7, 6 and 0.2 of 64 samples at steps 30, 150 and 600. With MiniLM, the measured gain was below
   the directional one for all 80 updates, but nothing guarantees that.
+
+## Handwritten kernels
+
+Version 0.2.0 took 5.6 s per step on 32 Zen 5 cores, with 88 CPU seconds in scorers and 44 in agents. All figures below come from 8 cores
+of that machine, whose other cores were busy. There, oneDNN multiplies at 115 to 155 GFLOP/s per core, but MKL and OpenBLAS at only 52 to 63
+in float32 and 27 to 34 in float64.
+
+### Roofline
+
+A sample has 19 tokens on average. A visit or a drawn sample needs 8.75 layer passes: six forward, and three backward without the first one's inputs.
+
+| Work of a step | TFLOP | CPU seconds at 140 GFLOP/s, or 70 in float64 |
+| --- | --- | --- |
+| Visits, 4,096 samples | 2.4 | 17 |
+| About 130 measured rules, 64 samples and three layers each | 1.7 | 12 |
+| The draw, 1,024 samples | 0.6 | 4 |
+| Probes: a float64 gradient and a float32 pass over 512 samples | 0.3 | 3.6 |
+| About 200 scores on 4 samples, in float64 | 0.16 | 2.3 |
+
+That is 39 CPU seconds, or 1.2 s on 32 cores. The rule count is an estimate.
+
+### The passes
+
+The packed PyTorch layers spent a quarter to two fifths of their time outside the products, and had no fast float64 product. Replacing only
+attention and that product would have kept autograd and Python in every visit. So `backends/post_norm` has seven LLVM kernels and a handwritten
+backward pass, and the patched Transformers layers are gone. The model compiler was no option, because its shapes are fixed and include the padding.
+
+CPU ms of 0.2.0 and of the kernels, as the medians of seven passes in each of two alternating runs:
+
+| Part | Visit of 10 samples | Loss of 64 samples | Float64 gradient of 16 samples |
+| --- | --- | --- | --- |
+| Products | 50, 60 to 31, 35 | 95, 125 to 71, 80 | 175, 353 to 74, 72 |
+| Attention, with its padding | 13, 16 to 3, 3 | 18, 25 to 4, 4 | 24, 48 to 5, 5 |
+| GELU and normalization | 5, 7 to 2, 2 | 6, 7 to 3, 3 | 16, 28 to 7, 7 |
+| Whole pass | 78, 102 to **40, 45** | 127, 173 to **87, 96** | 228, 460 to **97, 94** |
+
+- The whole passes run at 130 to 150 GFLOP/s, which is oneDNN's rate for the products alone. The products of 0.2.0 include the adapters; those of the kernels do not.
+- The frozen weights stay float32 in memory and are converted in registers, so a float64 pass reads no more bytes.
+- Float32 errors are unchanged. On CLINC150 texts, the gradient's is 9e-7 of its norm, and the largest logit error after 12 updates was 1.5 times that
+  before them, against the rules' margin of 4.
+- The cache of frozen layers is now keyed by sample instead of by chunk, so a probe's slices, its repeated rows and the whole probe share entries. We did not measure that separately.
+- Visits with dropout lost: the kernels do not reproduce PyTorch's masks, so those visits run padded again.
+
+### The step
+
+A quarter of `workloads/minilm.toml` on 8 cores: 100 members, and a quarter of the batch, the draw, the skills and the traffic. Each row is one run of 45 s with seed 1, and all were valid.
+
+| State | CPU seconds per step: agents, scorers | Seconds per step | Read p99, ms |
+| --- | --- | --- | --- |
+| Before, on 7 cores, with a subset of 64 and a draw of 256 | 14.8, 25.8 | 15 | 437 |
+| Kernels, a subset of 4 and a draw of 64 | 6.1, 4.8 | 6.4 | 58 |
+| Silent nodes fail early | 5.6, 5.1 | 1.67 | 63 |
+
+With the draw that grows to 256, three valid runs of 60 s with seeds 1 to 3 took 1.82, 2.22 and 1.82 s per step. The read p99 was 60 to 74 ms, and no score erred by more than 5.2e-8.
+
+**Wrong guess: that arithmetic bounded the step.** After the kernels, the cores were idle for 65% of the time. A request failed after about four typical
+visits, and a typical visit took over a second because it waited for a core. Every node that became absent thus cost a step 5 s, and a member with one
+node has no sibling to hedge with. A busy node still answers pings, so a long request now also fails when a ping stays unanswered for `min_deadline_seconds`.
+
+### Fifteen members
+
+The results are in [Models](../docs/models.md#speed). The scorers of a local cluster followed its member count, which left up to half of 8 cores idle; they now follow
+the model's arithmetic too, and the cores were 96% busy. With a fixed draw of 256, a step took 0.4 s. The draw that grows with a step's duration makes that 0.5 to 0.7 s.
+PEFT's own times varied by a factor of two with the machine's load. Its products run on MKL, which is slow on this processor, so the ratio will be worse on others.
+
+The first attempt took over 3 s per step. A cluster started from Python imported NumPy before it limited the threads, and each agent's adapters then used eight spinning BLAS threads.
+
+### Not built
+
+The quarter-size step took less than 3 s without these. The gains are calculated.
+
+| Idea | Gain | Cost |
+| --- | --- | --- |
+| bfloat16 products on the differences from the parent's activations, whose errors shrink with the update | Up to 6 CPU seconds of rules | A second margin to calibrate, and each scorer keeps the parent's activations |
+| Caching the first adapted layer's frozen projections | 1 CPU second | Four times the cache |
+| One cache per host | About 90 CPU seconds after each start | Shared memory that survives killed scorers |
+| Several updates in one pass | None: the products already run at full rate | |
+| Pooling before the last product | None: a normalization of each token follows it | |
