@@ -249,3 +249,18 @@ def test_member_that_seems_distant_through_one_node_moves_to_a_nearer_one(worker
     worker.silent_links = {slow_link}
 
     assert worker.run_step(visit_seconds=(2.0, 2.0))["archive"].attempt.session.link != slow_link
+
+
+@pytest.mark.parametrize(("period_exponent", "expected_attempt_count"), [(0, 2), (1, 1)])
+def test_first_step_of_a_new_leader_hedges_only_nearby_members_early(
+    worker, period_exponent, expected_attempt_count
+):
+    worker.run_step(typical_visit_seconds=0.04)
+    worker.actions.clear()
+    worker.silent_links = ARCHIVE_LINKS
+    worker.start_step(
+        typical_visit_seconds=0.0, visit_seconds=(0.0, 0.0), period_exponents=bytes([period_exponent] * 2)
+    )
+    worker.advance_time(0.15)
+
+    assert len(worker.list_attempts("archive")) == expected_attempt_count

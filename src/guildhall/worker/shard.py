@@ -153,6 +153,7 @@ class Shard:
             self._plan.message.visit_seconds[request.member.index],
             self._plan.message.round_trip_seconds[request.member.index],
             is_local=request.prefers_local_visit or request.requires_local_visit,
+            period=request.period,
         )
         self._min_timer_seconds = min(
             self._min_timer_seconds, timers.hedge_seconds, timers.ping_interval_seconds

@@ -18,6 +18,8 @@ HEDGE_MARGIN_SECONDS = 0.005
 TIMEOUT_FACTOR = 3.0
 # Stands in for the round trip of a member without an estimate.
 UNKNOWN_ROUND_TRIP_SECONDS = 0.25
+# A new leader has no estimates. Its first step hedges a member of period 1 after this many typical visits.
+TAKEOVER_HEDGE_FACTOR = 2.0
 MIN_TOLERANCE_SECONDS = 0.1
 REQUEST_PING_INTERVAL_SECONDS = 0.25
 # A ping may wait for the transfer of a request, and its answer for that of a reply.
@@ -52,9 +54,11 @@ class TimerSettings:
         self._max_deadline_seconds = max_deadline_seconds
         self._sample_seconds = sample_seconds
         self._typical_seconds = 0.0
+        self._is_takeover = False
 
     def start_step(self, plan: StartStep) -> None:
         self.is_measured |= plan.typical_visit_seconds > 0
+        self._is_takeover = self.is_measured and not plan.typical_visit_seconds
         if self.is_measured:
             self._typical_seconds = plan.typical_visit_seconds or self._typical_seconds
         else:
@@ -64,7 +68,9 @@ class TimerSettings:
         """Call this if not is_measured, when half of the worker's visits of the step have finished."""
         self._typical_seconds = elapsed_seconds
 
-    def compute_timers(self, expected_seconds: float, round_trip_seconds: float, *, is_local: bool) -> Timers:
+    def compute_timers(
+        self, expected_seconds: float, round_trip_seconds: float, *, is_local: bool, period: int
+    ) -> Timers:
         """The first two are the member's elements of StartStep.visit_seconds and round_trip_seconds."""
         typical_seconds = self._typical_seconds
         expected_seconds = expected_seconds or typical_seconds + UNKNOWN_ROUND_TRIP_SECONDS
@@ -74,6 +80,8 @@ class TimerSettings:
             slack_seconds = max(self._min_deadline_seconds, TIMEOUT_FACTOR * typical_seconds)
             timeout_seconds = min(timeout_seconds, expected_seconds + slack_seconds)
         hedge_seconds = hedge_factor * expected_seconds + HEDGE_MARGIN_SECONDS
+        if self._is_takeover and period == 1:
+            hedge_seconds = min(hedge_seconds, TAKEOVER_HEDGE_FACTOR * typical_seconds + HEDGE_MARGIN_SECONDS)
         silence_seconds = self._min_deadline_seconds + SILENCE_ROUND_TRIP_COUNT * round_trip_seconds
         if REQUEST_PING_INTERVAL_SECONDS + silence_seconds >= timeout_seconds:
             silence_seconds = math.inf
