@@ -28,7 +28,7 @@ from guildhall.backends.compilation.tiling import (
 )
 
 _IDENTITIES = {"add": 0.0, "maximum": -math.inf}
-_INTERLEAVED_POINT_COUNT = 4
+_INTERLEAVED_POINT_COUNT = 6
 # An index within the register tile for each unrolled axis.
 Point = tuple[tuple[Axis, int], ...]
 
