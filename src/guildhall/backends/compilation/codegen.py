@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager
 
 import numpy as np
 
@@ -74,18 +74,30 @@ class _KernelWriter:
         self._row_offsets: dict[Access, list[str]] = {}
 
     def write_function(self) -> str:
-        output, value = self._kernel.output, self._kernel.value
-        with ExitStack() as loops:
-            for axis in order_loops(self._kernel):
-                self._write_invariant_rows()
-                loops.enter_context(self._write_loop(axis))
-            points = self._list_points(output)
-            for point, result in zip(points, self._iterate_values(value, points), strict=True):
-                self._write_store(output, point, result)
+        self._write_loop_nest(order_loops(self._kernel))
         parameters = "".join(f", ptr noalias {pointer}" for pointer in self._pointers.values())
         body = "\n".join(self._lines)
         signature = f"(<{self._block_size} x i1> %is_sample, i64 %sample_count{parameters})"
         return f"{signature} nounwind {{\n{body}\nret void\n}}"
+
+    def _write_loop_nest(self, axes: Sequence[Axis]) -> None:
+        if not axes:
+            output, points = self._kernel.output, self._list_points(self._kernel.output)
+            for point, result in zip(points, self._iterate_values(self._kernel.value, points), strict=True):
+                self._write_store(output, point, result)
+            return
+        axis, *inner_axes = axes
+        self._write_invariant_rows()
+        # A transposition needs a whole tile, so its last tile overlaps the previous one instead.
+        is_transposed = any(map(self._is_transposed, self._kernel.loads))
+        remainder = 0 if is_transposed else axis.size % self._tile.get(axis, 1)
+        with self._write_loop(axis, end_index=axis.size - remainder):
+            self._write_loop_nest(inner_axes)
+        if remainder:
+            whole_tile, self._tile = self._tile, self._tile | {axis: remainder}
+            with self._write_loop(axis, start_index=axis.size - remainder):
+                self._write_loop_nest(inner_axes)
+            self._tile = whole_tile
 
     def _write_instructions(self, templates: Sequence[str], *operands: object) -> str:
         last = ""
@@ -104,7 +116,9 @@ class _KernelWriter:
         self._block = label
 
     @contextmanager
-    def _write_loop(self, axis: Axis) -> Iterator[list[tuple[str, str, str]]]:
+    def _write_loop(
+        self, axis: Axis, start_index: int = 0, end_index: int | None = None
+    ) -> Iterator[list[tuple[str, str, str]]]:
         """Yield a list to which the body appends (name, initial value, next value) of each accumulator."""
         header, end, counter = itertools.islice(self._names, 3)
         predecessor, outer_scope = self._block, (self._counters, self._values, self._addresses)
@@ -115,15 +129,16 @@ class _KernelWriter:
         header_index = len(self._lines)
         accumulators: list[tuple[str, str, str]] = []
         step = self._tile.get(axis, 1)
-        if axis.size % step:
+        end_index = end_index or axis.size
+        if (end_index - start_index) % step:
             templates = ["call i64 @llvm.umin(i64 {0}, i64 {1})"]
-            self._counters[axis] = self._write_instructions(templates, counter, axis.size - step)
+            self._counters[axis] = self._write_instructions(templates, counter, end_index - step)
         yield accumulators
         next_counter = self._write_instructions(["add nuw nsw i64 {0}, {1}"], counter, step)
-        bound = "%sample_count" if axis is SAMPLE_AXIS else axis.size
+        bound = "%sample_count" if axis is SAMPLE_AXIS else end_index
         is_running = self._write_instructions(["icmp ult i64 {0}, {1}"], next_counter, bound)
         variables = [
-            ("i64", counter, "0", next_counter),
+            ("i64", counter, str(start_index), next_counter),
             *((self._types["floats"], *x) for x in accumulators),
         ]
         self._lines[header_index:header_index] = [

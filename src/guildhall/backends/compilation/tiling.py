@@ -18,10 +18,8 @@ Tile = dict[Axis, int]
 _PIPELINE_DEPTH = 8.5
 # The unroll factor of an innermost loop.
 _UNROLL_FACTOR = 4
-# The cost of loading a vector, relative to an FMA.
+# The cost of loading a vector or broadcasting a scalar, relative to an FMA.
 _LOAD_COST = 0.25
-# The cost of broadcasting a scalar, relative to loading a vector, which occupies a whole cache line.
-_BROADCAST_COST = 0.4
 
 
 def find_transposed_axis(kernel: Kernel, load: Access, lane_count: int) -> Axis | None:
@@ -59,15 +57,24 @@ def choose_tile(kernel: Kernel, lane_count: int, register_count: int) -> Tile:
     axes = [axis for axis in all_axes if axis in reduction.axes - {kernel.vector_axis}]
     streams = [load for load in loads if reduction.axis in load.axes]
 
+    def estimate_tile_cost(tile: Tile) -> float:
+        load_count = sum(math.prod(tile[axis] for axis in tile.keys() & load.axes) for load in streams)
+        return _LOAD_COST * load_count + max(math.prod(tile.values()), _PIPELINE_DEPTH)
+
     def estimate_cost(tile: Tile) -> tuple[float, int]:
-        size = math.prod(tile.values())
-        load_cost = sum(
-            (1 if kernel.is_vector(load) else _BROADCAST_COST)
-            / math.prod(factor for axis, factor in tile.items() if axis not in load.axes)
-            for load in streams
+        """Return the cost per iteration, with the smaller tiles at the end of each axis, and the size."""
+        # The factor and the number of the tiles of each kind, per element of the axis.
+        kinds = [
+            [(factor, axis.size // factor / axis.size), (axis.size % factor, 1 / axis.size)]
+            for axis, factor in tile.items()
+        ]
+        cost = sum(
+            estimate_tile_cost({axis: factor for axis, (factor, _) in zip(tile, kind, strict=True)})
+            * math.prod(count for _, count in kind)
+            for kind in itertools.product(*kinds)
+            if all(factor for factor, _ in kind)
         )
-        overlap = math.prod(1 + -axis.size % factor / axis.size for axis, factor in tile.items())
-        return (_LOAD_COST * load_cost + max(1, _PIPELINE_DEPTH / size)) * overlap, size
+        return cost, math.prod(tile.values())
 
     tile = min(_list_tiles(kernel, axes, register_count), key=estimate_cost)
     # The operands along the last axis stay in registers, so that axis has the smaller factor.
@@ -79,10 +86,11 @@ def choose_tile(kernel: Kernel, lane_count: int, register_count: int) -> Tile:
 def _list_tiles(kernel: Kernel, axes: list[Axis], register_count: int) -> list[Tile]:
     """Return the tiles of at most two axes whose accumulators and operands fit in the registers."""
     limit = register_count * 3 // 4
-    # The last tile of an axis may overlap the previous one, unless the kernel accumulates along that axis.
-    overlappable = kernel.output.axes if kernel.output.buffer.is_per_sample else frozenset()
+    # Only the loop over an axis of the output can end with a smaller tile.
     candidates = {
-        axis: [n for n in range(1, min(axis.size, limit) + 1) if axis in overlappable or axis.size % n == 0]
+        axis: [
+            n for n in range(1, min(axis.size, limit) + 1) if axis in kernel.output.axes or axis.size % n == 0
+        ]
         for axis in axes
     }
     return [
