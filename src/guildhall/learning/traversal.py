@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 
+from guildhall.backends.compilation.native import allocate_aligned
 from guildhall.backends.interface import CutTensor, GradientWriter
 from guildhall.backends.selection import get_backend
 from guildhall.data.batch import Batch, IntArray
@@ -16,16 +17,13 @@ from guildhall.models.flat import FlatModel
 
 
 class EncoderPass:
-    """A forward pass that awaits its cut gradient. Passes may interleave.
+    """A forward pass that awaits its cut gradient. Passes may interleave."""
 
-    With copy_weights=False, encoder_weights must not change until run_backward has returned.
-    """
-
-    def __init__(
-        self, model: FlatModel, encoder_weights: Vector, batch: Batch, seed: int, copy_weights: bool = True
-    ) -> None:
+    def __init__(self, model: FlatModel, encoder_weights: Vector, batch: Batch, seed: int) -> None:
         _check_shape("encoder_weights", encoder_weights.shape, (model.encoder_parameter_count,))
-        weights = encoder_weights.copy() if copy_weights else encoder_weights
+        # No vector load from an aligned copy crosses a cache line.
+        weights = allocate_aligned(len(encoder_weights), encoder_weights.dtype)
+        weights[:] = encoder_weights
         self.activations, self._run_backward = get_backend(model).run_encoder(weights, batch, seed)
 
     def run_backward(self, cut_gradient: CutTensor) -> Vector:
