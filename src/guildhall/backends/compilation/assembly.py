@@ -52,6 +52,9 @@ HORIZONTAL = {
     "maximum": "call nsz {scalar} @llvm.vector.reduce.fmaximum({floats} {0})",
 }
 SPLAT = ["insertelement <1 x {scalar}> poison, {scalar} {last}, i32 0", BROADCAST[1]]
+SELECT_SAMPLES = ["select {flags} %is_sample, {floats} {0}, {floats} zeroinitializer"]
+SHUFFLE_ROW = ["shufflevector {floats} {0}, {floats} poison, <{1} x i32> <{2}>"]
+ADD_TO_ROW = ["load {0}, ptr {1}, align 4", "fadd {0} {last}, {2}"]
 # Adds the lanes of {1} that hold a sample to the float {0}.
 SUM_LANES = [
     "select {flags} %is_sample, {floats} {1}, {floats} zeroinitializer",

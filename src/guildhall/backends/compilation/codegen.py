@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 
 import numpy as np
@@ -29,6 +29,8 @@ from guildhall.backends.compilation.tiling import (
 
 _IDENTITIES = {"add": 0.0, "maximum": -math.inf}
 _INTERLEAVED_POINT_COUNT = 6
+# The number of adjacent elements that are summed over the lanes together.
+_SUM_COUNT = 4
 # An index within the register tile for each unrolled axis.
 Point = tuple[tuple[Axis, int], ...]
 
@@ -45,6 +47,10 @@ def generate_kernel(
     If is_summed, the function adds the value of each sample to the output.
     """
     return _KernelWriter(kernel, lane_count, register_count, is_summed, dtype).write_function()
+
+
+def _format_indexes(indexes: Iterable[int]) -> str:
+    return ", ".join(f"i32 {index}" for index in indexes)
 
 
 class _KernelWriter:
@@ -82,9 +88,7 @@ class _KernelWriter:
 
     def _write_loop_nest(self, axes: Sequence[Axis]) -> None:
         if not axes:
-            output, points = self._kernel.output, self._list_points(self._kernel.output)
-            for point, result in zip(points, self._iterate_values(self._kernel.value, points), strict=True):
-                self._write_store(output, point, result)
+            self._write_tile()
             return
         axis, *inner_axes = axes
         self._write_invariant_rows()
@@ -98,6 +102,19 @@ class _KernelWriter:
             with self._write_loop(axis, start_index=axis.size - remainder):
                 self._write_loop_nest(inner_axes)
             self._tile = whole_tile
+
+    def _write_tile(self) -> None:
+        output, value = self._kernel.output, self._kernel.value
+        points = self._list_points(output)
+        row_axis = next((axis for axis, stride in output.strides if stride == 1 and axis in self._tile), None)
+        sums_lanes = self._is_summed and not self._kernel.vector_axis and self._lane_count % _SUM_COUNT == 0
+        if sums_lanes and row_axis and self._tile[row_axis] == _SUM_COUNT:
+            for first in (point for point in points if (row_axis, 0) in point):
+                row = [tuple((dict(first) | {row_axis: index}).items()) for index in range(_SUM_COUNT)]
+                self._write_lane_sums(self._write_address(output, first), self._get_values(value, row))
+        else:
+            for point, result in zip(points, self._iterate_values(value, points), strict=True):
+                self._write_store(output, point, result)
 
     def _write_instructions(self, templates: Sequence[str], *operands: object) -> str:
         last = ""
@@ -255,7 +272,7 @@ class _KernelWriter:
         return self._write_instructions(assembly.GATHER, addresses)
 
     def _format_lane_offsets(self, stride: int) -> str:
-        return ", ".join(f"i32 {lane * stride}" for lane in range(self._lane_count))
+        return _format_indexes(lane * stride for lane in range(self._lane_count))
 
     def _is_transposed(self, load: Access) -> bool:
         return find_transposed_axis(self._kernel, load, self._lane_count) in self._tile
@@ -311,16 +328,32 @@ class _KernelWriter:
         count = self._lane_count
         # Each pass exchanges one bit of the vector index with the same bit of the lane index.
         for bit in (1 << shift for shift in range(count.bit_length() - 1)):
-            sources = [lane & ~bit | (count if lane & bit else 0) for lane in range(count)]
-            masks = {offset: ", ".join(f"i32 {lane + offset}" for lane in sources) for offset in (0, bit)}
             vectors = [
-                self._write_instructions(
-                    assembly.SHUFFLE, vectors[i & ~bit], vectors[i | bit], masks[i & bit]
-                )
-                for i in range(count)
+                self._write_exchange(vectors[i & ~bit], vectors[i | bit], bit, i & bit) for i in range(count)
             ]
         for point, vector in zip(self._list_points(load), vectors, strict=True):
             self._values[load, point] = vector
+
+    def _write_exchange(self, first: str, second: str, bit: int, offset: int) -> str:
+        """Interleave the lanes of first and second in whose index bit equals offset, in groups of bit."""
+        count = self._lane_count
+        sources = [lane & ~bit | offset | (count if lane & bit else 0) for lane in range(count)]
+        return self._write_instructions(assembly.SHUFFLE, first, second, _format_indexes(sources))
+
+    def _write_lane_sums(self, address: str, values: list[str]) -> None:
+        """Add the sum of each of values over the samples to adjacent elements. The sums share shuffles."""
+        vectors = [self._write_instructions(assembly.SELECT_SAMPLES, value) for value in values]
+        for bit in (1 << shift for shift in range(self._lane_count.bit_length() - 1)):
+            # Once one vector is left, lane i has a partial sum of values[i % len(values)].
+            pairs = zip(vectors[::2], vectors[1::2] or vectors, strict=True)
+            halves = [[self._write_exchange(*pair, bit, offset) for offset in (0, bit)] for pair in pairs]
+            vectors = [self._write_instructions(assembly.INSTRUCTIONS["add"], *each) for each in halves]
+        row_type = f"<{len(values)} x {self._types['scalar']}>"
+        sums = self._write_instructions(
+            assembly.SHUFFLE_ROW, vectors[0], len(values), _format_indexes(range(len(values)))
+        )
+        totals = self._write_instructions(assembly.ADD_TO_ROW, row_type, address, sums)
+        self._lines.append(f"store {row_type} {totals}, ptr {address}, align 4")
 
     def _write_store(self, output: Access, point: Point, value: str) -> None:
         address, template = self._write_address(output, point), "store {scalar} {0}, ptr {1}"
