@@ -270,6 +270,21 @@ def test_summed_output_counts_each_sample_once(lane_count):
     np.testing.assert_allclose(total, (SAMPLES.mT @ SAMPLES + WEIGHTS).sum(0).flatten(), atol=1e-4)
 
 
+@pytest.mark.parametrize("lane_count", [None, 1, 2, 4, 8])
+@pytest.mark.parametrize(("row_count", "column_count"), [(7, 4), (13, 64), (32, 37)])
+def test_summed_product_counts_each_element_of_partial_tiles_once(row_count, column_count, lane_count):
+    def sum_products(w, x):
+        left, right = x[0].split([row_count, column_count], 1)
+        return [[left.T @ right * w[0, 0], left[:1].T * right[:1] + 1]]
+
+    generator = torch.Generator().manual_seed(0)
+    samples = torch.randn(SAMPLE_COUNT, 8, row_count + column_count, generator=generator)
+    program = compile_function(sum_products, WEIGHTS, [samples[:1]], lane_count)
+    [total] = program.bind(samples.numpy()).run(WEIGHTS.numpy())
+    terms = [run_eagerly(sum_products, WEIGHTS.numpy(), [x[None]])[0] for x in samples.numpy()]
+    np.testing.assert_allclose(total, sum(terms), atol=1e-4)
+
+
 def apply_long_chain(w, x):
     for _ in range(400):
         x = x * 0.99 + 0.01
