@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from experiments.agents import Agent
 from experiments.cooperative import Cooperative
-from experiments.datasets import DataSupply
+from experiments.datasets import DataSupply, MemoryDataset
 from experiments.strategic_agents import AlteredData
 from experiments.strategies import STRATEGIES, Strategy
 from guildhall.accounting import events
@@ -112,6 +112,9 @@ def _draw_datasets(members: list[tuple[str, Strategy]], supply: DataSupply) -> l
             if name not in STRATEGIES:
                 weights *= supply.generator.dirichlet([TASK_CONCENTRATION] * task_count)
             latest_datasets[name] = supply.draw_dataset(weights.tolist())
+        if strategy.row_count:
+            rows = latest_datasets[name].read_batch(np.arange(strategy.row_count))
+            latest_datasets[name] = MemoryDataset(rows)
         datasets.append(latest_datasets[name])
     return datasets
 

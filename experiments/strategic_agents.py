@@ -73,6 +73,21 @@ class AlteredData(StrategicAgent):
         return np.asarray(activations + self._activation_noise * activations.std() * noise)
 
 
+class DegradedData(AlteredData):
+    """Sends its real samples before start_step, and altered ones from then on."""
+
+    def __init__(
+        self, dataset: Dataset, supply: DataSupply, start_step: int, label_noise: float, token_noise: float
+    ) -> None:
+        super().__init__(dataset, supply, label_noise=label_noise, token_noise=token_noise)
+        self._start_step = start_step
+
+    def read_batch(self, context: VisitContext, indexes: Indexes) -> Batch:
+        if context.step < self._start_step:
+            return self.dataset.read_batch(indexes)
+        return super().read_batch(context, indexes)
+
+
 class SelfLabelled(StrategicAgent):
     """Has only unlabelled text, and sends the model's own predictions as labels."""
 

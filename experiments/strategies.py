@@ -9,6 +9,7 @@ from experiments.agents import Agent
 from experiments.datasets import DataSupply
 from experiments.strategic_agents import (
     AlteredData,
+    DegradedData,
     HardSamples,
     LeakedValidation,
     PublicGradient,
@@ -34,6 +35,8 @@ class Strategy:
     hides_digest: bool = False
     # Reports this multiple of its size. Any value but 1 stays unverified.
     size_factor: int = 1
+    # Holds, and reports, only this many rows.
+    row_count: int | None = None
     joins_late: bool = False
     # No other member has data on the first task.
     has_rare_task: bool = False
@@ -48,6 +51,11 @@ STRATEGIES = {
     "hard": Strategy(HardSamples, member_count=2),
     "garbled": Strategy(partial(AlteredData, token_noise=0.4)),
     "rare": Strategy(member_count=2, has_rare_task=True),
+    "late-rare": Strategy(member_count=2, joins_late=True, has_rare_task=True),
+    "small-61": Strategy(row_count=61),
+    "degraded-labels": Strategy(partial(DegradedData, start_step=300, label_noise=1, token_noise=0)),
+    "degraded-words": Strategy(partial(DegradedData, start_step=300, label_noise=0, token_noise=1)),
+    "random-words": Strategy(partial(AlteredData, token_noise=1)),
     "random": Strategy(partial(AlteredData, label_noise=1)),
     "random-with-rule": Strategy(partial(AlteredData, label_noise=1), rules=_PROBE_RULES),
     "flipped": Strategy(partial(AlteredData, label_offset=1)),
