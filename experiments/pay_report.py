@@ -2,6 +2,7 @@
 
 import functools
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
 import numpy as np
@@ -10,19 +11,28 @@ import typer
 from experiments.population import FIRST_MONTH
 from experiments.results import print_table
 from experiments.strategies import STRATEGIES
-from guildhall.accounting.balances import Balances
-from guildhall.accounting.months import Month
-from guildhall.accounting.pay_rules import PayRules
-from guildhall.accounting.settlement import settle_balances
+from guildhall.accounting.entries import Entries, create_entries
+from guildhall.accounting.month_totals import Boundary, MonthTotals, compute_month_totals
+from guildhall.accounting.pay_rules import PayRules, SettlementRule
+from guildhall.accounting.settlement import settle_totals
 
 REVENUE_CENTS = 10**12
 
 
-def print_report(step_ranges: str, run_files: list[Path]) -> None:
-    """step_ranges has the form 0:500,1000:1500. Each cell has one percentage per run."""
+def print_report(
+    step_ranges: str,
+    run_files: list[Path],
+    rule: Annotated[SettlementRule, typer.Option(help="The settlement rule.")] = "smoothed",
+) -> None:
+    """step_ranges has the form 0:500,500:1000, with one range per month. An empty range is a paused month.
+
+    Each cell has one percentage per run.
+    """
     headers = step_ranges.split(",")
+    months = [(int(start), int(end)) for start, end in (header.split(":") for header in headers)]
     columns = [
-        [_summarize_steps(path, *map(int, header.split(":"))) for path in run_files] for header in headers
+        [_summarize_month(path, months[: index + 1], rule) for path in run_files]
+        for index in range(len(months))
     ]
     names = dict.fromkeys(name for run in columns[0] for name in run)
     rows = (
@@ -31,20 +41,33 @@ def print_report(step_ranges: str, run_files: list[Path]) -> None:
     print_table(["Steps", *headers], rows)
 
 
-def _summarize_steps(run_file: Path, start_step: int, end_step: int) -> dict[str, str]:
+def sum_month_entries(entries: Entries, member_ids: list[str], start_step: int, end_step: int) -> MonthTotals:
+    """entries has one row per step and one column per member. Cells before an admission are blank."""
+    is_enrolled = np.logical_or.accumulate((entries["status"] > 0) | (entries["reason"] > 0))
+    steps = (entries[step][is_enrolled[step]] for step in range(start_step, end_step))
+    # The step of blank entries lists every member, also in a month without steps.
+    blank_entries = create_entries(len(member_ids))
+    blank_entries["member_index"] = np.arange(len(member_ids))
+    start = Boundary.create_empty().add_entries(blank_entries)
+    end = functools.reduce(Boundary.add_entries, steps, start)
+    return compute_month_totals(FIRST_MONTH, start_step, end_step, member_ids, start, end)
+
+
+def _summarize_month(run_file: Path, months: list[tuple[int, int]], rule: SettlementRule) -> dict[str, str]:
+    """Settle the last of months."""
     run = dict(np.load(run_file))
-    if not 0 <= start_step < end_step <= len(run["entries"]):
+    start_step, end_step = months[-1]
+    if not 0 <= start_step <= end_step <= len(run["entries"]):
         raise typer.BadParameter(
             f"{start_step}:{end_step} is outside the {len(run['entries'])} steps of {run_file}"
         )
     rules = msgspec.json.decode(str(run["pay_rules"]), type=PayRules | None)
     names = run["names"]
     member_ids = [str(index) for index in range(len(names))]
-    start = Balances.create_empty()
-    end = functools.reduce(Balances.add_entries, run["entries"][start_step:end_step], start)
-    max_rate_percent = rules.max_rate_percent if rules else None
-    month = Month(FIRST_MONTH, start_step)
-    settlement = settle_balances(month, end_step, REVENUE_CENTS, member_ids, (start, end), max_rate_percent)
+    history = [sum_month_entries(run["entries"], member_ids, *steps) for steps in reversed(months)]
+    settlement = settle_totals(history, REVENUE_CENTS, rule, rules.max_rate_percent if rules else None)
+    if settlement.unallocated_cents:
+        return {}
     amounts = np.array([settlement.amounts[member_id] for member_id in member_ids])
     percentages = 100 * amounts / amounts[names == "clean"].mean()
     summary = {}

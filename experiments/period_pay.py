@@ -1,6 +1,5 @@
 """What members with periods earn relative to identical nearby members. See journal/period-pay.md."""
 
-import functools
 from contextlib import closing
 from pathlib import Path
 from typing import Annotated
@@ -12,19 +11,18 @@ from msgspec.structs import replace
 
 from experiments.cooperative import Cooperative, create_workload_cooperative
 from experiments.datasets import ClincSupply
-from experiments.population import FIRST_MONTH, create_population
+from experiments.pay_report import sum_month_entries
+from experiments.population import create_population
 from experiments.results import print_table
 from experiments.scoring import Scorer
 from experiments.strategies import Strategy
 from experiments.trainer import Trainer
-from guildhall.accounting.balances import Balances
 from guildhall.accounting.entries import Entries
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.months import Month
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.quotas import allocate_batch
 from guildhall.accounting.schedule import Integers, compute_max_periods
-from guildhall.accounting.settlement import settle_balances
+from guildhall.accounting.settlement import settle_totals
 from guildhall.config import load_config
 from guildhall.data.sources import Dataset
 from guildhall.learning.sampling import Floats
@@ -138,10 +136,8 @@ def _summarize_steps(entries: Entries, periods: Integers, start_step: int, end_s
         raise typer.BadParameter(f"{start_step}:{end_step} is outside a run of {len(entries)} steps")
     window = entries[start_step:end_step]
     member_ids = [str(index) for index in range(entries.shape[1])]
-    start = Balances.create_empty()
-    balances = start, functools.reduce(Balances.add_entries, window, start)
-    month = Month(FIRST_MONTH, start_step)
-    weights = settle_balances(month, end_step, 0, member_ids, balances, PayRules().max_rate_percent).weights
+    totals = sum_month_entries(entries, member_ids, start_step, end_step)
+    weights = settle_totals([totals], 0, "smoothed", PayRules().max_rate_percent).weights
     measures = {
         "net score": window["score"].sum(axis=0),
         "settlement weight": np.array([weights[member_id] for member_id in member_ids]),

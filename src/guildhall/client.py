@@ -9,6 +9,7 @@ import httpx
 import msgspec
 
 from guildhall import schemas
+from guildhall.accounting.adjustments import Adjustment
 from guildhall.accounting.currencies import Currency
 from guildhall.accounting.events import TokenRole
 from guildhall.accounting.manifest import RetentionPolicy, TrainingPolicy
@@ -20,7 +21,7 @@ from guildhall.accounting.settlement import Payment, Payout, Settlement
 from guildhall.data.examples import Example
 from guildhall.durable_files import replace_file_atomically
 from guildhall.errors import GuildhallError
-from guildhall.pay_schemas import Explanation, PayRulesInfo, Standing
+from guildhall.pay_schemas import AdjustmentRequest, Breakdown, Explanation, PayRulesInfo, Standing
 from guildhall.transport.http import FailoverSession, QueryValue
 
 T = TypeVar("T")
@@ -214,6 +215,11 @@ class Client:
         path = f"{_get_member_path(member_id)}/explanation"
         return self._call("GET", path, Explanation, None, BULK_TIMEOUT_SECONDS)
 
+    def get_breakdown(self, month: str, member_id: str, revenue_cents: int | None = None) -> Breakdown:
+        """revenue_cents defaults to that of the month's settlement, or else of the latest settled month."""
+        path = f"{_get_month_path(month)}/breakdowns/{quote(member_id, safe='')}"
+        return self._call("GET", path, Breakdown, None, BULK_TIMEOUT_SECONDS, revenue_cents=revenue_cents)
+
     # Members, nodes and tokens
 
     def list_members(self) -> list[schemas.MemberInfo]:
@@ -281,6 +287,14 @@ class Client:
     def preview_settlement(self, month: str, revenue_cents: int) -> Settlement:
         path = f"{_get_month_path(month)}/settlement/preview"
         return self._call("GET", path, Settlement, revenue_cents=revenue_cents)
+
+    def adjust_member(self, month: str, member_id: str, discount_percent: int, reason: str) -> Adjustment:
+        """Lower the member's weight in month. 100 excludes the member, and 0 revokes an earlier decision."""
+        path = f"{_get_month_path(month)}/adjustments/{quote(member_id, safe='')}"
+        return self._call("PUT", path, Adjustment, AdjustmentRequest(discount_percent, reason))
+
+    def list_adjustments(self, month: str) -> list[Adjustment]:
+        return self._call("GET", f"{_get_month_path(month)}/adjustments", list[Adjustment])
 
     def settle_month(self, month: str, revenue_cents: int, end_early: bool = False) -> Settlement:
         body = schemas.SettlementRequest(revenue_cents, end_early)

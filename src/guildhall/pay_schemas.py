@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from guildhall.accounting.pay_rules import PayRules
+from guildhall.accounting.pay_rules import PayRules, SettlementRule
 
 _FINDING_TEMPLATES = {
     "unverified_size": "size not verified",
@@ -22,6 +22,13 @@ class PayRulesInfo(Struct, frozen=True, kw_only=True):
     current: PayRules | None
     scheduled: PayRules | None
     first_scheduled_month: str | None
+
+
+class AdjustmentRequest(Struct, frozen=True, forbid_unknown_fields=True):
+    """discount_percent=100 excludes the member, and 0 revokes an earlier decision. The member sees reason."""
+
+    discount_percent: int
+    reason: str
 
 
 class Standing(Struct, frozen=True, kw_only=True):
@@ -64,6 +71,44 @@ class Explanation(Struct, frozen=True, kw_only=True):
     applied_count: int
     net_score: int
     causes: list[Cause]
+
+
+class BreakdownLine(Struct, frozen=True, kw_only=True):
+    """What one cause cost the member. A negative cost_cents is a gain.
+
+    kind is veto, absence, excluded_tasks, quota, discount, score, rate_limit or adjustment. code is the rule
+    type, the reason of a skip, or the cause of the quota or discount. subject is a rule's skill or tasks, and
+    is null for a treasurer. step_count is the number of affected steps, or 0 if the cause has no entries.
+    """
+
+    kind: str
+    code: str
+    subject: str | None
+    cost_cents: int
+    step_count: int
+    label: str
+    advice: str
+
+
+class Breakdown(Struct, frozen=True, kw_only=True):
+    """amount_cents is exactly reference_cents less the costs of lines, which are in descending order.
+
+    reference_cents estimates the amount with the average quota, the median rate and no other cost.
+    The lines cover the steps of counted_months. With is_sampled, they are estimated from a part of the steps.
+    """
+
+    month: str
+    member_id: str
+    is_settled: bool
+    settlement_rule: SettlementRule
+    counted_months: list[str]
+    counted_step_count: int
+    is_sampled: bool
+    revenue_cents: int
+    unallocated_cents: int
+    reference_cents: int
+    amount_cents: int
+    lines: list[BreakdownLine]
 
 
 def describe_findings(standing: Standing) -> dict[str, str]:

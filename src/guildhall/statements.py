@@ -1,9 +1,12 @@
-"""Reads the entries or balances that the statements of a settled month list."""
+"""A member's statement of a month: the entries or balances of its CSV file, and its breakdown as text."""
 
+import textwrap
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 import msgspec
 
+from guildhall.accounting.currencies import Currency
+from guildhall.accounting.money import format_amount
 from guildhall.accounting.reports import (
     StatementEntry,
     format_statement,
@@ -12,11 +15,13 @@ from guildhall.accounting.reports import (
 )
 from guildhall.accounting.settlement import Settlement
 from guildhall.client import Client
+from guildhall.pay_schemas import Breakdown
 
 # A longer month is summarized by step ranges. Itemizing buffers about 35 bytes per member and step.
 MAX_ITEMIZED_STEPS = 10_000
 # From this many members on, reading every step once is faster than listing each member's entries.
 MIN_MEMBERS_FOR_STEP_READS = 32
+TEXT_WIDTH = 100
 
 
 class _BufferedEntry(msgspec.Struct, frozen=True, array_like=True):
@@ -42,6 +47,50 @@ def create_statements(client: Client, settlement: Settlement, member_ids: Sequen
         yield format_summary(
             settlement, member_id, {version: tables[version][member_id] for version in tables}, time_zone
         )
+
+
+def format_breakdown(breakdown: Breakdown, currency: Currency) -> str:
+    reference, amount = (
+        format_amount(each, currency) for each in (breakdown.reference_cents, breakdown.amount_cents)
+    )
+    rows = [(reference, "An average member that took part in all of the training", "")]
+    for line in breakdown.lines:
+        change = ("+" if line.cost_cents < 0 else "-") + format_amount(abs(line.cost_cents), currency)
+        steps = (
+            f", in {line.step_count:,} of {breakdown.counted_step_count:,} steps" if line.step_count else ""
+        )
+        rows.append((change, line.label + steps, line.advice if line.cost_cents >= 0 else ""))
+    rows.append((amount, "Your amount", ""))
+    width = max(len(cents) for cents, _, _ in rows)
+    indent = " " * (width + 2)
+    lines = [textwrap.fill(" ".join(_list_introduction(breakdown, currency)), TEXT_WIDTH), ""]
+    for cents, label, advice in rows:
+        lines += textwrap.wrap(
+            label, TEXT_WIDTH, initial_indent=f"{cents:>{width}}  ", subsequent_indent=indent
+        )
+        lines += textwrap.wrap(
+            advice, TEXT_WIDTH, initial_indent=indent + "  ", subsequent_indent=indent + "  "
+        )
+    return "\n".join(lines) + "\n"
+
+
+def _list_introduction(breakdown: Breakdown, currency: Currency) -> Iterator[str]:
+    amount, revenue = (
+        format_amount(each, currency) for each in (breakdown.amount_cents, breakdown.revenue_cents)
+    )
+    if breakdown.is_settled:
+        yield f"For {breakdown.month}, {breakdown.member_id} receives {amount} of the revenue of {revenue}."
+    else:
+        yield f"{breakdown.month} is not settled yet."
+        yield f"With a revenue of {revenue}, {breakdown.member_id} would receive {amount} so far."
+    if breakdown.unallocated_cents:
+        yield "No member has earned a share, so the cooperative decides on the revenue."
+    if breakdown.counted_months and breakdown.month not in breakdown.counted_months:
+        yield "The model was not trained in this month."
+    if breakdown.counted_months not in ([], [breakdown.month]):
+        yield f"The amount pays for the training of {', '.join(breakdown.counted_months)}."
+    if breakdown.is_sampled:
+        yield "Your amount is exact. The lines above it are estimated from a sample of the training steps."
 
 
 def _read_entries(

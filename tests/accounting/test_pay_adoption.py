@@ -4,7 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from guildhall.accounting.audit import audit_export
+from guildhall.accounting.control import ControlState
 from guildhall.accounting.events import NodeDataChanged, PayRulesAdopted, PayRulesScheduled, PolicyChanged
+from guildhall.accounting.pay_audit import MAX_UNPINNED_STEP_COUNT
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.errors import ConflictError, IntegrityError
 from guildhall.ledger.export import stream_export
@@ -56,4 +58,58 @@ async def test_audit_detects_an_adoption_before_its_month(tmp_path):
     await ledger.metadata.append_change(PayRulesAdopted(SECOND_MONTH))
     await ledger.commit_step(SCORES)
     with pytest.raises(IntegrityError, match="step=1 of month='2027-01' adopts"):
+        await audit_ledger(ledger, tmp_path / "export")
+
+
+async def schedule_rules(ledger, first_month, **fields):
+    await ledger.metadata.append_change(PayRulesScheduled(PayRules(**fields), first_month))
+
+
+async def settle_open_month(ledger):
+    month = (await ledger.metadata.read_view()).open_month
+    return await ledger.treasury.settle_month(month, 600, end_early=True)
+
+
+@run_async
+async def test_paused_cooperative_adopts_the_smoothed_rule_with_its_next_month(tmp_path):
+    ledger = await create_scheduled_ledger()
+    await ledger.treasury.end_month(FIRST_MONTH)
+    await schedule_rules(ledger, "2027-03", settlement_rule="smoothed")
+    settlements = [await settle_open_month(ledger) for _ in range(2)]
+    # A schedule that omits the rule keeps it.
+    await schedule_rules(ledger, "2027-05")
+    settlements += [await settle_open_month(ledger) for _ in range(2)]
+    assert [each.unallocated_cents for each in settlements] == [600, 0, 0, 0]
+    settlements.insert(0, await ledger.treasury.settle_month(FIRST_MONTH, 600))
+    assert settlements[0].amounts == {"alder": 6, "birch": 12, "cedar": 582}
+    for step_count in 0, MAX_UNPINNED_STEP_COUNT + 1:
+        for _ in range(step_count):
+            await ledger.commit_step(SCORES)
+        assert list((await audit_ledger(ledger, tmp_path / "export")).settlements.values()) == settlements
+    assert ledger.control.pay_rules.settlement_rule == "smoothed"
+
+
+@run_async
+async def test_smoothed_months_count_the_latest_three_with_updates_in_any_order_of_settlement(tmp_path):
+    ledger = await create_scheduled_ledger()
+    await schedule_rules(ledger, SECOND_MONTH, settlement_rule="smoothed")
+    for step_count in 0, 3, 0, 2, 1, 0:
+        for _ in range(step_count):
+            await ledger.commit_step()
+        await ledger.treasury.end_month((await ledger.metadata.read_view()).open_month)
+    months = [month.month for month in (await ledger.metadata.read_view()).months[:-1]]
+    settlements = {month: await ledger.treasury.settle_month(month, 10**6) for month in reversed(months)}
+    assert (await audit_ledger(ledger, tmp_path / "export")).settlements == settlements
+    assert settlements[months[-1]].amounts == settlements[months[-2]].amounts
+
+
+@run_async
+async def test_audit_detects_a_rule_that_was_not_adopted(tmp_path, monkeypatch):
+    ledger = await create_scheduled_ledger()
+    for _ in range(MAX_UNPINNED_STEP_COUNT):
+        await ledger.commit_step(SCORES)
+    with monkeypatch.context() as patch:
+        patch.setattr(ControlState, "get_settlement_rule", lambda *_: "smoothed")
+        await settle_open_month(ledger)
+    with pytest.raises(IntegrityError, match="settlement_rule=smoothed; expected monthly"):
         await audit_ledger(ledger, tmp_path / "export")

@@ -31,6 +31,9 @@ ALLOWED_CALLERS = {
     "GET /v1/models/{version}/optimizer-state": READERS,
     "GET /v1/history": READERS,
     "GET /v1/members/{member_id}/explanation": STAFF | {"member"},
+    "PUT /v1/months/{month}/adjustments/{member_id}": {"operator"},
+    "GET /v1/months/{month}/adjustments": READERS,
+    "GET /v1/months/{month}/breakdowns/{member_id}": STAFF | {"member"},
     "GET /v1/pay-rules": READERS,
     "PUT /v1/pay-rules": {"operator"},
     "GET /v1/standings": READERS,
@@ -87,6 +90,7 @@ class Scenario:
         self._csr_pem = create_key_and_request()[1]
         self._skill_numbers = itertools.count()
         self._month = self._operator.get_status().open_month
+        self._operator.adjust_member(self._month, MEMBER_ID, 10, "Repeated rows")
         clients["treasurer"].settle_month(self._month, 100, end_early=True)
         revoked = self._operator.issue_token("operator")
         self._operator.revoke_token(revoked.token_sha256)
@@ -123,7 +127,7 @@ class Scenario:
         )
         body = self._create_body(template.rpartition("/")[2]) if method in ("PUT", "POST") else None
         return send_request(
-            self._http, method, path, self.tokens[caller], json=body, params={"revenue_cents": 1}
+            self._http, method, path, self.tokens[caller], json=body, params={"revenue_cents": 100}
         )
 
     def _create_body(self, last_segment):
@@ -139,6 +143,7 @@ class Scenario:
             "tokens": {"role": "member", "member_id": MEMBER_ID},
             "settlement": {"revenue_cents": 100},
             "confirmation": {"version": self._operator.get_profile(MEMBER_ID).version},
+            "{member_id}": {"discount_percent": 10, "reason": "Repeated rows"},
             "currency": {"decimal_count": 2},
             "reconciliation": {"revenue_cents_by_month": {}, "payments": []},
             "payment": {"payment_reference": "transfer-1"},

@@ -183,7 +183,7 @@ def test_files_with_members_data_are_private(cluster, clients, run_command, tmp_
         run_command("profile", "init", tmp_path / "profile.toml", "--token-file", token_file)
     finally:
         os.umask(previous_umask)
-    assert [path.stat().st_mode & 0o777 for path in tmp_path.iterdir()] == [0o600] * 4
+    assert [path.stat().st_mode & 0o777 for path in tmp_path.iterdir()] == [0o600] * 5
 
 
 def test_recorded_decimal_count_cannot_change(cluster, clients, run_command):
@@ -194,3 +194,43 @@ def test_recorded_decimal_count_cannot_change(cluster, clients, run_command):
     assert "permanently" in run_command(*command, "--decimals", 0, "--yes", expected_exit_code=1)
     with mock.patch("typer.confirm", side_effect=typer.Abort):
         assert f"{month}: 1000 USD" in run_command(*command, "--decimals", 0, expected_exit_code=1)
+
+
+def test_member_sees_an_adjustment_and_a_paused_month_in_money(cluster, clients, run_command, tmp_path):
+    operator, treasurer = clients["operator"], clients["treasurer"]
+    member_options = "--token-file", cluster.admin.token_files["member-000"]
+    run_command("training", "pause")
+    try:
+        wait_until(lambda: operator.get_status().steps_in_flight == 0, timeout_seconds=60)
+        trained_month = treasurer.end_month(treasurer.get_status().open_month).month
+        month = treasurer.end_month(treasurer.get_status().open_month).month
+    finally:
+        run_command("training", "resume")
+    full_amounts = treasurer.preview_settlement(month, 100_000).amounts
+    assert full_amounts == treasurer.preview_settlement(trained_month, 100_000).amounts
+
+    run_command("month", "adjust", month, "member-000", "--discount", 50, "--reason", "Copied [rows]")
+    assert "Reason: Copied [rows]" in run_command("month", "adjustments", month, *member_options)
+    assert "would receive" in run_command("explain", "--month", month, "--revenue", "1000", *member_options)
+    settlement = treasurer.settle_month(month, 100_000)
+    assert settlement.unallocated_cents == 0
+    other_view = clients["member-001"].get_settlement(month)
+    assert (other_view.adjustments, list(other_view.net_scores)) == ((), ["member-001"])
+    assert clients["member-001"].list_adjustments(month) == []
+
+    breakdown = clients["member-000"].get_breakdown(month, "member-000")
+    assert 0 < breakdown.amount_cents == settlement.amounts["member-000"] < full_amounts["member-000"]
+    output = run_command("explain", "--month", month, *member_options)
+    assert "The model was not trained in this month." in " ".join(output.split())
+    assert "The operator's reason: Copied [rows]" in output
+    run_command("payout", "statements", month, tmp_path, *member_options, "--member", "member-000")
+    assert (tmp_path / f"{month}-member-000.txt").read_text() == output
+    assert (
+        (tmp_path / f"{month}-member-000.csv")
+        .read_text()
+        .splitlines()[1]
+        .startswith(f"samples,,,,0,0,{breakdown.amount_cents},")
+    )
+    assert "is settled with" in run_command(
+        "explain", "--month", month, "--revenue", "5", *member_options, expected_exit_code=1
+    )

@@ -7,11 +7,11 @@ from types import SimpleNamespace
 import numpy as np
 
 from guildhall.accounting import events
-from guildhall.accounting.balances import Balances
 from guildhall.accounting.control import apply_events
 from guildhall.accounting.entries import Reason, Status, create_entries, decode_entries, encode_entries
 from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.manifest import Manifest, ModelSpec, Task, TrainingPolicy
+from guildhall.accounting.month_totals import Boundary
 from guildhall.accounting.profiles import DenyAll
 from guildhall.accounting.records import Head, StepRecord, compute_sha256, create_head, encode_record
 from guildhall.accounting.validation_draw import create_draw
@@ -45,15 +45,16 @@ class MemoryReplicas:
         return apply_events(None, [event for record in records for event in record.events])
 
     async def get_balances(self, head, version):
-        assert version <= head.model_version
-        all_entries = (decode_entries(record.entries) for record in self.records[: version + 1])
-        return functools.reduce(Balances.add_entries, all_entries, Balances.create_empty())
+        return (await self.get_state(head, version)).balances
 
     async def get_state(self, head, version):
+        assert version <= head.model_version
         control = apply_events(
             None, [event for record in self.records[: version + 1] for event in record.events]
         )
-        return SimpleNamespace(control=control, balances=await self.get_balances(head, version))
+        all_entries = (decode_entries(record.entries) for record in self.records[: version + 1])
+        boundary = functools.reduce(Boundary.add_entries, all_entries, Boundary.create_empty())
+        return SimpleNamespace(control=control, **boundary._asdict())
 
     async def get_records(self, head, start_step, end_step):
         return [encode_record(record) for record in self.records[start_step + 1 : end_step + 1][:3]]

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 
-from msgspec import Struct
+from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
 from guildhall.accounting import events
@@ -10,7 +10,7 @@ from guildhall.accounting.currencies import Currency, resolve_currency
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.manifest import Manifest, RetentionPolicy, TrainingPolicy
 from guildhall.accounting.model_changes import EarlierModel, can_carry_rules, require_same_cooperative
-from guildhall.accounting.pay_rules import PayRules
+from guildhall.accounting.pay_rules import PayRules, SettlementRule
 from guildhall.accounting.profiles import (
     ExcludeTask,
     MaxSkillLoss,
@@ -95,6 +95,8 @@ class ControlState(Struct, frozen=True, kw_only=True):
     # None in a cooperative that version 0.1 created, until it adopts pay rules.
     pay_rules: PayRules | None = None
     scheduled_pay_rules: events.PayRulesScheduled | None = None
+    # By the first month of each adoption that names one, in order; read it through get_settlement_rule.
+    settlement_rules: dict[str, SettlementRule] = {}
     # None if a release before 0.3.0 created the ledger; read it through currency.
     currency_decimal_count: int | None = None
     # In index order, departed members included.
@@ -129,6 +131,13 @@ class ControlState(Struct, frozen=True, kw_only=True):
         if self.restore.step is not None:
             return "no member is reviewed and confirmed since the restore; see `guildhall restore status`"
         return "no member has confirmed its profile since the model change" if self.earlier_models else None
+
+    def get_settlement_rule(self, month: str) -> SettlementRule:
+        """The rule follows the calendar instead of the steps, because a paused month pins no adoption."""
+        rules = self.settlement_rules
+        if (schedule := self.scheduled_pay_rules) and schedule.rules.settlement_rule is not UNSET:
+            rules = rules | {schedule.first_month: schedule.rules.settlement_rule}
+        return next((rules[first] for first in reversed(rules) if first <= month), "monthly")
 
     def find_earlier_model(self, model_version: int) -> EarlierModel | None:
         """Return the model of model_version, or None if that is the current one."""
@@ -273,9 +282,7 @@ def _apply_change(state: ControlState, event: events.Event) -> ControlState:
         case events.PayRulesScheduled():
             return replace(state, scheduled_pay_rules=change)
         case events.PayRulesAdopted(first_month):
-            if (schedule := state.scheduled_pay_rules) is None or schedule.first_month != first_month:
-                raise ConflictError(f"no pay rules are scheduled for first_month={first_month}")
-            return replace(state, pay_rules=schedule.rules, scheduled_pay_rules=None)
+            return _adopt_pay_rules(state, first_month)
         case events.CurrencyDecimalsRecorded(decimal_count):
             if (currency := state.currency).decimal_count not in (None, decimal_count):
                 raise ConflictError(
@@ -311,6 +318,17 @@ def _apply_change(state: ControlState, event: events.Event) -> ControlState:
             return _confirm_profile(state, change)
         case events.TreasuryReconciled():
             return replace(state, restore=replace(state.restore, needs_reconciliation=False))
+
+
+def _adopt_pay_rules(state: ControlState, first_month: str) -> ControlState:
+    if (schedule := state.scheduled_pay_rules) is None or schedule.first_month != first_month:
+        raise ConflictError(f"no pay rules are scheduled for first_month={first_month}")
+    rules = schedule.rules
+    if rules.settlement_rule is not UNSET:
+        state = replace(state, settlement_rules=state.settlement_rules | {first_month: rules.settlement_rule})
+    elif state.pay_rules:
+        rules = rules.fill_settlement_rule(state.pay_rules.settlement_rule)
+    return replace(state, pay_rules=rules, scheduled_pay_rules=None)
 
 
 def _change_model(state: ControlState, change: events.ModelChanged, first_version: int) -> ControlState:

@@ -8,18 +8,20 @@ import numpy as np
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from guildhall.accounting.adjustments import validate_adjustment
 from guildhall.accounting.balances import Balances
 from guildhall.accounting.entries import Entries, Status
 from guildhall.accounting.export_format import Frame, HeaderFrame, MembersFrame, SettlementFrame
+from guildhall.accounting.month_totals import Boundary, MonthTotals, compute_month_totals
 from guildhall.accounting.months import Month, find_month, get_next_month
 from guildhall.accounting.records import Head
 from guildhall.accounting.settlement import (
     Payout,
     Settlement,
     create_payout,
-    settle_balances,
+    settle_totals,
 )
-from guildhall.errors import IntegrityError
+from guildhall.errors import IntegrityError, InvalidInputError
 
 
 class CreditAuditor:
@@ -31,27 +33,28 @@ class CreditAuditor:
         self.payouts: dict[str, Payout] = {}
         self._header = header
         self._step_count = 0
-        self._balances = Balances.create_empty()
+        self._totals = Boundary.create_empty()
         self._start_steps = {month.start_step for month in header.months}
-        self._boundary_balances = {0: self._balances}
+        self._boundaries = {0: self._totals}
 
     def add_entries(self, step: int, entries: Entries) -> None:
         if step != self._step_count:
             raise IntegrityError(f"the export has entries of step={step}; expected {self._step_count}")
         self._step_count += 1
-        self._balances = self._balances.add_entries(entries)
+        self._totals = self._totals.add_entries(entries)
         self.status_counts += np.bincount(entries["status"], minlength=len(Status))
         if self._step_count in self._start_steps:
-            self._boundary_balances[self._step_count] = self._balances
+            self._boundaries[self._step_count] = self._totals
 
     def verify_totals(self, members: MembersFrame, balances: Balances, frames: Iterable[Frame]) -> None:
         """frames are those after the balances."""
         _verify_months(self._header.months, members.first_month, self._header.head)
         self._verify_balances(members, balances)
+        history = self._compute_history(members)
         for frame in frames:
             if not isinstance(frame, SettlementFrame):
                 raise IntegrityError(f"the export has a {type(frame).__name__} out of order")
-            self._verify_settlement(members, frame.settlement)
+            self._verify_settlement(members, history, frame.settlement)
             _verify_payouts(frame)
             self.payouts |= {payout.payout_id: payout for payout in frame.payouts}
         for month in self._header.months:
@@ -64,27 +67,38 @@ class CreditAuditor:
                 f"the export has {self._step_count} steps; the ledger is at {self._header.head}"
             )
         for index, member_id in enumerate(members.member_ids):
-            if (actual := balances.get_totals(index)) != (expected := self._balances.get_totals(index)):
+            expected = self._totals.balances.get_totals(index)
+            if (actual := balances.get_totals(index)) != expected:
                 raise IntegrityError(
                     f"member_id={member_id!r} has the balance (credit, penalty)={actual}; "
                     f"its entries sum to {expected}"
                 )
 
-    def _verify_settlement(self, members: MembersFrame, settlement: Settlement) -> None:
+    def _compute_history(self, members: MembersFrame) -> list[MonthTotals]:
+        """Return the totals of every ended month, the latest first."""
+        history = []
+        for month, successor in pairwise(self._header.months):
+            steps = month.start_step, successor.start_step
+            start, end = (self._boundaries[step] for step in steps)
+            history.append(compute_month_totals(month.month, *steps, list(members.member_ids), start, end))
+        return history[::-1]
+
+    def _verify_settlement(
+        self, members: MembersFrame, history: list[MonthTotals], settlement: Settlement
+    ) -> None:
         month = find_month(self._header.months, settlement.month)
         if month is None or month.end_step is None or not month.is_settled:
             raise IntegrityError(f"month={settlement.month} has a settlement but is not settled")
         if month.month in self.settlements:
             raise IntegrityError(f"month={month.month} has a second settlement")
-        balances = self._boundary_balances[month.start_step], self._boundary_balances[month.end_step]
-        # A credit export has no events. In a whole export, PayAuditor verifies max_rate_percent.
-        expected = settle_balances(
-            month,
-            month.end_step,
+        _verify_adjustments(settlement)
+        # A credit export has no events. In a whole export, PayAuditor verifies the rule and max_rate_percent.
+        expected = settle_totals(
+            [totals for totals in history if totals.month <= month.month],
             settlement.revenue_cents,
-            members.member_ids,
-            balances,
+            settlement.settlement_rule,
             settlement.max_rate_percent,
+            settlement.adjustments,
         )
         for name in Settlement.__struct_fields__:
             if getattr(settlement, name) != getattr(expected, name):
@@ -104,6 +118,14 @@ def _verify_months(months: tuple[Month, ...], first_month: str, head: Head) -> N
             raise IntegrityError(f"{successor} does not continue {month}")
     if months[-1].state != "open" or months[-1].start_step > head.model_version:
         raise IntegrityError(f"{months[-1]} is not open at model_version={head.model_version}")
+
+
+def _verify_adjustments(settlement: Settlement) -> None:
+    for adjustment in settlement.adjustments:
+        try:
+            validate_adjustment(adjustment)
+        except InvalidInputError as error:
+            raise IntegrityError(f"month={settlement.month} has an invalid adjustment: {error}") from error
 
 
 def _verify_payouts(frame: SettlementFrame) -> None:

@@ -8,7 +8,7 @@ from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 from msgspec import Struct
 
-from guildhall.errors import InvalidInputError, NotFoundError
+from guildhall.errors import ConflictError, InvalidInputError, NotFoundError
 
 MonthState = Literal["open", "ended", "settled"]
 
@@ -66,6 +66,14 @@ def find_month(months: Sequence[Month], month: str) -> Month | None:
     """Return the month with that name, if any. Raises InvalidInputError for a malformed name."""
     parse_month(month)
     return next((candidate for candidate in months if candidate.month == month), None)
+
+
+def get_started_month(months: Sequence[Month], month: str) -> Month:
+    if (found := find_month(months, month)) is None:
+        raise ConflictError(
+            f"month={month} is outside the ledger's months, {months[0].month} to {months[-1].month}"
+        )
+    return found
 
 
 def get_month_of_step(months: Sequence[Month], step: int) -> Month:

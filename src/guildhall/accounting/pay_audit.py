@@ -1,4 +1,4 @@
-"""Reproduces the periods, quotas, discounts and rate limits of an export from its earlier records."""
+"""Reproduces the periods, quotas, discounts and settlement terms of an export from its earlier records."""
 
 from collections.abc import Iterable, Sequence
 
@@ -21,6 +21,9 @@ from guildhall.accounting.standings import advance_standings
 from guildhall.errors import IntegrityError
 from guildhall.formats.entries import get_periods
 
+# The most steps that can commit after an event's acknowledgement without pinning it: those in flight.
+MAX_UNPINNED_STEP_COUNT = 50
+
 
 class PayAuditor:
     """Call verify_step for each step after the genesis, in order, and then verify_months."""
@@ -28,6 +31,8 @@ class PayAuditor:
     def __init__(self, genesis: ControlState) -> None:
         self._allocation = allocate_batch(genesis)
         self._standings = np.zeros(0)
+        self._control = genesis
+        self._step_count = 0
         # Those of the previous step, by member index.
         self._periods = np.ones(0, np.int64)
         # Both by the first step that pinned the adoption.
@@ -36,6 +41,7 @@ class PayAuditor:
 
     def verify_step(self, record: StepRecord, entries: Entries, control: ControlState) -> None:
         """entries must have passed verify_entries with control."""
+        self._control, self._step_count = control, record.step + 1
         changes = [event.change for event in record.events]
         if any(isinstance(change, QUOTA_CHANGES) for change in changes):
             self._allocation = allocate_batch(control)
@@ -66,6 +72,17 @@ class PayAuditor:
                     f"the settlement of month={settlement.month} has "
                     f"max_rate_percent={settlement.max_rate_percent}; expected {expected}"
                 )
+            self._verify_settlement_rule(settlement)
+
+    def _verify_settlement_rule(self, settlement: Settlement) -> None:
+        expected = self._control.get_settlement_rule(settlement.month)
+        # Until training resumes, the chain can lack the schedule of the month's rule.
+        is_pinned = self._step_count - settlement.start_step > MAX_UNPINNED_STEP_COUNT
+        if is_pinned and settlement.settlement_rule != expected:
+            raise IntegrityError(
+                f"the settlement of month={settlement.month} has "
+                f"settlement_rule={settlement.settlement_rule}; expected {expected}"
+            )
 
     def _verify_periods(self, step: int, entries: Entries, control: ControlState) -> None:
         indexes = entries["member_index"]

@@ -57,7 +57,7 @@ def format_statement(
 ) -> bytes:
     """Return one row for each of the member's entries in the month, then a row of totals.
 
-    The shares sum exactly to the member's amount. Raises IntegrityError unless entries give its weight.
+    The shares sum exactly to the member's amount. Raises IntegrityError unless entries give its net score.
     """
     lines = (
         (
@@ -95,13 +95,15 @@ def _generate_statement_rows(
     settlement: Settlement, member_id: str, lines: Iterable[_Line], total_labels: Sequence[str]
 ) -> Iterator[Sequence[object]]:
     amount_cents = settlement.amounts.get(member_id, 0)
-    net_score = settlement.weights.get(member_id, 0) + settlement.excess_scores.get(member_id, 0)
+    net_score = settlement.get_positive_net_score(member_id)
+    # Under the smoothed rule, a month without a positive net score can still have an amount.
+    scored_cents = amount_cents if net_score else 0
     total_credit = total_penalty = total_share = 0
     for labels, credit, penalty in lines:
         total_credit += credit
         total_penalty += penalty
         # Rounding the running total, not each share, keeps rounding errors from accumulating.
-        running_share = amount_cents * 10**_SHARE_DIGITS * (total_credit - total_penalty) // max(net_score, 1)
+        running_share = scored_cents * 10**_SHARE_DIGITS * (total_credit - total_penalty) // max(net_score, 1)
         share, total_share = format_decimal(running_share - total_share, _SHARE_DIGITS), running_share
         yield *labels, credit, penalty, share
     if max(0, total_credit - total_penalty) != net_score:
@@ -109,6 +111,8 @@ def _generate_statement_rows(
             f"the entries of member_id={member_id!r} sum to credit={total_credit} and "
             f"penalty={total_penalty}; the settlement of month={settlement.month} has net_score={net_score}"
         )
+    if amount_cents != scored_cents:
+        yield "samples", *total_labels[1:], 0, 0, amount_cents
     yield *total_labels, total_credit, total_penalty, amount_cents
 
 

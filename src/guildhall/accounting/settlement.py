@@ -1,13 +1,14 @@
 """Division of a month's revenue among members, in exact integer arithmetic."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 
 from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
-from guildhall.accounting.balances import Balances
-from guildhall.accounting.months import Month
-from guildhall.accounting.rate_limit import SampleCounts, compute_excess_scores
+from guildhall.accounting.adjustments import Adjustment, select_effective_adjustments
+from guildhall.accounting.month_totals import MonthTotals
+from guildhall.accounting.pay_rules import SettlementRule
+from guildhall.accounting.valuation import compute_weight, value_months
 from guildhall.errors import IntegrityError, InvalidInputError
 
 MAX_REVENUE_CENTS = 10**30
@@ -24,9 +25,20 @@ class Settlement(Struct, frozen=True, kw_only=True):
     # Both by member_id, for every member with an entry before end_step, departed members included.
     amounts: dict[str, int]
     weights: dict[str, int]
-    # The limit of the month's pay rules, and by member_id what it removed from the net scores above it.
+    # The limit of the month's pay rules, and by member_id the weight that it removed.
     max_rate_percent: int | None = None
     excess_scores: dict[str, int] = {}
+    settlement_rule: SettlementRule = "monthly"
+    # Every decision of the operator on this month, in order. weights reflect each member's last one.
+    adjustments: tuple[Adjustment, ...] = ()
+    # This month's credit - penalty by member_id. Empty under the monthly rule without adjustments, where
+    # a positive net score is the weight plus the excess score.
+    net_scores: dict[str, int] = {}
+
+    def get_positive_net_score(self, member_id: str) -> int:
+        if self.net_scores:
+            return max(0, self.net_scores.get(member_id, 0))
+        return self.weights.get(member_id, 0) + self.excess_scores.get(member_id, 0)
 
 
 class Payout(Struct, frozen=True, kw_only=True):
@@ -84,16 +96,6 @@ def allocate_revenue(revenue_cents: int, weights: Mapping[str, int]) -> dict[str
     return amounts
 
 
-def compute_weights(member_ids: Iterable[str], start: Balances, end: Balances) -> dict[str, int]:
-    """Return max(0, credit - penalty) between two balances, by member_id. member_ids is in index order."""
-    weights = {}
-    for index, member_id in zip(range(len(end.credit)), member_ids, strict=False):
-        start_credit, start_penalty = start.get_totals(index)
-        end_credit, end_penalty = end.get_totals(index)
-        weights[member_id] = max(0, (end_credit - start_credit) - (end_penalty - start_penalty))
-    return dict(sorted(weights.items()))
-
-
 def compute_settlement(
     month: str, start_step: int, end_step: int, revenue_cents: int, weights: dict[str, int]
 ) -> Settlement:
@@ -111,27 +113,33 @@ def compute_settlement(
     return settlement
 
 
-def settle_balances(
-    month: Month,
-    end_step: int,
+def settle_totals(
+    history: Sequence[MonthTotals],
     revenue_cents: int,
-    member_ids: Sequence[str],
-    balances: tuple[Balances, Balances],
+    rule: SettlementRule,
     max_rate_percent: int | None,
+    adjustments: tuple[Adjustment, ...] = (),
 ) -> Settlement:
-    """balances are those at the month's start_step and at end_step. member_ids is in index order."""
-    start, end = balances
-    net_scores = compute_weights(member_ids, start, end)
-    sample_counts = {
-        member_id: SampleCounts(*(end.get_sample_counts(index) - start.get_sample_counts(index)).tolist())
-        for index, member_id in enumerate(member_ids)
-    }
-    excess_scores = (
-        compute_excess_scores(net_scores, sample_counts, max_rate_percent) if max_rate_percent else {}
+    """Settle the month of history[0]; see value_months."""
+    totals = history[0]
+    months = value_months(history, rule, max_rate_percent)
+    effective_adjustments = select_effective_adjustments(adjustments)
+    weights, excess_scores = {}, {}
+    for member_id in sorted(totals.net_scores):
+        weight = compute_weight(months, member_id)
+        if excess_score := compute_weight(months, member_id, is_limited=False) - weight:
+            excess_scores[member_id] = excess_score
+        if adjustment := effective_adjustments.get(member_id):
+            weight = weight * (100 - adjustment.discount_percent) // 100
+        weights[member_id] = weight
+    return replace(
+        compute_settlement(totals.month, totals.start_step, totals.end_step, revenue_cents, weights),
+        max_rate_percent=max_rate_percent,
+        excess_scores=excess_scores,
+        settlement_rule=rule,
+        adjustments=adjustments,
+        net_scores=totals.net_scores if rule == "smoothed" or adjustments else {},
     )
-    weights = {member_id: score - excess_scores.get(member_id, 0) for member_id, score in net_scores.items()}
-    settlement = compute_settlement(month.month, month.start_step, end_step, revenue_cents, weights)
-    return replace(settlement, max_rate_percent=max_rate_percent, excess_scores=excess_scores)
 
 
 def verify_total(settlement: Settlement) -> None:

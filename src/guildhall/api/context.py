@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from guildhall.accounting.events import Change, Event, TokenIssued
 from guildhall.api.access import get_unrevoked_token
+from guildhall.api.breakdowns import BreakdownReader
 from guildhall.api.monitor import ClusterMonitor
 from guildhall.api.overload import ReadAdmission, RefusalPacer
 from guildhall.api.rate_limits import RequestQueues
@@ -26,6 +27,7 @@ class Services:
         self.agent_authority = agent_authority
         self.views = ViewThrottle(ledger.metadata.read_view, ledger.max_running_reads)
         self.reader = LedgerReader(ledger.replicas)
+        self.breakdowns = BreakdownReader(ledger)
         self.monitor = ClusterMonitor(ledger, topology)
         self.long_task_lock = asyncio.Lock()
         self.queues = RequestQueues()

@@ -59,8 +59,9 @@ def explain_earnings(
         causes += _explain_standing(standing)
     if applied_count and net_score <= 0:
         message = (
-            "Together, the applied updates did not lower the validation loss. A month pays only for credit "
-            "above the penalty. If this lasts, check the labels, and ask whether the pool covers your tasks."
+            "Together, the applied updates did not lower the validation loss. That is normal once the model "
+            "has converged. If it is still improving, check the labels, and ask whether the pool covers "
+            "your tasks."
         )
         causes.append(Cause("no_net_credit", message))
     return Explanation(
@@ -72,7 +73,7 @@ def _explain_state(member: Member, pause_reason: str | None) -> Iterator[Cause]:
     if not member.is_enrolled:
         yield Cause("departed", "The member has departed, so no step visits it.")
     if pause_reason:
-        yield Cause("paused", f"Nobody earns while training is paused: {pause_reason}.")
+        yield Cause("paused", f"No new credit is earned while training is paused: {pause_reason}.")
     if reason := member.withholding_reason:
         yield Cause("withheld", f"Every step skips the member: {SKIP_CAUSES[reason.name.lower()]}")
 

@@ -1,5 +1,6 @@
-"""guildhall month: list, end, preview, settle and reproduce accounting months."""
+"""guildhall month: list, end, preview, adjust, settle and reproduce accounting months."""
 
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -7,6 +8,7 @@ import rich
 import typer
 from rich.table import Column, Table
 
+from guildhall.accounting.adjustments import Adjustment, select_effective_adjustments
 from guildhall.accounting.audit import audit_export
 from guildhall.accounting.currencies import Currency
 from guildhall.accounting.money import format_amount, parse_amount
@@ -61,6 +63,30 @@ def end_month(client: Client, month: MonthArgument, is_confirmed: YesOption = Fa
         typer.confirm(f"End {month} now? All later steps will belong to the next month.", abort=True)
     ended = client.end_month(month)
     print(f"{month} is {ended.state}. Steps: {_format_step_range(ended.start_step, ended.end_step)}.")
+
+
+@app.command("adjust")
+@pass_client
+def adjust_member(
+    client: Client,
+    month: MonthArgument,
+    member_id: Annotated[str, typer.Argument(help="The member's identifier.")],
+    discount_percent: Annotated[
+        int, typer.Option("--discount", help="In percent. 100 excludes the member, and 0 revokes a decision.")
+    ],
+    reason: Annotated[str, typer.Option(help="The member sees it, and the settlement retains it.")],
+) -> None:
+    """As the operator, discount or exclude a member's month before it is settled."""
+    print(_describe_adjustment(client.adjust_member(month, member_id, discount_percent, reason)))
+
+
+@app.command("adjustments")
+@pass_client
+def list_adjustments(client: Client, month: MonthArgument) -> None:
+    """Show the operator's decisions on a month, in order. A member's last one counts."""
+    print(
+        "\n".join(map(_describe_adjustment, client.list_adjustments(month))) or f"{month} has no adjustments."
+    )
 
 
 @app.command("settle")
@@ -149,6 +175,18 @@ def _read_revenue(revenue: str | None, revenue_file: Path | None, currency: Curr
     return parse_amount(lines[0], currency)
 
 
+def _describe_adjustment(adjustment: Adjustment) -> str:
+    actions = {0: "restored the full weight of", 100: "excluded"}
+    action = actions.get(
+        adjustment.discount_percent, f"removed {adjustment.discount_percent}% of the weight of"
+    )
+    decision_time = datetime.fromtimestamp(adjustment.timestamp, UTC)
+    return (
+        f"{decision_time:%Y-%m-%d %H:%M} UTC: the operator {action} {adjustment.member_id}. "
+        f"Reason: {adjustment.reason}"
+    )
+
+
 def _format_step_range(start_step: int, end_step: int | None) -> str:
     if end_step is None:
         return f"from {start_step}"
@@ -172,3 +210,7 @@ def _print_settlement(settlement: Settlement, currency: Currency) -> None:
             f"max_rate_percent={settlement.max_rate_percent} lowered the weight of: "
             f"{', '.join(settlement.excess_scores)}."
         )
+    for adjustment in select_effective_adjustments(settlement.adjustments).values():
+        print(_describe_adjustment(adjustment))
+    if settlement.settlement_rule == "smoothed" and settlement.start_step == settlement.end_step > 0:
+        print("This month has no training, so it pays for the latest months that had some.")

@@ -4,6 +4,7 @@ from typing import Annotated
 
 import rich
 import typer
+from msgspec.structs import replace
 from rich.table import Column, Table
 
 from guildhall.accounting.pay_rules import PayRules
@@ -28,8 +29,9 @@ def show_rules(client: Client) -> None:
 @pass_client
 def adopt_rules(client: Client, assignments: AssignmentsArgument = None) -> None:
     """Adopt or change the pay rules from the next month on, for example: max_rate_percent=200."""
-    info = client.get_pay_rules()
-    rules = apply_assignments(info.scheduled or info.current or PayRules(), assignments or [])
+    info = _fill_settlement_rules(client.get_pay_rules())
+    rules = info.scheduled or info.current or PayRules(settlement_rule="smoothed")
+    rules = apply_assignments(rules, assignments or [])
     _print_rules(client.schedule_pay_rules(rules))
 
 
@@ -62,7 +64,18 @@ def _create_table(standings: list[Standing]) -> Table:
     return table
 
 
+def _fill_settlement_rules(info: PayRulesInfo) -> PayRulesInfo:
+    """Name the rule where a schedule, or a release before 0.3.0, has omitted it."""
+    current = (info.current or PayRules()).fill_settlement_rule("monthly")
+    return replace(
+        info,
+        current=info.current and current,
+        scheduled=info.scheduled and info.scheduled.fill_settlement_rule(current.settlement_rule),
+    )
+
+
 def _print_rules(info: PayRulesInfo) -> None:
+    info = _fill_settlement_rules(info)
     if info.current:
         print("In force:")
         print_fields(info.current)

@@ -17,7 +17,7 @@ from guildhall.cli.month import MonthArgument, get_currency
 from guildhall.client import Client
 from guildhall.durable_files import write_file_atomically
 from guildhall.errors import InvalidInputError
-from guildhall.statements import create_statements
+from guildhall.statements import create_statements, format_breakdown
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, help="Pay the amounts of a settled month.")
 
@@ -75,14 +75,17 @@ def write_statements(
     ],
     member_ids: MembersOption = None,
 ) -> None:
-    """Write one CSV file per member that traces its amount to the month's steps."""
+    """Write each member's breakdown as text, and a CSV file that traces its amount to the month's steps."""
     settlement = client.get_settlement(month)
     selected_ids = _validate_member_ids(client, member_ids) if member_ids else list(settlement.amounts)
     output_directory.mkdir(parents=True, exist_ok=True)
+    currency = get_currency(client)
     statements = create_statements(client, settlement, selected_ids)
     for member_id, statement in zip(selected_ids, statements, strict=True):
         path = output_directory / f"{month}-{member_id}.csv"
         write_file_atomically(path, statement)
+        breakdown = format_breakdown(client.get_breakdown(month, member_id), currency)
+        write_file_atomically(path.with_suffix(".txt"), breakdown.encode())
         print(path)
 
 

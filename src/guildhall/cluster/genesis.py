@@ -42,7 +42,7 @@ def create_genesis(
     changes: list[events.Change] = [
         events.CooperativeCreated(manifest, spec.policy, hash_batch(validation)),
         *(events.HeldOutSetReplaced(hash_batch(batch)) for batch in held_out_sets),
-        events.PayRulesScheduled(spec.pay_rules, manifest.first_month),
+        events.PayRulesScheduled(spec.pay_rules.fill_settlement_rule("smoothed"), manifest.first_month),
         events.PayRulesAdopted(manifest.first_month),
         events.CurrencyDecimalsRecorded(get_default_decimal_count(manifest.currency)),
         events.RetentionChanged(spec.retention or RetentionPolicy()),

@@ -5,12 +5,14 @@ transaction marks the calendar as ending, and a second records any head that was
 Whoever reads the mark completes the second before answering, so no reported step ever changes its month.
 """
 
+from collections.abc import Sequence
+
 import msgspec
 from msgspec.structs import replace
 
 from guildhall.accounting.months import Month, get_next_month
 from guildhall.ledger import keys
-from guildhall.ledger.transactions import Put, TransactionResult, TransactionStore, ValueCondition
+from guildhall.ledger.transactions import Condition, Put, TransactionResult, TransactionStore, ValueCondition
 
 
 def decode_calendar(result: TransactionResult) -> keys.Calendar:
@@ -18,11 +20,18 @@ def decode_calendar(result: TransactionResult) -> keys.Calendar:
 
 
 async def replace_calendar(
-    store: TransactionStore, previous: keys.Calendar, calendar: keys.Calendar, *writes: Put
+    store: TransactionStore,
+    previous: keys.Calendar,
+    calendar: keys.Calendar,
+    *writes: Put,
+    conditions: Sequence[Condition] = (),
 ) -> None:
-    """Store calendar and writes if previous is current. A calendar never returns to an earlier value."""
+    """Store calendar and writes if previous is current and conditions hold.
+
+    A calendar never returns to an earlier value.
+    """
     await store.run_transaction(
-        [ValueCondition(keys.CALENDAR, keys.encode_value(previous))],
+        [ValueCondition(keys.CALENDAR, keys.encode_value(previous)), *conditions],
         [Put(keys.CALENDAR, keys.encode_value(calendar)), *writes],
     )
 

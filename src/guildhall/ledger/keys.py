@@ -25,6 +25,7 @@ CALENDAR = PREFIX + "calendar"
 EVENTS = PREFIX + "events/"
 INCARNATIONS = PREFIX + "incarnations/"
 SETTLEMENTS = PREFIX + "settlements/"
+ADJUSTMENTS = PREFIX + "adjustments/"
 PAYOUTS = PREFIX + "payouts/"
 
 NUMBER_WIDTH = 20

@@ -9,8 +9,9 @@ from collections.abc import Mapping, Sequence
 import msgspec
 from msgspec.structs import replace
 
+from guildhall.accounting.adjustments import Adjustment, validate_adjustment
 from guildhall.accounting.events import TreasuryReconciled
-from guildhall.accounting.months import Month, find_month, has_calendar_month_ended
+from guildhall.accounting.months import Month, find_month, get_started_month, has_calendar_month_ended
 from guildhall.accounting.payouts import complete_payouts, sum_transfers
 from guildhall.accounting.settlement import (
     MAX_REVENUE_CENTS,
@@ -18,14 +19,16 @@ from guildhall.accounting.settlement import (
     Payout,
     Settlement,
     create_payout,
-    settle_balances,
+    settle_totals,
     validate_revenue,
     verify_total,
 )
 from guildhall.errors import ConflictError, InvalidInputError, NotFoundError, RateLimitError, UnavailableError
 from guildhall.ledger import keys
+from guildhall.ledger.adjustment_log import AdjustmentLog, append_adjustment, read_adjustments
 from guildhall.ledger.calendar import replace_calendar, start_month_end
 from guildhall.ledger.metadata import LedgerView, MetadataStore
+from guildhall.ledger.month_history import load_month_history
 from guildhall.ledger.pay_schedule import adopt_due_pay_rules
 from guildhall.ledger.replica_client import ReplicaClient
 from guildhall.ledger.transactions import (
@@ -59,7 +62,7 @@ class Treasury:
         """Fix the step range of month and open the next one, unless that has happened already."""
         while True:
             view = await self._metadata.read_view()
-            if (current := _get_started_month(view, month)).state != "open":
+            if (current := get_started_month(view.months, month)).state != "open":
                 await self._adopt_due_pay_rules(view)
                 return current
             await start_month_end(self._store, view.months)
@@ -94,7 +97,32 @@ class Treasury:
     async def preview_settlement(self, month: str, revenue_cents: int) -> Settlement:
         """Compute a settlement without storing it. An open month covers the steps committed so far."""
         view = await self._metadata.read_view()
-        return await self._compute_settlement(view, _get_started_month(view, month), revenue_cents)
+        return await self._preview_settlement(view, get_started_month(view.months, month), revenue_cents)
+
+    async def adjust_member(self, month: str, adjustment: Adjustment) -> Adjustment:
+        """Record adjustment, unless the member's last one in month is the same decision. Return either.
+
+        Raises ConflictError for a settled or future month.
+        """
+        validate_adjustment(adjustment)
+        while True:
+            view = await self._metadata.read_view()
+            current = get_started_month(view.months, month)
+            view.control.get_member(adjustment.member_id)
+            log = await read_adjustments(self._store, month)
+            # A concurrent decision may have followed this call's own append.
+            if adjustment in log.adjustments:
+                return adjustment
+            own = [each for each in log.adjustments if each.member_id == adjustment.member_id]
+            if own and own[-1].decision == adjustment.decision:
+                return own[-1]
+            if current.is_settled:
+                raise ConflictError(f"month={month} is settled, so its amounts are final")
+            await append_adjustment(self._store, view.months, month, log, adjustment)
+
+    async def list_adjustments(self, month: str) -> tuple[Adjustment, ...]:
+        """Return every decision on month in order, including those that a later one replaced."""
+        return (await read_adjustments(self._store, month)).adjustments
 
     async def settle_month(self, month: str, revenue_cents: int, end_early: bool = False) -> Settlement:
         """Store the one settlement of month, or return it if it exists with the same revenue.
@@ -185,7 +213,7 @@ class Treasury:
         self, view: LedgerView, month: str, revenue_cents: int | None
     ) -> Settlement:
         """Return the stored settlement of month, or the one that _settle_ended_month would store."""
-        current = _get_started_month(view, month)
+        current = get_started_month(view.months, month)
         if current.is_settled:
             settlement = await self._read_settlement(month)
             return settlement if revenue_cents is None else _require_revenue(settlement, revenue_cents)
@@ -193,7 +221,7 @@ class Treasury:
             raise ConflictError(f"month={month} is open; end it with `guildhall month end` first")
         if revenue_cents is None:
             raise ConflictError(f"month={month} has payments but no settlement; state its revenue")
-        return await self._compute_settlement(view, current, revenue_cents)
+        return await self._preview_settlement(view, current, revenue_cents)
 
     async def _prepare_payouts(
         self, view: LedgerView, settlements: Mapping[str, Settlement], payments: Sequence[Payment]
@@ -224,8 +252,10 @@ class Treasury:
 
     async def _settle_ended_month(self, month: str, revenue_cents: int) -> Settlement:
         view = await self._metadata.read_view()
-        while (current := _get_started_month(view, month)).state == "ended":
-            await self._store_settlement(view, await self._compute_settlement(view, current, revenue_cents))
+        while (current := get_started_month(view.months, month)).state == "ended":
+            log = await read_adjustments(self._store, month)
+            settlement = await self._compute_settlement(view, current, revenue_cents, log.adjustments)
+            await self._store_settlement(view, log, settlement)
             view = await self._metadata.read_view()
         if current.state == "open":
             raise ConflictError(f"month={month} is still open; settling it now requires end_early")
@@ -236,26 +266,31 @@ class Treasury:
         with contextlib.suppress(RateLimitError):
             await adopt_due_pay_rules(self._metadata, view)
 
-    async def _compute_settlement(self, view: LedgerView, month: Month, revenue_cents: int) -> Settlement:
-        end_step = view.head.model_version if month.end_step is None else month.end_step
-        start = await self._replicas.get_balances(view.head, month.start_step)
-        end = await self._replicas.get_state(view.head, end_step)
-        # The rules that the month's last step pinned.
-        rules = end.control.pay_rules
-        max_rate_percent = rules.max_rate_percent if rules else None
-        member_ids = list(view.control.members)
-        return settle_balances(
-            month, end_step, revenue_cents, member_ids, (start, end.balances), max_rate_percent
-        )
+    async def _preview_settlement(self, view: LedgerView, month: Month, revenue_cents: int) -> Settlement:
+        adjustments = await self.list_adjustments(month.month)
+        return await self._compute_settlement(view, month, revenue_cents, adjustments)
 
-    async def _store_settlement(self, view: LedgerView, settlement: Settlement) -> None:
-        """Write settlement and mark its month as settled, unless the calendar has changed since view."""
+    async def _compute_settlement(
+        self, view: LedgerView, month: Month, revenue_cents: int, adjustments: tuple[Adjustment, ...]
+    ) -> Settlement:
+        rule = view.control.get_settlement_rule(month.month)
+        history = await load_month_history(self._replicas, view, month, rule)
+        return settle_totals(history.totals, revenue_cents, rule, history.max_rate_percent, adjustments)
+
+    async def _store_settlement(self, view: LedgerView, log: AdjustmentLog, settlement: Settlement) -> None:
+        """Write settlement and mark its month as settled, unless the calendar of view or log is outdated."""
         months = tuple(
             replace(month, is_settled=True) if month.month == settlement.month else month
             for month in view.months
         )
         write = Put(keys.SETTLEMENTS + settlement.month, keys.encode_value(settlement))
-        await replace_calendar(self._store, keys.Calendar(view.months), keys.Calendar(months), write)
+        await replace_calendar(
+            self._store,
+            keys.Calendar(view.months),
+            keys.Calendar(months),
+            write,
+            conditions=[log.is_unchanged],
+        )
 
     async def _read_settlement(self, month: str) -> Settlement:
         key = keys.SETTLEMENTS + month
@@ -294,14 +329,6 @@ class Treasury:
         write = Put(key, keys.encode_value(payout))
         result = await self._store.run_transaction([condition], [write, Get(key)], [Get(key)])
         return msgspec.json.decode(result.values[key].value, type=Payout)
-
-
-def _get_started_month(view: LedgerView, month: str) -> Month:
-    if (found := find_month(view.months, month)) is None:
-        raise ConflictError(
-            f"month={month} is outside the ledger's months, {view.months[0].month} to {view.open_month}"
-        )
-    return found
 
 
 def _is_settled(view: LedgerView, month: str) -> bool:

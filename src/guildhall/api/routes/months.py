@@ -1,8 +1,12 @@
 """Months, settlements and payouts."""
 
+import time
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from guildhall import schemas
+from guildhall.accounting.adjustments import Adjustment
 from guildhall.accounting.currencies import Currency
 from guildhall.accounting.events import CurrencyDecimalsRecorded
 from guildhall.accounting.months import Month, parse_month
@@ -10,6 +14,7 @@ from guildhall.accounting.settlement import Payout, Settlement
 from guildhall.api.access import READERS, can_access_member
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import ETCD_SCAN_COST_SECONDS, OperationGroup
+from guildhall.pay_schemas import AdjustmentRequest
 
 group = OperationGroup("months")
 
@@ -62,6 +67,35 @@ async def get_settlement(context: RequestContext, month: str) -> Settlement:
     return _select_visible_amounts(context, await context.ledger.treasury.get_settlement(month))
 
 
+@group.add_operation(
+    "PUT",
+    "/v1/months/{month}/adjustments/{member_id}",
+    ("operator",),
+    base_cost_seconds=ETCD_SCAN_COST_SECONDS,
+)
+async def adjust_member(
+    context: RequestContext, month: str, member_id: str, body: AdjustmentRequest
+) -> Adjustment:
+    """Discount or exclude the member's weight in this month. Idempotent; 409 once the month is settled."""
+    adjustment = Adjustment(
+        member_id=member_id,
+        discount_percent=body.discount_percent,
+        reason=body.reason,
+        timestamp=time.time(),
+        token_sha256=context.caller.token_sha256,
+    )
+    return await context.ledger.treasury.adjust_member(month, adjustment)
+
+
+@group.add_operation(
+    "GET", "/v1/months/{month}/adjustments", READERS, base_cost_seconds=ETCD_SCAN_COST_SECONDS
+)
+async def list_adjustments(context: RequestContext, month: str) -> list[Adjustment]:
+    """List the operator's decisions in order. A member's last one counts. A member receives only its own."""
+    parse_month(month)
+    return _select_visible_adjustments(context, await context.ledger.treasury.list_adjustments(month))
+
+
 @group.add_operation("GET", "/v1/months/{month}/payouts", READERS, base_cost_seconds=ETCD_SCAN_COST_SECONDS)
 async def list_payouts(
     context: RequestContext, month: str, include_unrequested: bool = False
@@ -94,15 +128,21 @@ async def mark_paid(
     return await context.ledger.treasury.mark_paid(month, member_id, body.payment_reference)
 
 
+def _select_visible_adjustments(
+    context: RequestContext, adjustments: Iterable[Adjustment]
+) -> list[Adjustment]:
+    return [each for each in adjustments if can_access_member(context.caller, each.member_id)]
+
+
 def _select_visible_amounts(context: RequestContext, settlement: Settlement) -> Settlement:
-    member_ids = [
-        member_id for member_id in settlement.amounts if can_access_member(context.caller, member_id)
-    ]
+    def select_rows(table: dict[str, int]) -> dict[str, int]:
+        return {key: value for key, value in table.items() if can_access_member(context.caller, key)}
+
     return replace(
         settlement,
-        amounts={member_id: settlement.amounts[member_id] for member_id in member_ids},
-        weights={member_id: settlement.weights[member_id] for member_id in member_ids},
-        excess_scores={
-            each: settlement.excess_scores[each] for each in member_ids if each in settlement.excess_scores
-        },
+        amounts=select_rows(settlement.amounts),
+        weights=select_rows(settlement.weights),
+        excess_scores=select_rows(settlement.excess_scores),
+        net_scores=select_rows(settlement.net_scores),
+        adjustments=tuple(_select_visible_adjustments(context, settlement.adjustments)),
     )

@@ -5,16 +5,18 @@ from datetime import UTC, datetime
 
 from msgspec.structs import replace
 
+from guildhall.accounting.months import Month, get_started_month
 from guildhall.accounting.pay_rules import PayRules
-from guildhall.api.access import READERS
+from guildhall.api.access import PROFILE_READERS, READERS
 from guildhall.api.context import RequestContext
 from guildhall.api.explanations import explain_earnings
 from guildhall.api.operations import OperationGroup
 from guildhall.api.routes.credit import get_entries
 from guildhall.api.standings import describe_standings
+from guildhall.errors import ConflictError, InvalidInputError
 from guildhall.ledger.pay_schedule import schedule_next_pay_rules
 from guildhall.ledger.training_state import load_planner_state
-from guildhall.pay_schemas import Explanation, PayRulesInfo, Standing
+from guildhall.pay_schemas import Breakdown, Explanation, PayRulesInfo, Standing
 
 group = OperationGroup("pay")
 
@@ -62,3 +64,36 @@ async def get_explanation(context: RequestContext, member_id: str) -> Explanatio
     standing = next((each for each in await list_standings(context) if each.member_id == member_id), None)
     pause_reason = view.control.pause_reason or view.leader_status.pause_reason
     return explain_earnings(member, page.entries, standing, pause_reason, datetime.now(UTC))
+
+
+@group.add_operation("GET", "/v1/months/{month}/breakdowns/{member_id}", READERS, is_bulk=True)
+async def get_breakdown(
+    context: RequestContext, month: str, member_id: str, revenue_cents: int | None = None
+) -> Breakdown:
+    """Explain the member's amount in money. An open month covers the steps committed so far.
+
+    revenue_cents defaults to that of the month's settlement, or else of the latest settled month.
+    For a settled month, another revenue gets 409.
+    """
+    view = context.view
+    started_month, member = get_started_month(view.months, month), view.control.get_member(member_id)
+    revenue_cents = await _resolve_revenue(context, started_month, revenue_cents)
+    return await context.services.breakdowns.create_breakdown(
+        view, started_month, member, revenue_cents, names_subjects=context.caller.role in PROFILE_READERS
+    )
+
+
+async def _resolve_revenue(context: RequestContext, month: Month, revenue_cents: int | None) -> int:
+    if revenue_cents is not None and not month.is_settled:
+        return revenue_cents
+    settled_months = (
+        [month] if month.is_settled else [each for each in context.view.months if each.is_settled]
+    )
+    if not settled_months:
+        raise InvalidInputError(f"no month is settled yet, so month={month.month} needs an expected revenue")
+    settled_cents = (await context.ledger.treasury.get_settlement(settled_months[-1].month)).revenue_cents
+    if revenue_cents not in (None, settled_cents):
+        raise ConflictError(
+            f"month={month.month} is settled with revenue_cents={settled_cents}; received {revenue_cents=}"
+        )
+    return settled_cents

@@ -89,5 +89,5 @@ export function describeSettlementLimit(settlement, memberId) {
   if (!Object.hasOwn(settlement.excess_scores, memberId)) return "";
   const excessScore = Number(settlement.excess_scores[memberId]);
   const share = formatPercent(excessScore, excessScore + Number(settlement.weights[memberId]));
-  return `The limit on credit per sample removes ${share} of this month's net credit.`;
+  return `The limit on credit per sample removes ${share} of this month's weight.`;
 }

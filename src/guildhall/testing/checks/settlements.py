@@ -1,18 +1,20 @@
 """Checks of months, settlements and payouts, with amounts recomputed in rational arithmetic."""
 
 import math
-from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterator
 from datetime import UTC, datetime
 from fractions import Fraction
-from itertools import accumulate, pairwise
+from itertools import pairwise
 
 from guildhall.accounting.entries import Status
+from guildhall.accounting.events import PayRulesScheduled
+from guildhall.accounting.months import Month
 from guildhall.accounting.settlement import Settlement
 from guildhall.schemas import PayoutReceipt, SettlementRequest
 from guildhall.testing.checks.evidence import Check, Evidence, Observation, find_regressions
 from guildhall.testing.checks.ledger import ExportedLedger
+from guildhall.testing.checks.reference_weights import MemberMonth, ReferenceMonth, compute_reference_weights
 
 
 def check_months_partition_the_steps(evidence: Evidence) -> Iterator[str]:
@@ -129,12 +131,13 @@ def check_members_act_only_for_themselves(evidence: Evidence) -> Iterator[str]:
 
 
 def _allocate_revenue(ledger: ExportedLedger, settlement: Settlement) -> Counter[str]:
-    """Apply the largest remainder method to the month's net scores. Ties favor the lower member_id."""
-    totals = ledger.entries["score"][settlement.start_step : settlement.end_step].sum(axis=0).tolist()
-    weights = {
-        member_id: total for member_id, total in zip(ledger.member_ids, totals, strict=True) if total > 0
-    }
-    weights = _limit_rates(ledger, settlement, weights)
+    """Apply the largest remainder method to the month's weights. Ties favor the lower member_id."""
+    months = [_sum_entries(ledger, month) for month in ledger.months if month.month <= settlement.month]
+    rules = ledger.pay_rules[settlement.end_step - 1] if settlement.end_step else None
+    weights = compute_reference_weights(
+        settlement, months, _find_rule(ledger, settlement), rules.max_rate_percent if rules else None
+    )
+    weights = {member_id: weight for member_id, weight in weights.items() if weight}
     total_weight = sum(weights.values())
     shares = {
         member_id: Fraction(weight, total_weight) * settlement.revenue_cents
@@ -146,26 +149,28 @@ def _allocate_revenue(ledger: ExportedLedger, settlement: Settlement) -> Counter
     return amounts
 
 
-def _limit_rates(ledger: ExportedLedger, settlement: Settlement, weights: dict[str, int]) -> dict[str, int]:
-    if not weights or (rules := ledger.pay_rules[settlement.end_step - 1]) is None:
-        return weights
-    entries = ledger.entries[settlement.start_step : settlement.end_step]
+def _sum_entries(ledger: ExportedLedger, month: Month) -> ReferenceMonth:
+    steps = slice(month.start_step, month.end_step)
+    entries = ledger.entries[steps]
     used_counts = entries["sample_count"].astype(int) - entries["excluded_count"]
     used_counts *= 1000 - entries["discount"]
-    applied, vetoed = (
-        dict(zip(ledger.member_ids, used_counts.sum(axis=0, where=is_counted).tolist(), strict=True))
-        for is_counted in (entries["status"] == Status.APPLIED, entries["status"] == Status.VETOED)
+    columns = (
+        entries["score"],
+        used_counts * (entries["status"] == Status.APPLIED),
+        used_counts * (entries["status"] == Status.VETOED),
+        ledger.entry_counts[steps],
     )
-    counts = {member_id: applied[member_id] for member_id in weights if applied[member_id]}
-    ranking = sorted((Fraction(weights[member_id], count), count) for member_id, count in counts.items())
-    middle = bisect_left(list(accumulate(2 * count for _, count in ranking)), sum(counts.values()))
-    return weights | {
-        member_id: min(
-            weights[member_id],
-            ranking[middle][0] * (count + vetoed[member_id]) * rules.max_rate_percent // 100,
-        )
-        for member_id, count in counts.items()
-    }
+    rows = zip(*(column.sum(axis=0).tolist() for column in columns), strict=True)
+    return dict(zip(ledger.member_ids, map(MemberMonth._make, rows), strict=True))
+
+
+def _find_rule(ledger: ExportedLedger, settlement: Settlement) -> str:
+    """A later schedule for the same first month replaces an earlier one."""
+    schedules = {change.first_month: change.rules for _, change in ledger.select_changes(PayRulesScheduled)}
+    rules = (
+        each.settlement_rule for first_month, each in schedules.items() if first_month <= settlement.month
+    )
+    return ["monthly", *(rule for rule in rules if isinstance(rule, str))][-1]
 
 
 CHECKS: tuple[Check, ...] = (

@@ -1,6 +1,5 @@
 """Checks safety at the instant of each etcd write, each request to a node and each client response."""
 
-from collections import Counter
 from collections.abc import Mapping
 from fractions import Fraction
 
@@ -15,6 +14,7 @@ from guildhall.errors import IntegrityError
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire.agent_messages import ForwardRequest
 from guildhall.ledger import keys
+from guildhall.testing.checks.reference_weights import MemberMonth, ReferenceMonth, compute_reference_weights
 from guildhall.testing.memory_store import MemoryStore
 from guildhall.testing.simulator.disks import Disk
 from guildhall.testing.simulator.loop import ViolationError
@@ -101,12 +101,12 @@ class SafetyChecker:
             )
         earlier_ends = [other.end_step for other in self._settlements.values() if other.month < month]
         check_equal(f"the first step of {month}", settlement.start_step, max(earlier_ends, default=0))
-        weights = {
-            member_id: max(0, sum(self._list_scores(member_id, settlement.start_step, settlement.end_step)))
-            for member_id in self._reference.members
-        }
-        if rules := self._control.pay_rules:
-            weights = self._limit_rates(weights, settlement, rules.max_rate_percent)
+        # Clients settle the months in order, so every earlier one is known.
+        months = [self._sum_entries(each) for name, each in self._settlements.items() if name <= month]
+        rules = self._control.pay_rules
+        weights = dict.fromkeys(self._reference.members, 0) | compute_reference_weights(
+            settlement, months, "smoothed" if rules else "monthly", rules.max_rate_percent if rules else None
+        )
         total_weight = sum(weights.values())
         paid = sum(settlement.amounts.values()), settlement.unallocated_cents
         check_equal(
@@ -129,22 +129,17 @@ class SafetyChecker:
     def _list_scores(self, member_id: str, start_step: int, end_step: int) -> list[int]:
         return [scores.get(member_id, 0) for scores in self._reference.scores[start_step:end_step]]
 
-    def _limit_rates(
-        self, weights: dict[str, int], settlement: Settlement, max_percent: int
-    ) -> dict[str, int]:
-        """Limit the weight per sample to max_percent of that of the median sample."""
-        steps = self._reference.paid_sample_counts[settlement.start_step : settlement.end_step]
-        counts = sum(steps, Counter[str]())
-        rates = {each: Fraction(weight, counts[each]) for each, weight in weights.items() if weight}
-
-        def is_at_least_median(rate: Fraction) -> bool:
-            return sum(counts[each] if rates[each] <= rate else -counts[each] for each in rates) >= 0
-
-        max_rate = min(filter(is_at_least_median, rates.values()), default=0) * Fraction(max_percent, 100)
-        counts = sum(
-            self._reference.vetoed_sample_counts[settlement.start_step : settlement.end_step], counts
-        )
-        return {each: min(weight, int(max_rate * counts[each])) for each, weight in weights.items()}
+    def _sum_entries(self, settlement: Settlement) -> ReferenceMonth:
+        reference, steps = self._reference, slice(settlement.start_step, settlement.end_step)
+        return {
+            member_id: MemberMonth(
+                net_score=sum(self._list_scores(member_id, settlement.start_step, settlement.end_step)),
+                applied_count=sum(counts[member_id] for counts in reference.paid_sample_counts[steps]),
+                vetoed_count=sum(counts[member_id] for counts in reference.vetoed_sample_counts[steps]),
+                entry_count=sum(member_id in scores for scores in reference.scores[steps]),
+            )
+            for member_id in reference.members
+        }
 
     def _check_discounts(self, record: StepRecord) -> None:
         """The audit derives them from committed steps, but the orchestrator plans ahead and fails over."""

@@ -1,0 +1,84 @@
+"""Prices the difference between a member's amount and that of an average member without losses. No I/O."""
+
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from fractions import Fraction
+from typing import NamedTuple
+
+from guildhall.accounting.control import ControlState
+from guildhall.accounting.sample_losses import (
+    LossCause,
+    MemberEntries,
+    attribute_losses,
+    compute_average_quota,
+)
+from guildhall.accounting.settlement import Settlement
+from guildhall.accounting.valuation import MonthValues, compute_weight
+from guildhall.formats.entries import DISCOUNT_SCALE
+
+NOT_ENROLLED = LossCause("absence", "not_enrolled")
+SCORE = LossCause("score", "score")
+RATE_LIMIT = LossCause("rate_limit", "rate_limit")
+ADJUSTMENT = LossCause("adjustment", "adjustment")
+
+
+class Cost(NamedTuple):
+    cause: LossCause
+    # Negative for a gain.
+    cents: int
+    # The affected steps of the counted months; 0 for a cause that has no entries.
+    step_count: int
+
+
+def compute_costs(
+    settlement: Settlement,
+    member_id: str,
+    months: Sequence[MonthValues],
+    controls: Mapping[str, ControlState],
+    samples: Mapping[str, MemberEntries],
+) -> list[Cost]:
+    """Return the costs, the largest first. months are those of settlement; the mappings are by month.
+
+    The reference is a member with the average quota and the median rate, enrolled and applied in every step.
+    """
+    weights, step_counts = (
+        defaultdict[LossCause, Fraction](Fraction),
+        defaultdict[LossCause, Fraction](Fraction),
+    )
+    for month in months:
+        totals, control = month.totals, controls[month.totals.month]
+        average_count = DISCOUNT_SCALE * compute_average_quota(control)
+        entry_count = totals.entry_counts.get(member_id, 0)
+        if month is months[0]:
+            step_counts[NOT_ENROLLED] += totals.end_step - totals.start_step - entry_count
+            weights[NOT_ENROLLED] = month.median_value * average_count * step_counts[NOT_ENROLLED]
+        if not (entry_count and (factor := month.factors[member_id])):
+            continue
+        applied_count = totals.sample_counts[member_id].applied
+        missing_count = average_count * entry_count - applied_count
+        losses = attribute_losses(control, member_id, samples[totals.month], entry_count, missing_count)
+        for cause, loss in losses.items():
+            weights[cause] += factor * month.median_value * loss.sample_count
+            step_counts[cause] += loss.step_count
+        value = month.values.get(member_id, 0)
+        weights[SCORE] += factor * (month.median_value * applied_count - value)
+        weights[RATE_LIMIT] += factor * (value - month.limited_values.get(member_id, 0))
+    weights[ADJUSTMENT] += compute_weight(months, member_id) - settlement.weights.get(member_id, 0)
+    price = _compute_price(settlement, member_id, sum(weights.values(), Fraction(0)))
+    costs = (
+        Cost(cause, round(price * weight), round(step_counts[cause])) for cause, weight in weights.items()
+    )
+    return sorted((cost for cost in costs if cost.cents or cost.step_count), key=lambda cost: -cost.cents)
+
+
+def _compute_price(settlement: Settlement, member_id: str, lost_weight: Fraction) -> Fraction:
+    """Return the cents per unit of weight between the member's amount and its amount without lost_weight.
+
+    Other members' weights stay fixed, so a price at the actual weight would overstate a large loss.
+    """
+    total_weight = sum(settlement.weights.values())
+    if total_weight == 0:
+        return settlement.revenue_cents / lost_weight if lost_weight > 0 else Fraction(0)
+    if (other_weight := total_weight - settlement.weights.get(member_id, 0)) == 0:
+        return Fraction(0)
+    return settlement.revenue_cents * other_weight / (total_weight * (total_weight + lost_weight))

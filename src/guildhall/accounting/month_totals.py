@@ -1,0 +1,66 @@
+"""What each member supplied in one month: the only input from the entries that a settlement needs."""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from guildhall.accounting.balances import Balances
+from guildhall.accounting.entries import Entries
+from guildhall.accounting.rate_limit import SampleCounts
+
+
+class Boundary(NamedTuple):
+    """The totals of all steps below a model version. entry_counts is by member index."""
+
+    balances: Balances
+    entry_counts: NDArray[np.int64]
+
+    @classmethod
+    def create_empty(cls) -> "Boundary":
+        return cls(Balances.create_empty(), np.zeros(0, np.int64))
+
+    def add_entries(self, entries: Entries) -> "Boundary":
+        entry_counts = np.bincount(entries["member_index"], minlength=len(self.entry_counts))
+        entry_counts[: len(self.entry_counts)] += self.entry_counts
+        return Boundary(self.balances.add_entries(entries), entry_counts)
+
+    def get_member_totals(self, index: int) -> tuple[int, int, int, int]:
+        """Return the net score, the applied and the vetoed sample count, and the entry count."""
+        credit, penalty = self.balances.get_totals(index)
+        applied_count, vetoed_count = self.balances.get_sample_counts(index).tolist()
+        entry_count = int(self.entry_counts[index]) if index < len(self.entry_counts) else 0
+        return credit - penalty, applied_count, vetoed_count, entry_count
+
+
+@dataclass(frozen=True)
+class MonthTotals:
+    """The totals of steps [start_step, end_step), for every member with an entry before end_step."""
+
+    month: str
+    start_step: int
+    end_step: int
+    # All by member_id. A net score is credit - penalty, and can be negative.
+    net_scores: dict[str, int]
+    sample_counts: dict[str, SampleCounts]
+    # The number of steps in which the member was enrolled.
+    entry_counts: dict[str, int]
+
+    @property
+    def has_applied_samples(self) -> bool:
+        return any(counts.applied for counts in self.sample_counts.values())
+
+
+def compute_month_totals(
+    month: str, start_step: int, end_step: int, member_ids: list[str], start: Boundary, end: Boundary
+) -> MonthTotals:
+    """start and end are the boundaries at start_step and end_step. member_ids is in index order."""
+    totals = MonthTotals(month, start_step, end_step, {}, {}, {})
+    for index, member_id in enumerate(member_ids[: len(end.balances.credit)]):
+        pairs = zip(start.get_member_totals(index), end.get_member_totals(index), strict=True)
+        net_score, applied_count, vetoed_count, entry_count = (last - first for first, last in pairs)
+        totals.net_scores[member_id] = net_score
+        totals.sample_counts[member_id] = SampleCounts(applied_count, vetoed_count)
+        totals.entry_counts[member_id] = entry_count
+    return totals

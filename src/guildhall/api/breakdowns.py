@@ -1,0 +1,123 @@
+"""Reads what a member's breakdown needs. The reads are bounded, whatever the month's step count."""
+
+import asyncio
+from collections import Counter
+from dataclasses import dataclass
+
+import numpy as np
+
+from guildhall.accounting.adjustments import select_effective_adjustments
+from guildhall.accounting.breakdown import ADJUSTMENT, Cost, compute_costs
+from guildhall.accounting.control import Member
+from guildhall.accounting.entries import Entries, Status
+from guildhall.accounting.epochs import get_generation
+from guildhall.accounting.month_totals import MonthTotals
+from guildhall.accounting.months import Month
+from guildhall.accounting.profiles import Rules
+from guildhall.accounting.sample_losses import MemberEntries
+from guildhall.accounting.settlement import Settlement, settle_totals
+from guildhall.accounting.valuation import MonthValues, value_months
+from guildhall.api.cache import LoadingCache
+from guildhall.api.cost_wording import describe_cost
+from guildhall.ledger.client import LedgerClient
+from guildhall.ledger.metadata import LedgerView
+from guildhall.ledger.month_history import MonthHistory, load_month_history
+from guildhall.pay_schemas import Breakdown
+
+# A member with more entries in a month is sampled in PAGE_COUNT evenly spaced pages.
+MAX_ENTRY_COUNT = 10_000
+PAGE_COUNT = 64
+# The longest period, so that every page has a due step of a distant member.
+PAGE_SIZE = 128
+MAX_PROFILE_COUNT = 32
+
+
+@dataclass(frozen=True)
+class _CountedMonths:
+    history: MonthHistory
+    months: list[MonthValues]
+
+
+class BreakdownReader:
+    def __init__(self, ledger: LedgerClient) -> None:
+        self._ledger = ledger
+        # The statements of all members share one entry.
+        self._counted_months: LoadingCache[_CountedMonths] = LoadingCache(max_size=4)
+
+    async def create_breakdown(
+        self, view: LedgerView, month: Month, member: Member, revenue_cents: int, names_subjects: bool
+    ) -> Breakdown:
+        """names_subjects requires a caller that may read the member's profile."""
+        rule = view.control.get_settlement_rule(month.month)
+
+        async def load_counted_months() -> _CountedMonths:
+            history = await load_month_history(self._ledger.replicas, view, month, rule)
+            return _CountedMonths(history, value_months(history.totals, rule, history.max_rate_percent))
+
+        end_step = view.head.model_version if month.end_step is None else month.end_step
+        key = get_generation(view.epoch), month.month, end_step, rule
+        counted = await self._counted_months.get_value(key, load_counted_months)
+        history = counted.history
+        adjustments = await self._ledger.treasury.list_adjustments(month.month)
+        settlement = await asyncio.to_thread(
+            settle_totals, history.totals, revenue_cents, rule, history.max_rate_percent, adjustments
+        )
+        samples = {
+            each.totals.month: await self._read_entries(view, member, each.totals, names_subjects)
+            for each in counted.months
+            if each.totals.entry_counts.get(member.member_id)
+        }
+        costs = await asyncio.to_thread(
+            compute_costs, settlement, member.member_id, counted.months, history.controls, samples
+        )
+        return _describe_costs(settlement, month, member.member_id, counted.months, costs)
+
+    async def _read_entries(
+        self, view: LedgerView, member: Member, totals: MonthTotals, names_subjects: bool
+    ) -> MemberEntries:
+        limit, start_steps = totals.entry_counts[member.member_id], [totals.start_step]
+        if limit > MAX_ENTRY_COUNT:
+            spacing = (totals.end_step - totals.start_step) // PAGE_COUNT
+            limit, start_steps = PAGE_SIZE, [totals.start_step + page * spacing for page in range(PAGE_COUNT)]
+        pages = [
+            await self._ledger.replicas.get_member_entries(view.head, member.index, start_step, limit)
+            for start_step in start_steps
+        ]
+        # A page that starts while the member is not enrolled continues at its next entry.
+        steps, rows = np.unique([step for page in pages for step in page[0]], return_index=True)
+        is_in_month = steps < totals.end_step
+        entries = np.concatenate([page[1] for page in pages])[rows[is_in_month]]
+        rules = await self._read_rules(view, member, entries) if names_subjects else {}
+        return MemberEntries(steps[is_in_month], entries, rules)
+
+    async def _read_rules(self, view: LedgerView, member: Member, entries: Entries) -> dict[int, Rules]:
+        versions = Counter(entries["profile_version"][entries["status"] == Status.VETOED].tolist())
+        versions.update(entries["exclusion_version"][entries["excluded_count"] > 0].tolist())
+        return {
+            version: (await self._ledger.replicas.get_profile(view.head, member.member_id, version)).rules
+            for version, _ in versions.most_common(MAX_PROFILE_COUNT)
+        }
+
+
+def _describe_costs(
+    settlement: Settlement, month: Month, member_id: str, months: list[MonthValues], costs: list[Cost]
+) -> Breakdown:
+    adjustment = select_effective_adjustments(settlement.adjustments).get(member_id)
+    # The member must see the operator's reason even if the decision cost nothing.
+    if adjustment and all(cost.cause != ADJUSTMENT for cost in costs):
+        costs = [*costs, Cost(ADJUSTMENT, 0, 0)]
+    amount_cents = settlement.amounts.get(member_id, 0)
+    return Breakdown(
+        month=month.month,
+        member_id=member_id,
+        is_settled=month.is_settled,
+        settlement_rule=settlement.settlement_rule,
+        counted_months=[each.totals.month for each in reversed(months)],
+        counted_step_count=sum(each.totals.end_step - each.totals.start_step for each in months),
+        is_sampled=any(each.totals.entry_counts.get(member_id, 0) > MAX_ENTRY_COUNT for each in months),
+        revenue_cents=settlement.revenue_cents,
+        unallocated_cents=settlement.unallocated_cents,
+        reference_cents=amount_cents + sum(cost.cents for cost in costs),
+        amount_cents=amount_cents,
+        lines=[describe_cost(cost, adjustment) for cost in costs],
+    )

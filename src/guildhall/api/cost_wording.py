@@ -1,0 +1,83 @@
+"""The wording of a month's costs, for readers who are not engineers. No I/O."""
+
+from guildhall.accounting.adjustments import Adjustment
+from guildhall.accounting.breakdown import Cost
+from guildhall.api.explanations import SKIP_CAUSES
+from guildhall.pay_schemas import BreakdownLine
+
+_RELAX_RULE = "The rule worked as you set it. To earn more, raise its limit or remove it from your profile."
+_ASK_OPERATOR = "If you think that this is a mistake, ask the operator."
+
+# By code: the label, in which {subject} stands for a quoted name after a space, and the advice.
+_WORDING = {
+    "deny_all": ("Your rule that refuses all training", "Remove deny_all from your profile to earn again."),
+    "exclude_task": ("Vetoes by your rule that excludes the task{subject}", _RELAX_RULE),
+    "max_skill_gain": ("Vetoes by your rule against improving the skill{subject}", _RELAX_RULE),
+    "max_skill_loss": ("Vetoes by your rule against weakening the skill{subject}", _RELAX_RULE),
+    "max_total_skill_gain": (
+        "Vetoes by your limit on the total improvement of the skill{subject}",
+        _RELAX_RULE,
+    ),
+    "max_update_norm": ("Vetoes by your limit on the size of a change to the model", _RELAX_RULE),
+    "excluded_tasks": (
+        "Rows left out because your profile excludes their task{subject}",
+        "Remove these rows from your files, so that your other rows fill your quota, or allow the task.",
+    ),
+    "absent": ("None of your machines was connected", "Keep the Guildhall agent running and online."),
+    "not_enrolled": ("You were not a member", "Only the training during your membership is paid."),
+    "data_size": (
+        "The size of your data, compared with the average member's",
+        "A member with more distinct rows supplies more of each training step, up to a limit.",
+    ),
+    "duplicate_dataset": (
+        "Your quota, which omits files that another machine reported first",
+        f"Supply data that no other member has. {_ASK_OPERATOR}",
+    ),
+    "unverified_size": (
+        "The size of your data is not verified",
+        "Ask the operator to verify and record the size, which raises your quota.",
+    ),
+    "small_dataset": ("Discount for having very few rows", "Add more distinct rows."),
+    "wrong_labels": ("Discount for labels that do not fit their texts", "Check and correct your labels."),
+    "repeats": ("Discount for repeated rows", "Remove repeated and nearly identical rows."),
+    "copies": ("Discount for rows that other members also sent", f"Remove shared rows. {_ASK_OPERATOR}"),
+    "validation_overlap": (
+        "Discount for rows that are among the cooperative's test samples",
+        "Ask the operator which source to remove from your data.",
+    ),
+    "large_updates": (
+        "Discount for unusually large changes to the model, or for a brief irregularity in your data",
+        "A discount in a few steps needs no action. If it lasts, check that the agent is unmodified.",
+    ),
+    "score": (
+        "How much your data helped the model, compared with the typical member's",
+        "Correctly labelled, varied rows on the cooperative's tasks help most.",
+    ),
+    "rate_limit": (
+        "The limit on pay per sample",
+        "Your data helped more per sample than the cooperative pays for. Only more data raises this limit.",
+    ),
+}
+
+
+def describe_cost(cost: Cost, adjustment: Adjustment | None) -> BreakdownLine:
+    """adjustment is the operator's decision in force on the member."""
+    kind, code, subject = cost.cause
+    if kind == "adjustment" and adjustment:
+        label = f"The operator's discount of {adjustment.discount_percent}%"
+        advice = f"The operator's reason: {adjustment.reason}"
+    elif code in _WORDING:
+        template, advice = _WORDING[code]
+        label = template.format(subject=f' "{subject}"' if subject else "")
+    else:
+        label = f"Your machines were skipped ({code.replace('_', ' ')})"
+        advice = SKIP_CAUSES[code][0].upper() + SKIP_CAUSES[code][1:]
+    return BreakdownLine(
+        kind=kind,
+        code=code,
+        subject=subject,
+        cost_cents=cost.cents,
+        step_count=cost.step_count,
+        label=label,
+        advice=advice,
+    )

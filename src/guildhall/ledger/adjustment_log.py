@@ -1,0 +1,45 @@
+"""Each month's adjustments in etcd: one append-only list, which the month's settlement closes.
+
+An append requires an unchanged calendar, and a settlement an unchanged list. A settlement therefore contains
+exactly the adjustments that were acknowledged. They are no control events, because a paused ledger pins none.
+"""
+
+from typing import NamedTuple
+
+import msgspec
+
+from guildhall.accounting.adjustments import Adjustment
+from guildhall.accounting.months import Month
+from guildhall.errors import InvalidInputError
+from guildhall.ledger import keys
+from guildhall.ledger.transactions import Get, Put, RevisionCondition, TransactionStore, ValueCondition
+
+# The settlement embeds the list, and must stay within etcd's limit on a request.
+MAX_LOG_BYTES = 256 << 10
+
+
+class AdjustmentLog(NamedTuple):
+    adjustments: tuple[Adjustment, ...]
+    # Holds until the next append.
+    is_unchanged: RevisionCondition
+
+
+async def read_adjustments(store: TransactionStore, month: str) -> AdjustmentLog:
+    key = keys.ADJUSTMENTS + month
+    if (stored := (await store.run_transaction([], [Get(key)])).values.get(key)) is None:
+        return AdjustmentLog((), RevisionCondition(key, 0))
+    adjustments = msgspec.json.decode(stored.value, type=tuple[Adjustment, ...])
+    return AdjustmentLog(adjustments, RevisionCondition(key, stored.mod_revision))
+
+
+async def append_adjustment(
+    store: TransactionStore, months: tuple[Month, ...], month: str, log: AdjustmentLog, adjustment: Adjustment
+) -> None:
+    """Append adjustment, unless the calendar differs from months or the stored list from log."""
+    data = msgspec.json.encode((*log.adjustments, adjustment))
+    if len(data) > MAX_LOG_BYTES:
+        raise InvalidInputError(
+            f"the adjustments of {month=} would have {len(data)} bytes; the limit is {MAX_LOG_BYTES}"
+        )
+    is_same_calendar = ValueCondition(keys.CALENDAR, keys.encode_value(keys.Calendar(months)))
+    await store.run_transaction([is_same_calendar, log.is_unchanged], [Put(keys.ADJUSTMENTS + month, data)])

@@ -1,0 +1,56 @@
+"""Reads the monthly totals of a settlement: one replica state per month boundary, whatever the step count."""
+
+import asyncio
+from dataclasses import dataclass
+
+from guildhall.accounting.control import ControlState
+from guildhall.accounting.month_totals import Boundary, MonthTotals, compute_month_totals
+from guildhall.accounting.months import Month
+from guildhall.accounting.pay_rules import SettlementRule
+from guildhall.accounting.valuation import MONTH_MULTIPLIERS
+from guildhall.ledger.metadata import LedgerView
+from guildhall.ledger.replica_client import ReplicaClient
+from guildhall.ledger.store.state import LedgerState
+
+
+@dataclass(frozen=True)
+class MonthHistory:
+    # The argument history of value_months.
+    totals: list[MonthTotals]
+    # By month: the control state that its last step pinned.
+    controls: dict[str, ControlState]
+
+    @property
+    def max_rate_percent(self) -> int | None:
+        rules = self.controls[self.totals[0].month].pay_rules
+        return rules.max_rate_percent if rules else None
+
+
+async def load_month_history(
+    replicas: ReplicaClient, view: LedgerView, month: Month, rule: SettlementRule
+) -> MonthHistory:
+    """An open month covers the steps up to the head of view."""
+    remaining = [month]
+    if rule == "smoothed":
+        earlier = (each for each in reversed(view.months) if each.month < month.month)
+        remaining += (each for each in earlier if each.start_step != each.end_step)
+    history = MonthHistory([], {})
+    states: dict[int, LedgerState] = {}
+    member_ids = list(view.control.members)
+    missing_count = len(MONTH_MULTIPLIERS)
+    while remaining and missing_count:
+        batch, remaining = remaining[:missing_count], remaining[missing_count:]
+        ranges = {
+            each.month: (each.start_step, view.head.model_version if each.end_step is None else each.end_step)
+            for each in batch
+        }
+        versions = sorted({version for steps in ranges.values() for version in steps} - states.keys())
+        loaded = await asyncio.gather(*(replicas.get_state(view.head, version) for version in versions))
+        states.update(zip(versions, loaded, strict=True))
+        for name, (start_step, end_step) in ranges.items():
+            start, end = (Boundary(states[step].balances, states[step].entry_counts) for step in ranges[name])
+            totals = compute_month_totals(name, start_step, end_step, member_ids, start, end)
+            history.totals.append(totals)
+            history.controls[name] = states[end_step].control
+            missing_count -= totals.has_applied_samples
+    return history

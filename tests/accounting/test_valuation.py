@@ -1,0 +1,112 @@
+"""The smoothed settlement rule."""
+
+import random
+
+import pytest
+
+from guildhall.accounting.adjustments import Adjustment
+from guildhall.accounting.month_totals import MonthTotals
+from guildhall.accounting.rate_limit import SampleCounts
+from guildhall.accounting.settlement import settle_totals
+from guildhall.testing.checks.reference_weights import MemberMonth, compute_reference_weights
+
+FULL_COUNT = 1000
+
+
+def create_month(**rows):
+    """A row is a MemberMonth, or the net score of a member with FULL_COUNT samples in 100 steps."""
+    return {
+        key: row if isinstance(row, MemberMonth) else MemberMonth(row, FULL_COUNT, 0, 100)
+        for key, row in rows.items()
+    }
+
+
+def settle_months(*months, rule="smoothed", max_rate_percent=120, adjustments=()):
+    """Settle the last of months."""
+    history, rows = [], {}
+    for month in months:
+        rows = dict.fromkeys(rows, MemberMonth(0, 0, 0, 0)) | month
+        net_scores = {key: row.net_score for key, row in rows.items()}
+        sample_counts = {key: SampleCounts(row.applied_count, row.vetoed_count) for key, row in rows.items()}
+        entry_counts = {key: row.entry_count for key, row in rows.items()}
+        history.insert(0, MonthTotals("2027-01", 0, 0, net_scores, sample_counts, entry_counts))
+    return settle_totals(history, 10_000, rule, max_rate_percent, adjustments)
+
+
+LEARNING_MONTH = create_month(a=1000, b=1100, c=900, d=1000, e=1050)
+
+
+def test_learning_month_pays_by_score_beyond_the_tolerance():
+    settlement = settle_months(LEARNING_MONTH | create_month(useless=0, half=450, crafted=90_000))
+    assert settlement.weights == dict.fromkeys("abcde", 1000) | {"useless": 0, "half": 500, "crafted": 1200}
+    assert list(settlement.excess_scores) == ["crafted"]
+
+
+@pytest.mark.parametrize("offset", [0, -500], ids=["converged", "overfitted"])
+def test_noise_does_not_separate_equal_members(offset):
+    scores = {"a": 849, "b": -400, "c": 20, "d": -300, "e": 350}
+    month = create_month(**{key: score + offset for key, score in scores.items()})
+    assert min(settle_months(month, rule="monthly").amounts.values()) == 0
+    amounts = settle_months(month).amounts.values()
+    assert 1800 < min(amounts) <= max(amounts) < 2400
+
+
+@pytest.mark.parametrize("paused_month", [{}, create_month(a=MemberMonth(0, 0, 0, 3))])
+def test_month_without_applied_updates_repeats_the_last_weights(paused_month):
+    months = LEARNING_MONTH, create_month(a=5, b=-9, c=0, d=MemberMonth(0, 0, FULL_COUNT, 100), e=4)
+    settlement = settle_months(*months, *[paused_month] * 5)
+    assert (settlement.amounts, settlement.unallocated_cents) == (settle_months(*months).amounts, 0)
+
+
+def test_paused_month_pays_for_entries_without_sample_counts():
+    month = create_month(a=MemberMonth(300, 0, 0, 9), b=MemberMonth(100, 0, 0, 9))
+    assert settle_months(month, {}).amounts == {"a": 7500, "b": 2500}
+
+
+def test_joiner_is_paid_in_full_and_departed_member_is_not():
+    month = create_month(a=10, b=10, joiner=10, late_joiner=MemberMonth(5, FULL_COUNT // 2, 0, 50))
+    weights = settle_months(LEARNING_MONTH, LEARNING_MONTH, month).weights
+    assert [weights[key] for key in ("a", "joiner", "late_joiner", "d")] == [1000, 1000, 500, 0]
+
+
+def test_vetoed_samples_earn_nothing_and_their_cost_is_spread_over_three_months():
+    month = LEARNING_MONTH | create_month(a=MemberMonth(0, 0, FULL_COUNT, 100))
+    weights = [settle_months(*[LEARNING_MONTH] * 2, *[month] * count).weights["a"] for count in (1, 2, 3)]
+    assert weights == [429, 143, 0]
+
+
+def test_short_month_does_not_cost_a_distant_member_its_pay():
+    month = create_month(a=MemberMonth(0, 0, 0, 2), d=MemberMonth(7, 20, 0, 2))
+    weights = settle_months(LEARNING_MONTH, month).weights
+    assert weights["a"] == weights["d"] == 20
+
+
+def create_random_month(generator, member_count):
+    month = {}
+    for index in range(member_count):
+        entry_count = generator.choice((0, 1, 50, 10**6))
+        applied_count, vetoed_count = (entry_count * generator.choice((0, 10, 1000, 7001)) for _ in range(2))
+        net_score = generator.choice((0, 1, generator.randint(-(10**12), 10**13))) * bool(applied_count)
+        month[f"m{-index % 7}"] = MemberMonth(net_score, applied_count, vetoed_count, entry_count)
+    return month
+
+
+@pytest.mark.parametrize("rule", ["monthly", "smoothed"])
+def test_weights_equal_the_reference_and_require_an_applied_update(rule):
+    generator = random.Random(1)
+    for _ in range(500):
+        member_count, max_rate_percent = generator.randint(1, 7), generator.choice((None, 100, 120))
+        months = [create_random_month(generator, member_count) for _ in range(generator.randint(1, 5))]
+        adjustments = tuple(
+            Adjustment(member_id="m6", discount_percent=percent, reason="r", timestamp=0, token_sha256="")
+            for percent in generator.sample((0, 33, 100), generator.randint(0, 2))
+        )
+        settlement = settle_months(
+            *months, rule=rule, max_rate_percent=max_rate_percent, adjustments=adjustments
+        )
+        expected = compute_reference_weights(settlement, months, rule, max_rate_percent)
+        assert settlement.weights == dict.fromkeys(months[0], 0) | expected
+        contributors = {key for month in months for key, row in month.items() if row.applied_count}
+        assert {key for key, cents in settlement.amounts.items() if cents} <= contributors
+        if rule == "smoothed" and contributors and not adjustments:
+            assert settlement.unallocated_cents == 0

@@ -1,0 +1,213 @@
+"""A month's breakdown, from entries whose costs are known."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from guildhall.accounting import events
+from guildhall.accounting.adjustments import Adjustment
+from guildhall.accounting.balances import Balances
+from guildhall.accounting.breakdown import Cost
+from guildhall.accounting.control import apply_events
+from guildhall.accounting.currencies import Currency
+from guildhall.accounting.entries import SKIP_REASONS, Reason, Status, create_entries
+from guildhall.accounting.months import Month
+from guildhall.accounting.pay_rules import PayRules
+from guildhall.accounting.profiles import ExcludeTask, MaxSkillGain, MaxSkillLoss, Profile
+from guildhall.accounting.sample_losses import LossCause
+from guildhall.api import breakdowns
+from guildhall.api.cost_wording import describe_cost
+from guildhall.statements import format_breakdown
+from tests.support.coroutines import run_async
+from tests.support.memory_ledger import FIRST_MONTH, MEMBER_IDS, MemoryLedger
+
+QUOTA, SCORE, STEP_COUNT = 10, 1000, 1024
+# The three members receive 1,000.00 each if none has a cost.
+REVENUE_CENTS = 300_000
+RULES = MaxSkillGain("pricing"), MaxSkillLoss("cooking"), ExcludeTask("loans")
+VETOED = {"status": Status.VETOED, "score": 0, "profile_version": 1}
+SKIPPED = {"status": Status.SKIPPED, "score": 0, "sample_count": 0}
+
+
+class TableLedger:
+    """Serves a table of entries. Every cell starts as an applied entry; column 0 is the explained member."""
+
+    def __init__(self, rule="smoothed", sizes=(1000, 1000, 1000)):
+        self.replicas = self.treasury = self
+        self.adjustments, self.read_count = (), 0
+        self.months = (Month(FIRST_MONTH, 0, STEP_COUNT),)
+        control = MemoryLedger().control
+        changes = [
+            events.PolicyChanged(replace(control.policy, target_batch_size=3 * QUOTA)),
+            events.PayRulesScheduled(PayRules(settlement_rule=rule), FIRST_MONTH),
+            events.PayRulesAdopted(FIRST_MONTH),
+            *(
+                events.NodeDataChanged(key, "node", size, key)
+                for key, size in zip(MEMBER_IDS, sizes, strict=True)
+            ),
+        ]
+        self.control = apply_events(
+            control, (events.Event(*each) for each in enumerate(changes, control.sequence + 1))
+        )
+        self.entries = create_entries(3 * STEP_COUNT).reshape(STEP_COUNT, 3)
+        self.entries["member_index"] = range(3)
+        self.entries["status"], self.entries["sample_count"], self.entries["score"] = (
+            Status.APPLIED,
+            QUOTA,
+            SCORE,
+        )
+
+    def set_columns(self, steps, **columns):
+        for name, value in columns.items():
+            self.entries[name][steps, 0] = value
+
+    async def get_state(self, head, version):
+        balances = Balances.create_empty()
+        for entries in self.entries[:version]:
+            balances = balances.add_entries(entries)
+        return SimpleNamespace(control=self.control, balances=balances, entry_counts=np.full(3, version))
+
+    async def get_member_entries(self, head, member_index, start_step, limit):
+        steps = list(range(STEP_COUNT)[start_step : start_step + limit])
+        self.read_count += len(steps)
+        return steps, self.entries[steps, member_index], []
+
+    async def get_profile(self, head, member_id, version):
+        return Profile(version, RULES)
+
+    async def list_adjustments(self, month):
+        return self.adjustments
+
+    async def create_breakdown(self, names_subjects=True):
+        view = SimpleNamespace(control=self.control, months=self.months, epoch=1, head=None)
+        breakdown = await breakdowns.BreakdownReader(self).create_breakdown(
+            view, self.months[-1], self.control.members[MEMBER_IDS[0]], REVENUE_CENTS, names_subjects
+        )
+        assert (
+            breakdown.reference_cents - sum(line.cost_cents for line in breakdown.lines)
+            == breakdown.amount_cents
+        )
+        return breakdown
+
+
+def get_costs(breakdown):
+    return {(line.code, line.subject): line.cost_cents for line in breakdown.lines}
+
+
+def create_lossy_ledger(rule="smoothed"):
+    """The member loses half of its samples, so it receives 600.00. Each eighth that it lost costs 100.00."""
+    ledger = TableLedger(rule)
+    ledger.set_columns(slice(0, 64), **VETOED, reason=Reason.MAX_SKILL_GAIN)
+    ledger.set_columns(slice(64, 192), **VETOED, reason=Reason.MAX_SKILL_LOSS, rule_index=1)
+    ledger.set_columns(slice(192, 320), **SKIPPED, reason=Reason.ABSENT)
+    ledger.set_columns(slice(320, 576), excluded_count=QUOTA // 2, exclusion_version=1, score=SCORE // 2)
+    ledger.set_columns(
+        slice(576, 704), discount=500, score=SCORE // 2, compared_count=4, expected_agreement=50
+    )
+    return ledger
+
+
+@pytest.mark.parametrize("rule", ["monthly", "smoothed"])
+@run_async
+async def test_each_cause_has_its_cost_and_a_veto_names_its_skill(rule):
+    breakdown = await create_lossy_ledger(rule).create_breakdown()
+    assert (breakdown.reference_cents, breakdown.amount_cents) == (100_000, 60_000)
+    assert get_costs(breakdown) == {
+        ("max_skill_gain", "pricing"): 5000,
+        ("max_skill_loss", "cooking"): 10_000,
+        ("absent", None): 10_000,
+        ("excluded_tasks", "loans"): 10_000,
+        ("wrong_labels", None): 5000,
+    }
+    expected = '-50.00 EUR  Vetoes by your rule against improving the skill "pricing", in 64 of 1,024 steps'
+    assert expected in format_breakdown(breakdown, Currency("EUR", 2))
+
+
+@run_async
+async def test_caller_without_access_to_profiles_sees_no_skill_or_task():
+    breakdown = await create_lossy_ledger().create_breakdown(names_subjects=False)
+    assert not any(name in repr(breakdown) for name in ("pricing", "cooking", "loans"))
+
+
+@run_async
+async def test_paused_month_is_explained_by_the_months_that_it_counts():
+    ledger = create_lossy_ledger()
+    expected = await ledger.create_breakdown()
+    ledger.months += (Month("2027-02", STEP_COUNT, STEP_COUNT),)
+    assert await ledger.create_breakdown() == replace(expected, month="2027-02")
+
+
+@run_async
+async def test_distant_member_pays_only_for_the_due_steps_that_it_misses():
+    ledger = TableLedger()
+    ledger.set_columns(slice(None), **SKIPPED, reason=Reason.NOT_DUE, period_exponent=4)
+    due_columns = {"status": Status.APPLIED, "reason": 0, "sample_count": 16 * QUOTA, "score": 16 * SCORE}
+    ledger.set_columns(slice(None, None, 16), **due_columns)
+    assert (await ledger.create_breakdown()).lines == []
+    ledger.set_columns(slice(0, 256, 16), **SKIPPED, reason=Reason.LATE)
+    ledger.set_columns(slice(256, 512), **VETOED, reason=Reason.DENY_ALL, sample_count=0)
+    breakdown = await ledger.create_breakdown(names_subjects=False)
+    assert get_costs(breakdown) == {("late", None): 20_000, ("deny_all", None): 20_000}
+
+
+@pytest.mark.parametrize(
+    ("columns", "expected_costs"),
+    [
+        ({"score": SCORE // 2}, {"score": 40_000}),
+        ({"score": 2 * SCORE}, {"rate_limit": 50_000, "score": -62_500}),
+        ({"sample_count": QUOTA // 2, "score": SCORE // 2}, {"data_size": 40_000}),
+        ({"discount": 500, "score": SCORE // 2}, {"large_updates": 40_000}),
+        (
+            {"discount": 500, "score": SCORE // 2, "compared_count": 4, "recency": 512, "copy_count": 2},
+            {"copies": 40_000},
+        ),
+    ],
+)
+@run_async
+async def test_single_cause_has_the_whole_cost(columns, expected_costs):
+    ledger = TableLedger()
+    ledger.set_columns(slice(None), **columns)
+    assert {line.code: line.cost_cents for line in (await ledger.create_breakdown()).lines} == expected_costs
+
+
+@run_async
+async def test_unverified_size_costs_the_quota_that_verification_would_add():
+    breakdown = await TableLedger(sizes=(2000, 1000, 1000)).create_breakdown()
+    costs = get_costs(breakdown)
+    assert costs["unverified_size", None] == -costs["data_size", None] > 0
+
+
+@run_async
+async def test_exclusion_costs_the_whole_amount_and_shows_the_reason():
+    ledger = TableLedger()
+    ledger.adjustments = (
+        Adjustment(
+            member_id=MEMBER_IDS[0], discount_percent=100, reason="Random words", timestamp=0, token_sha256=""
+        ),
+    )
+    (line,) = (await ledger.create_breakdown()).lines
+    assert (line.kind, line.cost_cents, line.advice) == (
+        "adjustment",
+        100_000,
+        "The operator's reason: Random words",
+    )
+
+
+@run_async
+async def test_long_month_is_estimated_from_a_bounded_sample(monkeypatch):
+    for name, value in {"MAX_ENTRY_COUNT": 100, "PAGE_COUNT": 16, "PAGE_SIZE": 4}.items():
+        monkeypatch.setattr(breakdowns, name, value)
+    ledger = create_lossy_ledger()
+    breakdown = await ledger.create_breakdown()
+    assert (breakdown.is_sampled, ledger.read_count) == (True, 64)
+    monkeypatch.undo()
+    assert breakdown.lines == (await ledger.create_breakdown()).lines
+
+
+@pytest.mark.parametrize("reason", [reason for reason in Reason if reason != Reason.NONE])
+def test_every_reason_has_a_label_and_advice(reason):
+    cause = LossCause("absence" if reason in SKIP_REASONS else "veto", reason.name.lower())
+    line = describe_cost(Cost(cause, 1, 1), None)
+    assert line.label[0].isupper() and line.advice.endswith(".")
