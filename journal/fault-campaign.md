@@ -7,7 +7,7 @@ kernel. They cannot show what happens when a replica, an etcd member, the leader
 or when a real file system drops etcd's unsynchronized writes.
 
 The first campaign follows. The [second](#second-campaign-after-optimization) repeats it on the optimized code, and the
-[third](#third-campaign) after the failover fixes.
+[third](#third-campaign) after the failover fixes. The [fourth](#fourth-campaign) covers periods and reads without the Raft log.
 
 ## Set-up
 
@@ -163,3 +163,46 @@ for 5 or 6 s: kills, power loss, pauses, partitions in both or one direction, fu
 
 The earlier 30-minute run, at commit 6d31f7f, committed 2.97 steps/s with a commit gap p99 of 0.51 s and an edit p99 of
 122 ms. This one committed 3.50, with 0.64 s and 75 ms. A replica's resident memory ended at 110 to 121 MiB instead of 154.
+
+## Fourth campaign
+
+Three core hosts with 4 cores, eight compute hosts with 8 cores and 3 workers each, and a client: virtual machines whose speeds vary. The reference
+workload had sampled scoring and 40 members at 150 ms, whose periods ended at 4 or 8. Two runs of 410 s had 37 faults within the timed intervals.
+
+| Run | Code | Seed | Steps | Evidence |
+| --- | --- | --- | --- | --- |
+| 1 | d566933 | 3983129167 | 2,552 | History checks and participation. No completed recomputation. |
+| 2 | e044c49 and the earlier hedge below | 3952750003 | 1,693 | Valid: history checks, audit, six settlements, 4 recomputed steps (largest score error 1.6e-9), no failed request. |
+
+**No guarantee was violated, and no healthy member was skipped.** Run 1 began with a retention policy, by mistake: verification needs every model.
+Its only findings are 49 correct answers of 410 for expired weights. A recomputation from version 512 on was stopped after ten minutes.
+
+Every check and test that [Guarantees](../docs/guarantees.md) names exists, and verification runs every such check. Four further checks of both runs found nothing: the epoch in
+status reads never decreases, nor is it below that of the head; every step with an applied update reaches the minimum group; no nearby member ever has a period;
+and no period exceeds a sixteenth of the steps so far. The ledger was exported from the running cluster. No run had damaged disks, clock skew or five replicas.
+
+| Fault | Run | Commit gap, s | Largest read and edit p99, ms |
+| --- | --- | --- | --- |
+| A compute host loses power and restarts | 1 | 1.71, 1.72, 1.34 | 56, 81 |
+| A compute host is paused | 1 | 1.44, 1.95, **2.72** | 51, 94 |
+| A compute host is partitioned | 1 | 1.38, 1.36, 1.94 | 50, 83 |
+| The link between two compute hosts is cut for 30 s | 1, 1, 2 | 1.61, 1.51, 1.64 | 53, 81 |
+| The leader's host loses power and restarts | 1 | **2.36**, 1.55, 1.56 | 85, 121 |
+| The same, with a standby that has never led | 2 | **2.56**, **2.05**, 1.76 | **854**, **799** |
+| The leader's host is paused | 1 | **2.28**, **2.60**, **2.34** | 284, 282 |
+| The leader's host is cut off in one direction | 1 | 1.32, **2.03**, 1.74 | 285, 280 |
+| A tenth of the agents restart | 2 | 0.58, 0.39, 0.36 | 40, 59 |
+| A replica's host restarts while another is unreachable for 12 s | 2 | 11.3, 12.0, 14.5 | 11,662, 11,104 |
+| All replicas' disks have 40 IOPS for 25 s (32 to 34 steps instead of about 165) | 2 | 1.90, 1.87, 1.79 | 617, 2,313 |
+| All service processes are killed, and started 2 s later | 2 | 18.1, 17.5, 18.6 | 7,389, 7,535 |
+| A core host and a compute host lose power, and another is paused | 2 | 2.47 | 212, 46 |
+
+- **A standby that has never led is slower.** It takes over after 1.0 s, but has no estimates, so each hedge waited for an assumed round trip of 0.25 s. A new epoch also moves 93 to 161
+  members to other workers, which must discover their absent nodes again. The first step took 0.8 to 1.05 s. It now hedges members of period 1 after two typical visits. A first step without
+  distant members then took 0.41 and 0.46 s, against 1.0 s in the one earlier case. One in which they were due still took 1.2 s, so the target is still missed.
+- **A visit tries its nodes one at a time.** In the step after the worst pause, two members reached their fifth node, and the step took 1.25 s. Agents share the paused host here.
+  Pinging all untried nodes at the first hedge should bound this; it was not tried.
+- **A returning replica stalled reads once**, for up to 1.2 s, while it replaced its etcd member. It registered twice within a second. The cause is not confirmed.
+- **A restarted replica waits for the unreachable one**, by design: it must prove its disk before it votes. Commits resumed 1 to 3 s after the partition ended.
+- **After a restart of all service processes, the first commit took 16.1, 15.3 and 16.5 s.** In the first case, the ledger served after 4.8 s, a leader existed after 7.6 s,
+  the last worker had loaded after 14.9 s, and the step took 1.2 s. Loading the workers is the critical path.
