@@ -171,7 +171,7 @@ workload had sampled scoring and 40 members at 150 ms, whose periods ended at 4 
 
 | Run | Code | Seed | Steps | Evidence |
 | --- | --- | --- | --- | --- |
-| 1 | d566933 | 3983129167 | 2,552 | History checks and participation. No completed recomputation. |
+| 1 | d566933 | 3983129167 | 2,552 | History checks, audit and participation. No completed recomputation. |
 | 2 | e044c49 and the earlier hedge below | 3952750003 | 1,693 | Valid: history checks, audit, six settlements, 4 recomputed steps (largest score error 1.6e-9), no failed request. |
 
 **No guarantee was violated, and no healthy member was skipped.** Run 1 began with a retention policy, by mistake: verification needs every model.
