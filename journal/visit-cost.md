@@ -83,3 +83,49 @@ Shares of CPU time at 0ebaec7, from `perf`:
 The large matrix products run at about 200 GFLOP/s with AVX-512 and 100 with AVX2 when warm. The Python time is spread over dozens of
 functions. The kernel, TLS and copies take a third of both roles, and much of that is proportional to a visit's 400 KB, so halving
 those bytes is the largest remaining change.
+
+## A second pass, with AVX2 code
+
+A system-wide profile of 150 members with AVX2 code on Zen 5 put 78% of the scorers and 47% of the agents in compiled passes.
+AES-GCM took 7% of the agents and 13% of the workers, and page faults at most 1% of any role after the first 30 steps.
+Outside the passes and the connections, no function of a worker took more than about 5%.
+
+The table gives the change in the time of a warm pass. Except for GELU, whose figures are minimums of separate runs, the variants
+alternated in one process, and equal variants differed by about 1%. **Nothing was measured on Zen 3.**
+
+| Change | Agent's passes | Probe gradient | Score on 4 samples | Float32 loss | Draw's gradient |
+| --- | --- | --- | --- | --- | --- |
+| Float64 GELU and its slope as the 16th power of a rational function | | -30% | -16% | | |
+| Elementwise operators interleaved over six points instead of four | 0% | 0% | -14% | 0% | |
+| A smaller last tile instead of an overlapping one | -1% to -3% | -1% | -1% | -1% | -3% |
+| A broadcast costs as much as a load in the choice of a tile | -1% to -2% | 0% | 0% | 0% | 0% |
+| Four adjacent elements summed over the lanes together | | -4% | | | -7% |
+| The agent's copy of the weights aligned to a cache line | -3% | | | | |
+
+With AVX-512 code, the smaller last tile slows a score on 4 samples by 4%, and the shared sums gain 5% and 8%.
+
+Three pairs of clusters with 80 members then ran for 15 s, both of a pair at the same time on the same 12 cores. All were valid.
+
+| CPU seconds per step | Agents | Workers, as a control | Scorers |
+| --- | --- | --- | --- |
+| Before (61c7715) | 0.398, 0.338, 0.343 | 0.247, 0.216, 0.217 | 0.537, 0.467, 0.481 |
+| After (0fc9851) | 0.377, 0.328, 0.325 | 0.245, 0.206, 0.203 | 0.483, 0.411, 0.415 |
+
+The scorers fell by 10 to 14% and the agents by 3 to 5%, but the unchanged workers also fell by 1 to 6%, so the agents' gain is
+within the noise. Probes have a larger share with 80 members than with 400. We estimate 5% of a whole step, where 20% was needed.
+Direct scoring gained about 1%: on Zen 3, two threads of a core already run its pass [at the FMA rate](avx2-kernels.md).
+
+| What lost | Result |
+| --- | --- |
+| Transparent huge pages for every heap | 6 to 11% more CPU time in one pair of clusters, and 100 MiB more per worker |
+| AES-128 instead of AES-256 | 9% faster in `openssl speed`, or 0.5% of a step. Python cannot select a TLS 1.3 cipher |
+| Padding the rows of one sample's buffers | No gain on Zen 5, whose L1 cache has 12 ways |
+| One sample at a time in loss gradients | +1% in float64 and -4% in float32, before the lanes' sums were shared |
+| Samples as lanes in a score on 4 samples | -3% on AVX2; AVX-512 would leave half of the lanes empty |
+| A separate kernel for a long function of a product | The same gain as interleaving six points, with more code |
+| Aligning a score's weights, or adding its update with mixed types | -1% and +12% |
+| Unrolling eight times | No gain |
+
+These are each worth under 0.5% of a step by our estimate, and were not built: unfolding the first layer norm's gradient once per
+visit instead of once per sample, partial sums of 256 terms in a visit, reusing an update's norm in its rules, caching a member's
+order of nodes, and a cheaper check of the agent's configuration file.
