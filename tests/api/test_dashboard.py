@@ -25,12 +25,16 @@ from tests.support.waiting import wait_until
 CHROMIUM_PATH = os.environ.get("GUILDHALL_CHROMIUM") or shutil.which("chromium")
 COOPERATIVE_NAME = '<img src="x" onerror="alert(1)"> & Co'
 LONG_MEMBER_ID = "northwesternagriculturalproducersalliance"
+NO_RESPONSE_TEXT = (
+    "No current data. The server does not answer. Check your connection. The page retries automatically."
+)
 REVENUE_CENTS = 2**53 + 1
 REVENUE_TEXT = "9,007,199,254,740.993 KWD"
 TIME_ZONE = "Asia/Kuwait"
 TIMEOUT_MS = 120_000
 
 pytestmark = pytest.mark.skipif(CHROMIUM_PATH is None, reason="needs chromium on PATH, or GUILDHALL_CHROMIUM")
+at_phone_width = pytest.mark.parametrize("page", [390], indirect=True)
 
 
 @pytest.fixture(scope="module")
@@ -157,14 +161,27 @@ def get_row(page, panel_id, text):
     return page.locator(f"#{panel_id} tr", has_text=text)
 
 
+def format_amount(cents):
+    return f"{cents // 1000:,}.{cents % 1000:03} KWD"
+
+
+def wait_for_refresh(page):
+    version = page.locator("#metrics .metric-value").first
+    expect(version).not_to_have_text(version.inner_text())
+
+
+def submit_revenue(page, text):
+    page.get_by_label("Expected revenue in KWD").fill(text)
+    page.get_by_role("button", name="Preview").click()
+
+
 def test_auditor_sees_training_health_and_every_member(cluster, clients, page):
     submit_token(page, cluster.admin.read_token("auditor"))
     expect(page.get_by_role("heading", level=1)).to_have_text(COOPERATIVE_NAME)
     expect(page.get_by_role("img", name="Validation loss by model version")).to_be_visible()
     expect(get_row(page, "health", "ledger-2").locator(".badge")).to_have_text("up")
     expect(page.locator("#members tbody tr")).to_have_count(8)
-    version = page.locator("#metrics .metric-value").first
-    expect(version).not_to_have_text(version.inner_text())
+    wait_for_refresh(page)
 
     entry = next(entry for entry in clients["auditor"].iterate_entries("member-002") if entry.score)
     select_step(page, entry.step)
@@ -174,11 +191,11 @@ def test_auditor_sees_training_health_and_every_member(cluster, clients, page):
 
 def test_lost_connection_shows_no_figures_under_another_name(cluster, clients, page):
     submit_token(page, cluster.admin.read_token("auditor"))
-    member_panels = ("member", "balance", "share", "entries", "explanation", "profile")
+    member_panels = ("member", "balance", "share", "entries", "explanation", "profile", "breakdown")
     for panel_id in (*member_panels, "settlement", "step"):
         expect(page.locator(f"#{panel_id}")).to_contain_text(re.compile(r"\d"))
     page.context.set_offline(True)
-    expect(page.get_by_role("alert")).to_contain_text("No current data")
+    expect(page.get_by_role("alert")).to_have_text(NO_RESPONSE_TEXT)
     expect(page.locator("#settlement.stale")).to_contain_text(REVENUE_TEXT)
 
     select_member(page, "member-002")
@@ -245,7 +262,8 @@ def test_url_restores_the_view_after_a_reload_and_going_back(cluster, clients, p
 def test_unknown_selection_is_reported_in_its_panel(cluster, page):
     page.goto(f"{page.url}#member=nobody&month=1999-01&step=first")
     submit_token(page, cluster.admin.read_token("auditor"))
-    expect(page.locator("#member")).to_contain_text(re.compile("Not available.*nobody"))
+    expect(page.locator("#member")).to_have_text("There is no member named nobody.")
+    expect(page.locator("#balance")).to_have_text("The cooperative has no record of this selection.")
     expect(page.locator("#settlement")).to_have_text("The ledger has no month 1999-01.")
     expect(page.locator("#step table")).to_be_visible()
     expect(page.get_by_role("alert")).to_be_hidden()
@@ -272,25 +290,102 @@ def test_veto_names_the_rule_of_the_version_that_decided(cluster, clients, page)
     successor = edit_profile(clients, "member-002", [MaxTotalSkillGain("crop-advice", 500)])
     submit_token(page, cluster.admin.read_token("member-002"))
     expect(page.locator("#profile")).to_contain_text("together may improve crop-advice by at most 500")
+    expect(page.locator("#explanation")).to_contain_text("No update may improve insurance-risk by more than")
     select_step(page, entry.step)
 
     cause = page.locator("#step .cause")
     expect(cause).to_contain_text("Rule 1: max_skill_gain skill=insurance-risk limit=0.000001.")
-    measurement = re.search(r"improved the skill by (\S+),", cause.inner_text())[1]
+    measurement = re.search(r"improved the skill insurance-risk by (\S+),", cause.inner_text())[1]
     assert float(measurement) == pytest.approx(entry.measurement, rel=1e-3)
     page.get_by_role("link", name=f"Profile version {receipt.version}").click()
     expect(page.locator("#profile")).to_contain_text("Rule 0: max_skill_gain skill=sentiment limit=1000")
     expect(page.locator("#profile")).to_contain_text(f"Replaced by version {successor.version}")
 
 
-def test_profile_edit_is_pending_and_then_in_force(cluster, clients, page):
+def test_rules_in_force_are_shown_beside_a_pending_edit(cluster, clients, page):
+    in_force = edit_profile(clients, "member-003", [MaxUpdateNorm(1000)])
+    wait_for_entry(clients, "member-003", in_force.effective_step)
+    sections = page.locator("#profile section")
     with pause_training(cluster, clients):
-        receipt = edit_profile(clients, "member-003", [MaxUpdateNorm(1000)])
+        for limit in 2000, 3000, 4000:
+            receipt = edit_profile(clients, "member-003", [MaxUpdateNorm(limit)])
         submit_token(page, cluster.admin.read_token("member-003"))
+        expect(sections.locator(".badge")).to_have_text(["In force", "Pending"])
+        expect(sections).to_contain_text(["limit=1000", "limit=4000"])
         expect(page.locator("#training-state")).to_have_text("Paused")
-        expect(page.locator("#profile .badge")).to_have_text("Pending")
-    expect(page.locator("#profile")).to_contain_text(f"In force from step {receipt.effective_step:,}")
+        expect(page.locator("#pause")).to_contain_text("The operator has paused training.")
+        expect(page.locator("#explanation")).to_contain_text("recent entries")
+    expect(sections).to_contain_text([f"In force from step {receipt.effective_step:,}"])
+    expect(sections).to_have_count(1)
     expect(page.locator("#training-state")).to_have_text("Training")
+    # Does not wait, because the cached explanation expires.
+    assert "paused" not in page.locator("#dashboard").inner_text()
+
+
+@at_phone_width
+def test_running_total_is_the_sum_of_the_gains(cluster, clients, page):
+    receipt = edit_profile(clients, "member-000", [MaxUpdateNorm(1000), MaxTotalSkillGain("sentiment", 500)])
+    entry = wait_for_entry(clients, "member-000", receipt.effective_step, lambda each: each.skill_gains)
+    wait_for_entry(clients, "member-000", entry.step + 1)
+    submit_token(page, cluster.admin.read_token("member-000"))
+    text = page.locator("#profile li").nth(1).inner_text()
+    step, total = re.search(r"Running total before step ([\d,]+): (-?[\d.e-]*\d)", text).groups()
+    inputs = clients["member-000"].get_step_inputs("member-000", int(step.replace(",", "")))
+    assert float(total) == pytest.approx(inputs.skill_totals["sentiment"] / 1e9, rel=1e-3)
+
+
+@at_phone_width
+def test_pause_reason_is_shown_only_while_it_applies(cluster, page):
+    def update_health(health):
+        health["status"]["pause_reason"] = state["pause_reason"]
+        health["is_leader_alive"] = state["is_leader_alive"]
+
+    automatic_reason = "the model has not improved; run `guildhall training resume`"
+    state = {"pause_reason": automatic_reason, "is_leader_alive": True}
+    patch_response(page, "**/v1/health", update_health)
+    submit_token(page, cluster.admin.read_token("member-000"))
+    expect(page.locator("#pause p")).to_have_text(
+        "The model has not improved; run guildhall training resume."
+    )
+    state["is_leader_alive"] = False
+    expect(page.locator("#pause")).to_be_hidden()
+    state.update(pause_reason="the operator has paused training", is_leader_alive=True)
+    expect(page.locator("#training-state")).to_have_text("Training")
+
+
+@at_phone_width
+def test_steps_between_visits_are_not_shown_as_losses(cluster, page):
+    def update_entries(body):
+        for entry in body["entries"]:
+            entry["period"] = 4
+            if entry["step"] % 4:
+                entry.update(status="skipped", reason="not_due", score=0, path=[])
+
+    cause = {"code": "not_due", "message": "75 of 100 entries were skipped", "entry_count": 75}
+    explanation = {"entry_count": 100, "applied_count": 25, "net_score": 1, "causes": [cause]}
+    patch_response(page, re.compile(r"/entries\?|/steps/\d+$"), update_entries)
+    page.route("**/explanation", lambda route: route.fulfill(json=explanation))
+    page.goto(f"{page.url}#entries=0")
+    submit_token(page, cluster.admin.read_token("member-000"))
+    expect(page.locator("#entries")).to_contain_text("Period 4: the member is far away")
+    expect(page.locator("#explanation")).to_contain_text("75 lay between visits, which costs nothing.")
+    expect(page.locator("#explanation")).not_to_contain_text("skipped")
+    page.get_by_role("link", name="Step 5: between visits").click()
+    expect(page.locator("#step .badge")).to_have_text("between visits")
+    expect(page.locator("#step")).to_contain_text("Period 4")
+
+
+@at_phone_width
+def test_outage_hides_technical_messages(cluster, page):
+    page.route("**/v1/history", lambda route: route.fulfill(status=502, body="<h1>Bad Gateway</h1>"))
+    submit_token(page, cluster.admin.read_token("member-000"))
+    alert = page.get_by_role("alert")
+    expect(alert).to_have_text(NO_RESPONSE_TEXT)
+    page.route("**/v1/history", lambda route: route.fulfill(status=503, json={"detail": "no etcd quorum"}))
+    expect(alert).to_contain_text("The service is temporarily unavailable.")
+    assert "etcd" not in alert.inner_text()
+    page.get_by_text("Details for the operator").click()
+    assert "no etcd quorum" in alert.inner_text()
 
 
 def test_member_sees_its_share_after_the_settlement_limit(cluster, clients, page):
@@ -342,14 +437,93 @@ def test_every_status_and_reason_is_explained(cluster, page):
 
 def test_treasurer_sees_every_exact_amount_a_total_and_no_profiles(cluster, page, settlement):
     submit_token(page, cluster.admin.read_token("treasurer"))
-    expected_amounts = [f"{cents // 1000:,}.{cents % 1000:03} KWD" for cents in settlement.amounts.values()]
+    expected_amounts = [format_amount(cents) for cents in settlement.amounts.values()]
     assert len(expected_amounts) == 8
     expect(page.locator("#settlement tbody .number")).to_have_text(expected_amounts)
     expect(get_row(page, "settlement", "Total")).to_contain_text(REVENUE_TEXT)
     expect(get_row(page, "settlement", "member-000").locator(".badge")).to_have_text("paid")
-    assert_not_clipped(page.locator("#settlement td"))
+    assert_not_clipped(page.locator("#settlement thead td"))
+    assert page.locator("#settlement .scroll").evaluate("each => each.scrollWidth <= each.clientWidth")
     expect(page.locator("#step table")).to_be_visible()
     expect(page.locator("#dashboard")).not_to_contain_text("Profile version")
+
+
+def test_large_settlement_is_searchable_and_a_refresh_keeps_the_focus(cluster, page):
+    amounts = {f"farm-{index:03}": 1000 * index for index in range(400)}
+    total_text = format_amount(sum(amounts.values()))
+    patch_response(page, "**/settlement", lambda body: body.update(amounts=amounts))
+    submit_token(page, cluster.admin.read_token("treasurer"))
+    link = page.get_by_role("link", name="farm-300")
+    link.focus()
+    link.scroll_into_view_if_needed()
+    total_row = get_row(page, "settlement", "Total")
+    expect(total_row).to_contain_text(total_text)
+    expect(total_row).to_be_in_viewport()
+    link_top = link.bounding_box()["y"]
+
+    del amounts["farm-000"]
+    expect(page.locator("#settlement")).to_contain_text("399 of 399 members")
+    wait_for_refresh(page)
+    assert page.evaluate("document.activeElement.textContent") == "farm-300"
+    assert link.bounding_box()["y"] == pytest.approx(link_top, abs=2)
+
+    page.get_by_label("Search the settlement").fill("Farm 123")
+    assert page.locator("#settlement tbody td").all_inner_texts() == ["farm-123 unpaid", "123.000 KWD"]
+    expect(total_row).to_contain_text(total_text)
+
+
+def test_breakdown_of_a_settled_month_adds_up_to_the_amount(cluster, clients, page, settlement):
+    breakdown = clients["auditor"].get_breakdown(settlement.month, "newcomer")
+    submit_token(page, cluster.admin.read_token("auditor"))
+    page.locator("#settlement").get_by_role("link", name="newcomer").click()
+    expect(page.locator("#breakdown dt")).to_have_text(f"For {settlement.month}, newcomer receives")
+    assert breakdown.lines
+    for line in breakdown.lines:
+        expect(page.locator("#breakdown")).to_contain_text(line.label)
+    texts = page.locator("#breakdown tbody .number").all_inner_texts()
+    *terms, amount = (int(re.sub(r"[^-\d]", "", text.replace("\N{MINUS SIGN}", "-"))) for text in texts)
+    assert terms[0] == breakdown.reference_cents > 0
+    assert sum(terms) == amount == settlement.amounts["newcomer"]
+    assert_not_clipped(page.locator("#breakdown td"))
+
+
+@at_phone_width
+def test_member_previews_an_ended_month_and_sees_the_operators_reason(cluster, clients, page):
+    reason = "Rows of <b>another</b> `member`"
+    month = clients["treasurer"].end_month(clients["treasurer"].get_status().open_month).month
+    clients["operator"].adjust_member(month, "member-000", 40, reason)
+    page.goto(f"{page.url}#month={month}")
+    submit_token(page, cluster.admin.read_token("member-000"))
+    expect(page.locator("#settlement .metric-value")).to_have_text(REVENUE_TEXT)
+    for text in "12,500", "1.234,50", "1.2345", "-5":
+        submit_revenue(page, text)
+        assert "such as 12500.000" in page.locator("#revenue-error").inner_text()
+        assert "revenue" not in page.evaluate("location.hash")
+
+    submit_revenue(page, " 12500,5")
+    expected_amount = format_amount(
+        clients["treasurer"].preview_settlement(month, 12500500).amounts["member-000"]
+    )
+    expect(page.locator("#breakdown")).to_contain_text("assumes a revenue of 12,500.500 KWD")
+    expect(page.locator("#breakdown .metric-value")).to_have_text(expected_amount)
+    expect(get_row(page, "breakdown", "discount of 40%")).to_contain_text(reason)
+    expect(page.locator("#settlement tbody .number")).to_have_text([expected_amount])
+    expect(page.locator("#settlement")).to_contain_text(f"discounted this month by 40%. Reason: {reason}")
+    expect(page.locator("#revenue-error")).to_be_empty()
+
+
+@at_phone_width
+def test_preview_needs_a_revenue_before_the_first_settlement(cluster, page):
+    def remove_settled_months(months):
+        months[:] = [month for month in months if not month.get("is_settled")]
+
+    patch_response(page, "**/v1/months", remove_settled_months)
+    submit_token(page, cluster.admin.read_token("treasurer"))
+    for panel_id in "settlement", "breakdown":
+        expect(page.locator(f"#{panel_id}")).to_contain_text("Enter an expected revenue")
+    submit_revenue(page, "900")
+    expect(get_row(page, "settlement", "Total")).to_contain_text("900.000 KWD")
+    expect(page.locator("#breakdown")).to_contain_text("assumes a revenue of 900.000 KWD")
 
 
 def test_search_finds_part_of_a_long_name(cluster, page):
@@ -373,8 +547,7 @@ def test_entries_are_reachable_by_touch_and_keyboard(cluster, page):
     bounds = entry_link.bounding_box()
     assert min(bounds["width"], bounds["height"]) >= 24
     step = re.match(r"Step (\d+)", entry_link.get_attribute("aria-label"))[1]
-    version = page.locator("#metrics .metric-value").first
-    expect(version).not_to_have_text(version.inner_text())
+    wait_for_refresh(page)
     page.keyboard.press("Enter")
     expect(page.get_by_label("Step number")).to_have_value(step)
     expect(page.locator("#step .cause")).to_be_in_viewport()
@@ -426,7 +599,7 @@ def test_revocation_and_sign_out_remove_all_data(cluster, clients, page):
     assert "member-000" not in page.content()
 
 
-@pytest.mark.parametrize("page", [390], indirect=True)
+@at_phone_width
 def test_outage_is_shown_until_the_cluster_recovers(cluster, page):
     submit_token(page, cluster.admin.read_token("operator"))
     cluster.kill_process("ledger-0")

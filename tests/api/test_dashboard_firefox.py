@@ -54,6 +54,7 @@ def test_every_panel_loads_and_the_url_selects_the_view(cluster, clients, browse
         "profile": "In force",
         "step": "(UTC)",
         "settlement": "Total 90,071,992,547,409.93 USD",
+        "breakdown": "member-002 receives",
     }
     for element_id, expected in expected_texts.items():
         wait_for_text(element_id, expected)

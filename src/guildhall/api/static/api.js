@@ -4,7 +4,10 @@ const TOKEN_KEY = "guildhall-token";
 const REQUEST_TIMEOUT_MS = 10000;
 const CACHE_LIFETIME_MS = 30000;
 
-const cachedResponses = new Map();
+// The status of an ApiError without a complete JSON response, such as after a timeout.
+export const NO_RESPONSE_STATUS = 0;
+
+const cachedValues = new Map();
 
 export class ApiError extends Error {
   constructor(status, detail) {
@@ -18,25 +21,32 @@ export const storeToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
 export const removeToken = () => sessionStorage.removeItem(TOKEN_KEY);
 
 export async function fetchJson(path) {
-  const response = await fetch(`/v1${path}`, {
-    headers: { Authorization: `Bearer ${getToken()}` },
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-  });
-  const body = JSON.parse(await response.text(), reviveInteger);
+  let response, body;
+  try {
+    response = await fetch(`/v1${path}`, {
+      headers: { Authorization: `Bearer ${getToken()}` },
+      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+    });
+    body = JSON.parse(await response.text(), reviveInteger);
+  } catch (error) {
+    throw new ApiError(NO_RESPONSE_STATUS, error.message);
+  }
   if (!response.ok) throw new ApiError(response.status, body.detail);
   return body;
 }
 
-// For responses that are expensive or that rarely change. A failure is not cached.
-export function fetchCachedJson(path) {
-  if (!cachedResponses.has(path)) {
-    const evictResponse = () => cachedResponses.delete(path);
-    const response = fetchJson(path);
-    cachedResponses.set(path, response);
-    response.then(() => setTimeout(evictResponse, CACHE_LIFETIME_MS), evictResponse);
+// For values that are expensive or that rarely change. A failure is not cached.
+export function loadCachedValue(key, loadValue) {
+  if (!cachedValues.has(key)) {
+    const evictValue = () => cachedValues.delete(key);
+    const value = loadValue();
+    cachedValues.set(key, value);
+    value.then(() => setTimeout(evictValue, CACHE_LIFETIME_MS), evictValue);
   }
-  return cachedResponses.get(path);
+  return cachedValues.get(key);
 }
+
+export const fetchCachedJson = (path) => loadCachedValue(path, () => fetchJson(path));
 
 // Cents and totals can exceed 2^53, where a Number loses digits.
 function reviveInteger(_key, value, context) {

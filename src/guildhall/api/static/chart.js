@@ -3,7 +3,9 @@
 import { createSvgElement } from "./elements.js";
 import { formatInteger } from "./format.js";
 
-export const STATUSES = ["applied", "vetoed", "skipped"];
+// A point's skipped_count includes the entries with the reason not_due.
+export const STATUS_LABELS = { applied: "applied", vetoed: "vetoed", skipped: "skipped or between visits" };
+const STATUSES = Object.keys(STATUS_LABELS);
 
 const HEIGHT = 280;
 const LEFT = 40;
@@ -62,7 +64,7 @@ function createColumn(point, previousVersion, getX) {
   });
   const summary = [
     `Version ${formatInteger(point.version)}: loss ${point.validation_loss.toFixed(4)}`,
-    ...STATUSES.map((status, index) => `${counts[index]} ${status}`),
+    ...STATUSES.map((status, index) => `${counts[index]} ${STATUS_LABELS[status]}`),
   ];
   const tooltip = createSvgElement("title", {}, summary.join(", "));
   const bounds = { x, y: 0, width, height: SHARES_BOTTOM };

@@ -4,9 +4,9 @@ import { fetchJson } from "./api.js";
 import { createElement, createHeading, createNote } from "./elements.js";
 import { formatRange } from "./format.js";
 import { createLink } from "./selection.js";
+import { RESULTS, describePeriod, getResult } from "./wording.js";
 
 const PAGE_SIZE = 50;
-const SYMBOLS = { applied: "✓", vetoed: "×", skipped: "–" };
 
 // The latest result of findEndStep by member ID.
 const knownEndSteps = new Map();
@@ -24,11 +24,15 @@ export async function loadEntries({ health, selection }) {
     if (nextStep < endStep) links.push(createLink({ entries: nextStep }, "Later entries"));
     links.push(createLink({ entries: null }, "Latest entries"));
   }
-  const legend = Object.entries(SYMBOLS).map(([status, symbol]) => `${symbol} ${status}`);
+  const period = entries.findLast((entry) => entry.period > 1)?.period;
+  const { not_due: notDue, ...otherResults } = RESULTS;
+  const results = [...Object.values(otherResults), ...(period ? [notDue] : [])];
+  const legend = results.map(({ symbol, label }) => `${symbol} ${label}`);
   return [
     createHeading(`Entries (steps: ${formatRange(entries[0]?.step ?? startStep, nextStep)})`),
     createElement("div", { class: "timeline" }, entries.map((entry) => createEntryLink(entry, selection))),
     createNote(`${legend.join(", ")}. Select an entry to see why.`),
+    createNote(period ? describePeriod(period) : ""),
     createElement("nav", { "aria-label": "Pages of entries" }, links),
   ];
 }
@@ -51,10 +55,13 @@ async function findEndStep(memberId, modelVersion) {
   return lowerBound;
 }
 
-function createEntryLink({ step, status }, selection) {
-  const title = `Step ${step}: ${status}`;
-  return createLink({ step }, SYMBOLS[status], {
-    class: status,
+function createEntryLink(entry, selection) {
+  const { step } = entry;
+  const { style, symbol, label } = getResult(entry);
+  const title = `Step ${step}: ${label}`;
+  return createLink({ step }, symbol, {
+    class: style,
+    "data-key": step,
     title,
     "aria-label": title,
     "aria-current": String(step) === selection.step,

@@ -11,13 +11,12 @@ const MILLISECONDS_PER_DAY = 86400000;
 export function createHealthPanel({ health }) {
   const { status, replicas, workers, standbys } = health;
   const leaderBadge = createReachabilityBadge(health.is_leader_alive);
-  const table = createTable({ Process: "", State: "", Detail: "detail" }, [
+  return createTable({ Process: "", State: "", Detail: "detail" }, [
     [status.leader ?? "leader", leaderBadge, "leads training"],
     ["standby", ...describeStandbys(standbys)],
     ...replicas.map((replica) => [replica.name, ...describeReplica(replica)]),
     ["workers", ...describeWorkers(workers)],
   ]);
-  return status.pause_reason === null ? table : [createNote(`Paused: ${status.pause_reason}`), table];
 }
 
 function createReachabilityBadge(isReachable) {

@@ -1,18 +1,21 @@
 // Sign-in, the controls, and the periodic refresh of all panels.
 
-import { ApiError, fetchJson, getToken, removeToken, storeToken } from "./api.js";
+import { fetchJson, getToken, removeToken, storeToken } from "./api.js";
 import { createBadge, getElement, setContent } from "./elements.js";
-import { createMemberTable } from "./members.js";
+import { REFUSAL_TEXTS, describeOutage } from "./errors.js";
 import { createTrainingBadge } from "./overview.js";
-import { PANELS } from "./panels.js";
+import { PANELS, getPanel } from "./panels.js";
+import { parseAmount } from "./revenue.js";
 import { createFragment, getSelection, updateLinks } from "./selection.js";
-import { showMonthOptions } from "./settlement.js";
+import { showSettlementControls } from "./settlement.js";
 
 const REFRESH_INTERVAL_MS = 2000;
 const MESSAGE_KEY = "guildhall-sign-in-message";
 
 let refreshController = new AbortController();
 let refreshTimer;
+// The currency's decimal places. With 0, the user enters minor units.
+let decimalCount = 0;
 
 async function refreshDashboard() {
   clearTimeout(refreshTimer);
@@ -74,7 +77,8 @@ function showHeaders({ identity, cooperative, health, months }) {
   setContent("cooperative-name", cooperative.manifest.name);
   setContent("training-state", createTrainingBadge(health));
   setContent("identity", `Signed in as ${identity.member_id ?? identity.role}`);
-  showMonthOptions(months, getSelection().month);
+  showSettlementControls({ identity, cooperative, months, selection: getSelection() });
+  decimalCount = cooperative.currency_decimal_count ?? 0;
   getElement("members-card").hidden = identity.member_id !== null;
   getElement("dashboard").hidden = false;
 }
@@ -85,9 +89,8 @@ function showOutage() {
 }
 
 function showFailure(error) {
-  const isRefused = error instanceof ApiError && [401, 403].includes(error.status);
-  if (isRefused) endSession(`The token was refused: ${error.message}`);
-  else showAlert(`No current data, retrying: ${error.message}`);
+  if (error.status in REFUSAL_TEXTS) endSession(REFUSAL_TEXTS[error.status]);
+  else showAlert(describeOutage(error));
 }
 
 function showAlert(message) {
@@ -136,7 +139,17 @@ getElement("step-form").addEventListener("submit", (event) => {
 });
 getElement("step-form").addEventListener("reset", () => changeSelection({ step: null }));
 getElement("month-select").addEventListener("change", ({ target }) => changeSelection({ month: target.value }));
-getElement("member-search").addEventListener("input", () => setContent("members", createMemberTable()));
+getElement("member-search").addEventListener("input", () => getPanel("members").showContent());
+getElement("settlement-search").addEventListener("input", () => getPanel("settlement").showContent());
+getElement("revenue-form").addEventListener("submit", (event) => {
+  event.preventDefault();
+  const text = getElement("revenue").value.trim();
+  const cents = parseAmount(text, decimalCount);
+  const isValid = cents !== null || text === "";
+  const example = (12500).toFixed(decimalCount);
+  setContent("revenue-error", isValid ? "" : `Write the amount without thousands separators, such as ${example}.`);
+  if (isValid) changeSelection({ revenue: cents });
+});
 getElement("dashboard").addEventListener("click", ({ target }) => {
   if (target.dataset.target === undefined) return;
   const element = getElement(target.dataset.target);

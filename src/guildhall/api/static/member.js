@@ -1,16 +1,27 @@
 // The selected member's status, balance and expected share, and what limits its earnings.
 
 import { fetchCachedJson, fetchJson } from "./api.js";
-import { createBadge, createElement, createHeading, createList, createMetric, createNote } from "./elements.js";
+import { createBadge, createHeading, createList, createMetric, createNote, formatCommands } from "./elements.js";
 import { formatCount, formatInteger, formatPercent, formatRange } from "./format.js";
 import { createStatusBadges, getNetCredit } from "./members.js";
-import { describeSettlementLimit } from "./wording.js";
+import { canReadProfiles, fetchProfile } from "./profile.js";
+import { describeRule, listReductions } from "./wording.js";
 
 // The share is the member's amount in a settlement preview of this revenue.
 const PREVIEW_REVENUE_CENTS = 1e9;
+// A cached pause can be outdated, so the page shows the one in the status. not_due limits nothing.
+const OMITTED_CAUSE_CODES = ["paused", "not_due"];
+// How the message of a veto identifies its rule.
+const VETO_PATTERN = /vetoed by rule (\d+) \(\w+\) of profile version (\d+)/;
 
 export async function loadMemberStatus({ selection }) {
-  const member = await fetchJson(`/members/${selection.member}`);
+  let member;
+  try {
+    member = await fetchJson(`/members/${selection.member}`);
+  } catch (error) {
+    if (error.status === 404) return createNote(`There is no member named ${selection.member}.`);
+    throw error;
+  }
   const badges = createStatusBadges(member);
   const nodes = Object.values(member.nodes).filter((node) => node.certificate_serials.length > 0);
   const size = ` ${formatCount(nodes.length, "node")}, ${formatCount(member.sample_count, "sample")}`;
@@ -32,24 +43,30 @@ export async function loadExpectedShare({ health, selection }) {
   const cents = new Map(Object.entries(preview.amounts)).get(selection.member) ?? 0;
   const details = [
     `If the month ended now (steps: ${formatRange(preview.start_step, preview.end_step)}).`,
-    describeSettlementLimit(preview, selection.member),
+    ...listReductions(preview, selection.member),
   ];
   const share = formatPercent(cents, PREVIEW_REVENUE_CENTS);
   return createMetric(`Expected share of ${month}`, share, details.join(" "));
 }
 
-export async function loadExplanation({ selection }) {
+export async function loadExplanation({ identity, selection }) {
   const explanation = await fetchCachedJson(`/members/${selection.member}/explanation`);
   const counts = [explanation.applied_count, explanation.entry_count].map(formatInteger);
-  const causes = explanation.causes.map((cause) => formatCommands(cause.message));
+  const summary = [`${counts.join(" of ")} recent entries were applied.`];
+  const notDueCount = explanation.causes.find((cause) => cause.code === "not_due")?.entry_count;
+  if (notDueCount) summary.push(`Another ${formatInteger(notDueCount)} lay between visits, which costs nothing.`);
+  const causes = explanation.causes.filter((cause) => !OMITTED_CAUSE_CODES.includes(cause.code));
+  const items = await Promise.all(causes.map((cause) => loadCause(cause, identity, selection.member)));
   return [
-    createHeading("What limits earnings"),
-    createNote(`${counts.join(" of ")} recent entries were applied.`),
-    createList(causes.length ? causes : ["No vetoes, skips or discounts."]),
+    createHeading("What limits earnings now"),
+    createNote(summary.join(" ")),
+    createList(items.length ? items : ["These entries lost nothing to vetoes, skips or discounts."]),
   ];
 }
 
-// The API's messages enclose commands in backticks.
-function formatCommands(message) {
-  return message.split("`").map((text, index) => (index % 2 ? createElement("code", {}, text) : text));
+async function loadCause({ message }, identity, memberId) {
+  const [, ruleIndex, version] = message.match(VETO_PATTERN) ?? [];
+  if (version === undefined || !canReadProfiles(identity)) return formatCommands(message);
+  const { rules } = await fetchProfile(memberId, version);
+  return [message, createNote(`The rule: ${describeRule(rules[ruleIndex])}`)];
 }

@@ -5,9 +5,6 @@ import { createBadge, createTable, getElement, setContent } from "./elements.js"
 import { formatCount, formatInteger } from "./format.js";
 import { createLink, getSelection } from "./selection.js";
 
-// The latest response, so that a search needs no request.
-let loadedMembers = [];
-
 export const getNetCredit = ({ credit, penalty }) => BigInt(credit) - BigInt(penalty);
 
 export async function loadMembers({ identity, health }) {
@@ -15,16 +12,19 @@ export async function loadMembers({ identity, health }) {
   // In this order, every listed member has a balance.
   const members = await fetchJson("/members");
   const { balances } = await fetchJson(`/balances?model_version=${health.status.model_version}`);
-  loadedMembers = members.map((member) => ({ ...member, ...balances[member.member_id] }));
-  loadedMembers.sort((first, second) => first.member_id.localeCompare(second.member_id));
-  return createMemberTable();
+  const rows = members.map((member) => ({ ...member, ...balances[member.member_id] }));
+  rows.sort((first, second) => first.member_id.localeCompare(second.member_id));
+  return () => createMemberTable(rows);
 }
 
-export function createMemberTable() {
-  const words = getElement("member-search").value.toLowerCase().split(/\s+/);
-  const matches = loadedMembers.filter((member) => words.every((word) => member.member_id.includes(word)));
-  setContent("member-count", `${matches.length} of ${formatCount(loadedMembers.length, "member")}`);
+function createMemberTable(members) {
+  const matches = members.filter((member) => matchesSearch(member.member_id, "member-search"));
+  setContent("member-count", `${matches.length} of ${formatCount(members.length, "member")}`);
   return createTable({ Member: "name", "Net credit": "number" }, matches.map(createCells));
+}
+
+export function matchesSearch(memberId, inputId) {
+  return getElement(inputId).value.toLowerCase().split(/\s+/).every((word) => memberId.includes(word));
 }
 
 function createCells(member) {
@@ -32,8 +32,8 @@ function createCells(member) {
   return [[createMemberLink(member.member_id), ...badges], formatInteger(getNetCredit(member))];
 }
 
-export function createMemberLink(memberId) {
-  const attributes = { "data-target": "member-card", "aria-current": memberId === getSelection().member };
+export function createMemberLink(memberId, targetId = "member-card") {
+  const attributes = { "data-target": targetId, "aria-current": memberId === getSelection().member };
   return createLink({ member: memberId, entries: null, profile: null }, memberId, attributes);
 }
 

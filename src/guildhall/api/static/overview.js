@@ -1,21 +1,35 @@
 // The panels about the whole cooperative: headline figures and the loss chart.
 
-import { STATUSES, createTrainingChart } from "./chart.js";
-import { createBadge, createElement, createMetric, createNote, getElement } from "./elements.js";
+import { STATUS_LABELS, createTrainingChart } from "./chart.js";
+import { createBadge, createElement, createMetric, createNote, formatCommands, getElement } from "./elements.js";
 import { formatCount, formatInteger } from "./format.js";
 
-const isPaused = (status) => status.is_paused || status.pause_reason !== null;
+// ControlState.pause_reason while is_paused.
+const OPERATOR_PAUSE_REASON = "the operator has paused training";
 
-export function createTrainingBadge({ status, is_leader_alive: isLeaderAlive }) {
-  if (!isLeaderAlive) return createBadge("error", "No leader");
-  if (isPaused(status)) return createBadge("warning", "Paused");
-  return status.warm_up ? createBadge("warning", "Starting") : createBadge("success", "Training");
+// status.pause_reason is from the leader's last heartbeat, so it outlasts a resumption and a failed leader.
+function getPauseReason({ status, is_leader_alive: isLeaderAlive }) {
+  if (status.is_paused) return OPERATOR_PAUSE_REASON;
+  return isLeaderAlive && status.pause_reason !== OPERATOR_PAUSE_REASON ? status.pause_reason : null;
+}
+
+export function createTrainingBadge(health) {
+  if (!health.is_leader_alive) return createBadge("error", "No leader");
+  if (getPauseReason(health) !== null) return createBadge("warning", "Paused");
+  return health.status.warm_up ? createBadge("warning", "Starting") : createBadge("success", "Training");
+}
+
+export function createPauseNotice({ health }) {
+  const reason = getPauseReason(health);
+  if (reason === null) return [];
+  const sentence = `${reason.charAt(0).toUpperCase()}${reason.slice(1)}.`;
+  return [createElement("h2", {}, "Training is paused"), createElement("p", {}, formatCommands(sentence))];
 }
 
 export function createMetrics({ cooperative, health, history }) {
   const { status } = health;
   const [initialLoss, latestLoss] = [0, -1].map((index) => history.points.at(index).validation_loss);
-  const stepRate = isPaused(status) || !health.is_leader_alive ? 0 : history.steps_per_second;
+  const stepRate = getPauseReason(health) !== null || !health.is_leader_alive ? 0 : history.steps_per_second;
   const agentCounts = [health.connected_agent_count, health.enrolled_node_count].map(formatInteger);
   return [
     createMetric("Model version", formatInteger(status.model_version), `${status.steps_in_flight} in flight`),
@@ -28,7 +42,7 @@ export function createMetrics({ cooperative, health, history }) {
 
 export function createTrainingPanel({ history: { points } }) {
   if (points.length < 2) return createNote("No step is committed yet.");
-  const badges = STATUSES.map((status) => createBadge(status, status));
+  const badges = Object.entries(STATUS_LABELS).map(([status, label]) => createBadge(status, label));
   const legend = createElement("div", { class: "legend" }, createNote("Bars: share of entries"), badges);
   return [createTrainingChart(points, getElement("training").clientWidth), legend];
 }

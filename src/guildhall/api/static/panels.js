@@ -1,30 +1,31 @@
 // The page's panels. Each loads and fails by itself, and never shows the content of another selection.
 
-import { ApiError } from "./api.js";
+import { loadBreakdown } from "./breakdown.js";
 import { createNote, getElement, setContent } from "./elements.js";
 import { loadEntries } from "./entries.js";
+import { SELECTION_ERROR_TEXTS } from "./errors.js";
 import { createHealthPanel, loadCertificates, loadRestoreNotice } from "./health.js";
 import { loadBalance, loadExpectedShare, loadExplanation, loadMemberStatus } from "./member.js";
 import { loadMembers } from "./members.js";
-import { createMetrics, createTrainingPanel } from "./overview.js";
+import { createMetrics, createPauseNotice, createTrainingPanel } from "./overview.js";
 import { loadProfile } from "./profile.js";
 import { getSelection } from "./selection.js";
 import { loadSettlement } from "./settlement.js";
 import { loadStep } from "./step.js";
 
-// These are answers about the selection, such as an unknown member, rather than outages.
-const SELECTION_ERROR_STATUSES = [404, 409, 410, 422];
 // On a touch screen, :hover persists after a tap.
 const INTERACTION_SELECTOR = `:has(:focus-visible), ${matchMedia("(hover: hover)").matches ? ":hover" : ":active"}`;
 
 class Panel {
   // selectionNames lists the values of the selection on which the result of loadContent depends.
+  // That result is the content, or a function that creates it from the current value of a search field.
   constructor(id, loadContent, selectionNames = []) {
     this.element = getElement(id);
     this.loadContent = loadContent;
     this.selectionNames = selectionNames;
     // The key of the selection that the content describes, or null while there is no content.
     this.contentKey = null;
+    this.content = [];
   }
 
   getKey(selection) {
@@ -37,7 +38,7 @@ class Panel {
     this.contentKey = null;
     // Keeping the height prevents the page from scrolling while the new content loads.
     this.element.style.minHeight = `${this.element.offsetHeight}px`;
-    setContent(this.element.id, createNote("Not loaded yet."));
+    this.showContent(createNote("Not loaded yet."));
   }
 
   // Shows nothing once signal is aborted. In an outage, dims the content and throws.
@@ -47,11 +48,11 @@ class Panel {
     try {
       content = await this.loadContent(inputs);
     } catch (error) {
-      if (!(error instanceof ApiError && SELECTION_ERROR_STATUSES.includes(error.status))) {
+      if (!(error.status in SELECTION_ERROR_TEXTS)) {
         if (!signal.aborted) this.markStale();
         throw error;
       }
-      content = createNote(`Not available: ${error.message}`);
+      content = createNote(SELECTION_ERROR_TEXTS[error.status]);
     }
     if (signal.aborted || key !== this.getKey(getSelection())) return;
     this.element.classList.remove("stale");
@@ -59,7 +60,12 @@ class Panel {
     if (key === this.contentKey && this.element.querySelector(".timeline")?.matches(INTERACTION_SELECTOR)) return;
     this.contentKey = key;
     this.element.style.minHeight = "";
-    setContent(this.element.id, content);
+    this.showContent(content);
+  }
+
+  showContent(content = this.content) {
+    this.content = content;
+    setContent(this.element.id, typeof content === "function" ? content() : content);
   }
 
   markStale() {
@@ -75,6 +81,7 @@ function createMemberPanel(id, loadContent, selectionNames = []) {
 
 export const PANELS = [
   new Panel("restore", loadRestoreNotice),
+  new Panel("pause", createPauseNotice),
   new Panel("metrics", createMetrics),
   new Panel("training", createTrainingPanel),
   new Panel("health", createHealthPanel),
@@ -87,5 +94,8 @@ export const PANELS = [
   createMemberPanel("explanation", loadExplanation),
   createMemberPanel("profile", loadProfile, ["profile"]),
   new Panel("step", loadStep, ["step"]),
-  new Panel("settlement", loadSettlement, ["month"]),
+  new Panel("settlement", loadSettlement, ["month", "revenue"]),
+  createMemberPanel("breakdown", loadBreakdown, ["month", "revenue"]),
 ];
+
+export const getPanel = (id) => PANELS.find((panel) => panel.element.id === id);

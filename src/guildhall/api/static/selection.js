@@ -3,10 +3,12 @@
 import { createElement } from "./elements.js";
 
 const NUMBER_PATTERN = /^\d{1,15}$/;
-// The values become parts of API paths. entries is the first listed step, and profile is a version.
+// The values become parts of API paths. entries is the first listed step, profile is a version,
+// and revenue is in the currency's minor units.
 const PATTERNS = {
   member: /^[a-z0-9][a-z0-9._-]*$/,
   month: /^\d{4}-\d{2}$/,
+  revenue: /^\d{1,30}$/,
   step: NUMBER_PATTERN,
   entries: NUMBER_PATTERN,
   profile: NUMBER_PATTERN,
@@ -28,7 +30,7 @@ export function createFragment(changes) {
 // The attribute data-target names the element that gets the focus when the link is followed.
 export function createLink(changes, text, attributes = {}) {
   const href = createFragment(changes);
-  return createElement("a", { href, "data-changes": JSON.stringify(changes), ...attributes }, text);
+  return createElement("a", { href, "data-key": text, "data-changes": JSON.stringify(changes), ...attributes }, text);
 }
 
 export function updateLinks() {

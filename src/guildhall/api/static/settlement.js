@@ -1,18 +1,24 @@
-// One month's settlement and the state of its payouts.
+// One month's settlement and the state of its payouts, or its preview for a revenue.
 
-import { fetchJson } from "./api.js";
+import { fetchCachedJson, fetchJson } from "./api.js";
 import { createBadge, createElement, createMetric, createNote, createTable, getElement, setContent } from "./elements.js";
-import { formatAmount, formatRange } from "./format.js";
-import { describeSettlementLimit } from "./wording.js";
+import { formatAmount, formatCount, formatRange } from "./format.js";
+import { createMemberLink, matchesSearch } from "./members.js";
+import { loadPreviewRevenue } from "./revenue.js";
+import { listReductions } from "./wording.js";
 
-const COLUMNS = { "Member and payout": "name", Amount: "number" };
+const COLUMNS = { Member: "name", Amount: "number" };
 
-export function showMonthOptions(months, selectedMonth) {
+export function showSettlementControls({ identity, cooperative, months, selection }) {
   const createOption = (month) =>
-    createElement("option", { value: month.month }, `${month.month} (${getState(month)})`);
+    createElement("option", { value: month.month, "data-key": month.month }, `${month.month} (${getState(month)})`);
   setContent("month-select", months.map(createOption).reverse());
   const select = getElement("month-select");
-  if (select.value !== selectedMonth) select.value = selectedMonth;
+  if (select.value !== selection.month) select.value = selection.month;
+  const unitPrefix = cooperative.currency_decimal_count === null ? "minor units of " : "";
+  setContent("revenue-label", `Expected revenue in ${unitPrefix}${cooperative.manifest.currency}`);
+  getElement("revenue-form").hidden = !months.some((each) => each.month === selection.month && !each.is_settled);
+  getElement("settlement-search").hidden = identity.member_id !== null;
 }
 
 function getState(month) {
@@ -23,26 +29,56 @@ function getState(month) {
 export async function loadSettlement({ identity, cooperative, months, selection }) {
   const month = months.find((each) => each.month === selection.month);
   if (month === undefined) return createNote(`The ledger has no month ${selection.month}.`);
-  if (!month.is_settled) return createNote(`The treasurer has not settled ${month.month} yet.`);
+  if (!month.is_settled) return loadPreview({ identity, cooperative, months, selection });
   const [settlement, payouts] = await Promise.all([
     fetchJson(`/months/${month.month}/settlement`),
     fetchPayouts(month.month),
   ]);
-  const amounts = Object.entries(settlement.amounts).map(([memberId, cents]) => [
-    describeRecipient(memberId, settlement, payouts, cooperative),
-    cents,
-  ]);
-  if (settlement.unallocated_cents > 0) amounts.push(["Unallocated", settlement.unallocated_cents]);
-  const totalCents = amounts.reduce((sum, [, cents]) => sum + BigInt(cents), 0n);
-  // A member receives only its own amount.
-  const totals = identity.member_id === null ? [["Total", totalCents]] : [];
-  const createCells = ([label, cents]) => [label, formatAmount(cents, cooperative)];
-  const steps = `steps: ${formatRange(settlement.start_step, settlement.end_step)}`;
-  const revenue = formatAmount(settlement.revenue_cents, cooperative);
-  return [
-    createElement("dl", {}, createMetric(`Revenue of ${settlement.month}`, revenue, steps)),
-    createTable(COLUMNS, amounts.map(createCells), totals.map(createCells)),
+  const describeState = (memberId) => describePayout(memberId, settlement, payouts, cooperative);
+  return () => [
+    createSummary(`Revenue of ${month.month}`, settlement, cooperative),
+    ...createAmounts(settlement, describeState, identity, cooperative),
   ];
+}
+
+async function loadPreview({ identity, cooperative, months, selection }) {
+  const revenueCents = await loadPreviewRevenue({ months, selection });
+  const state = `The treasurer has not settled ${selection.month} yet.`;
+  if (revenueCents === null) return createNote(`${state} Enter an expected revenue to preview the amounts.`);
+  const preview = await fetchCachedJson(`/months/${selection.month}/settlement/preview?revenue_cents=${revenueCents}`);
+  const source = selection.revenue === null ? " This preview assumes the latest settled revenue." : "";
+  return () => [
+    createSummary(`Preview of ${preview.month} for a revenue of`, preview, cooperative),
+    createNote(state, source),
+    ...createAmounts(preview, () => [], identity, cooperative),
+  ];
+}
+
+function createSummary(label, settlement, cooperative) {
+  const steps = `steps: ${formatRange(settlement.start_step, settlement.end_step)}`;
+  return createElement("dl", {}, createMetric(label, formatAmount(settlement.revenue_cents, cooperative), steps));
+}
+
+// describeState returns the nodes that follow a member's name.
+function createAmounts(settlement, describeState, identity, cooperative) {
+  const memberIds = Object.keys(settlement.amounts);
+  const matches = memberIds.filter((memberId) => matchesSearch(memberId, "settlement-search"));
+  const rows = matches.map((memberId) => {
+    const notes = listReductions(settlement, memberId).map((sentence) => createNote(sentence));
+    const link = createMemberLink(memberId, "breakdown-card");
+    return [[link, " ", ...describeState(memberId), ...notes], settlement.amounts[memberId]];
+  });
+  const totals = settlement.unallocated_cents > 0 ? [["Unallocated", settlement.unallocated_cents]] : [];
+  // A member receives only its own amount.
+  const isStaff = identity.member_id === null;
+  if (isStaff) {
+    const amounts = [settlement.unallocated_cents, ...Object.values(settlement.amounts)];
+    totals.unshift(["Total", amounts.reduce((sum, cents) => sum + BigInt(cents), 0n)]);
+  }
+  const createCells = ([label, cents]) => [label, formatAmount(cents, cooperative)];
+  const table = createTable(COLUMNS, rows.map(createCells), totals.map(createCells));
+  const count = isStaff ? `${matches.length} of ${formatCount(memberIds.length, "member")}` : "";
+  return [createNote(count), createElement("div", { class: "scroll" }, table)];
 }
 
 // Returns the payouts by member ID, or null between a restore and the treasurer's reconciliation.
@@ -58,12 +94,12 @@ async function fetchPayouts(month) {
   }
 }
 
-function describeRecipient(memberId, settlement, payouts, cooperative) {
+function describePayout(memberId, settlement, payouts, cooperative) {
   const hasPayout = settlement.amounts[memberId] > 0 || payouts?.has(memberId);
   const badge = hasPayout ? createPayoutBadge(memberId, payouts) : "";
   const payout = payouts?.get(memberId);
   const difference = payout ? describeDifference(payout, settlement.amounts[memberId], cooperative) : [];
-  return [`${memberId} `, badge, createNote(describeSettlementLimit(settlement, memberId)), ...difference];
+  return [badge, ...difference];
 }
 
 // After a restore, a payment can differ from the settled amount.

@@ -6,7 +6,7 @@ import { formatCount, formatInteger, formatTime } from "./format.js";
 import { createMemberLink } from "./members.js";
 import { canReadProfiles, fetchProfile } from "./profile.js";
 import { createLink } from "./selection.js";
-import { SKIP_CAUSES, describeAppliedUpdate, describeVeto, describeVisit } from "./wording.js";
+import { SKIP_CAUSES, describeAppliedUpdate, describePeriod, describeVeto, describeVisit, getResult } from "./wording.js";
 
 const COLUMNS = { Member: "name", Result: "", Explanation: "detail", Score: "number" };
 
@@ -31,11 +31,13 @@ export async function loadStep({ identity, cooperative, health, selection }) {
 async function loadCells(entry, identity) {
   const cause = createElement("p", { class: "cause" }, await loadCause(entry, identity));
   const details = entry.path.map((visit) => `${describeVisit(visit, entry.step)} `);
+  if (entry.period > 1) details.push(`${describePeriod(entry.period)} `);
   if (canReadProfiles(identity)) {
     const changes = { member: entry.member_id, profile: entry.profile_version };
-    details.push(createLink(changes, `Profile version ${entry.profile_version}`, { "data-target": "profile" }));
+    const attributes = { "data-key": "profile", "data-target": "profile" };
+    details.push(createLink(changes, `Profile version ${entry.profile_version}`, attributes));
   }
-  const badge = createBadge(entry.status, entry.status);
+  const badge = createBadge(getResult(entry).style, getResult(entry).label);
   return [createMemberLink(entry.member_id), badge, [cause, ...details], formatInteger(entry.score)];
 }
 

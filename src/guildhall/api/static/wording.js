@@ -3,6 +3,20 @@
 import { formatCount, formatInteger, formatPercent, formatRange } from "./format.js";
 
 const DISCOUNT_SCALE = 1000;
+const SCORE_UNITS_PER_LOSS = 1e9;
+
+// By status, except that not_due is a result of its own: unlike other skips, it costs the member nothing.
+export const RESULTS = {
+  applied: { style: "applied", symbol: "✓", label: "applied" },
+  vetoed: { style: "vetoed", symbol: "×", label: "vetoed" },
+  skipped: { style: "skipped", symbol: "–", label: "skipped" },
+  not_due: { style: "not-due", symbol: "·", label: "between visits" },
+};
+
+export const getResult = ({ status, reason }) => RESULTS[reason === "not_due" ? reason : status];
+
+// A treasurer cannot read profiles, so its rules have only a type.
+const formatSkill = ({ skill }) => (skill === undefined ? "a skill" : `the skill ${skill}`);
 
 export const SKIP_CAUSES = {
   absent: "No node was connected.",
@@ -10,7 +24,7 @@ export const SKIP_CAUSES = {
   unresponsive: "No node has answered in time since it missed a visit.",
   slow_nodes: "The nodes compute too slowly to be visited in every step.",
   node_error: "No node could complete the visit.",
-  not_due: "The member is distant, so it supplied this step's samples in an earlier, larger visit.",
+  not_due: "Nothing is lost: this step's samples belong to an earlier, larger visit.",
   invalid: "The node's reply was malformed or not finite.",
   no_data: "No node had usable data.",
   small_group: "The step was too small to hide the words of a node that has not consented to disclosure to members.",
@@ -34,15 +48,16 @@ export const RULE_TEXTS = {
   },
   max_skill_gain: {
     describeRule: ({ skill, limit }) => `No update may improve ${skill} by more than ${limit}.`,
-    describeVeto: (value) => `The update would have improved the skill by ${value}, which is above the limit.`,
+    describeVeto: (value, rule) => `The update would have improved ${formatSkill(rule)} by ${value}, above the limit.`,
   },
   max_skill_loss: {
     describeRule: ({ skill, limit }) => `No update may worsen ${skill} by more than ${limit}.`,
-    describeVeto: (value) => `The update would have worsened the skill by ${value}, which is above the limit.`,
+    describeVeto: (value, rule) => `The update would have worsened ${formatSkill(rule)} by ${value}, above the limit.`,
   },
   max_total_skill_gain: {
     describeRule: ({ skill, limit }) => `All updates together may improve ${skill} by at most ${limit}.`,
-    describeVeto: (value) => `The update would have taken the total gain to ${value}, which is above the limit.`,
+    describeVeto: (value, rule) =>
+      `The update would have taken the total gain of ${formatSkill(rule)} to ${value}, above the limit.`,
   },
   max_update_norm: {
     describeRule: ({ limit }) => `No update may have a size (L2 norm) above ${limit}.`,
@@ -62,7 +77,17 @@ export function describeVeto({ measurement, rule_index: ruleIndex }, rule) {
   const rounded = Number(measurement.toPrecision(4));
   // Rounding must not make the measurement appear to be within the limit.
   const value = rounded <= rule.limit ? measurement : rounded;
-  return `${formatRule(rule, ruleIndex)}. ${RULE_TEXTS[rule.type].describeVeto(value)}`;
+  return `${formatRule(rule, ruleIndex)}. ${RULE_TEXTS[rule.type].describeVeto(value, rule)}`;
+}
+
+export function describeRunningTotal({ skill, limit }, { step, totalsBySkill }) {
+  const total = Number(totalsBySkill.get(skill) ?? 0) / SCORE_UNITS_PER_LOSS;
+  const share = total > 0 && limit > 0 ? `, which is ${formatPercent(total, limit)} of the limit` : "";
+  return `Running total before step ${formatInteger(step)}: ${Number(total.toPrecision(4))}${share}.`;
+}
+
+export function describePeriod(period) {
+  return `Period ${period}: the member is far away, so 1 step in ${period} visits it, for ${period} times the samples.`;
 }
 
 export function describeAppliedUpdate({ score, discount }) {
@@ -84,10 +109,22 @@ export function describeVisit(visit, step) {
   return `${parts.join("; ")}.`;
 }
 
-// Returns "" unless the limit on credit per sample reduced the member's settlement weight.
-export function describeSettlementLimit(settlement, memberId) {
-  if (!Object.hasOwn(settlement.excess_scores, memberId)) return "";
-  const excessScore = Number(settlement.excess_scores[memberId]);
-  const share = formatPercent(excessScore, excessScore + Number(settlement.weights[memberId]));
-  return `The limit on credit per sample removes ${share} of this month's weight.`;
+// Returns a sentence for the limit on credit per sample and one for the operator's decision, if they apply.
+export function listReductions(settlement, memberId) {
+  const adjustment = settlement.adjustments.findLast((each) => each.member_id === memberId);
+  // A discount of 0 revokes the earlier decisions.
+  const percent = adjustment?.discount_percent ?? 0;
+  const sentences = [];
+  if (Object.hasOwn(settlement.excess_scores, memberId) && percent < 100) {
+    const excessScore = Number(settlement.excess_scores[memberId]);
+    // The limit precedes the operator's discount, which the weight includes.
+    const limitedWeight = (100 * Number(settlement.weights[memberId])) / (100 - percent);
+    const share = formatPercent(excessScore, excessScore + limitedWeight);
+    sentences.push(`The limit on credit per sample removes ${share} of this month's weight.`);
+  }
+  if (percent > 0) {
+    const decision = percent === 100 ? "excluded the member from this month" : `discounted this month by ${percent}%`;
+    sentences.push(`The operator ${decision}. Reason: ${adjustment.reason}`);
+  }
+  return sentences;
 }
