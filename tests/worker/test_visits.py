@@ -7,7 +7,7 @@ from guildhall.formats.wire.agent_messages import BackwardRequest, ForwardReply,
 from guildhall.formats.wire.step_messages import StartEpoch, WorkerStatus
 from guildhall.worker.shard import FilterJob, Shard
 from guildhall.worker.visits import RequestForward, TrunkJob
-from tests.support.worker import ARCHIVE_LINKS, EMPTY, MEMBER_IDS, QUOTA, get_initial_cursor
+from tests.support.worker import ARCHIVE_LINKS, EMPTY, MEMBER_IDS, QUOTA, WorkerHarness, get_initial_cursor
 
 
 def list_reasons(decisions):
@@ -264,3 +264,15 @@ def test_first_step_of_a_new_leader_hedges_only_nearby_members_early(
     worker.advance_time(0.15)
 
     assert len(worker.list_attempts("archive")) == expected_attempt_count
+
+
+def test_second_hedge_goes_to_a_node_that_has_answered_a_ping(monkeypatch):
+    node_ids = [f"node-{index}" for index in range(6)]
+    monkeypatch.setattr("tests.support.worker.NODE_IDS", node_ids)
+    for live_node_id in node_ids:
+        worker = WorkerHarness()
+        worker.silent_links = {("archive", node_id) for node_id in node_ids if node_id != live_node_id}
+        worker.start_step()
+        worker.advance_time(0.13)
+
+        assert worker.finish_step()["archive"].attempt.node.node_id == live_node_id

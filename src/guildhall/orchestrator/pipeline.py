@@ -78,6 +78,7 @@ class Pipeline:
         # Set from the begin of next_step until its plan is sent.
         self._next_pin: Pin | None = None
         self._assigned_shards: Shards = {}
+        membership.shards = committed.state.shards
         # When a worker last delivered a result, or a step started with none outstanding.
         self._progress_time = 0.0
         self._reduction_time: float | None = None

@@ -1,7 +1,7 @@
 """One step on the orchestrator: collects the shards' entries and scores, and drafts the record. No I/O."""
 
-from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from collections.abc import Iterable
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -18,6 +18,7 @@ from guildhall.formats.weights import Checkpoint, encode_checkpoint
 from guildhall.formats.wire.step_messages import HostResult, ShardScores, ShardUpdate, StartStep, StepDraft
 from guildhall.learning.inspection import SampleInspector
 from guildhall.learning.update import advance_planner_state
+from guildhall.orchestrator.assignment import Shards
 from guildhall.orchestrator.durations import Visits
 
 
@@ -32,6 +33,8 @@ class PlannerState:
     skill_totals: SkillTotals
     # Those of that step, by member index. A missing member has 0.
     period_exponents: bytes = b""
+    # The next epoch starts from these, because a member's new worker must find its slow nodes again.
+    shards: Shards = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -51,9 +54,7 @@ class PendingStep:
     record_scores may precede reduce_shards, because another worker's ShardUpdate can be delayed.
     """
 
-    def __init__(
-        self, plan: StartStep, pin: Pin, shards: Mapping[str, Sequence[str]], backends: Iterable[str]
-    ) -> None:
+    def __init__(self, plan: StartStep, pin: Pin, shards: Shards, backends: Iterable[str]) -> None:
         self.key = plan.key
         # These four are set by reduce_shards.
         self.result: PlannerState | None = None
@@ -129,6 +130,7 @@ class PendingStep:
             control,
             advance_skill_totals(parent.skill_totals, control, self.entries),
             self._plan.period_exponents,
+            self._shards,
         )
         visit_seconds = np.array([seconds for update in updates for seconds in update.visit_seconds])
         round_trips = np.array([seconds for update in updates for seconds in update.round_trip_seconds])

@@ -5,11 +5,11 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Iterable
 from dataclasses import dataclass
 
+from guildhall.accounting.group_gate import GroupGate
 from guildhall.formats.wire.step_messages import WorkerStatus
+from guildhall.learning.inspector_cache import InspectorCache
 from guildhall.orchestrator.assignment import LoadModel
 from guildhall.orchestrator.durations import DurationEstimate
-from guildhall.orchestrator.group_gate import GroupGate
-from guildhall.orchestrator.inspector_cache import InspectorCache
 from guildhall.orchestrator.slow_hosts import SlowHostDetector
 from guildhall.orchestrator.warm_up import WARM_UP_SECONDS, WarmUpTracker
 

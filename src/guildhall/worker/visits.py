@@ -154,7 +154,8 @@ class Visit:
             has_admitted_node = any(map(self._is_admitted, sessions))
             self.skip_reason = Reason.UNRESPONSIVE if has_admitted_node else Reason.SMALL_GROUP
         if self._index_in_order == VISITS_PER_ORDER - PING_AHEAD_VISIT_COUNT:
-            actions += self._ping_next_nodes(now)
+            nodes = order_nodes(self.request.permutation_seed, self._order_index + 1, self.request.member)
+            actions += self._ping_nodes(nodes[:PINGED_NODE_COUNT], now)
         return actions
 
     def handle_reply(self, session: AgentSession, reply: VisitReply, now: float) -> list[VisitAction]:
@@ -224,6 +225,9 @@ class Visit:
                 attempt.is_hedged = True
                 actions += self._start_attempt(Reason.LATE, now)
                 actions.append(attempt.session.check_responsiveness(now))
+                # The siblings may share a failed machine, and the next hedge must not try them one by one.
+                if self._attempt_count == 2:
+                    actions += self._ping_nodes(self._untried_nodes, now)
             elif now >= attempt.request_time + self.timers.timeout_seconds:
                 self._sessions.record_timeout(attempt.session, self.timers.timeout_seconds, now)
                 actions += self._replace_attempt(attempt, Reason.LATE, now)
@@ -245,11 +249,10 @@ class Visit:
         """Counts from the ping, because a worker that stalls sends it late."""
         return attempt.ping_time + self.timers.silence_seconds if _awaits_pong(attempt) else math.inf
 
-    def _ping_next_nodes(self, now: float) -> list[Send]:
-        nodes = order_nodes(self.request.permutation_seed, self._order_index + 1, self.request.member)
+    def _ping_nodes(self, nodes: list[Node], now: float) -> list[Send]:
         return [
             session.check_responsiveness(now)
-            for session in map(self._find_session, nodes[:PINGED_NODE_COUNT])
+            for session in map(self._find_session, nodes)
             if session and not session.has_failed and not self._find_attempt(session)
         ]
 
