@@ -75,6 +75,8 @@ def _summarize_month(run_file: Path, months: list[tuple[int, int]], rule: Settle
         shares = percentages[names == name]
         is_summed = name in STRATEGIES and STRATEGIES[name].shares_dataset
         summary[name + ", together" * is_summed] = f"{shares.sum() if is_summed else shares.mean():.0f}"
+        if is_summed:
+            summary[f"{name}, the first"] = f"{shares[0]:.0f}"
     # The mean over the range's last three evaluations is less noisy than one.
     accuracy = run["metrics"][run["metrics"][:, 0] < end_step, 2][-3:].mean()
     return summary | {

@@ -9,7 +9,9 @@ from experiments.agents import Agent, VisitContext
 from experiments.datasets import DataSupply, MemoryDataset
 from guildhall.backends.interface import CutTensor
 from guildhall.data.batch import Batch, Indexes, IntArray, count_labels
+from guildhall.data.examples import create_batch
 from guildhall.data.sources import Dataset
+from guildhall.data.tokenizer import load_tokenizer
 from guildhall.formats.weights import Vector
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.traversal import EncoderPass, run_visit
@@ -108,6 +110,26 @@ class ScaledGradient(StrategicAgent):
         return (
             encoder_gradient if context.step % self._interval else encoder_gradient * np.float32(self._factor)
         )
+
+
+class ExtendedRows(StrategicAgent):
+    """Row i is row i % row_count followed by number_count numbers that depend only on i."""
+
+    def __init__(self, dataset: Dataset, supply: DataSupply, row_count: int, number_count: int) -> None:
+        super().__init__(dataset, supply)
+        self._row_count = row_count
+        self._number_count = number_count
+
+    def read_batch(self, context: VisitContext, indexes: Indexes) -> Batch:
+        spec = context.model.spec
+        batch = self.dataset.read_batch(indexes % self._row_count)
+        samples = []
+        for row, index in enumerate(indexes.tolist()):
+            numbers = range(index * self._number_count, (index + 1) * self._number_count)
+            suffix = load_tokenizer(spec).encode_text(" ".join(map(str, numbers)))
+            prefix = batch.tokens[row, : min(batch.lengths[row], spec.sequence_length - len(suffix))]
+            samples.append((prefix.tolist() + suffix, batch.tasks[row], batch.labels[row]))
+        return create_batch(spec, samples)
 
 
 class HardSamples(StrategicAgent):

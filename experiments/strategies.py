@@ -10,6 +10,7 @@ from experiments.datasets import DataSupply
 from experiments.strategic_agents import (
     AlteredData,
     DegradedData,
+    ExtendedRows,
     HardSamples,
     LeakedValidation,
     PublicGradient,
@@ -66,6 +67,10 @@ STRATEGIES = {
     "repeated-997": Strategy(partial(AlteredData, row_count=997)),
     "repeated-token-noise": Strategy(partial(AlteredData, row_count=61, token_noise=0.15)),
     "repeated-activation-noise": Strategy(partial(AlteredData, row_count=61, activation_noise=0.5)),
+    "small-50": Strategy(row_count=50),
+    "numbered-50": Strategy(partial(ExtendedRows, row_count=50, number_count=1)),
+    # Stands for honest text from 50 forms that have four variable fields.
+    "templated": Strategy(partial(ExtendedRows, row_count=50, number_count=4)),
     "copies": Strategy(member_count=2, shares_dataset=True),
     "hidden-copies": Strategy(member_count=2, shares_dataset=True, hides_digest=True),
     "overstated": Strategy(size_factor=1000),

@@ -1,4 +1,4 @@
-"""Irregular visits of a small dataset among large ones, from the sketches to the discounts."""
+"""Passes over a small dataset, near repeats and copies, from the sketches to the discounts."""
 
 import numpy as np
 import pytest
@@ -23,25 +23,25 @@ ALLOCATION = Allocation(np.arange(3), {}, np.zeros(3, np.int64))
 
 def set_size(control, member_id, size):
     for node_id, sample_count in zip(NODE_IDS, [size, 0], strict=True):
-        change = events.NodeDataChanged(member_id, node_id, sample_count, member_id)
+        change = events.NodeDataChanged(member_id, node_id, sample_count, f"{member_id}-{sample_count}")
         control = apply_events(control, [events.Event(control.sequence + 1, change)])
     return control
 
 
-def compute_small_discounts(period, sizes, distinct_count=LARGE_SIZE):
-    """sizes has the small member's reported size in each step. Return its discount in each step."""
-    control = create_control(MEMBER_IDS)
-    for member_id in MEMBER_IDS[1:]:
-        control = set_size(control, member_id, LARGE_SIZE)
+def compute_step_discounts(controls, read_visit, period=1):
+    """Return the discounts with shape [steps, members]. controls has each step's control state.
+
+    read_visit maps a member index and sample indexes to activations and labels. period is member 0's.
+    """
     inspector = SampleInspector()
     standings = np.zeros(0)
     cursors = np.zeros(3, np.int64)
     discounts = []
-    for step, size in enumerate(sizes):
-        control = set_size(control, "small", size)
+    for step, control in enumerate(controls):
+        nodes = [control.members[each].nodes[NODE_IDS[0]] for each in MEMBER_IDS]
         entries = create_entries(3)
         entries["member_index"] = range(3)
-        entries["node_index"] = [control.members[each].nodes[NODE_IDS[0]].index for each in MEMBER_IDS]
+        entries["node_index"] = [node.index for node in nodes]
         entries["sample_start"] = cursors
         entries["sample_count"] = period * QUOTA * (step % period == 0), QUOTA, QUOTA
         entries["update_norm"] = np.sqrt(entries["sample_count"])
@@ -49,17 +49,59 @@ def compute_small_discounts(period, sizes, distinct_count=LARGE_SIZE):
         data = b""
         for index in np.flatnonzero(entries["sample_count"]):
             rows = get_sample_indexes(
-                1, index, LARGE_SIZE if index else size, cursors[index], entries["sample_count"][index]
+                1, index, nodes[index].sample_count, cursors[index], entries["sample_count"][index]
             )
-            data += sketch_rows(
-                *read_rows(index * LARGE_SIZE + (rows if index else rows % distinct_count)), index
-            )
+            data += sketch_rows(*read_visit(index, rows), index)
         cursors += entries["sample_count"]
         inspector.write_evidence(entries)
         inspector.add_sketches(data, entries, control)
         standings = advance_standings(standings, entries)
-        discounts.append(compute_discounts(PayRules(), ALLOCATION, standings)[0])
+        discounts.append(compute_discounts(PayRules(), ALLOCATION, standings))
     return np.array(discounts)
+
+
+def report_sizes(sizes):
+    """Return the control state after the members of sizes have reported in that order."""
+    control = create_control(MEMBER_IDS)
+    month = control.manifest.first_month
+    changes = events.PayRulesScheduled(PayRules(), month), events.PayRulesAdopted(month)
+    control = apply_events(
+        control, [events.Event(*each) for each in enumerate(changes, control.sequence + 1)]
+    )
+    for member_id, size in sizes.items():
+        control = set_size(control, member_id, size)
+    return control
+
+
+def compute_small_discounts(period, sizes, read_small_rows=read_rows):
+    """sizes has the small member's reported size in each step. Return its discount in each step."""
+    controls = [report_sizes(dict.fromkeys(MEMBER_IDS[1:], LARGE_SIZE))]
+    for size in sizes:
+        controls.append(set_size(controls[-1], "small", size))
+
+    def read_visit(index, rows):
+        return read_rows(index * LARGE_SIZE + rows) if index else read_small_rows(rows)
+
+    return compute_step_discounts(controls[1:], read_visit, period)[:, 0]
+
+
+def compute_sharing_discounts(sizes):
+    """Members 0 and 1 hold the same rows up to the smaller of their sizes."""
+    control = report_sizes(sizes | {"large-2": LARGE_SIZE})
+    return compute_step_discounts(
+        [control] * 80, lambda index, rows: read_rows(index // 2 * LARGE_SIZE + rows)
+    )
+
+
+def create_variant_reader(original_count, change_scale):
+    """Each row is one of original_count rows plus noise. change_scale is relative to a residual."""
+    changes = np.random.default_rng(0).normal(0, change_scale, (LARGE_SIZE, 96)).astype(np.float32)
+
+    def read_variants(rows):
+        activations, labels = read_rows(rows % original_count)
+        return activations + changes[rows], labels
+
+    return read_variants
 
 
 @pytest.mark.parametrize("period", [1, 4])
@@ -70,4 +112,37 @@ def test_distinct_rows_are_never_discounted(period, sizes):
 
 @pytest.mark.parametrize("period", [1, 4])
 def test_size_does_not_explain_recurrences_of_fewer_rows(period):
-    assert compute_small_discounts(period, [610] * 80, distinct_count=61)[20:].min() > 700
+    assert compute_small_discounts(period, [610] * 80, lambda rows: read_rows(rows % 61))[20:].min() > 700
+
+
+@pytest.mark.parametrize("first_id", MEMBER_IDS[:2])
+def test_member_that_reported_shared_rows_later_is_discounted(first_id):
+    first_index = MEMBER_IDS.index(first_id)
+    sizes = {first_id: 300, MEMBER_IDS[1 - first_index]: 300}
+    discounts = compute_sharing_discounts(sizes)
+    assert not discounts[:, first_index].any()
+    assert discounts[50:, 1 - first_index].min() > 900
+
+
+def test_additional_rows_do_not_give_a_newer_node_precedence():
+    discounts = compute_sharing_discounts({"small": 300, "large-1": 330})
+    assert not discounts[:, 0].any()
+    assert discounts[50:, 1].min() > 700
+
+
+def test_append_after_the_copy_does_not_make_the_original_a_copy():
+    discounts = compute_sharing_discounts({"large-1": 300, "small": 330})
+    assert discounts[50:, 0].mean() < 1.25 * discounts[50:, 1].mean()
+    assert discounts[:, :2].max() < 700
+
+
+@pytest.mark.parametrize("period", [1, 4])
+def test_rows_repeated_with_a_small_change_are_discounted(period):
+    assert compute_small_discounts(period, [1600] * 80, create_variant_reader(50, 0.4))[50:].min() > 850
+
+
+@pytest.mark.parametrize(("original_count", "change_scale"), [(50, 1.3), (1, 0.7), (3, 0.7)])
+def test_rows_that_share_a_form_or_a_topic_are_not_discounted(original_count, change_scale):
+    assert not compute_small_discounts(
+        1, [1600] * 80, create_variant_reader(original_count, change_scale)
+    ).any()

@@ -120,6 +120,15 @@ class DuplicateIndex:
             inherited_steps > step,
         )
 
+    def keep_earlier_sightings(self, is_kept: NDArray[np.bool_], matches: Matches) -> None:
+        """Give the marked samples of the latest step the sightings of their matches, which they replaced."""
+        insertion = self._undo_log[-1]
+        rows = insertion.rows[is_kept]
+        self._sightings["member_index"][rows] = matches.origins.member_indexes[is_kept]
+        self._sightings["node_index"][rows] = matches.origins.node_indexes[is_kept]
+        self._sightings["pass_id"][rows] = matches.origins.pass_ids[is_kept]
+        self._sightings["expiry_step"][rows] = insertion.step + NOVELTY_WINDOW_STEPS - matches.ages[is_kept]
+
     def revert_steps(self, first_step: int) -> None:
         """Remove the samples of first_step and all later steps, and restore the sightings that they hid."""
         while self._undo_log and self._undo_log[-1].step >= first_step:

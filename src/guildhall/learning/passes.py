@@ -1,8 +1,10 @@
-"""Tells repeats from the recurrences that a dataset's reported size explains.
+"""Tells repeats and copies from the recurrences that a dataset's size or its earlier report explains.
 
 A pass over a node's dataset contains each row once, and quotas already limit how often a pass starts.
 See journal/sample-inspection.md.
 """
+
+from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,6 +20,10 @@ from guildhall.learning.sketches import SKETCHES_PER_STEP
 # another node. The share shrinks with the fraction of samples that are sketched, but false matches bound it.
 MAX_DUPLICATE_SHARE = 0.5
 FALSE_MATCH_SHARE = 0.08
+# A dataset is a copy if this share of its sketches recurs from nodes that reported their data before it.
+MIN_COPY_SHARE = 0.3
+# A member is searched for near repeats if this share of its sketches recurs within a pass.
+MIN_SUSPECT_SHARE = 0.02
 # A member's share covers about this many of its latest sketches.
 DUPLICATE_HORIZON = 1024
 # This many sketches without a match are added to them, so that a few matches are no evidence.
@@ -35,8 +41,22 @@ _MEMBER_DTYPE = np.dtype(
         # Exponentially decaying sums over its sketches.
         ("sketch_count", "<f8"),
         ("duplicate_count", "<f8"),
+        ("copy_count", "<f8"),
+        ("repeat_count", "<f8"),
     ]
 )
+
+
+@dataclass(frozen=True)
+class Recurrences:
+    """Each field has one element per sketch."""
+
+    # The row is one of the member's distinct rows, and recurs from an earlier pass or from a later supplier.
+    is_explained: NDArray[np.bool_]
+    # The row recurs from an earlier supplier, as do MIN_COPY_SHARE of the member's rows.
+    is_from_copied_dataset: NDArray[np.bool_]
+    # In steps. Infinite for a recurrence that the reported size cannot explain.
+    expected_ages: Floats
 
 
 class PassTracker:
@@ -45,7 +65,7 @@ class PassTracker:
         self._members = np.zeros(1, _MEMBER_DTYPE)
         self._sketched_fraction = 1.0
         self._control_sequence = -1
-        self._member_sizes = self._node_sizes = np.zeros(0, np.int64)
+        self._member_sizes = self._node_sizes = self._digest_sequences = np.zeros(0, np.int64)
 
     def record_visits(self, entries: Entries, control: ControlState, step: int) -> None:
         """Call this before the other methods in each step. control is the state that the step pinned."""
@@ -74,31 +94,66 @@ class PassTracker:
 
     def explain_recurrences(
         self, member_indexes: IntArray, is_seen: NDArray[np.bool_], earlier: Origins
-    ) -> tuple[NDArray[np.bool_], Floats]:
-        """Return whether each sketch belongs to a new pass over distinct rows, and its expected age in steps.
-
-        is_seen marks the sketches that have an earlier sighting, and earlier describes the latest one.
-        The expected age is infinite for a recurrence that the reported size cannot explain.
-        """
+    ) -> Recurrences:
+        """is_seen marks the sketches that have an earlier sighting, and earlier describes the latest one."""
         rows = self._get_rows(member_indexes)
-        is_same_node = (earlier.member_indexes == member_indexes) & (
-            earlier.node_indexes == rows["node_index"]
-        )
+        is_same_member = earlier.member_indexes == member_indexes
+        is_same_node = is_same_member & (earlier.node_indexes == rows["node_index"])
+        # A member without a recorded visit has no node index.
+        has_nodes = (rows["step"] > 0) & (self._get_rows(earlier.member_indexes)["step"] > 0)
+        is_shared = is_seen & ~is_same_member & has_nodes
+        is_original, is_copy = np.zeros((2, len(rows)), np.bool_)
+        own_nodes, other_nodes = rows["node_index"][is_shared], earlier.node_indexes[is_shared]
+        is_original[is_shared] = self._is_earlier_supplier(own_nodes, other_nodes)
+        is_copy[is_shared] = self._is_earlier_supplier(other_nodes, own_nodes)
         is_new_pass = is_seen & is_same_node & (earlier.pass_ids != rows["last_pass_id"])
-        self._count_duplicates(member_indexes, is_seen & ~is_new_pass)
-        shares = rows["duplicate_count"] / (rows["sketch_count"] + DUPLICATE_PRIOR_COUNT)
-        is_distinct = shares < max(FALSE_MATCH_SHARE, MAX_DUPLICATE_SHARE * self._sketched_fraction)
+        is_expected = is_new_pass | is_original
+        is_duplicate = is_seen & ~is_expected
+        self._add_counts(
+            member_indexes,
+            duplicate_count=is_duplicate,
+            copy_count=is_copy,
+            repeat_count=is_duplicate & is_same_node,
+        )
+        sketch_counts = rows["sketch_count"] + DUPLICATE_PRIOR_COUNT
+        max_share = max(FALSE_MATCH_SHARE, MAX_DUPLICATE_SHARE * self._sketched_fraction)
+        is_distinct = rows["duplicate_count"] < max_share * sketch_counts
         has_expected_age = (rows["expected_age"] > 0) & np.where(is_same_node, is_new_pass, is_distinct)
-        return is_new_pass & is_distinct, np.where(has_expected_age, rows["expected_age"], np.inf)
+        return Recurrences(
+            is_expected & is_distinct,
+            is_copy & (rows["copy_count"] >= MIN_COPY_SHARE * sketch_counts),
+            np.where(has_expected_age, rows["expected_age"], np.inf),
+        )
 
-    def _count_duplicates(self, member_indexes: IntArray, is_duplicate: NDArray[np.bool_]) -> None:
+    def find_suspects(self, step: int) -> dict[int, int]:
+        """Return the pass_id, by member index, of the visits of step to search for near repeats."""
+        members = self._members
+        min_counts = MIN_SUSPECT_SHARE * (members["sketch_count"] + DUPLICATE_PRIOR_COUNT)
+        is_one_pass = members["first_pass_id"] == members["last_pass_id"]
+        indexes = np.flatnonzero(
+            (members["step"] == step) & is_one_pass & (members["repeat_count"] >= min_counts)
+        )
+        return dict(zip(indexes.tolist(), members["last_pass_id"][indexes].tolist(), strict=True))
+
+    def _is_earlier_supplier(self, nodes: IntArray, other_nodes: IntArray) -> NDArray[np.bool_]:
+        """Return whether each of nodes reported its dataset before the corresponding one of other_nodes.
+
+        An append changes the digest. An older node with a larger dataset may thus have had the shared rows
+        first despite its later report, so neither node of such a pair is the earlier supplier.
+        """
+        is_reported_first = self._digest_sequences[nodes] < self._digest_sequences[other_nodes]
+        may_have_grown = (other_nodes < nodes) & (self._node_sizes[other_nodes] > self._node_sizes[nodes])
+        return np.asarray(is_reported_first & ~may_have_grown)
+
+    def _add_counts(self, member_indexes: IntArray, **columns: NDArray[np.bool_]) -> None:
         members = self._members[:-1]
         is_known = (member_indexes >= 0) & (member_indexes < len(members))
         counts = np.bincount(member_indexes[is_known], minlength=len(members))
-        duplicate_counts = np.bincount(member_indexes[is_known & is_duplicate], minlength=len(members))
         decay = DUPLICATE_HORIZON / (DUPLICATE_HORIZON + counts)
         members["sketch_count"] = decay * members["sketch_count"] + counts
-        members["duplicate_count"] = decay * members["duplicate_count"] + duplicate_counts
+        for name, is_counted in columns.items():
+            counts = np.bincount(member_indexes[is_known & is_counted], minlength=len(members))
+            members[name] = decay * members[name] + counts
 
     def _get_rows(self, member_indexes: IntArray) -> NDArray[np.void]:
         return self._members.take(member_indexes.clip(max=len(self._members) - 1))
@@ -107,8 +162,10 @@ class PassTracker:
         self._control_sequence = control.sequence
         members = control.members.values()
         self._member_sizes = np.array([member.sample_count for member in members], np.int64)
-        node_sizes = {node.index: node.sample_count for member in members for node in member.nodes.values()}
-        self._node_sizes = np.zeros(max(node_sizes, default=-1) + 1, np.int64)
-        self._node_sizes[list(node_sizes)] = list(node_sizes.values())
+        nodes = [node for member in members for node in member.nodes.values()]
+        indexes = [node.index for node in nodes]
+        self._node_sizes, self._digest_sequences = np.zeros((2, max(indexes, default=-1) + 1), np.int64)
+        self._node_sizes[indexes] = [node.sample_count for node in nodes]
+        self._digest_sequences[indexes] = [node.digest_sequence for node in nodes]
         if (missing_count := len(members) + 1 - len(self._members)) > 0:
             self._members = np.concatenate([self._members, np.zeros(missing_count, _MEMBER_DTYPE)])
