@@ -1,4 +1,4 @@
-"""Passes over a small dataset, near repeats and copies, from the sketches to the discounts."""
+"""Passes over a small dataset, and rows that two members hold, from the sketches to the discounts."""
 
 import numpy as np
 import pytest
@@ -93,17 +93,6 @@ def compute_sharing_discounts(sizes):
     )
 
 
-def create_variant_reader(original_count, change_scale):
-    """Each row is one of original_count rows plus noise. change_scale is relative to a residual."""
-    changes = np.random.default_rng(0).normal(0, change_scale, (LARGE_SIZE, 96)).astype(np.float32)
-
-    def read_variants(rows):
-        activations, labels = read_rows(rows % original_count)
-        return activations + changes[rows], labels
-
-    return read_variants
-
-
 @pytest.mark.parametrize("period", [1, 4])
 @pytest.mark.parametrize("sizes", [[310] * 80, [310] * 25 + [400] * 55], ids=["constant", "growing"])
 def test_distinct_rows_are_never_discounted(period, sizes):
@@ -134,15 +123,3 @@ def test_append_after_the_copy_does_not_make_the_original_a_copy():
     discounts = compute_sharing_discounts({"large-1": 300, "small": 330})
     assert discounts[50:, 0].mean() < 1.25 * discounts[50:, 1].mean()
     assert discounts[:, :2].max() < 700
-
-
-@pytest.mark.parametrize("period", [1, 4])
-def test_rows_repeated_with_a_small_change_are_discounted(period):
-    assert compute_small_discounts(period, [1600] * 80, create_variant_reader(50, 0.4))[50:].min() > 850
-
-
-@pytest.mark.parametrize(("original_count", "change_scale"), [(50, 1.3), (1, 0.7), (3, 0.7)])
-def test_rows_that_share_a_form_or_a_topic_are_not_discounted(original_count, change_scale):
-    assert not compute_small_discounts(
-        1, [1600] * 80, create_variant_reader(original_count, change_scale)
-    ).any()

@@ -1,7 +1,5 @@
 """Turns a step's sketches into the evidence columns of entries. No I/O; see journal/sample-inspection.md."""
 
-from collections import defaultdict
-
 import numpy as np
 from numpy.typing import NDArray
 
@@ -9,9 +7,8 @@ from guildhall.accounting.control import ControlState
 from guildhall.accounting.entries import Entries, Status, create_entries
 from guildhall.accounting.standings import AGREEMENT_SCALE, EVIDENCE_COLUMNS, RECENCY_SCALE, Floats
 from guildhall.data.batch import IntArray
-from guildhall.learning.class_statistics import TASK_COUNT, ClassStatistics, Matrix, get_class_indexes
+from guildhall.learning.class_statistics import TASK_COUNT, ClassStatistics, get_class_indexes
 from guildhall.learning.duplicates import NOVELTY_WINDOW_STEPS, DuplicateIndex, Matches
-from guildhall.learning.near_repeats import NearRepeatDetector
 from guildhall.learning.passes import PassTracker, Recurrences
 from guildhall.learning.sketches import SKETCH_DTYPE, VALIDATION_INDEX
 
@@ -25,8 +22,6 @@ FULL_NOVELTY_AGE_RATIO = 1.25
 MIN_EVIDENCE_COUNT = 24
 # Fewer suffice if their agreement is this many standard deviations of random labels below the expected one.
 CONCLUSIVE_DEVIATION = 3
-# A step searches this many unconfirmed suspects for near repeats, which bounds the time for honest members.
-SUSPECTS_PER_STEP = 2
 
 
 class SampleInspector:
@@ -39,8 +34,6 @@ class SampleInspector:
     def __init__(self) -> None:
         self._statistics = ClassStatistics()
         self._index = DuplicateIndex()
-        # By member index.
-        self._detectors: defaultdict[int, NearRepeatDetector] = defaultdict(NearRepeatDetector)
         self._generator = np.random.default_rng(0)
         self._step_count = 0
         self._validation_data = b""
@@ -93,14 +86,12 @@ class SampleInspector:
         self._index.keep_earlier_sightings(recurrences.is_from_copied_dataset, matches)
         is_duplicate = is_seen & ~recurrences.is_explained & is_member
         is_copy = is_duplicate & (matches.origins.member_indexes != member_indexes)
-        is_near_repeat = self._find_near_repeats(residuals, class_indexes, member_indexes)
-        recencies = _compute_recencies(matches, member_indexes, recurrences)
         columns = {
             "compared_count": is_member,
             "agreement_count": signs > 0,
             "expected_agreement": self._estimate_agreement(sketches["task"] % TASK_COUNT, signs, ~is_member),
-            "recency": np.where(is_near_repeat, RECENCY_SCALE - 1, recencies),
-            "repeat_count": (is_duplicate | is_near_repeat) & ~is_copy,
+            "recency": _compute_recencies(matches, member_indexes, recurrences),
+            "repeat_count": is_duplicate & ~is_copy,
             "copy_count": is_copy,
             "validation_count": matches.is_validation,
         }
@@ -122,8 +113,6 @@ class SampleInspector:
         if step_count:
             self._step_count -= step_count
             self._index.revert_steps(self._step_count + 1)
-            for detector in self._detectors.values():
-                detector.revert_steps(self._step_count + 1)
             # Evidence that is still withheld stays, or frequent aborts would withhold it for good.
             self._evidence[self._has_min_evidence] = 0
 
@@ -136,22 +125,6 @@ class SampleInspector:
         for name in *EVIDENCE_COLUMNS, "copied_member_index":
             entries[name][is_written] = self._evidence[name][indexes]
             self._evidence[name][indexes] = 0
-
-    def _find_near_repeats(
-        self, residuals: Matrix, class_indexes: IntArray, member_indexes: IntArray
-    ) -> NDArray[np.bool_]:
-        is_near_repeat = np.zeros(len(residuals), np.bool_)
-        pass_ids = self._passes.find_suspects(self._step_count)
-        confirmed = [index for index in pass_ids if self._detectors[index].is_confirmed]
-        unconfirmed = [index for index in pass_ids if not self._detectors[index].is_confirmed]
-        self._generator.shuffle(unconfirmed)
-        for index in confirmed + unconfirmed[:SUSPECTS_PER_STEP]:
-            if len(rows := np.flatnonzero(member_indexes == index)):
-                vectors = residuals[rows] @ self._statistics.whitening
-                is_near_repeat[rows] = self._detectors[index].match_samples(
-                    vectors, class_indexes[rows], pass_ids[index], self._step_count
-                )
-        return is_near_repeat
 
     def _add_members(self, member_count: int) -> None:
         if (missing_count := member_count - len(self._evidence)) > 0:

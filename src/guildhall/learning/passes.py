@@ -22,8 +22,6 @@ MAX_DUPLICATE_SHARE = 0.5
 FALSE_MATCH_SHARE = 0.08
 # A dataset is a copy if this share of its sketches recurs from nodes that reported their data before it.
 MIN_COPY_SHARE = 0.3
-# A member is searched for near repeats if this share of its sketches recurs within a pass.
-MIN_SUSPECT_SHARE = 0.02
 # A member's share covers about this many of its latest sketches.
 DUPLICATE_HORIZON = 1024
 # This many sketches without a match are added to them, so that a few matches are no evidence.
@@ -42,7 +40,6 @@ _MEMBER_DTYPE = np.dtype(
         ("sketch_count", "<f8"),
         ("duplicate_count", "<f8"),
         ("copy_count", "<f8"),
-        ("repeat_count", "<f8"),
     ]
 )
 
@@ -108,13 +105,7 @@ class PassTracker:
         is_copy[is_shared] = self._is_earlier_supplier(other_nodes, own_nodes)
         is_new_pass = is_seen & is_same_node & (earlier.pass_ids != rows["last_pass_id"])
         is_expected = is_new_pass | is_original
-        is_duplicate = is_seen & ~is_expected
-        self._add_counts(
-            member_indexes,
-            duplicate_count=is_duplicate,
-            copy_count=is_copy,
-            repeat_count=is_duplicate & is_same_node,
-        )
+        self._add_counts(member_indexes, duplicate_count=is_seen & ~is_expected, copy_count=is_copy)
         sketch_counts = rows["sketch_count"] + DUPLICATE_PRIOR_COUNT
         max_share = max(FALSE_MATCH_SHARE, MAX_DUPLICATE_SHARE * self._sketched_fraction)
         is_distinct = rows["duplicate_count"] < max_share * sketch_counts
@@ -124,16 +115,6 @@ class PassTracker:
             is_copy & (rows["copy_count"] >= MIN_COPY_SHARE * sketch_counts),
             np.where(has_expected_age, rows["expected_age"], np.inf),
         )
-
-    def find_suspects(self, step: int) -> dict[int, int]:
-        """Return the pass_id, by member index, of the visits of step to search for near repeats."""
-        members = self._members
-        min_counts = MIN_SUSPECT_SHARE * (members["sketch_count"] + DUPLICATE_PRIOR_COUNT)
-        is_one_pass = members["first_pass_id"] == members["last_pass_id"]
-        indexes = np.flatnonzero(
-            (members["step"] == step) & is_one_pass & (members["repeat_count"] >= min_counts)
-        )
-        return dict(zip(indexes.tolist(), members["last_pass_id"][indexes].tolist(), strict=True))
 
     def _is_earlier_supplier(self, nodes: IntArray, other_nodes: IntArray) -> NDArray[np.bool_]:
         """Return whether each of nodes reported its dataset before the corresponding one of other_nodes.
