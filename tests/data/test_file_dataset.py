@@ -11,16 +11,18 @@ import pyarrow.parquet
 import pytest
 from msgspec.structs import asdict, astuple, replace
 
+from guildhall.accounting.quotas import DIGEST_SEPARATOR, count_distinct_samples
 from guildhall.config import FileSource
 from guildhall.data import formats
 from guildhall.data.batch import encode_batch
 from guildhall.data.examples import Document, Example, encode_examples, stream_documents
 from guildhall.data.file_dataset import FileDataset
-from guildhall.data.index import blocks, file_scan, hash_set, indexer
+from guildhall.data.index import blocks, file_scan, hash_set, indexer, writer
 from guildhall.data.index.catalog import Catalog
 from guildhall.data.index.report import describe_usage, list_problems
 from guildhall.data.sources import DatasetChangedError, open_dataset
 from guildhall.errors import InvalidInputError
+from tests.accounting.test_quotas import create_member
 from tests.support.models import TEXT_SPEC
 from tests.support.waiting import wait_until
 
@@ -195,6 +197,33 @@ def test_append_indexes_only_new_rows_and_keeps_the_earlier_dataset(tmp_path, mo
     assert_samples(open_files(path, second), EXAMPLES)
     assert contents == [encode_lines(EXAMPLES[390:])]
     assert FileDataset(open_catalog(path), 390).digest == earlier.digest
+
+
+def count_member_samples(*datasets):
+    members = [
+        create_member(index, each.sample_count, digests=[each.digest]) for index, each in enumerate(datasets)
+    ]
+    return count_distinct_samples(members)
+
+
+def test_shuffled_copy_counts_only_for_the_first_node(path, tmp_path):
+    shuffled = random.Random(0).sample(EXAMPLES[:300], 300) + EXAMPLES[:5]
+    original = open_files(path)
+    copy = open_files(write_examples(tmp_path / "copy.csv", shuffled))
+    other = open_files(write_examples(tmp_path / "other.jsonl", EXAMPLES[100:]))
+    assert count_member_samples(original, copy, other) == [300, 1, 300]
+    assert copy.digest.partition(DIGEST_SEPARATOR)[0] != original.digest.partition(DIGEST_SEPARATOR)[0]
+
+
+def test_index_without_a_set_hash_keeps_its_digest_and_matches_an_exact_copy(path, tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(writer, "extend_set_hash", lambda *arguments: None)
+        open_files(path)
+    append_bytes(path, encode_lines(EXAMPLES[300:]))
+    original = open_files(path)
+    copy = open_files(write_examples(tmp_path / "copy.jsonl", EXAMPLES))
+    assert original.digest == copy.digest.partition(DIGEST_SEPARATOR)[0]
+    assert count_member_samples(original, copy) == [400, 1]
 
 
 def test_earlier_dataset_is_found_in_an_index_that_was_rebuilt_after_an_append(path):

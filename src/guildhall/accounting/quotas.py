@@ -24,6 +24,8 @@ QUOTA_CHANGES = (
 )
 # A member's rows count at most this many times as often as those of a median member with the equal share.
 MAX_RELATIVE_SAMPLING_RATE = 2
+# In a dataset_digest, this may follow the digest of the samples in order, and precede that of their set.
+DIGEST_SEPARATOR = ":"
 
 
 @dataclass(frozen=True)
@@ -64,7 +66,7 @@ def allocate_batch(control: ControlState) -> Allocation:
 
 
 def count_distinct_samples(members: list[Member]) -> list[int]:
-    """Return each member's size. Of the nodes with one dataset_digest, the first to report it counts.
+    """Return each member's size. Of nodes that share a part of dataset_digest, the first to report it counts.
 
     Digests are unverified, so by enrollment order an older node could void any dataset whose digest it knows.
     A member that has only copies gets size 1, so that it keeps the minimum quota.
@@ -73,13 +75,19 @@ def count_distinct_samples(members: list[Member]) -> list[int]:
     holders = sorted(
         (node.digest_sequence, node.index, node.dataset_digest) for nodes in node_lists for node in nodes
     )
-    first_indexes = {digest: index for _, index, digest in reversed(holders)}
+    reported_parts: set[str] = set()
+    first_indexes = set()
+    for _, index, digest in holders:
+        parts = digest.split(DIGEST_SEPARATOR)
+        if reported_parts.isdisjoint(parts):
+            first_indexes.add(index)
+        reported_parts.update(parts)
     return [
         min(
             member.sample_count,
             max(
                 1,
-                sum(node.sample_count for node in nodes if first_indexes[node.dataset_digest] == node.index),
+                sum(node.sample_count for node in nodes if node.index in first_indexes),
             ),
         )
         for member, nodes in zip(members, node_lists, strict=True)

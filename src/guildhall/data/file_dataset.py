@@ -9,14 +9,24 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from guildhall.accounting.quotas import DIGEST_SEPARATOR
 from guildhall.accounting.records import compute_sha256
 from guildhall.data.batch import Batch, Indexes
 from guildhall.data.examples import Document, ExampleParser, Sample, create_batch
-from guildhall.data.index.blocks import decode_copied_block, extend_total_hash, hash_passages, parse_block
+from guildhall.data.index.blocks import (
+    decode_copied_block,
+    extend_set_hash,
+    extend_total_hash,
+    hash_passages,
+    parse_block,
+)
 from guildhall.data.index.catalog import Catalog, read_signature
 from guildhall.data.tokenizer import load_tokenizer
 from guildhall.errors import GuildhallError, InvalidInputError
 from guildhall.formats.indexes import BLOCKS_FILE, Segment, decode_table
+
+# In hexadecimal digits. A Hello has room for 128 characters of a whole digest.
+SET_DIGEST_LENGTH = 32
 
 
 class DatasetChangedError(GuildhallError):
@@ -37,8 +47,11 @@ class FileDataset:
         self._segments = catalog.segments
         self._blocks_path = catalog.directory / BLOCKS_FILE
         self._parser = ExampleParser(catalog.spec)
-        total_hash = self._compute_total_hash() if sample_count else 0
+        total_hash, set_hash = self._compute_hashes() if sample_count else (0, None)
         self.digest = compute_sha256(b"%b %d %d" % (catalog.encoding, sample_count, total_hash))
+        if set_hash is not None:
+            set_digest = compute_sha256(b"%b %d set %d" % (catalog.encoding, sample_count, set_hash))
+            self.digest += DIGEST_SEPARATOR + set_digest[:SET_DIGEST_LENGTH]
 
     def read_batch(self, indexes: Indexes) -> Batch:
         return create_batch(self._catalog.spec, [self._read_sample(int(index)) for index in indexes])
@@ -46,7 +59,8 @@ class FileDataset:
     def _read_sample(self, index: int) -> Sample:
         if not 0 <= index < self.sample_count:
             raise InvalidInputError(f"index={index} is outside [0, sample_count={self.sample_count})")
-        segment, previous_count, _ = self._find_segment(index)
+        segment, previous = self._find_segment(index)
+        previous_count = previous.total_sample_count if previous else 0
         blocks, sample_counts = self._read_table(segment)
         sample_ends = np.cumsum(sample_counts, dtype=np.int64)
         passage_index = int(np.searchsorted(sample_ends, index - previous_count, side="right"))
@@ -59,24 +73,29 @@ class FileDataset:
         tokens = samples[index - previous_count - int(sample_ends[passage_index])]
         return tokens, passage.task_index, passage.label_index
 
-    def _find_segment(self, index: int) -> tuple[Segment, int, int]:
-        """Return the segment of a sample, and the total sample count and total hash before that segment."""
+    def _find_segment(self, index: int) -> tuple[Segment, Segment | None]:
+        """Return the segment of a sample, and the segment before that one."""
         segment_index = bisect.bisect(self._segments, index, key=operator.attrgetter("total_sample_count"))
-        if not segment_index:
-            return self._segments[0], 0, 0
-        previous = self._segments[segment_index - 1]
-        return self._segments[segment_index], previous.total_sample_count, previous.total_hash
+        return self._segments[segment_index], self._segments[segment_index - 1] if segment_index else None
 
-    def _compute_total_hash(self) -> int:
-        segment, previous_count, previous_hash = self._find_segment(self.sample_count - 1)
+    def _compute_hashes(self) -> tuple[int, int | None]:
+        """Return the total_hash and total_set_hash of the first sample_count samples."""
+        segment, previous = self._find_segment(self.sample_count - 1)
         if segment.total_sample_count == self.sample_count:
-            return segment.total_hash
+            return segment.total_hash, segment.total_set_hash
         # The index was rebuilt after an append, so the dataset ends within a segment.
+        previous_count, total_hash, set_hash = (
+            (previous.total_sample_count, previous.total_hash, previous.total_set_hash)
+            if previous
+            else (0, 0, 0)
+        )
         blocks, sample_counts = self._read_table(segment)
         passages = [each for index in range(len(blocks)) for each in self._read_block(segment, blocks, index)]
         is_included = np.cumsum(sample_counts) <= self.sample_count - previous_count
-        hashes = hash_passages(passages)[is_included]
-        return extend_total_hash(previous_hash, previous_count, hashes, sample_counts[is_included])
+        hashes, counts = hash_passages(passages)[is_included], sample_counts[is_included]
+        return extend_total_hash(total_hash, previous_count, hashes, counts), extend_set_hash(
+            set_hash, hashes, counts
+        )
 
     def _read_table(self, segment: Segment) -> tuple[NDArray[np.void], NDArray[np.uint32]]:
         offset = segment.table_offset

@@ -100,6 +100,8 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # Of this segment and all earlier ones.
     total_sample_count: int
     total_hash: int
+    # Unlike total_hash, it does not depend on the order. None throughout a generation that version 2 began.
+    total_set_hash: int | None = None
 
 
 class Progress(msgspec.Struct, frozen=True, array_like=True):

@@ -20,7 +20,8 @@ from guildhall.learning.sketches import SKETCHES_PER_STEP
 # another node. The share shrinks with the fraction of samples that are sketched, but false matches bound it.
 MAX_DUPLICATE_SHARE = 0.5
 FALSE_MATCH_SHARE = 0.08
-# A dataset is a copy if this share of its sketches recurs from nodes that reported their data before it.
+# A dataset is a copy if this share of its sketches recurs from one member that reported its data earlier.
+# Chance matches between honest members come from many members, and so do not add up to it.
 MIN_COPY_SHARE = 0.3
 # A member's share covers about this many of its latest sketches.
 DUPLICATE_HORIZON = 1024
@@ -36,6 +37,8 @@ _MEMBER_DTYPE = np.dtype(
         ("last_pass_id", "<i4"),
         # The mean number of steps between two sketches of a row. Zero if unknown.
         ("expected_age", "<f8"),
+        # The earlier supplier from which one of its rows last recurred.
+        ("supplier_index", "<i4"),
         # Exponentially decaying sums over its sketches.
         ("sketch_count", "<f8"),
         ("duplicate_count", "<f8"),
@@ -50,7 +53,7 @@ class Recurrences:
 
     # The row is one of the member's distinct rows, and recurs from an earlier pass or from a later supplier.
     is_explained: NDArray[np.bool_]
-    # The row recurs from an earlier supplier, as do MIN_COPY_SHARE of the member's rows.
+    # The row recurs from the same earlier supplier as MIN_COPY_SHARE of the member's rows.
     is_from_copied_dataset: NDArray[np.bool_]
     # In steps. Infinite for a recurrence that the reported size cannot explain.
     expected_ages: Floats
@@ -103,6 +106,8 @@ class PassTracker:
         own_nodes, other_nodes = rows["node_index"][is_shared], earlier.node_indexes[is_shared]
         is_original[is_shared] = self._is_earlier_supplier(own_nodes, other_nodes)
         is_copy[is_shared] = self._is_earlier_supplier(other_nodes, own_nodes)
+        self._members["supplier_index"][member_indexes[is_copy]] = earlier.member_indexes[is_copy]
+        is_copy &= earlier.member_indexes == rows["supplier_index"]
         is_new_pass = is_seen & is_same_node & (earlier.pass_ids != rows["last_pass_id"])
         is_expected = is_new_pass | is_original
         self._add_counts(member_indexes, duplicate_count=is_seen & ~is_expected, copy_count=is_copy)

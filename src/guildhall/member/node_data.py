@@ -7,6 +7,7 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
+from guildhall.accounting.quotas import DIGEST_SEPARATOR
 from guildhall.config import AgentConfig, FileSource
 from guildhall.data.examples import Document, stream_documents
 from guildhall.data.file_dataset import DatasetChangedError, FileDataset
@@ -48,8 +49,14 @@ def stream_left_out_rows(config: AgentConfig) -> Iterator[str]:
 
 def find_recorded_dataset(config: AgentConfig, sample_count: int, digest: str) -> Dataset | None:
     """Return the node's data as it was when the ledger recorded digest, or None if that data is gone."""
+    # An index of an earlier release has only the first part, which alone identifies the samples in order.
+    ordered_digest = digest.partition(DIGEST_SEPARATOR)[0]
+    candidates = _list_candidates(config, sample_count)
     try:
-        return next((each for each in _list_candidates(config, sample_count) if each.digest == digest), None)
+        return next(
+            (each for each in candidates if each.digest.partition(DIGEST_SEPARATOR)[0] == ordered_digest),
+            None,
+        )
     except DatasetChangedError:
         return None
 

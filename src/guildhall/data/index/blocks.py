@@ -110,6 +110,11 @@ def extend_total_hash(
     return (total_hash + int(hash_counter(hashes, sample_ends)[sample_counts > 0].sum())) & UINT64_MASK
 
 
+def extend_set_hash(set_hash: int | None, hashes: Hashes, sample_counts: NDArray[np.uint32]) -> int | None:
+    """Add passages to the hash of a set. An unknown set_hash stays None."""
+    return None if set_hash is None else (set_hash + int(hashes[sample_counts > 0].sum())) & UINT64_MASK
+
+
 def _split_document(document: Document, spec: ModelSpec) -> list[Document]:
     texts = split_passages(document.text, spec.sequence_length)
     return [Document(text, document.task_index, document.label_index) for text in texts]

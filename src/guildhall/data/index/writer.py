@@ -11,7 +11,7 @@ from typing import BinaryIO
 import numpy as np
 from numpy.typing import NDArray
 
-from guildhall.data.index.blocks import IndexedChunk, extend_total_hash
+from guildhall.data.index.blocks import IndexedChunk, extend_set_hash, extend_total_hash
 from guildhall.data.index.catalog import Catalog
 from guildhall.data.index.hash_set import HashSet
 from guildhall.durable_files import PRIVATE_FILE_MODE, sync_directory, write_file_atomically
@@ -67,6 +67,7 @@ class IndexWriter:
         self._chunks: list[tuple[int, IndexedChunk]] = []
         self._total_sample_count = catalog.segments[-1].total_sample_count if catalog.segments else 0
         self._total_hash = catalog.segments[-1].total_hash if catalog.segments else 0
+        self._total_set_hash = catalog.segments[-1].total_set_hash if catalog.segments else 0
 
     def update_file(self, file_index: int, state: FileState, chunks: list[IndexedChunk]) -> None:
         """state describes the file including chunks."""
@@ -109,6 +110,7 @@ class IndexWriter:
     ) -> Segment:
         counts = np.where(is_first, chunk.sample_counts, 0)
         self._total_hash = extend_total_hash(self._total_hash, self._total_sample_count, chunk.hashes, counts)
+        self._total_set_hash = extend_set_hash(self._total_set_hash, chunk.hashes, counts)
         self._total_sample_count += int(counts.sum())
         table = encode_table(chunk.blocks, counts)
         table_offset = stream.tell()
@@ -126,4 +128,5 @@ class IndexWriter:
             duplicate_sample_count=int(chunk.sample_counts[~is_first].sum()),
             total_sample_count=self._total_sample_count,
             total_hash=self._total_hash,
+            total_set_hash=self._total_set_hash,
         )

@@ -43,7 +43,7 @@ class _Node:
     is_usable: bool = False
     sample_count: int = 0
     dataset_digest: str = ""
-    # Of the nodes with one dataset_digest, only the one with the least value counts under pay rules.
+    # Of nodes that share a part of dataset_digest, only that with the least value counts under pay rules.
     digest_sequence: int = 0
 
 
@@ -207,12 +207,13 @@ class ReferenceSchedule:
 
     def _compute_quotas(self) -> Integers:
         sizes = dict.fromkeys(self._members, 0)
-        digests = set()
+        digests: set[str] = set()
         for member, node in sorted(self._nodes, key=lambda pair: pair[1].digest_sequence):
             if not (member.is_enrolled and node.is_usable):
                 continue
-            is_copy = self._has_pay_rules and node.dataset_digest in digests
-            digests.add(node.dataset_digest)
+            parts = set(node.dataset_digest.split(":"))
+            is_copy = self._has_pay_rules and bool(parts & digests)
+            digests |= parts
             sizes[member.member_id] += 0 if is_copy else node.sample_count
         for member_id, member in self._members.items():
             # A member that has only copies keeps the minimum quota.
