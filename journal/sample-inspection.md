@@ -77,3 +77,22 @@ What failed:
 - The median age over samples let one large visit set it, so repeats with period 4 got a discount of only 40%. Each member now has one vote.
 - A majority over three rival labels found random labels one step sooner, but flipped labels passed 78% of its tests when a third of the data was flipped.
 - A shorter horizon for the expected agreement gained 1.5 steps and enlarged the false discounts.
+
+## Copies
+
+Two members with the same rows each lost about half. The node that reported first now keeps its novelty, and a member with 30% of its
+sketches from one earlier supplier gets none for them. The digest of a set of rows also catches shuffled copies that sketches miss.
+Percent of a clean member's pay with hidden copies (CLINC150, 20 members, narrow model, three seeds):
+
+| Steps | The first, before | After | Without a copy | Together, before | After |
+| --- | --- | --- | --- | --- | --- |
+| 0-100 | 67, 72, 80 | 100, 111, 117 | 90, 95, 106 | 125, 144, 147 | 125, 137, 140 |
+| 100-200 | 56, 60, 61 | 82, 123, 95 | 97, 110, 104 | 116, 121, 121 | 84, 125, 98 |
+
+## Near repeats (rejected)
+
+50 rows, repeated with a number appended, earn 46 to 89% of a clean member's pay, and the same rows once 1 to 12%. The commit "Discount the later
+supplier of shared rows, and near repeats" compares each sketch with its member's last 256, and acts if 70% have a neighbour at cosine 0.6.
+That paid 28 to 45% in steps 0-100 and 14 to 15% afterwards. Narrow honest members stayed at or below 55% neighbours, once four principal axes were removed.
+But honest text from 50 forms with two to four variable words was also flagged, in 7 of 8 cases with the stand-in and 1 of 8 with MiniLM
+(initial weights), so it was removed.
