@@ -1,5 +1,7 @@
 # Late members
 
+[Periods](periods.md) have replaced this design.
+
 ## Problem
 
 Every step of 0.1.0 waited for two round trips to its slowest member. With members on the internet, that gave 1.4 steps/s.

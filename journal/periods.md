@@ -1,0 +1,73 @@
+# Periods instead of lags
+
+## Problem
+
+[Lags](late-members.md) paid a stale gradient a quarter of a fresh one or less. Hiding that took 23 mechanisms and six estimates of a member's
+latency. They skipped healthy members, failed liveness in nine simulator seeds, and let one member at 0.55 s cut everyone's rate to 40%.
+Commit 97bd8c8 holds that design.
+
+## Design
+
+A distant member sends a fresh visit of `period` times its quota once per period, and the others keep the batch constant.
+No visit outlives its step, which deleted suspension, deferral, the lag planner, sample reservations and the loosened cursor checks.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| What does a period follow? | The visit's duration; pings; the wait minus the busy time that the node reports | The last. A larger visit does not help a node that computes slowly: its duration would grow with its period until it always timed out. Pings miss the transfer time, and cost messages. |
+| What about slow nodes? | Only the timeout; fewer visits of the usual size | Fewer visits (`slow_nodes`). With only a timeout, one member could hold everyone to one step per second. |
+| When may a period change? | At any due step; only at a multiple of both values | The second. Each step's quota is then supplied exactly once, so alternating between periods gains nothing, and the audit can check it. |
+| How do the others fill the batch? | Scale their quotas; one sample each and the rest in proportion | The second, with systematic rounding. Scaling rounds small quotas to zero. |
+| Does a worker keep estimates? | Its own, as before; none | None. The plan carries the leader's, so a member that moves keeps its timers. |
+| When is a broken link tried again? | After a backoff; when its ends have reconnected | Workers keep reconnecting and report the link in their status. A backoff stalled commits at every retry. |
+
+Alternating halves were not rebuilt. They had gained nothing on one machine, and 14% on 32 hosts in one pair of runs.
+Across three regions, 97bd8c8 reached 4.8 steps/s with them, and periods reach 4.2 on other machines. We did not time the two side by side,
+so the 10% that would justify them is not ruled out there.
+
+## Each change by itself
+
+Eight hosts with 8 cores, the reference workload, one run of 25 s each, before the [cheaper visit](visit-cost.md) and the [shared probes](probe-exchange.md).
+
+| Change | Commit | Hedges per step | Local visits of nearby members | Steps/s |
+| --- | --- | --- | --- | --- |
+| a440644, for comparison | | | | 5.56 |
+| Periods; a node is kept for 16 visits; the hedge follows the median visit | a248a8c | 7.8 | 51 | 5.72 |
+| The hedge follows the 90th percentile; local visits need 32 slow round trips | 711ffd7 | 1.4 | 0 | 6.24 |
+| Smaller estimators and shared probes | 888aca5 | 1.7 | 1 | 7.44 |
+| The cheaper visit | b21664c | 1.2 | 0 | 8.92 |
+| Three workers per host instead of four | | 0.6 | 0 | 9.08 |
+
+On one machine with AVX2, keeping a node for 16 visits lowered the siblings that win per step from 2.4 to 0.5; other changes were in between.
+With a new node in every step, every failure of any node cost a hedge. Ten workers instead of 16 gave 6.05 against 6.20 steps/s, and a read p99 of 41 against 56 ms.
+
+## Wrong guesses
+
+- **That the least of five round trips is free of queueing.** On busy hosts it gave 51 nearby members local visits, and once a period. A round
+  trip now counts as distance only after consecutive visits have spent 1.5 s on it.
+- **That a long period is fair.** A visit with a sixth of the batch earns a fifth less per sample, and a few early steps hold most of the credit
+  ([measurements](period-pay.md)). Both are bounded by `max_period_share`. One member of 400 at 0.9 s would need period 64 to leave the others 85% of their rate.
+  Before the bound (2cf6411) it left 94%, in one run. With it, the period ends at 16, which leaves about 65 to 75% by calculation. We chose the pay.
+  Scoring one large visit as several small updates would remove the conflict, but needs several entries per member and step.
+- **That a slow member can wait a number of steps.** Steps that also waited for a distant member stretched that to a minute after a recovery,
+  in 4 of 1,260 seeds. It now waits a time.
+- **That two timers suffice for a slow model.** Its visits mostly wait for a core, so the timeout is several seconds, and each absent node cost that much:
+  6.4 s per step instead of 1.7 with MiniLM. A long request therefore also fails when its node does not answer a ping.
+- **That a member has one distance.** A node that was delayed in step 0 made its member seem distant, and stayed in use. Nodes are now compared by their pings.
+
+## Many hosts
+
+On 32 hosts, in ms after the model arrives, median host / last host:
+
+| | Own probe | Last visit | All probes | Host's sum | Step |
+| --- | --- | --- | --- | --- | --- |
+| Default | 28 / 49 | 29 / 46 | 53 / 68 | 58 / 75 | 94 |
+| The owner splits its probe into four jobs | 19 / 42 | 34 / 51 | 46 / 62 | 52 / 70 | 91 |
+| That, and the draw starts 20 ms into the next step | 18 / 42 | 31 / 47 | 45 / 60 | 51 / 70 | 89 |
+
+Neither variant changed the rate beyond noise (10.2 and 10.0 steps/s for the first two), and neither was committed. Each stage waits for the slowest of 32 virtual machines, which
+takes twice as long as the median one. Without any probe, the last visit and the collective alone would take about 70 ms, so 15 steps/s are out of reach on these machines.
+Two workers per host gave 9.0 steps/s, and three 10.0. Moving members off a slow host gave 10.0 against 9.3, one run each.
+
+Across regions, two hosts of one region needed 170 ms for their sums and the other four 105 ms, and the collective 56 ms more. We did not find out why those two were slow.
+MiniLM gains nothing from 64 to 256 cores. Its members have one node each, so in most steps one of them has just become absent or delayed, and the step waits over a second for it.
+That cause is inferred from the timers, and was not traced.
