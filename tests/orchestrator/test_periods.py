@@ -118,3 +118,13 @@ def test_slow_nodes_are_visited_again_after_a_time_in_proportion_to_their_overru
 )
 def test_shorter_round_trip_needs_more_visits_to_count_as_distance(round_trips, expected_seconds):
     assert record_steps([(each + 0.04, each) for each in round_trips]).distance_seconds[0] == expected_seconds
+
+
+def test_longer_route_is_no_overrun_even_after_earlier_overruns():
+    estimate = record_steps([(1, 0.001)] * 3 + [(0.04, 0.001), (0.94, 0.9)])
+    assert not estimate.overrun_seconds.any()
+
+
+def test_round_trip_that_is_long_in_two_of_three_visits_is_an_overrun():
+    estimate = record_steps([(0.04, 0.001), (0.94, 0.9), (0.94, 0.9)] * 5)
+    assert estimate.overrun_seconds[0] > 0.5
