@@ -1,4 +1,7 @@
-"""The version of every stored format. Release 0.1.0 wrote version 1 of each; see docs/restore.md."""
+"""The version of every stored format; see docs/restore.md.
+
+Release 0.1.0 wrote version 1 of each. Release 0.2.0 wrote version 2, or 1 of a new or unchanged format.
+"""
 
 from dataclasses import dataclass
 
