@@ -5,6 +5,9 @@ from pathlib import Path
 import numpy as np
 import typer
 
+from experiments.pay_report import sum_month_entries
+from guildhall.accounting.pay_rules import PayRules
+from guildhall.accounting.settlement import settle_totals
 from guildhall.formats.entries import get_periods
 from guildhall.testing.checks.evidence import Evidence
 from guildhall.testing.recording.run_directory import RunDirectory
@@ -18,15 +21,19 @@ def print_cohort_pay(output_directory: Path, start_step: int = 0, end_step: int 
         raise typer.BadParameter(f"the run has {len(evidence.ledger.entries)} steps; {end_step=}")
     cohorts = evidence.workload.get_member_cohorts()
     names = np.array([cohorts[member_id].name for member_id in evidence.ledger.member_ids])
-    net_scores = entries["score"].sum(axis=0)
-    percentages = 100 * net_scores / net_scores[names == names[0]].mean()
+    member_ids = evidence.ledger.member_ids
+    totals = sum_month_entries(evidence.ledger.entries, member_ids, start_step, end_step)
+    weights = settle_totals([totals], 0, "smoothed", PayRules().max_rate_percent).weights
+    measures = {
+        "net score": entries["score"].sum(axis=0),
+        "settlement weight": np.array([weights[member_id] for member_id in member_ids]),
+    }
     for name in dict.fromkeys(names):
         is_included = names == name
-        print(
-            f"{name}: {percentages[is_included].mean():.1f}%, "
-            f"standard deviation {percentages[is_included].std():.1f}, "
-            f"median period {np.median(get_periods(entries[:, is_included])):.0f}"
-        )
+        print(f"{name}: median period {np.median(get_periods(entries[:, is_included])):.0f}")
+        for measure, values in measures.items():
+            percentages = 100 * values[is_included] / values[names == names[0]].mean()
+            print(f"  {measure} {percentages.mean():.1f}%, standard deviation {percentages.std():.1f}")
 
 
 if __name__ == "__main__":
