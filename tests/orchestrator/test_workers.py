@@ -34,6 +34,15 @@ def test_only_worker_is_used_during_its_backoff():
     assert list(pool.get_readiness(2)) == ["only"]
 
 
+def test_worker_that_trains_during_its_backoff_is_not_displaced_when_another_backoff_ends():
+    pool = create_pool("first", "second")
+    for name in ("first", "first", "second", "second", "second"):
+        pool.record_failure(name, "reason", 1)
+    pool.record_training(pool.get_readiness(1))
+
+    assert list(pool.get_readiness(4)) == ["first", "second"]
+
+
 def test_new_leader_waits_for_statuses_until_none_has_arrived_for_half_the_failure_timeout():
     pool = create_pool("fast", "slow")
     pool.start_epoch(5, 10)

@@ -63,6 +63,7 @@ class Membership:
         """Fix the workers of the epoch as those of shards."""
         self.hosts = self._group_workers(self.shards)
         self.worker_names = frozenset(self.shards)
+        self.pool.record_training(self.shards)
         return Send(tuple(self.shards), StartTraining(self.hosts, head, head_epoch))
 
     def add_events(self, events: tuple[Event, ...]) -> list[Send]:

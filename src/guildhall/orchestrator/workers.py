@@ -21,18 +21,16 @@ FAILURE_WINDOW_SECONDS = 120.0
 
 @dataclass
 class _WorkerHistory:
+    # From when the worker may train.
+    start_time: float = -math.inf
     failure_count: int = 0
     failure_time: float = -math.inf
     connect_time: float = -math.inf
     is_reconnected: bool = False
 
-    @property
-    def start_time(self) -> float:
-        """From when the worker may train."""
-        if not self.failure_count:
-            return -math.inf
-        backoff_seconds = BACKOFF_SECONDS[min(self.failure_count, len(BACKOFF_SECONDS)) - 1]
-        return max(self.failure_time, self.connect_time) + backoff_seconds
+    def start_backoff(self, now: float) -> None:
+        if self.failure_count:
+            self.start_time = now + BACKOFF_SECONDS[min(self.failure_count, len(BACKOFF_SECONDS)) - 1]
 
 
 class WorkerPool:
@@ -66,6 +64,7 @@ class WorkerPool:
             self._reconnect_deadline = now + self._failure_timeout_seconds / 4
         self.connected_names.append(name)
         self._histories[name].connect_time = now
+        self._histories[name].start_backoff(now)
 
     def record_status(self, name: str, status: WorkerStatus, head_epoch: int, now: float) -> None:
         self.statuses[name] = status
@@ -102,15 +101,20 @@ class WorkerPool:
         """Note that the worker caused steps to be aborted."""
         history = self._histories[name]
         is_consecutive = now - history.failure_time < FAILURE_WINDOW_SECONDS
-        history.failure_count = history.failure_count + 1 if is_consecutive else 1
-        history.failure_time = now
+        failure_count = history.failure_count + 1 if is_consecutive else 1
         # If a machine causes the aborts, each of its workers would otherwise fail in turn.
-        machine_names = self._list_machine_workers(name, self.statuses) if name in self.statuses else []
-        if self.failure_reasons and len(machine_names) < len(self.statuses):
-            for sibling in map(self._histories.__getitem__, machine_names):
-                sibling.failure_count = history.failure_count
-                sibling.failure_time = now
+        machine_names = self._list_machine_workers(name, self.statuses) if name in self.statuses else [name]
+        is_machine_suspect = self.failure_reasons and len(machine_names) < len(self.statuses)
+        for history in map(self._histories.__getitem__, machine_names if is_machine_suspect else [name]):
+            history.failure_count = failure_count
+            history.failure_time = now
+            history.start_backoff(now)
         self.failure_reasons.append(reason)
+
+    def record_training(self, names: Iterable[str]) -> None:
+        """If all workers train despite a backoff, the first whose backoff ends must not displace the rest."""
+        for name in names:
+            self._histories[name].start_time = -math.inf
 
     def record_commit(self) -> None:
         self.failure_reasons.clear()
