@@ -9,7 +9,7 @@ committed, and the driver continues in a new epoch.
 import logging
 import random
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from guildhall.accounting.entries import Reason, Status
@@ -49,11 +49,7 @@ class ScoredStep:
 
 
 class Pipeline:
-    """now is a monotonic time in seconds. on_stage_end receives a step and the stage that it finished.
-
-    A handler that returns an iterator acts only as that is consumed, so that messages leave as early as
-    possible. The driver must exhaust it before it calls another handler.
-    """
+    """now is a monotonic time in seconds. on_stage_end receives a step and the stage that it finished."""
 
     def __init__(
         self,
@@ -129,15 +125,15 @@ class Pipeline:
 
     def record_begin(
         self, revision: int, events: tuple[Event, ...], now: float, unix_time: float
-    ) -> Iterator[Send]:
+    ) -> list[Send]:
         """Pin next_step, whose begin transaction returned revision and events, and start it if possible."""
-        yield from self.add_events(events)
+        sends = self.add_events(events)
         self._next_pin = Pin(revision, tuple(self._unpinned_events), self.membership.control, unix_time)
         self._unpinned_events.clear()
         self._pacer.record_begin(now)
-        yield from self._start_step(now)
+        return sends + self._start_step(now)
 
-    def handle_message(self, name: str, message: messages.WorkerMessage, now: float) -> Iterator[Send]:
+    def handle_message(self, name: str, message: messages.WorkerMessage, now: float) -> list[Send]:
         is_training = name in self.membership.worker_names
         match message:
             case messages.WorkerStatus():
@@ -146,7 +142,8 @@ class Pipeline:
                 self.fail_worker(message.peer_name or name, message.reason, now)
             case messages.ShardUpdate() | messages.ShardScores() if is_training:
                 if step := next((step for step in self._pending if step.key == message.key), None):
-                    yield from self._handle_result(name, step, message, now)
+                    return self._handle_result(name, step, message, now)
+        return []
 
     def fail_worker(self, name: str, reason: str, now: float) -> None:
         """Abort the unscored steps if the worker trains in this epoch, because all workers depend on it."""
@@ -192,7 +189,7 @@ class Pipeline:
         step: PendingStep,
         message: messages.ShardUpdate | messages.ShardScores,
         now: float,
-    ) -> Iterator[Send]:
+    ) -> list[Send]:
         self._pacer.record_result_interval(now - self._progress_time)
         self._progress_time = now
         try:
@@ -207,9 +204,10 @@ class Pipeline:
                     step.record_scores(name, message)
         except IntegrityError as error:
             self.fail_worker(name, str(error), now)
-        if step.has_all_entries and not step.result and step in self._pending:
-            yield from self._reduce_step(step, now)
+        can_reduce = step.has_all_entries and not step.result and step in self._pending
+        sends = self._reduce_step(step, now) if can_reduce else []
         self._collect_scored_steps(now)
+        return sends
 
     def _count_unreduced_steps(self) -> int:
         return sum(not step.result for step in self._pending)
@@ -223,25 +221,25 @@ class Pipeline:
         results = ((step.key.step + 1, step.result) for step in reversed(self._pending) if step.result)
         return next(results, self._get_scored_state())
 
-    def _start_step(self, now: float) -> Iterator[Send]:
+    def _start_step(self, now: float) -> list[Send]:
         """Send the plan of next_step if it is begun and few enough of its predecessors are unreduced."""
         membership = self.membership
         unreduced_count = self._count_unreduced_steps()
         if self.abort_reason or self._next_pin is None or unreduced_count > self._pacer.max_steps_ahead:
-            return
-        yield from membership.update_routes(now)
+            return []
+        sends = membership.update_routes(now)
         if not membership.can_start_step(now) or membership.needs_other_workers:
             self.abort_steps(self.next_step, membership.get_pause_reason(now) or "the workers have changed")
-            return
+            return sends
         if not membership.hosts:
-            yield membership.start_training(self.committed.head, self.committed.epoch)
+            sends.append(membership.start_training(self.committed.head, self.committed.epoch))
         if membership.shards != self._assigned_shards:
             # A member's next worker needs its cursors and totals, which follow from the parent's entries.
             if unreduced_count:
-                return
+                return sends
             self._assigned_shards = membership.shards
-            yield from build_assignments(membership, self.next_step, self._get_reduced_state()[1])
-        yield self._send_plan(self._next_pin, now)
+            sends += build_assignments(membership, self.next_step, self._get_reduced_state()[1])
+        return [*sends, self._send_plan(self._next_pin, now)]
 
     def _send_plan(self, pin: Pin, now: float) -> Send:
         membership = self.membership
@@ -256,7 +254,7 @@ class Pipeline:
         self._on_stage_end(plan.key.step, "parent_wait")
         return Send(tuple(membership.shards), plan)
 
-    def _reduce_step(self, step: PendingStep, now: float) -> Iterator[Send]:
+    def _reduce_step(self, step: PendingStep, now: float) -> list[Send]:
         """Each worker sends its entries in step order, so the parent is already reduced."""
         self._on_stage_end(step.key.step, "traversal")
         visits = step.reduce_shards(self._get_reduced_state()[1], self._inspector)
@@ -268,9 +266,10 @@ class Pipeline:
         self._pacer.record_reduction(is_productive=bool((step.entries["status"] == Status.APPLIED).any()))
         self._on_stage_end(step.key.step, "reduce")
         self._pool.slow_hosts.record_step(self.membership.hosts, now)
-        yield from self._start_step(now)
+        sends = self._start_step(now)
         self._inspector.add_sketches(step.get_sketches(), step.entries, self._get_reduced_state()[1].control)
         self._pool.inspector_cache.record_inspection(step.key.step)
+        return sends
 
     def _collect_scored_steps(self, now: float) -> None:
         """Draft records in step order, since each contains its parent's hash."""
