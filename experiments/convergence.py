@@ -22,7 +22,7 @@ from guildhall.accounting.profiles import ExcludeTask
 from guildhall.accounting.validation_draw import is_held_out_loss_due
 from guildhall.data.held_out import MAX_HELD_OUT_SAMPLES
 from guildhall.learning.evaluation import LossEvaluator
-from guildhall.runtime import configure_allocator
+from guildhall.system.runtime import configure_allocator
 
 MEMBER_COUNT = 8
 # By scenario, the steps in which every member excludes the first task.

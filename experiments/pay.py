@@ -18,7 +18,7 @@ from guildhall.accounting.entries import create_entries
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.learning.evaluation import LossEvaluator
-from guildhall.runtime import configure_allocator
+from guildhall.system.runtime import configure_allocator
 
 SAVE_INTERVAL = 100
 SAMPLES_PER_MEMBER = 10

@@ -26,7 +26,7 @@ from guildhall.accounting.settlement import settle_totals
 from guildhall.config import load_config
 from guildhall.data.sources import Dataset
 from guildhall.learning.sampling import Floats
-from guildhall.runtime import configure_allocator
+from guildhall.system.runtime import configure_allocator
 from guildhall.testing.workload.spec import Workload
 
 SAVE_INTERVAL = 100

@@ -15,7 +15,7 @@ from experiments.trainer import Trainer
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profiles import ExcludeTask, MaxSkillGain, MaxTotalSkillGain, Rules
 from guildhall.data.synthetic import SYNTHETIC_TASKS, create_validation_set
-from guildhall.runtime import configure_allocator
+from guildhall.system.runtime import configure_allocator
 from guildhall.testing.workload.cooperative import create_cluster_spec
 from guildhall.testing.workload.spec import Cohort, RuleMix, Workload
 

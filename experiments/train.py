@@ -17,7 +17,7 @@ from guildhall.config import load_config
 from guildhall.data.hashing import derive_seed
 from guildhall.data.synthetic import create_validation_set
 from guildhall.formats.weights import decode_checkpoint, encode_checkpoint
-from guildhall.runtime import configure_allocator
+from guildhall.system.runtime import configure_allocator
 from guildhall.testing.workload.spec import Workload
 
 SAVE_INTERVAL = 50

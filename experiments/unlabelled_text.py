@@ -22,7 +22,7 @@ from guildhall.data.examples import Example, encode_examples
 from guildhall.data.sources import Dataset
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.models.options import complete_options
-from guildhall.runtime import configure_allocator
+from guildhall.system.runtime import configure_allocator
 
 MINILM_FIELDS: dict[str, Any] = {
     "factory": "huggingface",

@@ -5,7 +5,7 @@ import sys
 import pytest
 from hypothesis import settings
 
-from guildhall.runtime import exit_with_parent, limit_thread_counts
+from guildhall.system.runtime import exit_with_parent, limit_thread_counts
 
 UNCAPTURED_STDERR_KEY = pytest.StashKey[int]()
 # In descending order of the duration of their files.

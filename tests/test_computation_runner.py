@@ -1,7 +1,7 @@
 import asyncio
 import threading
 
-from guildhall.computation_runner import ComputationRunner
+from guildhall.system.computation_runner import ComputationRunner
 
 
 def test_unknown_computation_uses_the_thread_and_a_short_one_the_event_loop():

@@ -3,7 +3,7 @@ import os
 
 import pytest
 
-from guildhall.durable_files import create_directory, write_file_atomically
+from guildhall.system.durable_files import create_directory, write_file_atomically
 
 
 def test_write_replaces_content_and_mode(tmp_path):

@@ -11,15 +11,16 @@ SOURCE_DIRECTORY = Path(guildhall.__file__).parent
 # From the lowest layer to the highest. A module belongs to the component that is its longest prefix, and may
 # import only that component and those of lower layers.
 LAYERS = (
-    ("computation_runner", "durable_files", "errors", "exception_groups", "runtime", "slices", "tokens"),
+    ("errors",),
+    ("system",),
     ("data.hashing", "formats"),
-    ("accounting", "output_directory", "problems"),
+    ("accounting", "schemas.problems"),
     ("config",),
-    ("data", "formats.wire", "metrics", "model_config"),
-    ("models", "pay_schemas", "schemas", "transport"),
+    ("data", "formats.wire", "system.metrics"),
+    ("models", "schemas", "transport"),
     ("backends",),
     ("client", "learning"),
-    ("ledger", "statements"),
+    ("ledger",),
     ("dataplane",),
     ("scoring",),
     ("agent", "api", "ledger.replica", "member", "orchestrator", "worker"),

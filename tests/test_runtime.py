@@ -7,7 +7,7 @@ from tests.support.waiting import wait_until
 
 SERVER_SCRIPT = """
 import asyncio, logging
-from guildhall.runtime import configure_process, run_until_signal
+from guildhall.system.runtime import configure_process, run_until_signal
 
 async def serve_forever():
     try:
@@ -21,7 +21,7 @@ run_until_signal(serve_forever())
 """
 EXHAUSTED_DESCRIPTORS_SCRIPT = """
 import asyncio, contextlib, os, resource
-from guildhall import runtime
+from guildhall.system import runtime
 
 async def exhaust_descriptors():
     with contextlib.suppress(OSError):
@@ -37,7 +37,7 @@ runtime.run_until_signal(exhaust_descriptors())
 """
 PARENT_SCRIPT = """
 import os, time
-from guildhall.runtime import exit_with_parent
+from guildhall.system.runtime import exit_with_parent
 
 parent_pid = os.getpid()
 if os.fork() == 0:

@@ -23,9 +23,9 @@ from guildhall.errors import IntegrityError, InvalidInputError
 from guildhall.formats.exports import FORMAT_LINE
 from guildhall.formats.heads import encode_stored_head
 from guildhall.formats.weights import decode_weights, encode_weights
-from guildhall.ledger import keys
 from guildhall.ledger.export import stream_credit_export, stream_export
-from guildhall.ledger.transactions import Put
+from guildhall.ledger.keyspace import keys
+from guildhall.ledger.keyspace.transactions import Put
 from tests.support.coroutines import run_async
 from tests.support.memory_ledger import FIRST_MONTH, PARAMETER_SHAPES, MemoryLedger
 

@@ -18,7 +18,7 @@ from guildhall.accounting.progress import (
 )
 from guildhall.accounting.records import decode_record
 from guildhall.accounting.validation_draw import is_held_out_loss_due
-from guildhall.ledger.admission import MAX_PENDING_EVENTS_PER_MEMBER
+from guildhall.ledger.control.admission import MAX_PENDING_EVENTS_PER_MEMBER
 from tests.support.replica_chain import Chain
 
 GENESIS = decode_record(Chain().payloads[0].record)

@@ -7,11 +7,11 @@ import pytest
 
 from guildhall.agent import service
 from guildhall.agent.config_file import ConfigChangedError
-from guildhall.computation_runner import ComputationRunner
 from guildhall.config import Endpoint
 from guildhall.data.sources import DatasetChangedError
-from guildhall.exception_groups import raise_first_error
 from guildhall.formats.wire.agent_messages import ForwardReply, ForwardRequest, Hello, VisitIdentity, VisitKey
+from guildhall.system.computation_runner import ComputationRunner
+from guildhall.system.exception_groups import raise_first_error
 from guildhall.transport.agent_handshake import AGENT_CHANNEL
 from guildhall.transport.connection import Connection, encode_frame
 from tests.support.coroutines import run_async

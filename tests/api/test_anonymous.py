@@ -5,9 +5,9 @@ import httpx
 import pytest
 
 from guildhall.accounting.events import TokenIssued
+from guildhall.accounting.tokens import hash_token
 from guildhall.api import anonymous, rate_limits
 from guildhall.api.responses import encode_result
-from guildhall.tokens import hash_token
 from tests.support.api import assert_problem, create_headers
 from tests.support.coroutines import run_async
 from tests.support.memory_ledger import MemoryLedger

@@ -19,7 +19,7 @@ from guildhall.accounting.profiles import ExcludeTask, MaxSkillGain, MaxSkillLos
 from guildhall.accounting.sample_losses import LossCause
 from guildhall.api import breakdowns
 from guildhall.api.cost_wording import describe_cost
-from guildhall.statements import format_breakdown
+from guildhall.client.statements import format_breakdown
 from tests.support.coroutines import run_async
 from tests.support.memory_ledger import FIRST_MONTH, MEMBER_IDS, MemoryLedger
 

@@ -9,12 +9,11 @@ import pytest
 import typer
 from msgspec.structs import replace
 
-from guildhall import statements
+from guildhall.accounting.tokens import hash_token
 from guildhall.api.app import OPERATIONS
 from guildhall.cli.main import main
-from guildhall.client import Client
+from guildhall.client import Client, statements
 from guildhall.errors import PermissionDeniedError
-from guildhall.tokens import hash_token
 from tests.support.api import create_examples
 from tests.support.docs import REPOSITORY_DIRECTORY, DocumentRunner, extract_code_blocks
 from tests.support.waiting import wait_until

@@ -8,8 +8,8 @@ from guildhall.accounting.events import PayRulesScheduled, TokenIssued
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.api.context import RequestContext
 from guildhall.api.routes.pay import schedule_pay_rules
-from guildhall.ledger.calendar import start_month_end
-from guildhall.pay_schemas import PayRulesInfo
+from guildhall.ledger.months.calendar import start_month_end
+from guildhall.schemas.pay_schemas import PayRulesInfo
 from tests.support.coroutines import run_async
 from tests.support.memory_ledger import FIRST_MONTH, MemoryLedger
 

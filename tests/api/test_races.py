@@ -7,13 +7,13 @@ import pytest
 from guildhall import schemas
 from guildhall.accounting.events import TokenIssued, TokenRevoked, ValidationSetReplaced
 from guildhall.accounting.records import compute_sha256
+from guildhall.accounting.tokens import create_token, hash_token
 from guildhall.api.context import RequestContext
 from guildhall.api.routes import datasets, members, tokens
 from guildhall.data.batch import encode_batch
 from guildhall.data.examples import Example, encode_examples, encode_truncated_examples
 from guildhall.errors import ConflictError, InvalidInputError
-from guildhall.problems import AuthenticationError
-from guildhall.tokens import create_token, hash_token
+from guildhall.schemas.problems import AuthenticationError
 from guildhall.transport.certificates import Authority, create_key_and_request
 from tests.support.coroutines import run_async
 from tests.support.memory_ledger import MemoryLedger

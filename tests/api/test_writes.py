@@ -7,7 +7,7 @@ import pytest
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxSkillLoss, MaxUpdateNorm
 from guildhall.data.batch import decode_batch
 from guildhall.errors import ConflictError, InvalidInputError, NotFoundError
-from guildhall.problems import AuthenticationError
+from guildhall.schemas.problems import AuthenticationError
 from guildhall.transport.certificates import create_key_and_request
 from tests.support.api import assert_problem, create_client, create_examples, open_http, send_request
 from tests.support.cluster import wait_for_status

@@ -8,7 +8,7 @@ from guildhall.accounting.profiles import DenyAll
 from guildhall.cli.token import TOKEN_ID_LENGTH
 from guildhall.config import AgentConfig, load_config, write_config
 from guildhall.errors import ConflictError
-from guildhall.problems import AuthenticationError
+from guildhall.schemas.problems import AuthenticationError
 from tests.support.api import create_client
 from tests.support.cluster import create_test_spec, run_cluster, wait_for_status, wait_for_steps
 from tests.support.commands import run_guildhall

@@ -12,8 +12,8 @@ from guildhall.accounting.records import CHECKPOINT_INTERVAL
 from guildhall.cluster.local import LocalCluster
 from guildhall.cluster.model_change import ModelChange
 from guildhall.ledger.client import LedgerClient
-from guildhall.ledger.leadership import Leadership
-from guildhall.ledger.training_state import load_training_state
+from guildhall.ledger.training.leadership import Leadership
+from guildhall.ledger.training.training_state import load_training_state
 from tests.support.cluster import create_test_spec
 
 

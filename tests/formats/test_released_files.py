@@ -40,9 +40,9 @@ from guildhall.formats import indexes, migrations
 from guildhall.formats.events import decode_stored_event
 from guildhall.formats.weights import decode_checkpoint, decode_weights
 from guildhall.learning.planner import get_sample_indexes
+from guildhall.ledger.control.metadata import MetadataStore
 from guildhall.ledger.etcd.bootstrap import read_bootstrap
 from guildhall.ledger.maintenance.restore import restore_replica
-from guildhall.ledger.metadata import MetadataStore
 from guildhall.ledger.store.layout import get_segment_index
 from guildhall.ledger.store.state import advance_state
 from guildhall.ledger.store.step_store import StepStore

@@ -24,19 +24,19 @@ from guildhall.formats.events import decode_stored_event
 from guildhall.formats.frames import encode_frames, find_intact_frames
 from guildhall.formats.versions import REPLICA_DIRECTORY_FORMAT
 from guildhall.formats.weights import decode_checkpoint
-from guildhall.ledger import keys
+from guildhall.ledger.control.metadata import MetadataStore
 from guildhall.ledger.etcd.checksums import append_checksum
 from guildhall.ledger.etcd.storage import MemberStorage
-from guildhall.ledger.leadership import Leader, Leadership
+from guildhall.ledger.keyspace import keys
 from guildhall.ledger.maintenance.backup import create_backup
 from guildhall.ledger.maintenance.restore import restore_replica
-from guildhall.ledger.metadata import MetadataStore
 from guildhall.ledger.replica.core import ReplicaCore
 from guildhall.ledger.replica.history import History
 from guildhall.ledger.replica.repair import Repairer
 from guildhall.ledger.replica.scrubber import scrub_store
 from guildhall.ledger.store.state import decode_snapshot
 from guildhall.ledger.store.step_store import StepStore
+from guildhall.ledger.training.leadership import Leader, Leadership
 from guildhall.ledger.upgrade import upgrade_data_directory
 from guildhall.member.profile_file import read_draft
 from guildhall.models.export import read_model_export

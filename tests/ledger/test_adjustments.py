@@ -8,9 +8,9 @@ import pytest
 from guildhall.accounting.adjustments import Adjustment
 from guildhall.accounting.audit import audit_export
 from guildhall.errors import ConflictError, IntegrityError, InvalidInputError, NotFoundError
-from guildhall.ledger import keys
 from guildhall.ledger.export import stream_export
-from guildhall.ledger.transactions import Put
+from guildhall.ledger.keyspace import keys
+from guildhall.ledger.keyspace.transactions import Put
 from tests.support.coroutines import run_async
 from tests.support.memory_ledger import FIRST_MONTH, MEMBER_IDS, MemoryLedger
 

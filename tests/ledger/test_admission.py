@@ -3,7 +3,11 @@ import pytest
 from guildhall.accounting import events
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain
 from guildhall.errors import InvalidInputError, RateLimitError
-from guildhall.ledger.admission import MAX_PENDING_EVENTS, MAX_PENDING_EVENTS_PER_MEMBER, ChangeAdmission
+from guildhall.ledger.control.admission import (
+    MAX_PENDING_EVENTS,
+    MAX_PENDING_EVENTS_PER_MEMBER,
+    ChangeAdmission,
+)
 from tests.support.memory_ledger import MemoryLedger
 
 TOKEN_SHA256 = "0" * 64

@@ -5,7 +5,7 @@ import pytest
 from guildhall.accounting.events import MemberAdmitted
 from guildhall.accounting.records import Head
 from guildhall.errors import ConflictError, FencedError, UnavailableError
-from guildhall.ledger.leadership import Leadership, LeaderStatus
+from guildhall.ledger.training.leadership import Leadership, LeaderStatus
 from tests.support.coroutines import run_async
 from tests.support.faulty_store import FAULTS, InterleavingStore, retry_until_available
 from tests.support.memory_ledger import MemoryLedger

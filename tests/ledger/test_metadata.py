@@ -8,9 +8,9 @@ from guildhall.accounting.events import MemberAdmitted, NodeDataChanged, NodeEnr
 from guildhall.accounting.profiles import DenyAll, MaxUpdateNorm
 from guildhall.accounting.verification import verify_successor
 from guildhall.errors import ConflictError, FencedError, InvalidInputError, UnavailableError
-from guildhall.ledger import keys
-from guildhall.ledger.control_log import RETAINED_EVENT_COUNT
-from guildhall.ledger.metadata import MetadataStore
+from guildhall.ledger.control.control_log import RETAINED_EVENT_COUNT
+from guildhall.ledger.control.metadata import MetadataStore
+from guildhall.ledger.keyspace import keys
 from guildhall.testing.memory_store import MemoryStore
 from tests.support.coroutines import run_async
 from tests.support.faulty_store import FAULTS, InterleavingStore

@@ -1,4 +1,4 @@
-from guildhall.ledger.presence import PresenceTracker
+from guildhall.ledger.training.presence import PresenceTracker
 
 
 def test_orchestrator_is_running_only_while_its_revision_advances():

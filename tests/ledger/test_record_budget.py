@@ -9,7 +9,7 @@ import pytest
 from guildhall.accounting import events
 from guildhall.accounting.profiles import MAX_RULE_COUNT, DenyAll, MaxUpdateNorm
 from guildhall.errors import ConflictError, RateLimitError
-from guildhall.ledger import record_budget
+from guildhall.ledger.control import record_budget
 from tests.support.coroutines import run_async
 from tests.support.memory_ledger import MemoryLedger
 

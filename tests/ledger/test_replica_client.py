@@ -5,10 +5,10 @@ from msgspec.structs import replace
 
 from guildhall.accounting.records import compute_sha256
 from guildhall.errors import FencedError, NotFoundError, UnavailableError
-from guildhall.ledger import replica_group, replica_transfer
 from guildhall.ledger.replica.server import ReplicaServer
-from guildhall.ledger.replica_client import ReplicaClient
-from guildhall.ledger.replica_messages import GetBalances
+from guildhall.ledger.replication import replica_group, replica_transfer
+from guildhall.ledger.replication.replica_client import ReplicaClient
+from guildhall.ledger.replication.replica_messages import GetBalances
 from guildhall.transport import connection
 from tests.support.replica_chain import Chain
 from tests.support.replica_set import REPLICA_NAMES, run_with_replicas

@@ -4,9 +4,14 @@ import msgspec
 import pytest
 
 from guildhall.errors import InvalidInputError, UnavailableError
-from guildhall.ledger import replica_transfer
-from guildhall.ledger.replica_messages import PutAsset
-from guildhall.ledger.replica_transfer import CancelTransfer, TransferServer, receive_response, send_request
+from guildhall.ledger.replication import replica_transfer
+from guildhall.ledger.replication.replica_messages import PutAsset
+from guildhall.ledger.replication.replica_transfer import (
+    CancelTransfer,
+    TransferServer,
+    receive_response,
+    send_request,
+)
 
 
 class EchoClient:

@@ -1,7 +1,7 @@
 from guildhall.accounting.events import PolicyChanged
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.formats.weights import encode_checkpoint
-from guildhall.ledger.training_state import load_training_state
+from guildhall.ledger.training.training_state import load_training_state
 from tests.support.replica_set import run_with_replicas
 
 

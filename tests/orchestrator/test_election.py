@@ -1,6 +1,6 @@
 import pytest
 
-from guildhall.ledger.leadership import Leader
+from guildhall.ledger.training.leadership import Leader
 from guildhall.orchestrator.election import Election, IsolatedError, OutageTimer
 
 OTHER_LEADER = Leader(4, "other", heartbeat_revision=10)

@@ -10,7 +10,7 @@ from prometheus_client import REGISTRY
 
 from guildhall.accounting.entries import Status, decode_entries
 from guildhall.accounting.events import NodeDataChanged, PauseChanged
-from guildhall.ledger import keys
+from guildhall.ledger.keyspace import keys
 from guildhall.ledger.store.step_store import StepStore
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.etcd import ETCD_HOST

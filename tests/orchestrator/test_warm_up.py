@@ -8,7 +8,7 @@ import pytest
 from guildhall.accounting.entries import Reason, decode_entries
 from guildhall.accounting.events import NodeDataChanged
 from guildhall.formats.wire.step_messages import WorkerStatus
-from guildhall.ledger.genesis import create_genesis_payload
+from guildhall.ledger.training.genesis import create_genesis_payload
 from guildhall.orchestrator.warm_up import MAX_WARM_UP_SECONDS, WARM_UP_SECONDS, WarmUpTracker
 from guildhall.schemas import WarmUp
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster

@@ -14,13 +14,13 @@ import numpy as np
 import psutil
 import pytest
 
-from guildhall.computation_runner import ComputationRunner
 from guildhall.dataplane.arena import Arena, ExpiredHandleError
 from guildhall.errors import GuildhallError, InvalidInputError
 from guildhall.models.flat import _FORWARD_LOCK
 from guildhall.scoring.pipes import Priority, open_job_pipes
 from guildhall.scoring.queue import ScoringQueue
 from guildhall.scoring.supervisor import supervise_scorers
+from guildhall.system.computation_runner import ComputationRunner
 from tests.support.coroutines import run_async
 from tests.support.waiting import wait_until
 

@@ -19,8 +19,8 @@ from guildhall.ledger.etcd.client import EtcdClient
 from guildhall.ledger.etcd.gateway import Gateway, create_session, get_client_url
 from guildhall.ledger.etcd.generations import split_cluster_id
 from guildhall.ledger.etcd.supervisor import EtcdSupervisor
-from guildhall.ledger.transactions import Get, Put, ValueCondition
-from guildhall.runtime import configure_process, exit_with_parent, run_until_signal
+from guildhall.ledger.keyspace.transactions import Get, Put, ValueCondition
+from guildhall.system.runtime import configure_process, exit_with_parent, run_until_signal
 from guildhall.testing.faults.processes import send_signal
 from guildhall.transport.tls import create_tls_context
 from tests.support.certificates import CertificateFactory

@@ -5,7 +5,7 @@ import random
 from collections import Counter
 
 from guildhall.errors import UnavailableError
-from guildhall.ledger.transactions import Put
+from guildhall.ledger.keyspace.transactions import Put
 from guildhall.testing.memory_store import MemoryStore
 
 # duplicate: executes twice and returns the second result. lost_reply: executes, then raises.

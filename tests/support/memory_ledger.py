@@ -17,11 +17,11 @@ from guildhall.accounting.records import Head, StepRecord, compute_sha256, creat
 from guildhall.accounting.validation_draw import create_draw
 from guildhall.errors import ExpiredError, FencedError
 from guildhall.formats.weights import decode_weights, encode_weights
-from guildhall.ledger import keys
-from guildhall.ledger.control_log import add_initial_changes
-from guildhall.ledger.leadership import Leadership
-from guildhall.ledger.metadata import MetadataStore
-from guildhall.ledger.treasury import Treasury
+from guildhall.ledger.control.control_log import add_initial_changes
+from guildhall.ledger.control.metadata import MetadataStore
+from guildhall.ledger.keyspace import keys
+from guildhall.ledger.months.treasury import Treasury
+from guildhall.ledger.training.leadership import Leadership
 from tests.support.faulty_store import FaultyStore, retry_until_available
 
 FIRST_MONTH = "2027-01"

@@ -8,12 +8,12 @@ import uvloop
 from guildhall.cluster.ports import allocate_ports
 from guildhall.config import LedgerConfig, ReplicaEndpoint, Topology
 from guildhall.errors import ConflictError, UnavailableError
+from guildhall.ledger.control.metadata import MetadataStore
 from guildhall.ledger.etcd.bootstrap import BOOTSTRAP_FILE_NAME, ETCD_DIRECTORY_NAME, read_bootstrap
-from guildhall.ledger.leadership import Leadership
 from guildhall.ledger.maintenance.initialize import initialize_replica
-from guildhall.ledger.metadata import MetadataStore
 from guildhall.ledger.replica.server import ReplicaServer
-from guildhall.ledger.replica_client import ReplicaClient
+from guildhall.ledger.replication.replica_client import ReplicaClient
+from guildhall.ledger.training.leadership import Leadership
 from guildhall.testing.memory_store import MemoryStore
 from tests.support.certificates import CertificateFactory
 from tests.support.replica_chain import VALIDATION_SET, Chain

@@ -1,11 +1,11 @@
 import asyncio
 
 from guildhall.accounting.events import MemberAdmitted, NodeEnrolled
-from guildhall.ledger import keys
-from guildhall.ledger.admission import MAX_CHANGE_BYTES
-from guildhall.ledger.control_log import MAX_APPEND_SIZE, RETAINED_EVENT_COUNT
-from guildhall.ledger.leadership import LeaderStatus
-from guildhall.ledger.transactions import Put, RevisionCondition
+from guildhall.ledger.control.admission import MAX_CHANGE_BYTES
+from guildhall.ledger.control.control_log import MAX_APPEND_SIZE, RETAINED_EVENT_COUNT
+from guildhall.ledger.keyspace import keys
+from guildhall.ledger.keyspace.transactions import Put, RevisionCondition
+from guildhall.ledger.training.leadership import LeaderStatus
 from guildhall.testing.memory_store import MemoryStore
 from tests.support.coroutines import run_async
 from tests.support.etcd import EtcdCluster

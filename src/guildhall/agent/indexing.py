@@ -14,7 +14,7 @@ from guildhall.data.index.catalog import Catalog
 from guildhall.data.index.indexer import Indexer, choose_process_count
 from guildhall.data.index.report import create_progress_reporter, describe_usage, list_problems
 from guildhall.errors import GuildhallError
-from guildhall.runtime import configure_process, exit_with_parent
+from guildhall.system.runtime import configure_process, exit_with_parent
 
 POLL_INTERVAL_SECONDS = 2.0
 # Added to the interval, so that listing many files takes a small share of a core.

@@ -10,7 +10,6 @@ from guildhall.agent.renewal import run_until_renewal
 from guildhall.agent.service import AgentService, ReplyInterceptor
 from guildhall.agent.visits import VisitRunner, prepare_passes
 from guildhall.agent.warm_up import warm_up_agent
-from guildhall.computation_runner import ComputationRunner
 from guildhall.config import AgentConfig
 from guildhall.data.consent import NO_CONSENT_REASON, get_disclosure
 from guildhall.data.sources import Dataset
@@ -18,7 +17,8 @@ from guildhall.errors import GuildhallError
 from guildhall.models.disclosure import check_disclosure
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
-from guildhall.runtime import configure_process, run_until_signal
+from guildhall.system.computation_runner import ComputationRunner
+from guildhall.system.runtime import configure_process, run_until_signal
 
 IDLE_WARNING_INTERVAL_SECONDS = 3600.0
 

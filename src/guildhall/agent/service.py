@@ -11,7 +11,6 @@ from msgspec.structs import replace
 
 from guildhall.agent.connector import Connector
 from guildhall.agent.visits import VisitRunner
-from guildhall.computation_runner import MAX_INLINE_SECONDS, ComputationRunner
 from guildhall.config import AgentConfig, Endpoint
 from guildhall.data.consent import get_disclosure
 from guildhall.data.sources import DatasetChangedError
@@ -26,6 +25,7 @@ from guildhall.formats.wire.agent_messages import (
     VisitFailed,
 )
 from guildhall.formats.wire.step_messages import Message
+from guildhall.system.computation_runner import MAX_INLINE_SECONDS, ComputationRunner
 from guildhall.transport.agent_handshake import connect_to_worker, receive_request
 from guildhall.transport.connection import Connection
 

@@ -2,9 +2,9 @@
 
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.events import TokenIssued, TokenRole
+from guildhall.accounting.tokens import hash_token
 from guildhall.errors import PermissionDeniedError
-from guildhall.problems import AuthenticationError
-from guildhall.tokens import hash_token
+from guildhall.schemas.problems import AuthenticationError
 
 Roles = tuple[TokenRole, ...]
 

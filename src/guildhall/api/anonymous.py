@@ -12,8 +12,8 @@ from guildhall.api.openapi import HEALTH_PATH
 from guildhall.api.rate_limits import AddressLimiter
 from guildhall.api.responses import encode_error
 from guildhall.errors import RateLimitError
-from guildhall.ledger.metadata import LedgerView
-from guildhall.problems import AuthenticationError
+from guildhall.ledger.control.metadata import LedgerView
+from guildhall.schemas.problems import AuthenticationError
 
 # Limits a connection to one refusal in this time. It exceeds the interval of ClusterMonitor's ledger reads.
 REFUSAL_DELAY_SECONDS = 1.0

@@ -20,9 +20,9 @@ from guildhall.accounting.valuation import MonthValues, value_months
 from guildhall.api.cache import LoadingCache
 from guildhall.api.cost_wording import describe_cost
 from guildhall.ledger.client import LedgerClient
-from guildhall.ledger.metadata import LedgerView
-from guildhall.ledger.month_history import MonthHistory, load_month_history
-from guildhall.pay_schemas import Breakdown
+from guildhall.ledger.control.metadata import LedgerView
+from guildhall.ledger.months.month_history import MonthHistory, load_month_history
+from guildhall.schemas.pay_schemas import Breakdown
 
 # A member with more entries in a month is sampled in PAGE_COUNT evenly spaced pages.
 MAX_ENTRY_COUNT = 10_000

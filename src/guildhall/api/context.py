@@ -12,9 +12,9 @@ from guildhall.api.rate_limits import RequestQueues
 from guildhall.api.reader import LedgerReader
 from guildhall.api.views import ViewThrottle
 from guildhall.config import Topology
-from guildhall.ledger.admission import Precondition
 from guildhall.ledger.client import LedgerClient
-from guildhall.ledger.metadata import LedgerView
+from guildhall.ledger.control.admission import Precondition
+from guildhall.ledger.control.metadata import LedgerView
 from guildhall.transport.certificates import Authority
 
 

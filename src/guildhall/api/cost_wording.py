@@ -3,7 +3,7 @@
 from guildhall.accounting.adjustments import Adjustment
 from guildhall.accounting.breakdown import Cost
 from guildhall.api.explanations import SKIP_CAUSES
-from guildhall.pay_schemas import BreakdownLine
+from guildhall.schemas.pay_schemas import BreakdownLine
 
 _RELAX_RULE = "The rule worked as you set it. To earn more, raise its limit or remove it from your profile."
 _ASK_OPERATOR = "If you think that this is a mistake, ask the operator."

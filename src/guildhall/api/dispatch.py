@@ -21,7 +21,7 @@ from guildhall.api.rate_limits import QueueFullError
 from guildhall.api.responses import encode_error, encode_problem, encode_result
 from guildhall.errors import GuildhallError, InvalidInputError, UnavailableError
 from guildhall.ledger.request_cost import add_cost
-from guildhall.problems import BodyTooLargeError
+from guildhall.schemas.problems import BodyTooLargeError
 
 # A request's deadline in units of Topology.failure_timeout_seconds. It covers one etcd election.
 DEADLINE_FACTOR = 2

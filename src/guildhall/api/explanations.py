@@ -6,8 +6,8 @@ from datetime import datetime
 
 from guildhall.accounting.control import Member
 from guildhall.formats.entries import DISCOUNT_SCALE
-from guildhall.pay_schemas import Cause, Explanation, Standing, describe_findings
 from guildhall.schemas import Entry
+from guildhall.schemas.pay_schemas import Cause, Explanation, Standing, describe_findings
 from guildhall.transport.certificates import get_serial_expiry
 
 SKIP_CAUSES = {

@@ -13,8 +13,8 @@ from guildhall.ledger.certificate_reports import run_with_certificate_reports
 from guildhall.ledger.client import LedgerClient
 from guildhall.ledger.etcd.local_reads import LocalReadClient
 from guildhall.ledger.request_cost import MeteredExecutor
-from guildhall.metrics import start_metrics_server
-from guildhall.runtime import configure_process, run_until_signal, unmap_freed_buffers
+from guildhall.system.metrics import start_metrics_server
+from guildhall.system.runtime import configure_process, run_until_signal, unmap_freed_buffers
 from guildhall.transport.certificates import Authority
 
 # While a thread tokenizes or replays steps, the event loop waits this long after each system call.

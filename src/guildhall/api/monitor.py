@@ -7,8 +7,8 @@ import time
 from guildhall.config import Topology
 from guildhall.errors import RateLimitError, UnavailableError
 from guildhall.ledger.client import LedgerClient
-from guildhall.ledger.presence import PresenceTracker, read_presence_revisions
-from guildhall.ledger.replica_messages import ReplicaStatus
+from guildhall.ledger.replication.replica_messages import ReplicaStatus
+from guildhall.ledger.training.presence import PresenceTracker, read_presence_revisions
 
 POLL_INTERVAL_SECONDS = 0.5
 # The time without a heartbeat, in units of Topology.failure_timeout_seconds, in which a standby takes over.

@@ -10,8 +10,8 @@ from fastapi.openapi.utils import get_openapi
 
 from guildhall.api.operations import Operation
 from guildhall.api.responses import BINARY_MEDIA_TYPE, JSON_MEDIA_TYPE
-from guildhall.problems import ERROR_TYPES_BY_STATUS, PROBLEM_MEDIA_TYPE, Problem
 from guildhall.schemas import ServerHealth
+from guildhall.schemas.problems import ERROR_TYPES_BY_STATUS, PROBLEM_MEDIA_TYPE, Problem
 
 JsonObject = dict[str, Any]
 HEALTH_PATH = "/healthz"

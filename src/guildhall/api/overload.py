@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 
 from guildhall.api.anonymous import REFUSAL_DELAY_SECONDS
 from guildhall.errors import UnavailableError
-from guildhall.ledger.metadata import LedgerView
+from guildhall.ledger.control.metadata import LedgerView
 
 MAX_WAITING_READS = 512
 # Once half of the queue is in use, the rest is for callers with at most this many pending reads.

@@ -13,8 +13,8 @@ from guildhall.accounting.records import StepRecord, compute_sha256, decode_reco
 from guildhall.accounting.validation_draw import get_held_out_interval
 from guildhall.api.cache import LoadingCache
 from guildhall.errors import NotFoundError
-from guildhall.ledger.metadata import LedgerView
-from guildhall.ledger.replica_client import ReplicaClient
+from guildhall.ledger.control.metadata import LedgerView
+from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.schemas import HistoryPoint
 
 

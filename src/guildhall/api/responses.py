@@ -10,7 +10,7 @@ from fastapi.responses import StreamingResponse
 from starlette.exceptions import HTTPException
 
 from guildhall.errors import GuildhallError
-from guildhall.problems import PROBLEM_MEDIA_TYPE, Problem, get_http_status
+from guildhall.schemas.problems import PROBLEM_MEDIA_TYPE, Problem, get_http_status
 
 logger = logging.getLogger(__name__)
 

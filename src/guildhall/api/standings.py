@@ -7,7 +7,7 @@ from guildhall.accounting.discounts import compute_discounts
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.quotas import allocate_batch, count_distinct_samples
 from guildhall.formats.standings import FlatRows, copy_rows
-from guildhall.pay_schemas import Standing
+from guildhall.schemas.pay_schemas import Standing
 
 # Independently written texts with one label are sometimes nearly equal, so smaller shares are no finding.
 MIN_REPORTED_SHARE = 0.3

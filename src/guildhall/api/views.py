@@ -4,8 +4,8 @@ import asyncio
 import math
 from collections.abc import Awaitable, Callable, Sequence
 
-from guildhall.ledger.batching import Batcher
-from guildhall.ledger.metadata import LedgerView
+from guildhall.ledger.control.metadata import LedgerView
+from guildhall.ledger.keyspace.batching import Batcher
 
 # A read costs more CPU time in etcd than five requests in this server.
 # See journal/service-overhead.md for the trade-off.

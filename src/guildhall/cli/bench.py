@@ -18,7 +18,7 @@ from guildhall.cluster.inventory import Inventory
 from guildhall.cluster.local import LocalCluster
 from guildhall.config import load_config, write_config
 from guildhall.errors import InvalidInputError
-from guildhall.output_directory import create_output_directory
+from guildhall.system.output_directory import create_output_directory
 from guildhall.testing.recording.run_directory import RunDirectory
 from guildhall.testing.recording.runner import record_deployment_run, record_local_run
 from guildhall.testing.results.loss_target import read_loss_target

@@ -8,8 +8,8 @@ from guildhall.accounting.money import parse_amount
 from guildhall.cli.connection import MemberOption, pass_client, resolve_member_id
 from guildhall.cli.options import JsonOption, print_json
 from guildhall.client import Client
+from guildhall.client.statements import format_breakdown
 from guildhall.errors import InvalidInputError
-from guildhall.statements import format_breakdown
 
 app = typer.Typer(add_completion=False)
 

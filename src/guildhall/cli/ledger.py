@@ -23,8 +23,8 @@ from guildhall.ledger.client import LedgerClient
 from guildhall.ledger.data_directory import archive_ledger_data
 from guildhall.ledger.maintenance.backup import create_backup
 from guildhall.ledger.maintenance.restore import restore_replica
-from guildhall.ledger.replica_client import ReplicaClient
-from guildhall.ledger.replica_messages import ReplicaStatus
+from guildhall.ledger.replication.replica_client import ReplicaClient
+from guildhall.ledger.replication.replica_messages import ReplicaStatus
 
 app = create_role_app("ledger", LedgerConfig, "Run and maintain the ledger's replicas.")
 

@@ -13,7 +13,7 @@ from typer.core import TyperGroup
 
 from guildhall import cli
 from guildhall.errors import GuildhallError
-from guildhall.runtime import limit_thread_counts
+from guildhall.system.runtime import limit_thread_counts
 
 HELP_TEXT = "Cooperative model training with member vetoes, exact credit and a replicated ledger."
 

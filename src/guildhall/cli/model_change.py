@@ -14,7 +14,7 @@ from guildhall.cluster.host import Host
 from guildhall.cluster.layout import HOST_FILE
 from guildhall.cluster.spec import ClusterSpec
 from guildhall.config import ServiceConfig, load_config
-from guildhall.model_config import read_model, replace_model
+from guildhall.config.model_config import read_model, replace_model
 
 if TYPE_CHECKING:
     from guildhall.cluster.model_change import ChangePlan

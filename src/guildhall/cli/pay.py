@@ -13,7 +13,7 @@ from guildhall.cli.options import JsonOption, print_json
 from guildhall.cli.training import AssignmentsArgument, apply_assignments, print_fields
 from guildhall.client import Client
 from guildhall.formats.entries import DISCOUNT_SCALE
-from guildhall.pay_schemas import PayRulesInfo, Standing, describe_findings
+from guildhall.schemas.pay_schemas import PayRulesInfo, Standing, describe_findings
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, help="Show and change the limits on pay.")
 

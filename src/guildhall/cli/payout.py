@@ -15,9 +15,9 @@ from guildhall.accounting.settlement import Payout
 from guildhall.cli.connection import MemberOption, pass_client, resolve_member_id
 from guildhall.cli.month import MonthArgument, get_currency
 from guildhall.client import Client
-from guildhall.durable_files import write_file_atomically
+from guildhall.client.statements import create_statements, format_breakdown
 from guildhall.errors import InvalidInputError
-from guildhall.statements import create_statements, format_breakdown
+from guildhall.system.durable_files import write_file_atomically
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, help="Pay the amounts of a settled month.")
 

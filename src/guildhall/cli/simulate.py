@@ -9,7 +9,7 @@ from typing import Annotated
 
 import typer
 
-from guildhall.runtime import exit_with_parent
+from guildhall.system.runtime import exit_with_parent
 from guildhall.testing.simulator.loop import add_process_name
 from guildhall.testing.simulator.occurrences import Occurrence, Occurrences
 

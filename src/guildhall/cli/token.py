@@ -13,9 +13,9 @@ from guildhall.accounting.events import TokenRole
 from guildhall.cli.connection import MemberOption, TokenFile, pass_client, resolve_member_id
 from guildhall.cli.options import JsonOption, print_json
 from guildhall.client import Client
-from guildhall.durable_files import PRIVATE_FILE_MODE, open_private_descriptor, write_file_atomically
 from guildhall.errors import InvalidInputError, NotFoundError
 from guildhall.schemas import TokenInfo
+from guildhall.system.durable_files import PRIVATE_FILE_MODE, open_private_descriptor, write_file_atomically
 
 # A token's identifier is this many leading characters of its SHA-256.
 TOKEN_ID_LENGTH = 16

@@ -10,7 +10,7 @@ from guildhall.cli.options import YesOption
 from guildhall.client import Client
 from guildhall.data.batch import decode_batch
 from guildhall.data.examples import encode_examples, read_examples
-from guildhall.durable_files import PRIVATE_FILE_MODE, write_file_atomically
+from guildhall.system.durable_files import PRIVATE_FILE_MODE, write_file_atomically
 
 app = typer.Typer(
     add_completion=False, no_args_is_help=True, help="Manage the validation pool and held-out set."

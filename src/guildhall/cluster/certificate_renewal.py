@@ -7,7 +7,7 @@ import tomlkit
 from cryptography import x509
 
 from guildhall.cluster import admin, layout
-from guildhall.durable_files import PUBLIC_FILE_MODE, write_file_atomically
+from guildhall.system.durable_files import PUBLIC_FILE_MODE, write_file_atomically
 from guildhall.transport.certificates import Authority, load_key_pair
 
 

@@ -3,10 +3,10 @@
 from dataclasses import dataclass
 
 from guildhall.accounting.events import TokenIssued
+from guildhall.accounting.tokens import create_token, hash_token
 from guildhall.cluster.admin import STAFF_ROLES
 from guildhall.cluster.spec import CooperativeSpec
 from guildhall.errors import InvalidInputError
-from guildhall.tokens import create_token, hash_token
 from guildhall.transport.certificates import Authority, Credentials
 
 

@@ -26,7 +26,7 @@ from guildhall.errors import InvalidInputError, UnavailableError
 from guildhall.formats.versions import ADMIN_DIRECTORY_FORMAT
 from guildhall.ledger.client import LedgerClient
 from guildhall.models.options import complete_options
-from guildhall.output_directory import create_output_directory
+from guildhall.system.output_directory import create_output_directory
 from guildhall.transport.certificates import Authority, write_secret
 
 

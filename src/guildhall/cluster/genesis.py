@@ -25,7 +25,7 @@ from guildhall.errors import InvalidInputError
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.step_scoring import choose_held_out_interval
 from guildhall.learning.update import create_second_moment
-from guildhall.ledger.genesis import create_genesis_payload
+from guildhall.ledger.training.genesis import create_genesis_payload
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
 

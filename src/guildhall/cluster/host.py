@@ -14,7 +14,7 @@ from msgspec import Struct
 from guildhall.cluster.layout import HostLayout, Role
 from guildhall.cluster.processes import kill_process_groups, read_running_pid, terminate_process_groups
 from guildhall.errors import NotFoundError, UnavailableError
-from guildhall.runtime import SINGLE_THREAD_ENVIRONMENT
+from guildhall.system.runtime import SINGLE_THREAD_ENVIRONMENT
 
 DEFAULT_AGENT_ENTRY_POINT = "guildhall.agent.main:run_agent"
 LOG_TAIL_BYTES = 2000

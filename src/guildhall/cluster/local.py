@@ -20,7 +20,7 @@ from guildhall.cluster.ports import allocate_ports
 from guildhall.cluster.spec import ClusterSpec
 from guildhall.config import ServiceConfig
 from guildhall.errors import GuildhallError, UnavailableError
-from guildhall.output_directory import create_output_directory
+from guildhall.system.output_directory import create_output_directory
 
 LOOPBACK_ADDRESS = "127.0.0.1"
 MAX_STORAGE_BYTES = 10**10

@@ -23,8 +23,8 @@ from guildhall.learning.carry_over import carry_samples, carry_weights
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.update import create_second_moment
 from guildhall.ledger.client import LedgerClient
-from guildhall.ledger.model_change import NextModel, commit_model_change
-from guildhall.ledger.replica_client import ReplicaClient
+from guildhall.ledger.replication.replica_client import ReplicaClient
+from guildhall.ledger.training.model_change import NextModel, commit_model_change
 from guildhall.models.factory import build_exported_model, build_model
 from guildhall.models.options import complete_options
 

@@ -4,12 +4,12 @@ import msgspec
 
 from guildhall.accounting.records import StepPayload
 from guildhall.cluster.layout import HostLayout
-from guildhall.durable_files import sync_directory
 from guildhall.errors import ConflictError
 from guildhall.formats.documents import decode_document
 from guildhall.formats.versions import GENESIS_FILE_FORMAT
 from guildhall.ledger.data_directory import check_no_ledger_data
 from guildhall.ledger.maintenance.initialize import initialize_replica
+from guildhall.system.durable_files import sync_directory
 
 
 class Genesis(msgspec.Struct, frozen=True, kw_only=True):

@@ -7,8 +7,8 @@ from collections.abc import Collection, Mapping
 from guildhall.config import ReplicaEndpoint, ServiceConfig
 from guildhall.errors import ConflictError, UnavailableError
 from guildhall.ledger.etcd.gateway import Gateway, create_session, get_client_url
-from guildhall.ledger.replica_client import ReplicaClient
-from guildhall.ledger.replica_messages import ReplicaStatus
+from guildhall.ledger.replication.replica_client import ReplicaClient
+from guildhall.ledger.replication.replica_messages import ReplicaStatus
 from guildhall.transport.tls import create_tls_context
 
 # Both in units of Topology.failure_timeout_seconds. In a rolling restart, the previous replica may still be

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.errors import InvalidInputError
-from guildhall.slices import split_range
+from guildhall.system.slices import split_range
 
 
 class Tokenizer(Protocol):

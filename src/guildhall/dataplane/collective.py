@@ -17,7 +17,7 @@ from guildhall.dataplane.peers import PeerNetwork
 from guildhall.errors import IntegrityError
 from guildhall.formats.wire.peer_messages import Topic, VectorSlice
 from guildhall.formats.wire.step_messages import HostLayout
-from guildhall.slices import split_range
+from guildhall.system.slices import split_range
 
 # A smaller slice costs more in messages than it saves in its owner's bandwidth.
 MIN_SLICE_BYTES = 16 << 10

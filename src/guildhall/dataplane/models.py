@@ -6,8 +6,8 @@ from typing import NamedTuple
 from guildhall.accounting.records import Head
 from guildhall.dataplane.arena import ExpiredHandleError, Shared
 from guildhall.formats.weights import Vector
-from guildhall.ledger.replica_client import ReplicaClient
-from guildhall.ledger.training_state import load_training_state
+from guildhall.ledger.replication.replica_client import ReplicaClient
+from guildhall.ledger.training.training_state import load_training_state
 
 
 class ModelState(NamedTuple):

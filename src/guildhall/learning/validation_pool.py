@@ -21,7 +21,7 @@ from guildhall.data.batch import Batch, Indexes
 from guildhall.data.hashing import hash_counter
 from guildhall.formats.weights import Vector
 from guildhall.learning.vectors import compute_dot_product
-from guildhall.slices import split_range
+from guildhall.system.slices import split_range
 
 # Stored draws are expanded with this key, so it must never change.
 HALVES_KEY = 0x68616C766573

@@ -13,11 +13,11 @@ from prometheus_client import Gauge
 
 from guildhall.config import ApiConfig, ServiceConfig
 from guildhall.errors import GuildhallError, InvalidInputError
-from guildhall.exception_groups import raise_first_error
-from guildhall.ledger import keys
 from guildhall.ledger.etcd.client import EtcdClient
-from guildhall.ledger.transactions import Get, Put, RevisionCondition, TransactionStore
+from guildhall.ledger.keyspace import keys
+from guildhall.ledger.keyspace.transactions import Get, Put, RevisionCondition, TransactionStore
 from guildhall.schemas import CertificateExpiry
+from guildhall.system.exception_groups import raise_first_error
 from guildhall.transport.certificates import EXPIRY_WARNING_INTERVAL
 
 # Outside keys.PREFIX, because reports describe running processes and belong in no backup.

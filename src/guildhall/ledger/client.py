@@ -3,10 +3,10 @@
 from typing import Self
 
 from guildhall.config import TlsConfig, Topology
+from guildhall.ledger.control.metadata import MetadataStore
 from guildhall.ledger.etcd.client import EtcdClient
-from guildhall.ledger.metadata import MetadataStore
-from guildhall.ledger.replica_client import ReplicaClient
-from guildhall.ledger.treasury import Treasury
+from guildhall.ledger.months.treasury import Treasury
+from guildhall.ledger.replication.replica_client import ReplicaClient
 
 # Across regions, up to this many steps begin between an append's read and its write.
 REGIONAL_STEP_SLACK = 2

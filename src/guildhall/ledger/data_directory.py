@@ -7,8 +7,8 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from guildhall.durable_files import create_directory, sync_directory
 from guildhall.errors import ConflictError
+from guildhall.system.durable_files import create_directory, sync_directory
 
 REPLACED_PREFIX = "replaced-"
 

@@ -19,8 +19,8 @@ from guildhall.accounting.records import GENESIS_STEP, Head, decode_record
 from guildhall.errors import ExpiredError
 from guildhall.formats.exports import FORMAT_LINE
 from guildhall.ledger.client import LedgerClient
-from guildhall.ledger.metadata import LedgerView
-from guildhall.ledger.replica_client import ReplicaClient
+from guildhall.ledger.control.metadata import LedgerView
+from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.ledger.store.retention import RetentionPeriod, get_month_ends
 
 

@@ -5,16 +5,16 @@ import gc
 
 from guildhall.config import LedgerConfig
 from guildhall.errors import InvalidInputError
-from guildhall.exception_groups import raise_first_error
 from guildhall.ledger.certificate_reports import run_with_certificate_reports
 from guildhall.ledger.client import LedgerClient
 from guildhall.ledger.data_directory import lock_data_directory
 from guildhall.ledger.etcd.supervisor import EtcdSupervisor
 from guildhall.ledger.replica.server import ReplicaServer
-from guildhall.ledger.replica_client import ReplicaClient
+from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.ledger.upgrade import upgrade_data_directory
-from guildhall.metrics import start_metrics_server
-from guildhall.runtime import configure_process, run_until_signal, trim_heap_periodically
+from guildhall.system.exception_groups import raise_first_error
+from guildhall.system.metrics import start_metrics_server
+from guildhall.system.runtime import configure_process, run_until_signal, trim_heap_periodically
 
 
 def run_ledger(config: LedgerConfig) -> None:

@@ -6,11 +6,11 @@ from pathlib import Path
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.client import Client
 from guildhall.config import AgentConfig, Disclosure, FileSource, TlsConfig, load_config, write_config
+from guildhall.config.model_config import replace_model
 from guildhall.data.paths import require_data_files
-from guildhall.durable_files import PRIVATE_FILE_MODE, PUBLIC_FILE_MODE, write_file_atomically
 from guildhall.errors import InvalidInputError, PermissionDeniedError
-from guildhall.model_config import replace_model
-from guildhall.output_directory import create_output_directory
+from guildhall.system.durable_files import PRIVATE_FILE_MODE, PUBLIC_FILE_MODE, write_file_atomically
+from guildhall.system.output_directory import create_output_directory
 from guildhall.transport.certificates import create_key_and_request
 from guildhall.transport.node_credentials import (
     NodeIdentity,

@@ -12,9 +12,9 @@ import tomlkit
 from guildhall.accounting.manifest import Identifier
 from guildhall.accounting.profiles import Rules
 from guildhall.config import Settings, load_config
-from guildhall.durable_files import open_private_descriptor, write_file_atomically
 from guildhall.errors import ConflictError, InvalidInputError
 from guildhall.formats.versions import PROFILE_FILE_FORMAT
+from guildhall.system.durable_files import open_private_descriptor, write_file_atomically
 
 MAX_FILE_BYTES = 1 << 16
 

@@ -5,7 +5,7 @@ These decisions affect only liveness: the epoch comparison in every etcd transac
 
 import logging
 
-from guildhall.ledger.leadership import Leader
+from guildhall.ledger.training.leadership import Leader
 
 # An orchestrator that has yielded or reaches no worker waits this many failure timeouts before it takes
 # over, so that a better connected one is first.

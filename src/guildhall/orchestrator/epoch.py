@@ -12,8 +12,8 @@ from guildhall.accounting.events import NodeDataChanged
 from guildhall.accounting.progress import describe_convergence
 from guildhall.errors import ConflictError, GuildhallError, IntegrityError, UnavailableError
 from guildhall.formats.wire.step_messages import StoreResult, WorkerMessage
-from guildhall.ledger.leadership import Leadership
-from guildhall.ledger.metadata import MetadataStore
+from guildhall.ledger.control.metadata import MetadataStore
+from guildhall.ledger.training.leadership import Leadership
 from guildhall.orchestrator.connections import WorkerConnections
 from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.metrics import COMMITTED_STEPS, STEPS_IN_FLIGHT, StageTimer

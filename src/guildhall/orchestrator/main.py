@@ -5,10 +5,10 @@ import asyncio
 from guildhall.config import OrchestratorConfig
 from guildhall.ledger.certificate_reports import run_with_certificate_reports
 from guildhall.ledger.client import LedgerClient
-from guildhall.ledger.presence import report_presence
-from guildhall.metrics import start_metrics_server
+from guildhall.ledger.training.presence import report_presence
 from guildhall.orchestrator.server import Orchestrator
-from guildhall.runtime import configure_process, run_until_signal
+from guildhall.system.metrics import start_metrics_server
+from guildhall.system.runtime import configure_process, run_until_signal
 
 
 def run_orchestrator(config: OrchestratorConfig) -> None:

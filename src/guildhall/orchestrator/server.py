@@ -8,10 +8,10 @@ import random
 from guildhall.accounting.records import Head
 from guildhall.config import OrchestratorConfig
 from guildhall.errors import ExpiredError, FencedError, GuildhallError, UnavailableError
-from guildhall.ledger.leadership import Leadership, LeaderStatus
-from guildhall.ledger.metadata import MetadataStore
-from guildhall.ledger.replica_client import ReplicaClient
-from guildhall.ledger.transactions import TransactionStore
+from guildhall.ledger.control.metadata import MetadataStore
+from guildhall.ledger.keyspace.transactions import TransactionStore
+from guildhall.ledger.replication.replica_client import ReplicaClient
+from guildhall.ledger.training.leadership import Leadership, LeaderStatus
 from guildhall.orchestrator.connections import WorkerConnections
 from guildhall.orchestrator.election import Election, IsolatedError, OutageTimer
 from guildhall.orchestrator.epoch import Components, EpochRunner

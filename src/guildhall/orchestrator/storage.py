@@ -13,9 +13,9 @@ from guildhall.accounting.progress import advance_progress
 from guildhall.accounting.records import Head, chain_records, create_head, decode_record
 from guildhall.config import Topology
 from guildhall.errors import ConflictError, IntegrityError, UnavailableError
-from guildhall.ledger.leadership import Leadership
-from guildhall.ledger.replica_client import ReplicaClient
-from guildhall.ledger.training_state import load_planner_state
+from guildhall.ledger.replication.replica_client import ReplicaClient
+from guildhall.ledger.training.leadership import Leadership
+from guildhall.ledger.training.training_state import load_planner_state
 from guildhall.orchestrator.election import OutageTimer
 from guildhall.orchestrator.metrics import StageTimer
 from guildhall.orchestrator.pipeline import ScoredStep, Snapshot

@@ -19,7 +19,7 @@ from guildhall.formats.wire.step_messages import HostLayout
 from guildhall.learning.quantization import QuantizedVector, quantize_vector
 from guildhall.learning.skill_baseline import ROUNDING_ERROR, ProbeResult
 from guildhall.scoring.service import ScoringService
-from guildhall.slices import split_range
+from guildhall.system.slices import split_range
 
 # An owner sends one gradient to every other host of its group, which bounds the size of a group.
 MAX_GROUP_SIZE = 8

@@ -17,8 +17,8 @@ from guildhall.dataplane.descriptors import open_descriptor
 from guildhall.errors import GuildhallError, InvalidInputError
 from guildhall.formats.wire.peer_messages import SharedDescriptor
 from guildhall.models.flat import FlatModel
-from guildhall.runtime import exit_with_parent
 from guildhall.scoring.pipes import JOB_RECORD, REPLY_HEADER, Job, Reply, decode_job_record
+from guildhall.system.runtime import exit_with_parent
 
 BACKGROUND_NICENESS = 19
 # A reply must not exceed PIPE_BUF, or it could interleave with another scorer's.

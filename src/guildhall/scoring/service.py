@@ -10,7 +10,7 @@ from guildhall.models.flat import FlatModel
 from guildhall.models.tensors import estimate_multiplication_count
 from guildhall.scoring.assets import AssetLoader
 from guildhall.scoring.queue import ScoringQueue
-from guildhall.slices import split_range
+from guildhall.system.slices import split_range
 
 # A forward pass of this size takes a few milliseconds, which is long compared with the cost of a job.
 MULTIPLICATIONS_PER_JOB = 6 * 10**8

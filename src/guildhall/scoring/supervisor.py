@@ -10,10 +10,10 @@ from collections.abc import Mapping
 
 import psutil
 
-from guildhall.computation_runner import ComputationRunner
 from guildhall.models.flat import FlatModel
 from guildhall.scoring.pipes import Priority
 from guildhall.scoring.scorer import WarmUp, run_scorer
+from guildhall.system.computation_runner import ComputationRunner
 
 RESTART_DELAY_SECONDS = 0.2
 START_RETRY_SECONDS = 1.0

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from guildhall.errors import InvalidInputError
-from guildhall.ledger.transactions import (
+from guildhall.ledger.keyspace.transactions import (
     Condition,
     Delete,
     Get,

@@ -14,8 +14,8 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from guildhall.durable_files import PRIVATE_FILE_MODE, open_private_descriptor, write_file_atomically
 from guildhall.errors import InvalidInputError
+from guildhall.system.durable_files import PRIVATE_FILE_MODE, open_private_descriptor, write_file_atomically
 from guildhall.transport.tls import format_serial
 
 # A peer whose clock is behind by less than this accepts a new certificate.

@@ -11,7 +11,7 @@ import httpx
 import msgspec
 
 from guildhall.errors import GuildhallError, InvalidInputError, RateLimitError, UnavailableError
-from guildhall.problems import ERROR_TYPES_BY_STATUS, Problem
+from guildhall.schemas.problems import ERROR_TYPES_BY_STATUS, Problem
 from guildhall.transport.proxy import INVALID_PROXY_MESSAGE, find_proxy_url
 from guildhall.transport.retry_budget import RetryBudget
 

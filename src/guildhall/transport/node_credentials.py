@@ -9,8 +9,8 @@ from cryptography import x509
 from cryptography.x509.oid import NameOID
 
 from guildhall.config import TlsConfig
-from guildhall.durable_files import PRIVATE_FILE_MODE, write_file_atomically
 from guildhall.errors import InvalidInputError, PermissionDeniedError
+from guildhall.system.durable_files import PRIVATE_FILE_MODE, write_file_atomically
 from guildhall.transport.tls import format_serial
 
 

@@ -7,10 +7,10 @@ import time
 from collections.abc import Callable, Coroutine, Iterable
 from typing import Any, cast
 
-from guildhall.computation_runner import ComputationRunner
 from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.models import ModelState
 from guildhall.errors import InvalidInputError
+from guildhall.system.computation_runner import ComputationRunner
 from guildhall.transport.connection import Connection
 from guildhall.worker.actions import Send
 from guildhall.worker.passes import TrunkResult, VisitPasses

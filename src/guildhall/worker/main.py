@@ -10,17 +10,17 @@ from guildhall.config import WorkerConfig
 from guildhall.dataplane.arena import Arena
 from guildhall.dataplane.descriptors import get_sharing_domain
 from guildhall.ledger.certificate_reports import run_with_certificate_reports
-from guildhall.ledger.replica_client import ReplicaClient
-from guildhall.metrics import start_metrics_server
+from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
-from guildhall.runtime import configure_process, run_until_signal
 from guildhall.scoring.assets import create_asset_loader
 from guildhall.scoring.pipes import open_job_pipes
 from guildhall.scoring.queue import ScoringQueue
 from guildhall.scoring.service import ScoringService
 from guildhall.scoring.supervisor import supervise_scorers
 from guildhall.scoring.warm_up import warm_up_model, warm_up_scorer
+from guildhall.system.metrics import start_metrics_server
+from guildhall.system.runtime import configure_process, run_until_signal
 from guildhall.worker.passes import VisitPasses
 from guildhall.worker.server import WorkerServer
 

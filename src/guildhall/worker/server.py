@@ -12,16 +12,16 @@ import msgspec
 
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.manifest import Manifest
-from guildhall.computation_runner import ComputationRunner
 from guildhall.config import WorkerConfig
 from guildhall.dataplane.models import ModelStore
 from guildhall.dataplane.peers import PeerNetwork
 from guildhall.dataplane.upload import store_steps
 from guildhall.formats.wire import agent_messages, step_messages
 from guildhall.formats.wire.protocols import AGENT_PROTOCOL, ORCHESTRATOR_PROTOCOL
-from guildhall.ledger.replica_client import ReplicaClient
+from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.scoring.assets import preload_assets
 from guildhall.scoring.service import ScoringService
+from guildhall.system.computation_runner import ComputationRunner
 from guildhall.transport.connection import Channel, Connection, ProtocolError, serve_connections
 from guildhall.transport.tls import create_tls_context
 from guildhall.worker.actions import Reject, Send

@@ -10,7 +10,6 @@ from typing import Any, TypeVar
 
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.groups import GroupCounts
-from guildhall.computation_runner import ComputationRunner
 from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.collective import Collective
 from guildhall.dataplane.host import HostGroup
@@ -24,6 +23,7 @@ from guildhall.scoring.probe_exchange import ProbeExchange
 from guildhall.scoring.rules import RuleEvaluator
 from guildhall.scoring.scores import score_updates
 from guildhall.scoring.service import ScoringService
+from guildhall.system.computation_runner import ComputationRunner
 from guildhall.worker.collection import GradientCollector
 from guildhall.worker.coordination import BASELINE, MODEL, PROBE, SHARD_SUM, HostCoordinator, ShardSum
 from guildhall.worker.passes import VisitPasses

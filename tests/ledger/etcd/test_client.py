@@ -1,7 +1,7 @@
 import pytest
 
 from guildhall.errors import InvalidInputError, UnavailableError
-from guildhall.ledger.transactions import Delete, Get, Put, RevisionCondition, ValueCondition
+from guildhall.ledger.keyspace.transactions import Delete, Get, Put, RevisionCondition, ValueCondition
 from tests.support.etcd import with_etcd_cluster
 
 

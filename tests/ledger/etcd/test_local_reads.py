@@ -10,7 +10,7 @@ from guildhall.ledger.etcd.client import EtcdClient
 from guildhall.ledger.etcd.gateway import Gateway, get_client_url
 from guildhall.ledger.etcd.local_reads import LocalReadClient
 from guildhall.ledger.etcd.membership import CLAIM_KEY
-from guildhall.ledger.transactions import Get, Put
+from guildhall.ledger.keyspace.transactions import Get, Put
 from tests.support.etcd import COUNTER_KEY, retry_until_available, with_etcd_cluster
 
 

@@ -1,4 +1,4 @@
-from guildhall.ledger.transactions import Put
+from guildhall.ledger.keyspace.transactions import Put
 from tests.support.etcd import with_etcd_cluster
 
 

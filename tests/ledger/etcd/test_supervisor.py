@@ -16,7 +16,7 @@ from guildhall.errors import UnavailableError
 from guildhall.ledger.etcd.bootstrap import write_bootstrap
 from guildhall.ledger.etcd.raft_log import SNAPSHOT_PATH, WAL_PATH, read_log
 from guildhall.ledger.etcd.verification import _read_revision_sums
-from guildhall.ledger.transactions import Delete, Get, Put
+from guildhall.ledger.keyspace.transactions import Delete, Get, Put
 from tests.support.etcd import (
     COUNTER_KEY,
     create_replica_endpoint,

@@ -17,7 +17,7 @@ import httptools
 import uvloop
 
 from guildhall.cluster.admin import AdminDirectory
-from guildhall.runtime import exit_with_parent, raise_descriptor_limit
+from guildhall.system.runtime import exit_with_parent, raise_descriptor_limit
 
 # A read that finds no idle connection is not sent.
 CONNECTION_COUNT = 8000

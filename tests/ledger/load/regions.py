@@ -10,7 +10,7 @@ import sys
 from pathlib import Path
 
 from guildhall.cluster.local import LOOPBACK_ADDRESS, LocalCluster
-from guildhall.runtime import exit_with_parent, run_until_signal
+from guildhall.system.runtime import exit_with_parent, run_until_signal
 from guildhall.testing.faults.network import CHUNK_BYTES, LISTEN_ADDRESS, ProxyNetwork
 from guildhall.testing.faults.sockets import find_socket_inode, list_socket_inodes
 

@@ -20,11 +20,11 @@ from guildhall.accounting.validation_draw import create_draw
 from guildhall.config import ServiceConfig, load_config
 from guildhall.errors import ConflictError, FencedError, UnavailableError
 from guildhall.ledger.client import LedgerClient
-from guildhall.ledger.leadership import Leadership, LeaderStatus
-from guildhall.ledger.presence import report_presence
 from guildhall.ledger.store.state import advance_state
+from guildhall.ledger.training.leadership import Leadership, LeaderStatus
+from guildhall.ledger.training.presence import report_presence
 from guildhall.orchestrator.server import HEARTBEATS_PER_TIMEOUT, LEADER_READS_PER_TIMEOUT
-from guildhall.runtime import configure_process, exit_with_parent, run_until_signal
+from guildhall.system.runtime import configure_process, exit_with_parent, run_until_signal
 from guildhall.testing.workload.preload import SCORE_RANGE, _create_entry_template
 
 MAX_STEPS_IN_FLIGHT = 50

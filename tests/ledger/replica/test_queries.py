@@ -9,11 +9,11 @@ from guildhall.accounting.entries import decode_entries
 from guildhall.accounting.events import MemberAdmitted, MemberRemoved, ProfileEdited
 from guildhall.accounting.profiles import MaxUpdateNorm, Profile
 from guildhall.errors import InvalidInputError, NotFoundError, UnavailableError
-from guildhall.ledger import replica_messages as messages
 from guildhall.ledger.replica.core import ReplicaCore, initialize_storage
 from guildhall.ledger.replica.history import History
 from guildhall.ledger.replica.member_history import find_unindexed_segment, index_segment
 from guildhall.ledger.replica.queries import answer_query
+from guildhall.ledger.replication import replica_messages as messages
 from guildhall.ledger.store.step_store import StepStore
 from tests.support.replica_chain import Chain, create_member_changes
 

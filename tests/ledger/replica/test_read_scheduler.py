@@ -5,11 +5,11 @@ import time
 import pytest
 
 from guildhall.errors import UnavailableError
-from guildhall.ledger import replica_messages as messages
 from guildhall.ledger.replica import read_scheduler, server
 from guildhall.ledger.replica.read_scheduler import MAX_QUEUED_READS, ReadCost, ReadScheduler
-from guildhall.ledger.replica_client import ReplicaClient
-from guildhall.ledger.replica_group import CALL_COST_SECONDS
+from guildhall.ledger.replication import replica_messages as messages
+from guildhall.ledger.replication.replica_client import ReplicaClient
+from guildhall.ledger.replication.replica_group import CALL_COST_SECONDS
 from guildhall.ledger.request_cost import attribute_cost
 from tests.support.coroutines import run_async
 from tests.support.replica_set import REPLICA_NAMES, run_with_replicas

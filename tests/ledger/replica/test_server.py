@@ -9,11 +9,11 @@ import pytest
 from guildhall.accounting.events import RetentionChanged
 from guildhall.accounting.manifest import RetentionPolicy
 from guildhall.errors import ConflictError, ExpiredError, UnavailableError
+from guildhall.ledger.months.treasury import Treasury
 from guildhall.ledger.replica.sweeper import Sweeper
 from guildhall.ledger.store.layout import STEPS_PER_SEGMENT, get_segment_index
 from guildhall.ledger.store.retention import Retention, RetentionPeriod
-from guildhall.ledger.training_state import load_training_state
-from guildhall.ledger.treasury import Treasury
+from guildhall.ledger.training.training_state import load_training_state
 from tests.support.replica_chain import Chain
 from tests.support.replica_set import REPLICA_NAMES, run_with_replicas
 from tests.support.waiting import wait_until_async

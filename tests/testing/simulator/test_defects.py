@@ -11,9 +11,9 @@ from msgspec.structs import replace
 from guildhall.dataplane import models
 from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.collective import Collective, CountedSum
-from guildhall.ledger import keys
-from guildhall.ledger.leadership import Leadership
+from guildhall.ledger.keyspace import keys
 from guildhall.ledger.replica import payloads
+from guildhall.ledger.training.leadership import Leadership
 from guildhall.orchestrator import plans, storage
 from guildhall.orchestrator.durations import DurationEstimate
 from guildhall.orchestrator.periods import choose_periods

@@ -11,7 +11,7 @@ from guildhall.api.access import READERS, can_access_member
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import ETCD_SCAN_COST_SECONDS, OperationGroup
 from guildhall.ledger.certificate_reports import read_reported_certificates
-from guildhall.ledger.metadata import LedgerView
+from guildhall.ledger.control.metadata import LedgerView
 from guildhall.transport.certificates import get_serial_expiry
 
 group = OperationGroup("cluster")

@@ -6,7 +6,7 @@ from guildhall.accounting.manifest import RetentionPolicy, TrainingPolicy
 from guildhall.api.access import ALL_ROLES, READERS
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup
-from guildhall.ledger.replica_messages import ReplicaStatus
+from guildhall.ledger.replication.replica_messages import ReplicaStatus
 
 group = OperationGroup("cluster")
 

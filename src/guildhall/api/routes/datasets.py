@@ -22,7 +22,7 @@ from guildhall.data.batch import Batch, count_labels, count_shared_samples, deco
 from guildhall.data.examples import Example, encode_examples, encode_truncated_examples
 from guildhall.data.held_out import remove_held_out_samples
 from guildhall.errors import ConflictError, InvalidInputError, NotFoundError
-from guildhall.ledger.admission import ChangeAdmission, normalize_change
+from guildhall.ledger.control.admission import ChangeAdmission, normalize_change
 
 group = OperationGroup("datasets")
 

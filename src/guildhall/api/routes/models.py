@@ -13,7 +13,7 @@ from guildhall.api.operations import OperationGroup, PathNumber, QueryNumber
 from guildhall.api.reader import require_committed_step
 from guildhall.formats.weights import Checkpoint, encode_checkpoint
 from guildhall.ledger.export import stream_credit_export, stream_export
-from guildhall.ledger.training_state import load_training_state
+from guildhall.ledger.training.training_state import load_training_state
 
 group = OperationGroup("models")
 

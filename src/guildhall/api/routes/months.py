@@ -14,7 +14,7 @@ from guildhall.accounting.settlement import Payout, Settlement
 from guildhall.api.access import READERS, can_access_member
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import ETCD_SCAN_COST_SECONDS, OperationGroup
-from guildhall.pay_schemas import AdjustmentRequest
+from guildhall.schemas.pay_schemas import AdjustmentRequest
 
 group = OperationGroup("months")
 

@@ -14,9 +14,9 @@ from guildhall.api.operations import OperationGroup
 from guildhall.api.routes.credit import get_entries
 from guildhall.api.standings import describe_standings
 from guildhall.errors import ConflictError, InvalidInputError
-from guildhall.ledger.pay_schedule import schedule_next_pay_rules
-from guildhall.ledger.training_state import load_planner_state
-from guildhall.pay_schemas import Breakdown, Explanation, PayRulesInfo, Standing
+from guildhall.ledger.months.pay_schedule import schedule_next_pay_rules
+from guildhall.ledger.training.training_state import load_planner_state
+from guildhall.schemas.pay_schemas import Breakdown, Explanation, PayRulesInfo, Standing
 
 group = OperationGroup("pay")
 

@@ -8,11 +8,11 @@ from fastapi import Path
 from guildhall import schemas
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.events import TokenIssued, TokenRevoked
+from guildhall.accounting.tokens import create_token, hash_token
 from guildhall.api.access import ALL_ROLES, READERS
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup
 from guildhall.errors import ConflictError, NotFoundError, PermissionDeniedError
-from guildhall.tokens import create_token, hash_token
 
 group = OperationGroup("tokens")
 

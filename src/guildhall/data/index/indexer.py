@@ -21,7 +21,7 @@ from guildhall.data.index.writer import IndexWriter, lock_index, reset_index
 from guildhall.data.paths import list_data_files
 from guildhall.errors import InvalidInputError
 from guildhall.formats.indexes import FileState, Progress, Segment, Signature
-from guildhall.runtime import exit_with_parent
+from guildhall.system.runtime import exit_with_parent
 
 MAX_PROCESS_COUNT = 8
 # Starting processes takes longer than indexing less than this.

@@ -14,7 +14,6 @@ from numpy.typing import NDArray
 from guildhall.data.index.blocks import IndexedChunk, extend_set_hash, extend_total_hash
 from guildhall.data.index.catalog import Catalog
 from guildhall.data.index.hash_set import HashSet
-from guildhall.durable_files import PRIVATE_FILE_MODE, sync_directory, write_file_atomically
 from guildhall.formats.indexes import (
     BLOCKS_FILE,
     CATALOG_FILE,
@@ -27,6 +26,7 @@ from guildhall.formats.indexes import (
     encode_table,
     mark_index_directory,
 )
+from guildhall.system.durable_files import PRIVATE_FILE_MODE, sync_directory, write_file_atomically
 
 LOCK_RETRY_SECONDS = 0.2
 

@@ -9,8 +9,8 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from guildhall.durable_files import write_file_atomically
 from guildhall.errors import InvalidInputError, NotFoundError
+from guildhall.system.durable_files import write_file_atomically
 
 # Earlier patch releases can lose acknowledged writes. The guard reads and writes etcd's log format, so a
 # release series is added here only after tests/ledger/etcd passes with it.

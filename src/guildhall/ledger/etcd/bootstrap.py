@@ -5,12 +5,12 @@ from pathlib import Path
 
 import msgspec
 
-from guildhall.durable_files import create_directory, write_file_atomically
 from guildhall.errors import ConflictError
 from guildhall.formats.documents import decode_document
 from guildhall.formats.versions import BOOTSTRAP_FORMAT
 from guildhall.ledger.etcd.checksums import append_checksum, remove_checksum
 from guildhall.ledger.etcd.promise import ETCD_DIRECTORY_NAME, write_promise
+from guildhall.system.durable_files import create_directory, write_file_atomically
 
 BOOTSTRAP_FILE_NAME = "bootstrap"
 

@@ -14,7 +14,7 @@ from guildhall.config import TlsConfig, Topology
 from guildhall.errors import GuildhallError, InvalidInputError, UnavailableError
 from guildhall.ledger.etcd.failover import LeaderFailover
 from guildhall.ledger.etcd.gateway import Gateway, create_session, get_client_url
-from guildhall.ledger.transactions import Condition, Operation, TransactionResult
+from guildhall.ledger.keyspace.transactions import Condition, Operation, TransactionResult
 from guildhall.transport.tls import create_tls_context
 
 # The deadline of a transaction, in units of Topology.failure_timeout_seconds. It covers several elections.

@@ -10,7 +10,7 @@ import msgspec
 from guildhall.config import ReplicaEndpoint
 from guildhall.errors import InvalidInputError, UnavailableError
 from guildhall.ledger.etcd.checksums import append_checksum, remove_checksum
-from guildhall.ledger.transactions import (
+from guildhall.ledger.keyspace.transactions import (
     Condition,
     Delete,
     Get,

@@ -16,7 +16,7 @@ from guildhall.config import TlsConfig, Topology
 from guildhall.errors import UnavailableError
 from guildhall.ledger.etcd.client import FAILOVER_DELAY_SECONDS, LATENCY_SMOOTHING, EtcdClient
 from guildhall.ledger.etcd.membership import CLAIM_KEY
-from guildhall.ledger.transactions import Condition, Get, Operation, TransactionResult
+from guildhall.ledger.keyspace.transactions import Condition, Get, Operation, TransactionResult
 
 # While reads go through the log, one in this interval also tries all members at once.
 LOCAL_RETRY_INTERVAL_SECONDS = 0.5

@@ -14,7 +14,7 @@ from guildhall.config import ReplicaEndpoint, Topology
 from guildhall.errors import ConflictError, UnavailableError
 from guildhall.ledger.etcd.gateway import Gateway, ResponseHeader
 from guildhall.ledger.etcd.generations import create_peer_url, get_replica_name, split_cluster_id
-from guildhall.ledger.transactions import Get, Put, RevisionCondition
+from guildhall.ledger.keyspace.transactions import Get, Put, RevisionCondition
 
 CLAIM_KEY = "~guard/removal"
 # Completing another replica's replacement takes two steps, and one's own takes three.

@@ -13,7 +13,7 @@ from guildhall.config import LedgerConfig, ReplicaEndpoint
 from guildhall.errors import UnavailableError
 from guildhall.ledger.etcd.gateway import format_address, get_client_url
 from guildhall.ledger.etcd.quota import UNLIMITED_QUOTA_BYTES
-from guildhall.runtime import exit_with_parent, set_timer_slack
+from guildhall.system.runtime import exit_with_parent, set_timer_slack
 
 # A new member replays every membership change since the last snapshot, and each one is expensive.
 SNAPSHOT_ENTRY_COUNT = 500

@@ -2,10 +2,10 @@
 
 from pathlib import Path
 
-from guildhall.durable_files import create_directory, write_file_atomically
 from guildhall.errors import IntegrityError
 from guildhall.formats.promises import decode_promise, encode_promise
 from guildhall.ledger.etcd.checksums import append_checksum, remove_checksum
+from guildhall.system.durable_files import create_directory, write_file_atomically
 
 ETCD_DIRECTORY_NAME = "etcd"
 # Every release must find the file, so the name does not follow the version.

@@ -13,7 +13,6 @@ import google_crc32c
 import msgspec
 
 from guildhall.config import ReplicaEndpoint
-from guildhall.durable_files import PRIVATE_FILE_MODE, create_directory, write_file_atomically
 from guildhall.errors import IntegrityError
 from guildhall.ledger.etcd.bootstrap import Bootstrap
 from guildhall.ledger.etcd.checksums import append_checksum
@@ -26,6 +25,7 @@ from guildhall.ledger.etcd.generations import (
 )
 from guildhall.ledger.etcd.protobuf import Fields, encode_fields
 from guildhall.ledger.etcd.wal import RecordType, WalReader, write_records
+from guildhall.system.durable_files import PRIVATE_FILE_MODE, create_directory, write_file_atomically
 
 WAL_PATH = Path("member/wal")
 SNAPSHOT_PATH = Path("member/snap")

@@ -6,12 +6,12 @@ import shutil
 from collections.abc import Iterable
 from pathlib import Path
 
-from guildhall.durable_files import create_directory, sync_directory
 from guildhall.errors import IntegrityError
 from guildhall.ledger.etcd.bootstrap import BOOTSTRAP_FILE_NAME, read_bootstrap
 from guildhall.ledger.etcd.promise import ETCD_DIRECTORY_NAME, read_promise, write_promise
 from guildhall.ledger.etcd.raft_log import SNAPSHOT_PATH, RaftLog, create_bootstrap_log, read_log, write_log
 from guildhall.ledger.etcd.wal import SEGMENT_BYTES
+from guildhall.system.durable_files import create_directory, sync_directory
 
 MEMBER_PREFIX = "member-"
 # etcd preallocates two log segments; the third allows for the database.

@@ -12,7 +12,7 @@ from guildhall.ledger.etcd.gateway import FIRST_KEY, CompactedError, Gateway
 from guildhall.ledger.etcd.generations import create_cluster_id, derive_member_id
 from guildhall.ledger.etcd.process import EtcdExitedError, EtcdProcess, run_etcd
 from guildhall.ledger.etcd.raft_log import RaftLog, replace_members
-from guildhall.ledger.transactions import KeyValue
+from guildhall.ledger.keyspace.transactions import KeyValue
 
 TIMEOUT_SECONDS = 60
 # Exceeds the writes that a leader can hold uncommitted: each client waits for its previous one.

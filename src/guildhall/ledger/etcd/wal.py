@@ -8,9 +8,9 @@ from pathlib import Path
 
 import google_crc32c
 
-from guildhall.durable_files import create_directory, sync_directory
 from guildhall.errors import IntegrityError
 from guildhall.ledger.etcd.protobuf import Fields, encode_fields
+from guildhall.system.durable_files import create_directory, sync_directory
 
 SEGMENT_BYTES = 64_000_000
 SECTOR_BYTES = 512

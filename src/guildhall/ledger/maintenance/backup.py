@@ -11,25 +11,25 @@ import msgspec
 
 from guildhall.accounting.events import list_event_assets
 from guildhall.accounting.records import Head, decode_record
-from guildhall.durable_files import PRIVATE_FILE_MODE, write_file_atomically
 from guildhall.errors import ConflictError, ExpiredError, IntegrityError, InvalidInputError
 from guildhall.formats.documents import decode_document
 from guildhall.formats.frames import encode_frames, read_frames
 from guildhall.formats.versions import BACKUP_FORMAT
-from guildhall.ledger import keys
+from guildhall.ledger.control.metadata import MetadataStore
 from guildhall.ledger.data_directory import lock_data_directory
-from guildhall.ledger.metadata import MetadataStore
+from guildhall.ledger.keyspace import keys
 from guildhall.ledger.replica.core import ReplicaCore
 from guildhall.ledger.replica.history import History
 from guildhall.ledger.replica.repair import Repairer
 from guildhall.ledger.replica.writer import Writer
-from guildhall.ledger.replica_client import ReplicaClient
+from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.ledger.store.layout import (
     get_segment_index,
     list_blob_kinds,
 )
 from guildhall.ledger.store.retention import Retention, get_checkpoint_version
 from guildhall.ledger.store.step_store import StepStore
+from guildhall.system.durable_files import PRIVATE_FILE_MODE, write_file_atomically
 
 MANIFEST_FILE = "manifest"
 

@@ -7,7 +7,7 @@ from guildhall.accounting.records import StepPayload, compute_sha256
 from guildhall.errors import InvalidInputError
 from guildhall.ledger.data_directory import check_no_ledger_data, lock_data_directory
 from guildhall.ledger.etcd.bootstrap import write_bootstrap
-from guildhall.ledger.keys import create_initial_keys
+from guildhall.ledger.keyspace.keys import create_initial_keys
 from guildhall.ledger.replica.core import initialize_storage
 from guildhall.ledger.store.state import advance_state
 from guildhall.ledger.store.step_store import StepStore

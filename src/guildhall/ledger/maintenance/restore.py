@@ -8,17 +8,17 @@ from typing import NamedTuple
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.events import LedgerRestored, TokenIssued
 from guildhall.accounting.records import Head, StepRecord
+from guildhall.accounting.tokens import create_token, hash_token
 from guildhall.errors import ConflictError, IntegrityError
-from guildhall.ledger.control_log import add_initial_changes
+from guildhall.ledger.control.control_log import add_initial_changes
+from guildhall.ledger.control.metadata import MetadataStore
 from guildhall.ledger.data_directory import check_no_ledger_data, lock_data_directory
 from guildhall.ledger.etcd.bootstrap import write_bootstrap
 from guildhall.ledger.maintenance.backup import BackupManifest, read_manifest
-from guildhall.ledger.metadata import MetadataStore
 from guildhall.ledger.store.layout import get_segment_index, get_segment_versions, list_blob_kinds
 from guildhall.ledger.store.retention import get_checkpoint_version
 from guildhall.ledger.store.state import LedgerState, advance_state
 from guildhall.ledger.store.step_store import StepStore
-from guildhall.tokens import create_token, hash_token
 
 
 class RestoredLedger(NamedTuple):

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from guildhall.accounting.entries import Entries, decode_entries
 from guildhall.accounting.records import Head, StepRecord, compute_sha256, decode_record, decode_record_header
 from guildhall.errors import ExpiredError, NotFoundError, NotRestoredError, UnavailableError
-from guildhall.ledger.metadata import LedgerView
+from guildhall.ledger.control.metadata import LedgerView
 from guildhall.ledger.replica.core import ReplicaCore
 from guildhall.ledger.replica.repair_queue import RepairQueue
 from guildhall.ledger.store.layout import (

@@ -15,8 +15,8 @@ from guildhall.accounting.entries import ENTRY_DTYPE, decode_entries, encode_ent
 from guildhall.accounting.profiles import Profile
 from guildhall.accounting.records import Head
 from guildhall.errors import IntegrityError, InvalidInputError, NotFoundError
-from guildhall.ledger import replica_messages as messages
 from guildhall.ledger.replica.history import History
+from guildhall.ledger.replication import replica_messages as messages
 from guildhall.ledger.store.layout import STEPS_PER_SEGMENT, get_segment_index, get_segment_versions
 from guildhall.ledger.store.member_index import (
     IndexHeader,

@@ -3,10 +3,10 @@
 from guildhall.accounting.balances import encode_balances
 from guildhall.accounting.records import Head
 from guildhall.errors import NotFoundError
-from guildhall.ledger import replica_messages as messages
 from guildhall.ledger.replica.history import History
 from guildhall.ledger.replica.member_history import find_profile, get_rest_of_segment, list_member_entries
 from guildhall.ledger.replica.read_scheduler import ReadCost
+from guildhall.ledger.replication import replica_messages as messages
 from guildhall.ledger.store.state import encode_snapshot
 
 

@@ -11,7 +11,7 @@ from guildhall.accounting.records import Head, decode_record
 from guildhall.errors import ExpiredError, GuildhallError, IntegrityError, UnavailableError
 from guildhall.ledger.replica.history import History
 from guildhall.ledger.replica.writer import Writer
-from guildhall.ledger.replica_client import ReplicaClient
+from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.ledger.store.layout import BlobKind, get_segment_versions
 from guildhall.ledger.store.salvage import assemble_chain
 from guildhall.ledger.store.state import LedgerState, advance_state

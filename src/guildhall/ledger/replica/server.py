@@ -15,8 +15,7 @@ from guildhall.accounting.records import Head
 from guildhall.config import LedgerConfig
 from guildhall.errors import GuildhallError, NotFoundError, UnavailableError
 from guildhall.formats.wire.protocols import REPLICA_PROTOCOL
-from guildhall.ledger import replica_messages as messages
-from guildhall.ledger.metadata import MetadataStore
+from guildhall.ledger.control.metadata import MetadataStore
 from guildhall.ledger.replica.capacity import CapacityMonitor
 from guildhall.ledger.replica.core import BehindHeadError, ReplicaCore
 from guildhall.ledger.replica.history import History
@@ -27,8 +26,9 @@ from guildhall.ledger.replica.repair import Repairer
 from guildhall.ledger.replica.scrubber import scrub_store
 from guildhall.ledger.replica.sweeper import Sweeper
 from guildhall.ledger.replica.writer import Writer
-from guildhall.ledger.replica_client import ReplicaClient
-from guildhall.ledger.replica_transfer import TransferMessage, TransferServer
+from guildhall.ledger.replication import replica_messages as messages
+from guildhall.ledger.replication.replica_client import ReplicaClient
+from guildhall.ledger.replication.replica_transfer import TransferMessage, TransferServer
 from guildhall.ledger.store.step_store import StepStore
 from guildhall.transport.rpc import serve_rpc
 from guildhall.transport.tls import PeerIdentity, create_tls_context

@@ -11,8 +11,8 @@ from guildhall.errors import ExpiredError, NotFoundError, UnavailableError
 from guildhall.ledger.replica.core import MAX_UNCOMMITTED_STEPS, BehindHeadError, MissingWeightsError
 from guildhall.ledger.replica.history import History
 from guildhall.ledger.replica.payloads import verify_blob
-from guildhall.ledger.replica_client import ReplicaClient
-from guildhall.ledger.replica_messages import StorePayloads
+from guildhall.ledger.replication.replica_client import ReplicaClient
+from guildhall.ledger.replication.replica_messages import StorePayloads
 from guildhall.ledger.store.layout import STEPS_PER_SEGMENT, BlobKind, list_blob_kinds
 
 T = TypeVar("T")

@@ -10,7 +10,12 @@ from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import BinaryIO, TypeVar
 
-from guildhall.durable_files import PRIVATE_FILE_MODE, create_directory, sync_directory, write_file_atomically
+from guildhall.system.durable_files import (
+    PRIVATE_FILE_MODE,
+    create_directory,
+    sync_directory,
+    write_file_atomically,
+)
 
 T = TypeVar("T")
 

@@ -22,7 +22,7 @@ from guildhall.data.batch import decode_batch
 from guildhall.errors import InvalidInputError
 from guildhall.formats.entries import count_used_samples
 from guildhall.formats.weights import decode_checkpoint, decode_weights
-from guildhall.runtime import configure_allocator
+from guildhall.system.runtime import configure_allocator
 from guildhall.testing.checks.evidence import Evidence
 from guildhall.testing.checks.ledger import ExportedLedger
 from guildhall.testing.checks.profiles import replay_skill_totals

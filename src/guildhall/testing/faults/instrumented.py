@@ -11,9 +11,9 @@ from unittest import mock
 
 from guildhall.cli.main import main
 from guildhall.cluster.layout import HostLayout
-from guildhall.ledger.leadership import Leadership
-from guildhall.ledger.treasury import Treasury
-from guildhall.runtime import limit_thread_counts
+from guildhall.ledger.months.treasury import Treasury
+from guildhall.ledger.training.leadership import Leadership
+from guildhall.system.runtime import limit_thread_counts
 from guildhall.testing.faults.hooks import (
     Breakpoint,
     HookState,

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from guildhall.cluster.local import LOOPBACK_ADDRESS, LocalCluster
 from guildhall.cluster.placement import PORT_NAMES
 from guildhall.cluster.spec import ClusterSpec
-from guildhall.runtime import raise_descriptor_limit
+from guildhall.system.runtime import raise_descriptor_limit
 from guildhall.testing.faults.sockets import find_socket_inode, list_socket_inodes
 
 LISTEN_ADDRESS = "127.0.0.2"

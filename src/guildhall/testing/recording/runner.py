@@ -12,9 +12,9 @@ import uvloop
 from guildhall.cluster.admin import AdminDirectory
 from guildhall.cluster.local import LocalCluster
 from guildhall.config import write_config
-from guildhall.exception_groups import raise_first_error
 from guildhall.ledger.store.retention import get_checkpoint_version
 from guildhall.schemas import BalanceTable
+from guildhall.system.exception_groups import raise_first_error
 from guildhall.testing.faults.injector import FaultInjector
 from guildhall.testing.faults.network import ProxyNetwork, move_listeners
 from guildhall.testing.recording.driver import Driver, Scenario, run_schedule

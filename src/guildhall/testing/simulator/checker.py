@@ -13,7 +13,7 @@ from guildhall.accounting.settlement import Settlement
 from guildhall.errors import IntegrityError
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire.agent_messages import ForwardRequest
-from guildhall.ledger import keys
+from guildhall.ledger.keyspace import keys
 from guildhall.testing.checks.reference_weights import MemberMonth, ReferenceMonth, compute_reference_weights
 from guildhall.testing.memory_store import MemoryStore
 from guildhall.testing.simulator.disks import Disk

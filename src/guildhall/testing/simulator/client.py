@@ -17,9 +17,9 @@ from guildhall.accounting.profiles import (
     Rules,
 )
 from guildhall.errors import ConflictError, UnavailableError
-from guildhall.ledger.metadata import LedgerView, MetadataStore
-from guildhall.ledger.replica_client import ReplicaClient
-from guildhall.ledger.treasury import Treasury
+from guildhall.ledger.control.metadata import LedgerView, MetadataStore
+from guildhall.ledger.months.treasury import Treasury
+from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.testing.simulator import model
 from guildhall.testing.simulator.checker import SafetyChecker
 

@@ -18,15 +18,15 @@ from guildhall.config import (
     Topology,
     WorkerConfig,
 )
-from guildhall.ledger import keys
-from guildhall.ledger.leadership import Leader, decode_leader
+from guildhall.ledger.control.metadata import MetadataStore
+from guildhall.ledger.keyspace import keys
+from guildhall.ledger.keyspace.transactions import Get
 from guildhall.ledger.maintenance.initialize import initialize_replica
-from guildhall.ledger.metadata import MetadataStore
+from guildhall.ledger.months.treasury import Treasury
 from guildhall.ledger.replica.server import ReplicaServer
-from guildhall.ledger.replica_client import ReplicaClient
+from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.ledger.store.state import advance_state
-from guildhall.ledger.transactions import Get
-from guildhall.ledger.treasury import Treasury
+from guildhall.ledger.training.leadership import Leader, decode_leader
 from guildhall.orchestrator.server import Orchestrator
 from guildhall.scoring.assets import create_asset_loader
 from guildhall.scoring.service import ScoringService

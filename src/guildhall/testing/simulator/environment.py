@@ -14,7 +14,7 @@ from typing import TypeVar, cast
 from unittest.mock import patch
 
 from guildhall.backends.selection import BACKEND_VARIABLE, BACKENDS
-from guildhall.computation_runner import ComputationRunner
+from guildhall.system.computation_runner import ComputationRunner
 from guildhall.testing.simulator.backend import SimulatedBackend
 from guildhall.testing.simulator.loop import Scheduler, VirtualLoop
 from guildhall.testing.simulator.network import Process

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable, Sequence
 
 from guildhall.errors import UnavailableError
-from guildhall.ledger.transactions import Condition, Operation, Put, TransactionResult
+from guildhall.ledger.keyspace.transactions import Condition, Operation, Put, TransactionResult
 from guildhall.testing.memory_store import MemoryStore
 from guildhall.testing.simulator.network import Process
 

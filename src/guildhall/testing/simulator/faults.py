@@ -7,7 +7,7 @@ import re
 from collections import Counter
 from collections.abc import Callable, Sequence
 
-from guildhall.ledger import keys
+from guildhall.ledger.keyspace import keys
 from guildhall.testing.simulator.cluster import SimulatedCluster
 from guildhall.testing.simulator.etcd import ETCD_HOST
 from guildhall.testing.simulator.network import Packet, Partition

@@ -15,7 +15,7 @@ from guildhall.accounting.manifest import Manifest, ModelSpec, ScoringMethod, Ta
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.records import StepPayload, compute_sha256
 from guildhall.data.batch import Batch, encode_batch
-from guildhall.ledger.genesis import create_genesis_payload
+from guildhall.ledger.training.genesis import create_genesis_payload
 
 Floats = NDArray[np.float64]
 

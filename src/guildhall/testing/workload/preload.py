@@ -52,9 +52,9 @@ from guildhall.formats.weights import Checkpoint, decode_checkpoint, encode_chec
 from guildhall.learning.importance import create_levels, draw_rows
 from guildhall.learning.planner import advance_cursors
 from guildhall.learning.update import get_learning_rate
-from guildhall.ledger import keys
-from guildhall.ledger.control_log import add_initial_changes
+from guildhall.ledger.control.control_log import add_initial_changes
 from guildhall.ledger.etcd.bootstrap import write_bootstrap
+from guildhall.ledger.keyspace import keys
 from guildhall.ledger.store.layout import STEPS_PER_SEGMENT, get_segment_index
 from guildhall.ledger.store.member_index import MemberIndex, TransposedSegment
 from guildhall.ledger.store.retention import get_checkpoint_version

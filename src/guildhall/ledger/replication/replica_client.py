@@ -17,9 +17,9 @@ from guildhall.accounting.profiles import Profile
 from guildhall.accounting.progress import Progress
 from guildhall.accounting.records import Head, StepPayload, compute_sha256
 from guildhall.config import TlsConfig, Topology
-from guildhall.ledger import replica_messages as messages
-from guildhall.ledger.replica_group import ReplicaGroup
-from guildhall.ledger.replica_messages import ReplicaStatus
+from guildhall.ledger.replication import replica_messages as messages
+from guildhall.ledger.replication.replica_group import ReplicaGroup
+from guildhall.ledger.replication.replica_messages import ReplicaStatus
 from guildhall.ledger.store.layout import BlobKind
 from guildhall.ledger.store.state import LedgerState, decode_snapshot
 

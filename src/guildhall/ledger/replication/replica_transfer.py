@@ -15,7 +15,7 @@ import msgspec
 from msgspec import Struct
 
 from guildhall.errors import InvalidInputError, UnavailableError
-from guildhall.ledger.replica_messages import PutAsset, ReplicaRequest, StorePayloads
+from guildhall.ledger.replication.replica_messages import PutAsset, ReplicaRequest, StorePayloads
 from guildhall.ledger.request_cost import attribute_cost
 from guildhall.transport.rpc import RpcClient
 from guildhall.transport.tls import PeerIdentity

@@ -11,8 +11,14 @@ import msgspec
 from guildhall.accounting.adjustments import Adjustment
 from guildhall.accounting.months import Month
 from guildhall.errors import InvalidInputError
-from guildhall.ledger import keys
-from guildhall.ledger.transactions import Get, Put, RevisionCondition, TransactionStore, ValueCondition
+from guildhall.ledger.keyspace import keys
+from guildhall.ledger.keyspace.transactions import (
+    Get,
+    Put,
+    RevisionCondition,
+    TransactionStore,
+    ValueCondition,
+)
 
 # The settlement embeds the list, and must stay within etcd's limit on a request.
 MAX_LOG_BYTES = 256 << 10

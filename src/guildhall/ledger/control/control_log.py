@@ -8,8 +8,8 @@ import msgspec
 from guildhall.accounting.events import Change, Event
 from guildhall.errors import UnavailableError
 from guildhall.formats.events import decode_stored_event, encode_stored_event
-from guildhall.ledger import keys
-from guildhall.ledger.transactions import (
+from guildhall.ledger.keyspace import keys
+from guildhall.ledger.keyspace.transactions import (
     Delete,
     Get,
     Put,

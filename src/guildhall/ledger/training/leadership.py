@@ -10,8 +10,15 @@ from guildhall.accounting.events import Event
 from guildhall.accounting.records import Head
 from guildhall.errors import ConflictError, FencedError
 from guildhall.formats.heads import encode_stored_head
-from guildhall.ledger import control_log, keys
-from guildhall.ledger.transactions import Get, Put, TransactionResult, TransactionStore, ValueCondition
+from guildhall.ledger.control import control_log
+from guildhall.ledger.keyspace import keys
+from guildhall.ledger.keyspace.transactions import (
+    Get,
+    Put,
+    TransactionResult,
+    TransactionStore,
+    ValueCondition,
+)
 from guildhall.schemas import WarmUp
 
 

@@ -13,8 +13,8 @@ from guildhall.accounting.events import Change, PayRulesAdopted, PayRulesSchedul
 from guildhall.accounting.months import get_next_month
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.errors import ConflictError
-from guildhall.ledger.admission import Precondition
-from guildhall.ledger.metadata import LedgerView, MetadataStore
+from guildhall.ledger.control.admission import Precondition
+from guildhall.ledger.control.metadata import LedgerView, MetadataStore
 
 
 async def adopt_due_pay_rules(metadata: MetadataStore, view: LedgerView) -> bool:

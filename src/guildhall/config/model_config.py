@@ -10,7 +10,7 @@ import msgspec
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.config import load_config
-from guildhall.durable_files import write_file_atomically
+from guildhall.system.durable_files import write_file_atomically
 
 
 class _ModelConfig(msgspec.Struct, frozen=True):

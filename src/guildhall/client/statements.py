@@ -15,7 +15,7 @@ from guildhall.accounting.reports import (
 )
 from guildhall.accounting.settlement import Settlement
 from guildhall.client import Client
-from guildhall.pay_schemas import Breakdown
+from guildhall.schemas.pay_schemas import Breakdown
 
 # A longer month is summarized by step ranges. Itemizing buffers about 35 bytes per member and step.
 MAX_ITEMIZED_STEPS = 10_000

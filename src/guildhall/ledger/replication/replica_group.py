@@ -14,8 +14,19 @@ from guildhall.accounting.records import CHECKPOINT_INTERVAL
 from guildhall.config import TlsConfig, Topology
 from guildhall.errors import ExpiredError, GuildhallError, NotFoundError, NotRestoredError, UnavailableError
 from guildhall.formats.wire.protocols import REPLICA_PROTOCOL
-from guildhall.ledger.replica_messages import REPLICA_ROLE, GetAsset, GetBlob, GetRecords, ReplicaRequest
-from guildhall.ledger.replica_transfer import CancelTransfer, Fragment, receive_response, send_request
+from guildhall.ledger.replication.replica_messages import (
+    REPLICA_ROLE,
+    GetAsset,
+    GetBlob,
+    GetRecords,
+    ReplicaRequest,
+)
+from guildhall.ledger.replication.replica_transfer import (
+    CancelTransfer,
+    Fragment,
+    receive_response,
+    send_request,
+)
 from guildhall.ledger.request_cost import add_cost
 from guildhall.transport.rpc import RpcClient
 from guildhall.transport.tls import create_tls_context

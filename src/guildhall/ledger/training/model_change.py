@@ -33,9 +33,9 @@ from guildhall.errors import ConflictError, FencedError, UnavailableError
 from guildhall.formats.weights import Checkpoint, Vector, encode_checkpoint, encode_weights
 from guildhall.learning.update import advance_planner_state, get_learning_rate
 from guildhall.ledger.client import LedgerClient
-from guildhall.ledger.leadership import Leadership, LeaderStatus
 from guildhall.ledger.store.retention import get_checkpoint_version
-from guildhall.ledger.training_state import load_planner_state
+from guildhall.ledger.training.leadership import Leadership, LeaderStatus
+from guildhall.ledger.training.training_state import load_planner_state
 
 LEADER_NAME = "model-change"
 HEARTBEAT_INTERVAL_SECONDS = 0.1

@@ -4,8 +4,8 @@ import asyncio
 import contextlib
 
 from guildhall.errors import GuildhallError
-from guildhall.ledger import keys
-from guildhall.ledger.transactions import Get, Put, RevisionCondition, TransactionStore
+from guildhall.ledger.keyspace import keys
+from guildhall.ledger.keyspace.transactions import Get, Put, RevisionCondition, TransactionStore
 
 # Outside keys.PREFIX, because the keys describe running processes and belong in no backup.
 PRESENCE_PREFIX = "orchestrator-presence/1/"

@@ -9,7 +9,7 @@ from guildhall.accounting.months import Month, parse_month
 from guildhall.accounting.records import Head
 from guildhall.errors import UnavailableError
 from guildhall.formats.heads import decode_stored_head, encode_stored_head
-from guildhall.ledger.transactions import Get, KeyValue, TransactionResult
+from guildhall.ledger.keyspace.transactions import Get, KeyValue, TransactionResult
 
 PREFIX = "guildhall/1/"
 # No key lies between EVENTS and this prefix, so a view reads both as one range.

@@ -19,9 +19,9 @@ from guildhall.accounting.pool_sensitivity import PoolSensitivity
 from guildhall.accounting.profiles import Profile, Rule
 from guildhall.accounting.settlement import Payment, Payout, Settlement
 from guildhall.data.examples import Example
-from guildhall.durable_files import replace_file_atomically
 from guildhall.errors import GuildhallError
-from guildhall.pay_schemas import AdjustmentRequest, Breakdown, Explanation, PayRulesInfo, Standing
+from guildhall.schemas.pay_schemas import AdjustmentRequest, Breakdown, Explanation, PayRulesInfo, Standing
+from guildhall.system.durable_files import replace_file_atomically
 from guildhall.transport.http import FailoverSession, QueryValue
 
 T = TypeVar("T")

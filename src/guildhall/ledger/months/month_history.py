@@ -8,8 +8,8 @@ from guildhall.accounting.month_totals import Boundary, MonthTotals, compute_mon
 from guildhall.accounting.months import Month
 from guildhall.accounting.pay_rules import SettlementRule
 from guildhall.accounting.valuation import MONTH_MULTIPLIERS
-from guildhall.ledger.metadata import LedgerView
-from guildhall.ledger.replica_client import ReplicaClient
+from guildhall.ledger.control.metadata import LedgerView
+from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.ledger.store.state import LedgerState
 
 

@@ -24,14 +24,9 @@ from guildhall.accounting.settlement import (
     verify_total,
 )
 from guildhall.errors import ConflictError, InvalidInputError, NotFoundError, RateLimitError, UnavailableError
-from guildhall.ledger import keys
-from guildhall.ledger.adjustment_log import AdjustmentLog, append_adjustment, read_adjustments
-from guildhall.ledger.calendar import replace_calendar, start_month_end
-from guildhall.ledger.metadata import LedgerView, MetadataStore
-from guildhall.ledger.month_history import load_month_history
-from guildhall.ledger.pay_schedule import adopt_due_pay_rules
-from guildhall.ledger.replica_client import ReplicaClient
-from guildhall.ledger.transactions import (
+from guildhall.ledger.control.metadata import LedgerView, MetadataStore
+from guildhall.ledger.keyspace import keys
+from guildhall.ledger.keyspace.transactions import (
     Condition,
     Get,
     Put,
@@ -39,6 +34,11 @@ from guildhall.ledger.transactions import (
     TransactionStore,
     ValueCondition,
 )
+from guildhall.ledger.months.adjustment_log import AdjustmentLog, append_adjustment, read_adjustments
+from guildhall.ledger.months.calendar import replace_calendar, start_month_end
+from guildhall.ledger.months.month_history import load_month_history
+from guildhall.ledger.months.pay_schedule import adopt_due_pay_rules
+from guildhall.ledger.replication.replica_client import ReplicaClient
 
 logger = logging.getLogger(__name__)
 

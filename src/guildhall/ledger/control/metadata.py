@@ -12,13 +12,20 @@ from guildhall.accounting.events import Change, Event
 from guildhall.accounting.months import Month
 from guildhall.accounting.records import Head
 from guildhall.errors import GuildhallError, RateLimitError
-from guildhall.ledger import control_log, keys
-from guildhall.ledger.admission import ChangeAdmission, Precondition, get_member_id, normalize_change
-from guildhall.ledger.batching import Batcher
-from guildhall.ledger.calendar import decode_calendar, finish_month_end
-from guildhall.ledger.leadership import LeaderStatus, decode_leader
-from guildhall.ledger.record_budget import RecordBudget, check_budget, measure_change
-from guildhall.ledger.transactions import Get, Put, RevisionCondition, TransactionResult, TransactionStore
+from guildhall.ledger.control import control_log
+from guildhall.ledger.control.admission import ChangeAdmission, Precondition, get_member_id, normalize_change
+from guildhall.ledger.control.record_budget import RecordBudget, check_budget, measure_change
+from guildhall.ledger.keyspace import keys
+from guildhall.ledger.keyspace.batching import Batcher
+from guildhall.ledger.keyspace.transactions import (
+    Get,
+    Put,
+    RevisionCondition,
+    TransactionResult,
+    TransactionStore,
+)
+from guildhall.ledger.months.calendar import decode_calendar, finish_month_end
+from guildhall.ledger.training.leadership import LeaderStatus, decode_leader
 
 # An attempt fails only because another writer's succeeded.
 _MAX_APPEND_ATTEMPTS = 256

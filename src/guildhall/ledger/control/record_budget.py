@@ -16,9 +16,9 @@ import msgspec
 from guildhall.accounting import events
 from guildhall.accounting.control import ControlState
 from guildhall.errors import GuildhallError, InvalidInputError, RateLimitError, UnavailableError
-from guildhall.ledger import keys
-from guildhall.ledger.restrictions import is_finite_restriction, is_tighter_profile
-from guildhall.ledger.transactions import Get, Put, RevisionCondition, TransactionStore
+from guildhall.ledger.control.restrictions import is_finite_restriction, is_tighter_profile
+from guildhall.ledger.keyspace import keys
+from guildhall.ledger.keyspace.transactions import Get, Put, RevisionCondition, TransactionStore
 
 BURST_BYTES = 16_000_000
 BYTES_PER_DAY = 16_000_000

@@ -8,7 +8,7 @@ import msgspec
 from guildhall.accounting import events
 from guildhall.accounting.control import ControlState, apply_events
 from guildhall.errors import InvalidInputError, RateLimitError
-from guildhall.ledger.restrictions import is_finite_restriction
+from guildhall.ledger.control.restrictions import is_finite_restriction
 
 MAX_CHANGE_BYTES = 8192
 # An event is pending until a committed step embeds it, so pending events accumulate while training pauses.

@@ -10,7 +10,7 @@ from guildhall.accounting.events import PolicyChanged, has_model_change
 from guildhall.accounting.records import CHECKPOINT_INTERVAL, Head, decode_record
 from guildhall.formats.weights import Checkpoint, Vector, decode_checkpoint, decode_weights
 from guildhall.learning.update import advance_checkpoint, advance_planner_state
-from guildhall.ledger.replica_client import ReplicaClient
+from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.ledger.store.retention import get_checkpoint_version
 
 

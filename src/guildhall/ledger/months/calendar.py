@@ -11,8 +11,14 @@ import msgspec
 from msgspec.structs import replace
 
 from guildhall.accounting.months import Month, get_next_month
-from guildhall.ledger import keys
-from guildhall.ledger.transactions import Condition, Put, TransactionResult, TransactionStore, ValueCondition
+from guildhall.ledger.keyspace import keys
+from guildhall.ledger.keyspace.transactions import (
+    Condition,
+    Put,
+    TransactionResult,
+    TransactionStore,
+    ValueCondition,
+)
 
 
 def decode_calendar(result: TransactionResult) -> keys.Calendar:

@@ -1,0 +1,1 @@
+"""The ledger's keys in etcd, and the transactions on them."""

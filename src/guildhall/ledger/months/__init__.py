@@ -1,0 +1,1 @@
+"""The transactions of a month: its pay rules, end, adjustments, settlement and payouts."""

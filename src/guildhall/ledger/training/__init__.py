@@ -1,0 +1,1 @@
+"""The transactions that create model versions, and the state that training resumes from."""
