@@ -22,6 +22,15 @@ give a step number another record.
 
 Reading the body ourselves also puts authentication and the size limit before parsing.
 
+## Starlette alone
+
+Once operations bypassed FastAPI's router, FastAPI only described URL parameters, through endpoints that raised if they were called.
+They were called: `HEAD` on an operation or on `/healthz` returned 500. We replaced FastAPI and our own router with Starlette's router,
+and Pydantic with a parser for three types. msgspec's conversion would have refused `007` and `yes`, which 0.2.0 accepts.
+
+We compared both versions on 1,552 requests to stubbed handlers. The OpenAPI document is equal. `HEAD` now gets 405 from an operation and an answer from `/healthz`.
+In one run, a request to a stub took 37 to 78 µs instead of 27 to 38, because Starlette tries each route in order. A read is charged 500 µs, so we kept the library's router.
+
 ## Requests without a valid token
 
 A limit on all such requests together would let one client exclude health checks and new tokens. A plain limit per address

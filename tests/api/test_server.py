@@ -6,7 +6,7 @@ import ssl
 
 import pytest
 import uvloop
-from fastapi import FastAPI
+from starlette.responses import JSONResponse
 
 from guildhall.api import server
 from guildhall.api.responses import encode_result
@@ -62,7 +62,7 @@ def test_connection_without_a_request_is_closed(tmp_path, monkeypatch, answered_
     monkeypatch.setattr(server, "KEEP_ALIVE_SECONDS", 1)
 
     async def read_until_closed():
-        async with connect_to_server(tmp_path, FastAPI()) as (reader, writer):
+        async with connect_to_server(tmp_path, JSONResponse({}, 404)) as (reader, writer):
             if answered_request:
                 writer.write(answered_request)
                 await reader.readuntil(b"}")

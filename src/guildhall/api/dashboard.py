@@ -2,9 +2,10 @@
 
 from pathlib import Path
 
-from fastapi import FastAPI, Response
-from fastapi.responses import RedirectResponse
-from fastapi.staticfiles import StaticFiles
+from starlette.requests import Request
+from starlette.responses import RedirectResponse, Response
+from starlette.routing import BaseRoute, Mount, Route
+from starlette.staticfiles import StaticFiles
 from starlette.types import Scope
 
 DASHBOARD_PATH = "/dashboard"
@@ -28,9 +29,10 @@ class _DashboardFiles(StaticFiles):
         return response
 
 
-def add_dashboard(app: FastAPI) -> None:
-    app.mount(DASHBOARD_PATH, _DashboardFiles(directory=Path(__file__).with_name("static"), html=True))
+def create_dashboard_routes() -> list[BaseRoute]:
+    files = _DashboardFiles(directory=Path(__file__).with_name("static"), html=True)
+    return [Mount(DASHBOARD_PATH, files), Route("/", _redirect_to_dashboard)]
 
-    @app.get("/", include_in_schema=False)
-    async def redirect_to_dashboard() -> Response:
-        return RedirectResponse(f"{DASHBOARD_PATH}/")
+
+async def _redirect_to_dashboard(_: Request) -> Response:
+    return RedirectResponse(f"{DASHBOARD_PATH}/")

@@ -7,9 +7,9 @@ import time
 from typing import Any
 
 import msgspec
-from fastapi import Request, Response
 from prometheus_client import Histogram
-from starlette.requests import ClientDisconnect
+from starlette.requests import ClientDisconnect, Request
+from starlette.responses import Response
 from starlette.types import Send
 
 from guildhall.api.access import authenticate_token, authorize_caller, parse_bearer_token

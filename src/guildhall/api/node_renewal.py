@@ -4,7 +4,9 @@ import asyncio
 import math
 import time
 
-from fastapi import FastAPI, Request, Response
+from starlette.requests import Request
+from starlette.responses import Response
+from starlette.routing import Route
 
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.events import NodeEnrolled
@@ -21,7 +23,7 @@ MAX_BODY_BYTES = 16 << 10
 MIN_RENEWAL_INTERVAL_SECONDS = 600.0
 
 
-def add_renewal_route(app: FastAPI, services: Services) -> None:
+def create_renewal_route(services: Services) -> Route:
     # By the serial of the certificate that signed the renewal.
     renewal_times: dict[str, float] = {}
 
@@ -46,7 +48,6 @@ def add_renewal_route(app: FastAPI, services: Services) -> None:
             member_id=node.member_id, node_id=node.node_id, certificate_pem=pem, serial=serial
         )
 
-    @app.post(NODE_RENEWAL_PATH, include_in_schema=False)
     async def handle_renewal(request: Request) -> Response:
         try:
             async with start_deadline(services):
@@ -56,6 +57,8 @@ def add_renewal_route(app: FastAPI, services: Services) -> None:
             return encode_unavailability(services, error)
         except GuildhallError as error:
             return encode_error(error)
+
+    return Route(NODE_RENEWAL_PATH, handle_renewal, methods=["POST"])
 
 
 def _require_reviewed_node(control: ControlState, member_id: str, node_id: str) -> None:

@@ -1,35 +1,42 @@
-"""The OpenAPI document: FastAPI describes paths and parameters, and msgspec describes bodies."""
+"""The OpenAPI document, derived from the handlers' signatures and docstrings."""
 
+import inspect
 from collections.abc import AsyncIterator, Sequence
 from http import HTTPStatus
 from typing import Any
 
 import msgspec
-from fastapi import FastAPI
-from fastapi.openapi.utils import get_openapi
 
-from guildhall.api.operations import Operation
+from guildhall.api.operations import Operation, OperationGroup
 from guildhall.api.responses import BINARY_MEDIA_TYPE, JSON_MEDIA_TYPE
+from guildhall.api.url_parameters import UrlParameter
 from guildhall.schemas import ServerHealth
 from guildhall.schemas.problems import ERROR_TYPES_BY_STATUS, PROBLEM_MEDIA_TYPE, Problem
 
 JsonObject = dict[str, Any]
 HEALTH_PATH = "/healthz"
+HEALTH_DESCRIPTION = "Succeed if this server can give current answers. Needs no token; for load balancers."
+API_DESCRIPTION = (
+    "Reads are linearizable on every server; one that has no current answer returns 503. "
+    "Step t turns model version t into t + 1. Scores are integers in units of 1e-9 validation loss."
+)
 
 
-def create_openapi_document(app: FastAPI, operations: Sequence[Operation]) -> JsonObject:
-    document = get_openapi(
-        title=app.title, version=app.version, description=app.description, routes=app.routes
-    )
+def create_openapi_document(groups: Sequence[OperationGroup]) -> JsonObject:
     components = _Components()
-    for operation in operations:
-        description = document["paths"][operation.path][operation.method.lower()]
-        description["description"] += f"\n\nRoles: {', '.join(operation.roles)}."
-        description |= _describe_operation(operation, components)
-    health_responses = components.describe_success(ServerHealth) | {"503": _refer_to_error(503)}
-    document["paths"][HEALTH_PATH]["get"]["responses"] = health_responses
-    document["components"] = components.describe_components()
-    return document
+    paths: JsonObject = {}
+    for group in groups:
+        for operation in group.operations:
+            methods = paths.setdefault(operation.path, {})
+            methods[operation.method.lower()] = _describe_operation(operation, group.tag, components)
+    health_check = _create_heading("check_health", "cluster", HEALTH_DESCRIPTION)
+    health_check["responses"] = components.describe_success(ServerHealth) | {"503": _refer_to_error(503)}
+    return {
+        "openapi": "3.1.0",
+        "info": {"title": "Guildhall", "description": API_DESCRIPTION, "version": "1"},
+        "paths": paths | {HEALTH_PATH: {"get": health_check}},
+        "components": components.describe_components(),
+    }
 
 
 class _Components:
@@ -64,9 +71,24 @@ class _Components:
         }
 
 
-def _describe_operation(operation: Operation, components: _Components) -> JsonObject:
+def _create_heading(operation_id: str, tag: str, text: str) -> JsonObject:
+    return {
+        "tags": [tag],
+        "summary": _format_title(operation_id),
+        "description": text,
+        "operationId": operation_id,
+    }
+
+
+def _describe_operation(operation: Operation, tag: str, components: _Components) -> JsonObject:
+    text = f"{inspect.getdoc(operation.handler) or ''}\n\nRoles: {', '.join(operation.roles)}."
+    description = _create_heading(operation.handler.__name__, tag, text)
+    if operation.url_parameters:
+        description["parameters"] = [
+            _describe_parameter(parameter, operation.path) for parameter in operation.url_parameters
+        ]
     errors = {str(status): _refer_to_error(status) for status in ERROR_TYPES_BY_STATUS}
-    description: JsonObject = {
+    description |= {
         "security": [{"token": [role]} for role in operation.roles],
         "responses": components.describe_success(operation.result_type) | errors,
     }
@@ -77,6 +99,18 @@ def _describe_operation(operation: Operation, components: _Components) -> JsonOb
             "content": components.describe_content(operation.body_type),
         }
     return description
+
+
+def _describe_parameter(parameter: UrlParameter, path: str) -> JsonObject:
+    schema = msgspec.json.schema(parameter.annotation) | {"title": _format_title(parameter.name)}
+    if not parameter.is_required and parameter.default is not None:
+        schema["default"] = parameter.default
+    location = "path" if f"{{{parameter.name}}}" in path else "query"
+    return {"name": parameter.name, "in": location, "required": parameter.is_required, "schema": schema}
+
+
+def _format_title(identifier: str) -> str:
+    return identifier.replace("_", " ").title()
 
 
 def _refer_to_error(status: int) -> JsonObject:

@@ -1,4 +1,4 @@
-"""The declaration of endpoints. Pydantic parses path and query parameters; bodies are msgspec types."""
+"""The declaration of endpoints. The types of parameters and bodies are those of msgspec."""
 
 import functools
 import inspect
@@ -6,12 +6,12 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Annotated, Any, TypeVar
 
-import pydantic
-from fastapi import Path, Query, Request
+from msgspec import Meta
+from starlette.requests import Request
 
 from guildhall.api.access import Roles
 from guildhall.api.rate_limits import RequestKind
-from guildhall.errors import InvalidInputError
+from guildhall.api.url_parameters import UrlParameter, parse_arguments
 
 Handler = TypeVar("Handler", bound=Callable[..., Awaitable[Any]])
 
@@ -21,8 +21,7 @@ BASE_COST_SECONDS: dict[RequestKind, float] = {"read": 0.0005, "edit": 0.004, "w
 ETCD_SCAN_COST_SECONDS = 0.02
 # Leaves room for arithmetic on a step number within 64 bits.
 MAX_NUMBER = 2**53
-PathNumber = Annotated[int, Path(ge=0, le=MAX_NUMBER)]
-QueryNumber = Annotated[int, Query(ge=0, le=MAX_NUMBER)]
+UrlNumber = Annotated[int, Meta(ge=0, le=MAX_NUMBER)]
 
 
 @dataclass(frozen=True)
@@ -51,41 +50,21 @@ class Operation:
         """A type that msgspec encodes as JSON, None for no content, or bytes or AsyncIterator[bytes]."""
         return self.handler.__annotations__["return"]
 
-    def list_url_parameters(self) -> list[inspect.Parameter]:
+    @functools.cached_property
+    def url_parameters(self) -> list[UrlParameter]:
         parameters = inspect.signature(self.handler).parameters
-        return [parameter for name, parameter in parameters.items() if name not in ("context", "body")]
+        return [
+            UrlParameter(parameter)
+            for name, parameter in parameters.items()
+            if name not in ("context", "body")
+        ]
 
     def parse_url_parameters(self, request: Request) -> dict[str, Any]:
         """Return the handler's path and query arguments. Raises InvalidInputError."""
         values = request.path_params
         if request.scope["query_string"]:
             values = {**request.query_params, **values}
-        try:
-            return vars(self._parameter_model.model_validate(values))
-        except pydantic.ValidationError as error:
-            reasons = {str(item["loc"][0]): item["msg"] for item in error.errors()}
-            details = (f"{name}={values.get(name)!r}: {reason}" for name, reason in reasons.items())
-            raise InvalidInputError("; ".join(details)) from error
-
-    def create_declaration(self) -> Callable[..., None]:
-        """Return an endpoint from which FastAPI derives the OpenAPI parameters and the allowed methods."""
-
-        def declare_parameters(**_: Any) -> None:
-            raise RuntimeError(f"OperationRouter did not match path={self.path}")
-
-        declare_parameters.__signature__ = inspect.Signature(self.list_url_parameters())  # type: ignore[attr-defined]
-        return declare_parameters
-
-    @functools.cached_property
-    def _parameter_model(self) -> type[pydantic.BaseModel]:
-        fields: dict[str, Any] = {
-            parameter.name: (
-                parameter.annotation,
-                ... if parameter.default is parameter.empty else parameter.default,
-            )
-            for parameter in self.list_url_parameters()
-        }
-        return pydantic.create_model(self.handler.__name__, __config__={"protected_namespaces": ()}, **fields)
+        return parse_arguments(self.url_parameters, values)
 
 
 class OperationGroup:

@@ -5,9 +5,9 @@ from collections.abc import AsyncIterator, Mapping
 from http import HTTPStatus
 
 import msgspec
-from fastapi import FastAPI, Request, Response
-from fastapi.responses import StreamingResponse
 from starlette.exceptions import HTTPException
+from starlette.requests import Request
+from starlette.responses import Response, StreamingResponse
 
 from guildhall.errors import GuildhallError
 from guildhall.schemas.problems import PROBLEM_MEDIA_TYPE, Problem, get_http_status
@@ -59,12 +59,6 @@ def encode_problem(status: int, detail: str, headers: Mapping[str, str] | None =
 
 async def handle_error(_: Request, error: Exception) -> Response:
     return encode_error(error)
-
-
-def add_error_handlers(app: FastAPI) -> None:
-    """Give the errors that FastAPI itself raises, and unexpected ones, a problem body."""
-    for error_type in (HTTPException, Exception):
-        app.add_exception_handler(error_type, handle_error)
 
 
 async def _stream_chunks(data: bytes) -> AsyncIterator[bytes]:

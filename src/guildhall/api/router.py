@@ -1,10 +1,10 @@
-"""Routes requests to operations ahead of FastAPI, whose own routing took 30% of a server's CPU time."""
+"""Connects operations to Starlette's router, and charges callers for the requests that match none."""
 
 import math
-from collections.abc import Sequence
+from dataclasses import dataclass
 
 from starlette.requests import Request
-from starlette.routing import compile_path
+from starlette.routing import Route
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from guildhall.api.anonymous import KNOWN_TOKEN_KEY
@@ -17,25 +17,37 @@ from guildhall.ledger.request_cost import add_cost
 OTHER_REQUEST_COST_SECONDS = 0.002
 
 
-class OperationRouter:
-    """ASGI middleware. The first matching operation answers; app answers every other request."""
+def create_operation_route(services: Services, operation: Operation) -> Route:
+    route = Route(operation.path, _OperationEndpoint(services, operation))
+    # Route's constructor would add HEAD to GET, and a HEAD request would run a whole download.
+    route.methods = {operation.method}
+    return route
 
-    def __init__(self, app: ASGIApp, services: Services, operations: Sequence[Operation]) -> None:
-        self._app = app
-        self._services = services
-        self._routes = [(operation, compile_path(operation.path)[0]) for operation in operations]
+
+@dataclass(frozen=True)
+class _OperationEndpoint:
+    """The ASGI application of one operation."""
+
+    services: Services
+    operation: Operation
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        for operation, pattern in self._routes:
-            if operation.method == scope["method"] and (match := pattern.fullmatch(scope["path"])):
-                scope["path_params"] = match.groupdict()
-                await Exchange(self._services, operation, Request(scope, receive)).answer_request(send)
-                return
+        await Exchange(self.services, self.operation, Request(scope, receive)).answer_request(send)
 
+
+@dataclass(frozen=True)
+class OtherRequestCharge:
+    """ASGI middleware that charges a token's read queue for each request that no operation answers."""
+
+    app: ASGIApp
+    services: Services
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         async def send_after_charge(message: Message) -> None:
-            if caller := scope[KNOWN_TOKEN_KEY]:
-                async with self._services.queues.get_queue(caller, "read").run_request(math.inf):
+            caller = scope[KNOWN_TOKEN_KEY]
+            if caller and not isinstance(scope.get("endpoint"), _OperationEndpoint):
+                async with self.services.queues.get_queue(caller, "read").run_request(math.inf):
                     add_cost(OTHER_REQUEST_COST_SECONDS)
             await send(message)
 
-        await self._app(scope, receive, send_after_charge)
+        await self.app(scope, receive, send_after_charge)

@@ -2,24 +2,22 @@
 
 from typing import Annotated
 
-from fastapi import Query
+from msgspec import Meta
 
 from guildhall import schemas
 from guildhall.accounting.months import get_month_of_step
 from guildhall.api.access import READERS, STAFF
 from guildhall.api.context import RequestContext
 from guildhall.api.entries import describe_entries
-from guildhall.api.operations import MAX_NUMBER, OperationGroup, PathNumber, QueryNumber
+from guildhall.api.operations import OperationGroup, UrlNumber
 from guildhall.api.reader import CommittedStep
 
 group = OperationGroup("credit")
 
-OptionalVersion = Annotated[int | None, Query(ge=0, le=MAX_NUMBER)]
-
 
 @group.add_operation("GET", "/v1/members/{member_id}/balance", READERS)
 async def get_balance(
-    context: RequestContext, member_id: str, model_version: OptionalVersion = None
+    context: RequestContext, member_id: str, model_version: UrlNumber | None = None
 ) -> schemas.Balance:
     """Return the member's credit and penalty over all committed steps, or over those below model_version."""
     member = context.view.control.get_member(member_id)
@@ -30,7 +28,7 @@ async def get_balance(
 
 @group.add_operation("GET", "/v1/balances", STAFF)
 async def get_balances(
-    context: RequestContext, model_version: OptionalVersion = None
+    context: RequestContext, model_version: UrlNumber | None = None
 ) -> schemas.BalanceTable:
     """Return every member's credit and penalty at model_version, by default the latest."""
     version = context.view.head.model_version if model_version is None else model_version
@@ -46,8 +44,8 @@ async def get_balances(
 async def get_entries(
     context: RequestContext,
     member_id: str,
-    start_step: QueryNumber = 0,
-    limit: Annotated[int, Query(ge=1, le=schemas.MAX_PAGE_SIZE)] = 100,
+    start_step: UrlNumber = 0,
+    limit: Annotated[int, Meta(ge=1, le=schemas.MAX_PAGE_SIZE)] = 100,
 ) -> schemas.EntryPage:
     """Return the member's first limit entries from start_step on, in step order."""
     member, head = context.view.control.get_member(member_id), context.view.head
@@ -66,7 +64,7 @@ async def get_entries(
 
 
 @group.add_operation("GET", "/v1/steps/{step}", READERS)
-async def get_step(context: RequestContext, step: PathNumber) -> schemas.Step:
+async def get_step(context: RequestContext, step: UrlNumber) -> schemas.Step:
     """Return a step, or 404 until it is committed. A member receives only its own entry."""
     committed = await context.services.reader.get_step(context.view, step)
     record = committed.record

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from typing import Annotated
 
 import msgspec
-from fastapi import Query
+from msgspec import Meta
 
 from guildhall import schemas
 from guildhall.accounting.control import ControlState
@@ -17,7 +17,7 @@ from guildhall.accounting.records import compute_sha256, decode_record
 from guildhall.accounting.validation_draw import get_draw_size
 from guildhall.api.access import PROFILE_READERS, can_access_member
 from guildhall.api.context import RequestContext
-from guildhall.api.operations import OperationGroup, QueryNumber
+from guildhall.api.operations import OperationGroup, UrlNumber
 from guildhall.data.batch import Batch, count_labels, count_shared_samples, decode_batch, encode_batch
 from guildhall.data.examples import Example, encode_examples, encode_truncated_examples
 from guildhall.data.held_out import remove_held_out_samples
@@ -81,9 +81,7 @@ async def register_skill(context: RequestContext, name: str, body: schemas.Skill
 
 
 @group.add_operation("GET", "/v1/skills/{name}/probe", PROFILE_READERS, is_bulk=True)
-async def download_probe(
-    context: RequestContext, name: str, model_version: QueryNumber | None = None
-) -> bytes:
+async def download_probe(context: RequestContext, name: str, model_version: UrlNumber | None = None) -> bytes:
     """Return a skill's tokenized samples as safetensors. Another member's skill gets 404.
 
     They are encoded for the model of model_version, by default the latest.
@@ -130,7 +128,7 @@ async def replace_validation_set(
 
 @group.add_operation("GET", "/v1/validation-set/sensitivity", ("operator", "auditor"), is_bulk=True)
 async def get_pool_sensitivity(
-    context: RequestContext, step_count: Annotated[int, Query(ge=2, le=MAX_SENSITIVITY_STEP_COUNT)] = 1000
+    context: RequestContext, step_count: Annotated[int, Meta(ge=2, le=MAX_SENSITIVITY_STEP_COUNT)] = 1000
 ) -> PoolSensitivity:
     """Compare the payouts that the two halves of the validation pool give over the last step_count steps."""
     head, control = context.view.head, context.view.control

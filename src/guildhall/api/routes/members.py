@@ -10,7 +10,7 @@ from guildhall.accounting.events import MemberAdmitted, MemberRemoved, NodeEnrol
 from guildhall.accounting.profiles import list_total_rules
 from guildhall.api.access import PROFILE_READERS, READERS, STAFF
 from guildhall.api.context import RequestContext
-from guildhall.api.operations import OperationGroup, PathNumber
+from guildhall.api.operations import OperationGroup, UrlNumber
 from guildhall.api.reader import require_committed_step
 from guildhall.errors import ConflictError, NotFoundError
 
@@ -53,7 +53,7 @@ async def set_sample_limit(
 
 
 @group.add_operation("GET", "/v1/members/{member_id}/steps/{step}/inputs", PROFILE_READERS, is_bulk=True)
-async def get_step_inputs(context: RequestContext, member_id: str, step: PathNumber) -> schemas.StepInputs:
+async def get_step_inputs(context: RequestContext, member_id: str, step: UrlNumber) -> schemas.StepInputs:
     """Return the policy, nodes and rules that a step pinned, with which a member recomputes its entry."""
     require_committed_step(context.view, step)
     replicas = context.ledger.replicas

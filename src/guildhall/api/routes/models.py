@@ -4,12 +4,12 @@ import itertools
 from collections.abc import AsyncIterator
 from typing import Annotated
 
-from fastapi import Query
+from msgspec import Meta
 
 from guildhall import schemas
 from guildhall.api.access import READERS, STAFF, authorize_caller
 from guildhall.api.context import RequestContext
-from guildhall.api.operations import OperationGroup, PathNumber, QueryNumber
+from guildhall.api.operations import OperationGroup, UrlNumber
 from guildhall.api.reader import require_committed_step
 from guildhall.formats.weights import Checkpoint, encode_checkpoint
 from guildhall.ledger.export import stream_credit_export, stream_export
@@ -40,7 +40,7 @@ async def get_best_model(context: RequestContext) -> schemas.ModelVersion:
 
 
 @group.add_operation("GET", "/v1/models/{version}", READERS)
-async def get_model(context: RequestContext, version: PathNumber) -> schemas.ModelVersion:
+async def get_model(context: RequestContext, version: UrlNumber) -> schemas.ModelVersion:
     """Describe a committed model version, even one whose weights have expired."""
     record = (await context.services.reader.get_step(context.view, version - 1)).record
     loss = await context.services.reader.get_validation_loss(context.view, version)
@@ -48,21 +48,21 @@ async def get_model(context: RequestContext, version: PathNumber) -> schemas.Mod
 
 
 @group.add_operation("GET", "/v1/models/{version}/manifest", READERS)
-async def get_model_manifest(context: RequestContext, version: PathNumber) -> schemas.ModelManifest:
+async def get_model_manifest(context: RequestContext, version: UrlNumber) -> schemas.ModelManifest:
     """Return the definition of the model to which a committed version belongs."""
     require_committed_step(context.view, version - 1)
     return schemas.ModelManifest(*context.view.control.get_manifest(version))
 
 
 @group.add_operation("GET", "/v1/models/{version}/weights", READERS, is_bulk=True)
-async def download_weights(context: RequestContext, version: PathNumber) -> bytes:
+async def download_weights(context: RequestContext, version: UrlNumber) -> bytes:
     """Return the trainable parameters as safetensors, or 410 if the retention policy removed them."""
     require_committed_step(context.view, version - 1)
     return await context.ledger.replicas.get_weights(context.view.head, version)
 
 
 @group.add_operation("GET", "/v1/models/{version}/optimizer-state", READERS, is_bulk=True)
-async def download_optimizer_state(context: RequestContext, version: PathNumber) -> bytes:
+async def download_optimizer_state(context: RequestContext, version: UrlNumber) -> bytes:
     """Return the checkpoint as safetensors. For a member, every array but second_moment is empty."""
     require_committed_step(context.view, version - 1)
     _, checkpoint = await load_training_state(context.ledger.replicas, context.view.head, version)
@@ -74,7 +74,7 @@ async def download_optimizer_state(context: RequestContext, version: PathNumber)
 
 @group.add_operation("GET", "/v1/history", READERS, is_bulk=True)
 async def get_history(
-    context: RequestContext, point_count: Annotated[int, Query(ge=2, le=MAX_HISTORY_POINTS)] = 128
+    context: RequestContext, point_count: Annotated[int, Meta(ge=2, le=MAX_HISTORY_POINTS)] = 128
 ) -> schemas.History:
     """Return at most point_count model versions from 0 to the latest, and the current step rate."""
     versions = select_versions(context.view.head.model_version, point_count)
@@ -86,7 +86,7 @@ async def get_history(
 async def export_ledger(
     context: RequestContext,
     include_weights: bool = True,
-    weights_from: QueryNumber = 0,
+    weights_from: UrlNumber = 0,
     include_assets: bool = False,
 ) -> AsyncIterator[bytes]:
     """Stream the ledger for `guildhall audit`, with the retained models from version weights_from on.

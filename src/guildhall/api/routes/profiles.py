@@ -1,24 +1,18 @@
 """Value profiles."""
 
-from typing import Annotated
-
-from fastapi import Query
-
 from guildhall import schemas
 from guildhall.accounting.events import ProfileEdited
 from guildhall.accounting.profiles import Profile
 from guildhall.api.access import PROFILE_READERS
 from guildhall.api.context import RequestContext
-from guildhall.api.operations import MAX_NUMBER, OperationGroup
+from guildhall.api.operations import OperationGroup, UrlNumber
 from guildhall.errors import ConflictError
 
 group = OperationGroup("profiles")
 
 
 @group.add_operation("GET", "/v1/members/{member_id}/profile", PROFILE_READERS)
-async def get_profile(
-    context: RequestContext, member_id: str, version: Annotated[int | None, Query(ge=0, le=MAX_NUMBER)] = None
-) -> Profile:
+async def get_profile(context: RequestContext, member_id: str, version: UrlNumber | None = None) -> Profile:
     """Return the member's latest acknowledged profile, or an earlier version. Version 0 has no rules."""
     if version is None:
         return context.view.control.get_member(member_id).profile

@@ -3,7 +3,7 @@
 import contextlib
 from typing import Annotated
 
-from fastapi import Path
+from msgspec import Meta
 
 from guildhall import schemas
 from guildhall.accounting.control import ControlState
@@ -49,7 +49,7 @@ async def issue_token(context: RequestContext, body: schemas.TokenRequest) -> sc
 
 @group.add_operation("DELETE", "/v1/tokens/{token_sha256}", READERS)
 async def revoke_token(
-    context: RequestContext, token_sha256: Annotated[str, Path(pattern="^[0-9a-f]{64}$")]
+    context: RequestContext, token_sha256: Annotated[str, Meta(pattern="^[0-9a-f]{64}$")]
 ) -> None:
     """Revoke a token that the caller could issue. Succeeds if it is already revoked.
 
