@@ -3,6 +3,10 @@
 import functools
 
 import pytest
+from msgspec.structs import replace
+
+from guildhall.models.options import complete_options
+from tests.support.models import TEXT_SPEC
 
 PRETRAINED_MODEL = "sentence-transformers/all-MiniLM-L6-v2"
 
@@ -18,3 +22,26 @@ def require_pretrained_model():
             fetch_file(PRETRAINED_MODEL, file_name)
     except OSError as error:
         pytest.skip(f"{PRETRAINED_MODEL} cannot be downloaded: {error}")
+
+
+def write_random_encoder(directory, model_type):
+    """Save an encoder with 4 layers and 34 positions. Return its spec, with a new cooperative's options."""
+    pytest.importorskip("peft", reason="the huggingface extra is not installed")
+    import tokenizers
+    import transformers
+
+    config = transformers.AutoConfig.for_model(
+        model_type,
+        vocab_size=128,
+        hidden_size=16,
+        intermediate_size=16,
+        num_hidden_layers=4,
+        num_attention_heads=2,
+        max_position_embeddings=34,
+        pad_token_id=1,
+    )
+    transformers.AutoModel.from_config(config).save_pretrained(directory)
+    vocabulary = {chr(index): index for index in range(1, config.vocab_size)} | {"[MASK]": 0}
+    tokenizers.Tokenizer(tokenizers.models.BPE(vocabulary, [])).save(str(directory / "tokenizer.json"))
+    spec = replace(TEXT_SPEC, factory="huggingface", options={}, tokenizer=str(directory))
+    return complete_options(replace(spec, vocabulary_size=config.vocab_size, sequence_length=32))

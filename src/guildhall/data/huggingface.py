@@ -5,6 +5,9 @@ from pathlib import Path
 import huggingface_hub
 import tokenizers
 
+# The base error of the hub's HTTP library, which differs between its major versions.
+from huggingface_hub.errors import HTTPError  # type: ignore[attr-defined]
+
 from guildhall.accounting.records import compute_sha256
 from guildhall.data.tokenizer import count_parts, split_tokens
 from guildhall.errors import InvalidInputError
@@ -99,4 +102,6 @@ def _fetch_definition_file(name: str, revision: str | None) -> Path:
             f"tokenizer={name!r} is not 'hashing', or a directory or Hugging Face model that has "
             f"{TOKENIZER_FILE_NAME} at revision={revision or 'main'!r}: {error}"
         ) from error
+    except HTTPError as error:
+        raise InvalidInputError(f"the download of tokenizer={name!r} failed: {error}") from error
     return path

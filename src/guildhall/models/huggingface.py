@@ -27,12 +27,12 @@ try:
     import transformers
 
     from guildhall.data.huggingface import find_local_file
-    from guildhall.models.modeling_guildhall import create_trunk
+    from guildhall.models.modeling_guildhall import QUERY_AND_VALUE_NAMES, create_trunk
 except ImportError as error:
     raise ImportError(f"{error}; run pip install 'guildhall[huggingface]'") from error
 
-# The query and value projections of architectures for which PEFT has no default.
-QUERY_AND_VALUE_NAMES = ["query", "value", "q_lin", "v_lin", "q", "v", "q_proj", "v_proj"]
+# Matches the name of any list of layers. PEFT's default misses one at the top level, as in ModernBERT.
+LAYER_LIST_PATTERN = r"\w+"
 
 
 class LoraOptions(Settings, frozen=True, kw_only=True):
@@ -90,7 +90,9 @@ def load_backbone(spec: ModelSpec) -> transformers.PreTrainedModel:
     transformers.logging.enable_propagation()
     revision = spec.revision or None
     weights_file = find_local_file(spec.tokenizer, transformers.utils.SAFE_WEIGHTS_NAME, revision)
-    source = weights_file.parent if weights_file else spec.tokenizer
+    config_file = find_local_file(spec.tokenizer, transformers.utils.CONFIG_NAME, revision)
+    # After an interrupted download, only loading by name fetches the missing files.
+    source = weights_file.parent if weights_file and config_file else spec.tokenizer
     backbone = transformers.AutoModel.from_pretrained(
         source, revision=revision, dtype=torch.float32, use_safetensors=True, trust_remote_code=False
     )
@@ -105,8 +107,16 @@ def create_lora_model(spec: ModelSpec) -> SplitModel:
         backbone = load_backbone(spec)
         _add_adapters(backbone, options)
     except (OSError, ValueError) as error:
-        raise InvalidInputError(f"pretrained model {spec.tokenizer!r} cannot be loaded: {error}") from error
-    max_length = getattr(backbone.config, "max_position_embeddings", spec.sequence_length)
+        # Transformers words a network error as a missing file, and chains the real one.
+        cause = f" Caused by: {error.__context__}" if error.__context__ else ""
+        raise InvalidInputError(
+            f"pretrained model {spec.tokenizer!r} cannot be loaded: {error}{cause}"
+        ) from error
+    max_length = spec.sequence_length
+    if position_count := getattr(backbone.config, "max_position_embeddings", None):
+        # RoBERTa and MPNet number their positions from padding_idx + 1.
+        padding_index = getattr(getattr(backbone, "embeddings", None), "padding_idx", -1)
+        max_length = position_count - (padding_index + 1)
     if spec.vocabulary_size > backbone.config.vocab_size or spec.sequence_length > max_length:
         raise InvalidInputError(
             f"vocabulary_size={spec.vocabulary_size} and sequence_length={spec.sequence_length} must be at "
@@ -115,7 +125,20 @@ def create_lora_model(spec: ModelSpec) -> SplitModel:
     width = backbone.config.hidden_size
     create_classifier = functools.partial(create_trunk, width, options.trunk_width)
     trunk = create_task_trunk(spec, create_classifier, width, backbone.get_input_embeddings().weight)
+    _require_token_input(backbone, spec)
     return SplitModel(PretrainedEncoder(backbone, TokenPooling(spec)), trunk)
+
+
+def _require_token_input(backbone: transformers.PreTrainedModel, spec: ModelSpec) -> None:
+    """Refuse an architecture such as T5, which also needs the input of a decoder."""
+    try:
+        with torch.no_grad():
+            backbone(input_ids=torch.full((1, spec.sequence_length), spec.vocabulary_size - 1))
+    except (TypeError, ValueError) as error:
+        raise InvalidInputError(
+            f"pretrained model {spec.tokenizer!r} with model_type={backbone.config.model_type!r} does not "
+            f"run as a text encoder: {error}"
+        ) from error
 
 
 def _add_adapters(backbone: transformers.PreTrainedModel, options: LoraOptions) -> None:
@@ -130,12 +153,15 @@ def create_adapter_config(backbone: transformers.PreTrainedModel, options: LoraO
         backbone.config.model_type, QUERY_AND_VALUE_NAMES
     )
     layer_count = options.adapted_layer_count
+    # ALBERT's layers share the weights of a group, and so its adapters.
+    total_layer_count = getattr(backbone.config, "num_hidden_groups", backbone.config.num_hidden_layers)
     return peft.LoraConfig(
         r=options.lora_rank,
         lora_alpha=options.lora_alpha,
         lora_dropout=options.lora_dropout,
         target_modules=options.target_modules.replace(",", " ").split() or default_targets,
-        layers_to_transform=layer_count and list(range(backbone.config.num_hidden_layers))[-layer_count:],
+        layers_to_transform=layer_count and list(range(total_layer_count))[-layer_count:],
+        layers_pattern=LAYER_LIST_PATTERN if layer_count else None,
     )
 
 

@@ -3,11 +3,23 @@
 Exports contain a copy of this file, which must therefore import nothing from guildhall.
 """
 
-from typing import Any
+from typing import Any, ClassVar
 
 from torch import Tensor, nn
 from transformers import AutoConfig, AutoModel, PreTrainedConfig, PreTrainedModel
 from transformers.modeling_outputs import SequenceClassifierOutput
+from transformers.utils import can_return_tuple
+
+# The query and value projections of architectures for which PEFT has no default. Wqkv also has the keys.
+QUERY_AND_VALUE_NAMES = ["query", "value", "q_lin", "v_lin", "q", "v", "q_proj", "v_proj", "Wqkv"]
+
+# PEFT looks up its default target_modules by model_type. An export also loads without PEFT.
+try:
+    from peft.utils import TRANSFORMERS_MODELS_TO_LORA_TARGET_MODULES_MAPPING as DEFAULT_TARGETS
+
+    DEFAULT_TARGETS["guildhall"] = [*QUERY_AND_VALUE_NAMES, "query_proj", "value_proj", "in_proj", "c_attn"]
+except ImportError:
+    pass
 
 
 def create_trunk(hidden_size: int, trunk_width: int, label_count: int) -> nn.Sequential:
@@ -21,6 +33,8 @@ def create_trunk(hidden_size: int, trunk_width: int, label_count: int) -> nn.Seq
 
 class GuildhallConfig(PreTrainedConfig):  # type: ignore[misc]
     model_type = "guildhall"
+    # Transformers passes dtype and attn_implementation on to these.
+    sub_configs: ClassVar = {"encoder_config": AutoConfig}
 
     def __init__(
         self,
@@ -31,17 +45,25 @@ class GuildhallConfig(PreTrainedConfig):  # type: ignore[misc]
         **kwargs: Any,
     ) -> None:
         """tasks has each task's name and labels, in the order of the trunk's logits."""
-        self.encoder_config = encoder_config or {}
+        self.encoder_config = AutoConfig.for_model(**encoder_config) if encoder_config else None
         self.trunk_width = trunk_width
         self.tasks = tasks or []
         self.task_name = task_name
         super().__init__(**kwargs)
+
+    def get_text_config(self, *_args: Any, **_kwargs: Any) -> PreTrainedConfig:
+        return self.encoder_config or self
 
 
 class GuildhallForSequenceClassification(PreTrainedModel):  # type: ignore[misc]
     """Returns the logits of the task config.task_name, which may be None if the model has one task."""
 
     config_class = GuildhallConfig
+    supports_gradient_checkpointing = True
+    # The loss is a mean over one batch, so Trainer must scale it for gradient accumulation.
+    accepts_loss_kwargs = False
+    # The encoder refuses an attention implementation that it lacks.
+    _supports_sdpa = _supports_flash_attn = True
 
     def __init__(self, config: GuildhallConfig) -> None:
         super().__init__(config)
@@ -54,13 +76,39 @@ class GuildhallForSequenceClassification(PreTrainedModel):  # type: ignore[misc]
         labels = config.tasks[names.index(task_name)]["labels"]
         config.id2label = dict(enumerate(labels))
         config.label2id = {label: index for index, label in enumerate(labels)}
-        self.encoder = AutoModel.from_config(AutoConfig.for_model(**config.encoder_config))
+        self.encoder = AutoModel.from_config(config.encoder_config)
         self.encoder.pooler = None
-        self.trunk = create_trunk(self.encoder.config.hidden_size, config.trunk_width, len(logit_tasks))
+        # PEFT trains and saves a module of this name beside its adapters.
+        self.classifier = create_trunk(self.encoder.config.hidden_size, config.trunk_width, len(logit_tasks))
         self.post_init()
 
-    def forward(self, input_ids: Tensor, attention_mask: Tensor | None = None) -> SequenceClassifierOutput:
-        states = self.encoder(input_ids=input_ids, attention_mask=attention_mask).last_hidden_state
-        mask = states.new_ones(input_ids.shape) if attention_mask is None else attention_mask
+    def get_input_embeddings(self) -> Any:
+        return self.encoder.get_input_embeddings()
+
+    def set_input_embeddings(self, embeddings: nn.Module) -> None:
+        self.encoder.set_input_embeddings(embeddings)
+
+    @can_return_tuple  # type: ignore[untyped-decorator]
+    def forward(
+        self,
+        input_ids: Tensor | None = None,
+        attention_mask: Tensor | None = None,
+        labels: Tensor | None = None,
+        **encoder_arguments: Any,
+    ) -> SequenceClassifierOutput:
+        """labels has one index of config.id2label per sample. The loss is their mean cross-entropy."""
+        outputs = self.encoder(
+            input_ids=input_ids, attention_mask=attention_mask, return_dict=True, **encoder_arguments
+        )
+        states = outputs.last_hidden_state
+        mask = (
+            states.new_ones(states.shape[:2]) if attention_mask is None else attention_mask.to(states.dtype)
+        )
         pooled_states = (states * mask.unsqueeze(2)).sum(1) / mask.sum(1, keepdim=True)
-        return SequenceClassifierOutput(logits=self.trunk(pooled_states)[:, self._logit_indexes])
+        logits = self.classifier(pooled_states)[:, self._logit_indexes]
+        return SequenceClassifierOutput(
+            loss=None if labels is None else nn.functional.cross_entropy(logits.float(), labels.view(-1)),
+            logits=logits,
+            hidden_states=outputs.get("hidden_states"),
+            attentions=outputs.get("attentions"),
+        )

@@ -38,7 +38,9 @@ def write_transformers_files(directory: Path, model: FlatModel, weights: Vector)
     exported = adapted.merge_and_unload()
     if any(task.labels for task in spec.tasks):
         exported = _create_classifier(spec, exported)
-        _set_parameters(exported.trunk, "trunk.classifier." if spec.has_masked_task else "trunk.", tensors)
+        _set_parameters(
+            exported.classifier, "trunk.classifier." if spec.has_masked_task else "trunk.", tensors
+        )
     exported.save_pretrained(directory)
     _create_tokenizer(spec, backbone.config).save_pretrained(directory)
 
