@@ -1,13 +1,18 @@
 """Failover and retries of the client, against loopback servers with scripted responses."""
 
 import contextlib
+import inspect
 import json
+import re
 import ssl
 import threading
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from unittest.mock import Mock
 
 import pytest
 
+from guildhall.api.app import OPERATIONS
+from guildhall.api.dispatch import BULK_DEADLINE_SECONDS
 from guildhall.client import Client
 from guildhall.errors import ConflictError, GuildhallError, InvalidInputError, UnavailableError
 from guildhall.schemas import ProfileReceipt
@@ -133,3 +138,23 @@ def test_invalid_setting_is_named(certificates, arguments, expected_message):
     defaults = {"api_urls": "https://127.0.0.1", "token": "token", "ca_file": certificates.ca_file}
     with pytest.raises(InvalidInputError, match=expected_message):
         Client(**defaults | arguments)
+
+
+def test_exactly_the_bulk_requests_outlast_the_servers_bulk_deadline(monkeypatch):
+    session = Mock(**{"send_request.side_effect": UnavailableError})
+    monkeypatch.setattr("guildhall.client.FailoverSession", Mock(return_value=session))
+    for name, method in inspect.getmembers(Client([], "token", "ca.crt"), inspect.ismethod):
+        if not name.startswith("_"):
+            with contextlib.suppress(UnavailableError):
+                # 2027-01 is a valid month, identifier and path segment.
+                parameters = inspect.signature(method).parameters
+                method(*({} if each == "revenue_cents_by_month" else "2027-01" for each in parameters))
+    bulk_routes = {
+        (operation.method, operation.path)
+        for operation in OPERATIONS
+        for (method, path, _), options in session.send_request.call_args_list
+        if options["timeout_seconds"] > BULK_DEADLINE_SECONDS
+        and method == operation.method
+        and re.fullmatch(re.sub(r"{\w+}", "[^/]+", operation.path), path)
+    }
+    assert bulk_routes == {(each.method, each.path) for each in OPERATIONS if each.kind == "bulk"}

@@ -1,3 +1,5 @@
+import asyncio
+
 import msgspec
 import pytest
 from msgspec.structs import replace
@@ -45,6 +47,14 @@ def test_repeated_change_with_the_same_file_is_recognized(source):
     model = change_tasks(FIRST_MODEL, SPAM, URGENT)
     manifest = genesis.create_manifest(replace(spec, model=model), build_model(model))
     assert ModelChange(spec, manifest).is_committed
+
+
+def test_change_is_refused_if_the_validation_file_lacks_the_new_task(source):
+    spec = ClusterSpec(model=FIRST_MODEL, validation=source)
+    manifest = genesis.create_manifest(spec, build_model(FIRST_MODEL))
+    change = ModelChange(replace(spec, model=replace(FIRST_MODEL, tasks=(SPAM, URGENT))), manifest)
+    with pytest.raises(InvalidInputError, match=r"no sample of tasks=\['spam'\]"):
+        asyncio.run(change.commit_change(ledger=None))
 
 
 def test_operator_chooses_another_default_task_or_none(source, tmp_path):

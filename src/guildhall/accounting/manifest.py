@@ -1,6 +1,7 @@
 """The fixed definition of a cooperative, and the policies that its operator can change."""
 
 import math
+from collections.abc import Iterable
 from typing import Annotated, Literal
 
 import numpy as np
@@ -8,7 +9,8 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 
 from guildhall.errors import InvalidInputError
 
-Identifier = Annotated[str, Meta(pattern=r"^[a-z0-9][a-z0-9._-]{0,62}$(?!\n)")]
+MAX_IDENTIFIER_LENGTH = 63
+Identifier = Annotated[str, Meta(pattern=rf"^[a-z0-9][a-z0-9._-]{{0,{MAX_IDENTIFIER_LENGTH - 1}}}$(?!\n)")]
 Sha256 = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}$", max_length=64)]
 ScoringMethod = Literal["direct", "sampled"]
 
@@ -162,9 +164,10 @@ class TrainingPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
         """A policy is a cache key, and the generated method would fail on task_weights."""
         return hash((self.target_batch_size, self.min_quota, self.max_quota, self.learning_rate))
 
-    def validate_task_names(self, model: ModelSpec) -> None:
+    def validate_task_names(self, model: ModelSpec, stored_names: Iterable[str] = ()) -> None:
+        """stored_names are accepted too: a weight outlasts the model change that removes its task."""
         names = [task.name for task in model.tasks]
-        if unknown_names := sorted(self.task_weights.keys() - names):
+        if unknown_names := sorted(self.task_weights.keys() - names - set(stored_names)):
             raise InvalidInputError(f"task_weights has unknown tasks={unknown_names}; the tasks are {names}")
 
 

@@ -112,7 +112,7 @@ def renew_node(client: Client, config_file: ConfigOption) -> None:
 @app.command("update-model")
 @pass_client
 def update_model(client: Client, config_file: ConfigOption, model_factory: FactoryOption = None) -> None:
-    """After a model change, write the cooperative's model to a node's configuration."""
+    """Write the cooperative's changed model to a node's configuration. An enrollment token suffices."""
     if copy_path := enrollment.update_node_model(client, config_file, model_factory):
         print(f"Updated {config_file}; a running agent loads it. Keep {copy_path} to verify earlier entries.")
     else:

@@ -62,7 +62,7 @@ class Client:
         return self._call("GET", "/health", schemas.ClusterHealth)
 
     def list_certificates(self) -> list[schemas.CertificateExpiry]:
-        return self._call("GET", "/certificates", list[schemas.CertificateExpiry])
+        return self._call("GET", "/certificates", list[schemas.CertificateExpiry], None, BULK_TIMEOUT_SECONDS)
 
     def get_cooperative(self) -> schemas.Cooperative:
         return self._call("GET", "/cooperative", schemas.Cooperative)
@@ -104,13 +104,16 @@ class Client:
         return self._download(f"/models/{version}/optimizer-state")
 
     def get_history(self, point_count: int | None = None) -> schemas.History:
-        return self._call("GET", "/history", schemas.History, point_count=point_count)
+        return self._call(
+            "GET", "/history", schemas.History, None, BULK_TIMEOUT_SECONDS, point_count=point_count
+        )
 
     def get_step(self, step: int) -> schemas.Step:
         return self._call("GET", f"/steps/{step}", schemas.Step)
 
     def get_step_inputs(self, member_id: str, step: int) -> schemas.StepInputs:
-        return self._call("GET", f"{_get_member_path(member_id)}/steps/{step}/inputs", schemas.StepInputs)
+        path = f"{_get_member_path(member_id)}/steps/{step}/inputs"
+        return self._call("GET", path, schemas.StepInputs, None, BULK_TIMEOUT_SECONDS)
 
     def download_export(self, path: Path, weights_from: int | None = 0, include_assets: bool = False) -> None:
         """Write the ledger to path, with the retained models from version weights_from on (None: no model).
@@ -282,11 +285,11 @@ class Client:
         return self._call("PUT", "/currency", Currency, schemas.CurrencyConfirmation(decimal_count))
 
     def end_month(self, month: str) -> Month:
-        return self._call("POST", f"{_get_month_path(month)}/end", Month)
+        return self._call("POST", f"{_get_month_path(month)}/end", Month, None, BULK_TIMEOUT_SECONDS)
 
     def preview_settlement(self, month: str, revenue_cents: int) -> Settlement:
         path = f"{_get_month_path(month)}/settlement/preview"
-        return self._call("GET", path, Settlement, revenue_cents=revenue_cents)
+        return self._call("GET", path, Settlement, None, BULK_TIMEOUT_SECONDS, revenue_cents=revenue_cents)
 
     def adjust_member(self, month: str, member_id: str, discount_percent: int, reason: str) -> Adjustment:
         """Lower the member's weight in month. 100 excludes the member, and 0 revokes an earlier decision."""
@@ -298,7 +301,8 @@ class Client:
 
     def settle_month(self, month: str, revenue_cents: int, end_early: bool = False) -> Settlement:
         body = schemas.SettlementRequest(revenue_cents, end_early)
-        return self._call("POST", f"{_get_month_path(month)}/settlement", Settlement, body)
+        path = f"{_get_month_path(month)}/settlement"
+        return self._call("POST", path, Settlement, body, BULK_TIMEOUT_SECONDS)
 
     def get_settlement(self, month: str) -> Settlement:
         return self._call("GET", f"{_get_month_path(month)}/settlement", Settlement)

@@ -95,7 +95,14 @@ class ModelChange:
 
     @functools.cached_property
     def _validation_samples(self) -> tuple[Batch, Batch | None]:
-        return genesis.load_validation_samples(self._spec)
+        pool, held_out_set = genesis.load_validation_samples(self._spec)
+        tasks = self._spec.model.tasks
+        if missing_names := [task.name for index, task in enumerate(tasks) if index not in pool.tasks]:
+            raise InvalidInputError(
+                f"the validation pool would have no sample of tasks={missing_names}, so data for them would "
+                "earn nothing; add examples to the files of [validation]"
+            )
+        return pool, held_out_set
 
     @functools.cached_property
     def _has_same_tokens(self) -> bool:

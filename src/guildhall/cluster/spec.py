@@ -7,9 +7,16 @@ from msgspec import Meta
 from msgspec.structs import replace
 
 from guildhall.accounting.events import SampleLimit
-from guildhall.accounting.manifest import Identifier, ModelSpec, RetentionPolicy, TrainingPolicy
+from guildhall.accounting.manifest import (
+    MAX_IDENTIFIER_LENGTH,
+    Identifier,
+    ModelSpec,
+    RetentionPolicy,
+    TrainingPolicy,
+)
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.profiles import Rules
+from guildhall.accounting.records import compute_sha256
 from guildhall.config import Disclosure, FileSource, PositiveInt, Region, Settings, SyntheticSource
 from guildhall.data.synthetic import SYNTHETIC_TASKS
 
@@ -59,7 +66,15 @@ class MemberSpec(Settings, frozen=True, kw_only=True):
 
     def get_node_sources(self) -> dict[str, DataSource]:
         """Return the data sources by node_id, which is also the name of the agent process."""
-        return {f"{self.member_id}-node-{index}": source for index, source in enumerate(self.nodes)}
+        return {_format_node_id(self.member_id, index): source for index, source in enumerate(self.nodes)}
+
+
+def _format_node_id(member_id: str, index: int) -> str:
+    """A member_id that must be truncated is followed by its hash, so that the result stays unique."""
+    suffix = f"-node-{index}"
+    if len(member_id + suffix) > MAX_IDENTIFIER_LENGTH:
+        suffix = f"-{compute_sha256(member_id.encode())[:8]}{suffix}"
+    return member_id[: MAX_IDENTIFIER_LENGTH - len(suffix)] + suffix
 
 
 class CooperativeSpec(Settings, frozen=True, kw_only=True):

@@ -98,12 +98,14 @@ def renew_node(client: Client, config: AgentConfig) -> NodeIdentity:
 def update_node_model(client: Client, config_path: Path, model_factory: str | None = None) -> Path | None:
     """Write the cooperative's current model to an agent configuration. Return replace_model's result.
 
-    model_factory must repeat a custom factory that the configuration does not name yet.
+    model_factory must repeat a custom factory that the configuration does not name yet. An enrollment token
+    suffices, and is not consumed.
     """
-    model = client.get_model_manifest(client.get_status().model_version)
-    if load_config(config_path, AgentConfig).model.factory != model.manifest.model.factory:
-        _require_trusted_factory(model.manifest.model, model_factory)
-    return replace_model(config_path, model.manifest.model, model.first_version)
+    cooperative = client.get_cooperative()
+    model = cooperative.manifest.model
+    if load_config(config_path, AgentConfig).model.factory != model.factory:
+        _require_trusted_factory(model, model_factory)
+    return replace_model(config_path, model, cooperative.first_model_version)
 
 
 def _require_trusted_factory(spec: ModelSpec, model_factory: str | None) -> None:

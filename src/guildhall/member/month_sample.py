@@ -1,15 +1,18 @@
 """Verifies a member's entries among the steps that the retention policy keeps of a month."""
 
+import itertools
+import math
 import random
 from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
 from guildhall.accounting.months import find_month
+from guildhall.accounting.records import CHECKPOINT_INTERVAL
 from guildhall.client import Client
 from guildhall.config import AgentConfig
 from guildhall.errors import ExpiredError, NotFoundError
-from guildhall.ledger.store.retention import list_sample_steps
+from guildhall.ledger.store.retention import RetentionPeriod, list_sample_steps
 from guildhall.member.checks import Check
 from guildhall.member.recomputation import MissingNodeError, OtherModelError
 from guildhall.member.verification import verify_entry
@@ -25,8 +28,7 @@ def verify_month(
 
     Raises NotFoundError if no drawn entry could be recomputed.
     """
-    steps = _list_candidate_steps(client, month)
-    drawn_steps = random.SystemRandom().sample(steps, min(len(steps), MAX_DRAWS_PER_ENTRY * entry_count))
+    drawn_steps = draw_retained_steps(client, month, MAX_DRAWS_PER_ENTRY * entry_count)
     verified_count = 0
     for step in drawn_steps:
         if not any(entry.path for entry in client.iterate_entries(member_id, step, step + 1)):
@@ -46,9 +48,24 @@ def verify_month(
         )
 
 
-def _list_candidate_steps(client: Client, month: str) -> Sequence[int]:
+def draw_retained_steps(client: Client, month: str, max_step_count: int) -> list[int]:
+    """Alternate between the retention rules, so that the many latest steps do not displace the older ones."""
     if (found := find_month(client.list_months(), month)) is None:
         raise NotFoundError(f"month={month} is not one of the ledger's months")
-    end_step = client.get_status().model_version if found.end_step is None else found.end_step
-    steps = range(found.start_step, end_step)
-    return list_sample_steps(client.get_cooperative().retention, steps) or steps
+    period = RetentionPeriod(client.get_cooperative().retention, client.get_status().model_version)
+    month_steps = range(found.start_step, period.head_version if found.end_step is None else found.end_step)
+    draws = [
+        random.SystemRandom().sample(steps, min(len(steps), max_step_count))
+        for steps in _list_steps_by_rule(period, month_steps)
+    ]
+    interleaved_steps = (step for row in itertools.zip_longest(*draws) for step in row if step is not None)
+    return list(dict.fromkeys(interleaved_steps))[:max_step_count]
+
+
+def _list_steps_by_rule(period: RetentionPeriod, month_steps: range) -> Iterator[Sequence[int]]:
+    yield list_sample_steps(period.policy, month_steps)
+    yield range(max(month_steps.start, period.first_recent_version), month_steps.stop)
+    if keep_every := period.policy.keep_every:
+        # The optimizer state of a version without a checkpoint is replayed from the preceding versions.
+        interval = 1 if keep_every == 1 else math.lcm(keep_every, CHECKPOINT_INTERVAL)
+        yield month_steps[-month_steps.start % interval :: interval]

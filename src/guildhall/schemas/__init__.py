@@ -144,6 +144,8 @@ class Cooperative(Struct, frozen=True, kw_only=True):
     validation_set: str
     member_count: int
     workers: tuple[Endpoint, ...]
+    # The first version that manifest describes.
+    first_model_version: int = 0
 
     @property
     def currency(self) -> Currency:

@@ -65,6 +65,7 @@ async def get_cooperative(context: RequestContext) -> schemas.Cooperative:
         validation_set=control.validation_set,
         member_count=len(control.list_enrolled_members()),
         workers=context.services.topology.workers,
+        first_model_version=control.first_model_version,
     )
 
 
@@ -84,8 +85,9 @@ async def set_paused(context: RequestContext, body: schemas.PauseState) -> schem
 @group.add_operation("PUT", "/v1/training/policy", ("operator",))
 async def set_policy(context: RequestContext, body: TrainingPolicy) -> TrainingPolicy:
     """Replace the training policy from the next step that begins. An omitted field takes its default."""
-    body.validate_task_names(context.view.control.manifest.model)
-    if body != context.view.control.policy:
+    control = context.view.control
+    body.validate_task_names(control.manifest.model, control.policy.task_weights)
+    if body != control.policy:
         await context.append_change(events.PolicyChanged(body))
     return body
 
