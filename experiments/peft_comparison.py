@@ -4,7 +4,6 @@ accuracy over time. Both use every core that this process may use, and their clo
 
 import itertools
 import json
-import os
 import tempfile
 import time
 from collections.abc import Iterator
@@ -32,6 +31,7 @@ from guildhall.models.huggingface import load_backbone
 from guildhall.models.modeling_guildhall import create_trunk
 from guildhall.models.options import complete_options
 from guildhall.models.split import pool_tokens
+from guildhall.system.limits import count_available_cores
 
 MINILM = "sentence-transformers/all-MiniLM-L6-v2"
 LABELS_PER_TASK = 15
@@ -50,7 +50,7 @@ def train_centrally(
 ) -> None:
     """PEFT's default adapters, AdamW with a linear decay, and batches padded to their longest text."""
     spec, splits = _load_data(directory, model_name, seed)
-    torch.set_num_threads(len(os.sched_getaffinity(0)))
+    torch.set_num_threads(count_available_cores())
     torch.manual_seed(seed)
     start_time = time.monotonic()
     training, test = (encode_examples(spec, splits[name]) for name in ("train", "test"))

@@ -4,12 +4,15 @@ import signal
 import subprocess
 import sys
 from collections import Counter
+from unittest.mock import Mock
 
 import psutil
 import pytest
 
-from guildhall.cluster.local import LocalCluster, create_local_host
+from guildhall.cli.host import start_processes
+from guildhall.cluster.local import LocalCluster, create_local_host, reserve_disk_space
 from guildhall.cluster.spec import create_synthetic_spec
+from guildhall.config import LedgerConfig, load_config
 from guildhall.errors import UnavailableError
 from tests.support.cluster import create_test_spec, wait_for_steps
 from tests.support.commands import run_guildhall
@@ -109,3 +112,20 @@ def test_processes_stop_when_the_owning_process_is_killed(tmp_path):
         assert owner.returncode == -signal.SIGKILL
         assert int(owner.stdout) > 0
         assert wait_until(lambda: cluster.get_pid("api-0") is None)
+
+
+def test_up_fails_if_a_worker_exits_before_it_listens(tmp_path):
+    with LocalCluster.create(tmp_path, create_test_spec()) as cluster:
+        (tmp_path / "cache").write_text("a file instead of the workers' cache directory")
+        with pytest.raises(UnavailableError, match=r"worker-0 exited.*cache"):
+            start_processes(tmp_path, ["worker-0"])
+
+
+def test_storage_is_limited_by_the_disk_instead_of_a_fixed_size(tmp_path, monkeypatch):
+    monkeypatch.setattr("shutil.disk_usage", lambda _: Mock(free=10**12))
+    cluster = LocalCluster.create(tmp_path, create_test_spec())
+    config = load_config(cluster.get_config_path("ledger-0"), LedgerConfig)
+    assert (config.max_storage_bytes, config.min_free_bytes) == (None, 10**11)
+
+    spec = create_test_spec(overrides={"ledger": {"min_free_bytes": 5}})
+    assert reserve_disk_space(spec, 10**12) == spec

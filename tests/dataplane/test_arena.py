@@ -1,14 +1,18 @@
 import multiprocessing
 import os
 import pickle
+import resource
 import signal
+from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
+import psutil
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from guildhall.dataplane.arena import ALIGNMENT, Arena, ExpiredHandleError, Shared
+from guildhall.dataplane.arena import ALIGNMENT, MIN_MAPPING_BYTES, Arena, ExpiredHandleError, Shared
+from guildhall.errors import GuildhallError
 
 FORK = multiprocessing.get_context("fork")
 
@@ -132,3 +136,56 @@ def test_reused_descriptor_number_is_not_mapped(arena):
     segment = shared.handle.segment
 
     assert not Shared(shared.handle._replace(segment=segment._replace(inode=segment.inode + 1))).is_valid()
+
+
+def test_reader_follows_a_segment_that_grows_after_it_was_mapped():
+    connection, owner_connection = FORK.Pipe()
+
+    def share_vectors():
+        arena, vectors = Arena(), []
+        while length := owner_connection.recv():
+            vectors.append(arena.allocate_vector(length))
+            vectors[-1].value[-1] = len(vectors)
+            owner_connection.send(vectors[-1])
+
+    process = FORK.Process(target=share_vectors, daemon=True)
+    process.start()
+    views = []
+    # The second slot starts within the first mapping. The last starts beyond the second mapping.
+    for length, is_read in (1, True), (MIN_MAPPING_BYTES // 4, True), (MIN_MAPPING_BYTES, False), (1, True):
+        connection.send(length)
+        shared = connection.recv()
+        if is_read:
+            shared.verify()
+            views.append(shared.value)
+            assert len(shared.value) == length
+    connection.send(0)
+    process.join()
+
+    assert [view[-1] for view in views] == [1, 2, 4]
+
+
+def allocate_under_limit(limit_type):
+    limit = psutil.Process().memory_info().vms + (1 << 30)
+    resource.setrlimit(limit_type, (limit, limit))
+    arenas = [Arena() for _ in range(8)]
+    with pytest.raises(MemoryError) as error:
+        arenas[0].allocate_vector(limit)
+    return str(error.value), [arena.share_value("value").is_valid() for arena in arenas]
+
+
+@pytest.mark.parametrize(
+    ("limit_type", "option"), [(resource.RLIMIT_AS, "ulimit -v"), (resource.RLIMIT_FSIZE, "ulimit -f")]
+)
+def test_arena_works_under_a_limit_and_names_it_when_exceeded(limit_type, option):
+    with ProcessPoolExecutor(1, FORK) as executor:
+        message, results = executor.submit(allocate_under_limit, limit_type).result()
+
+    assert option in message
+    assert results == [True] * 8
+
+
+def test_arena_refuses_a_weakly_ordered_processor(monkeypatch):
+    monkeypatch.setattr("platform.machine", lambda: "aarch64")
+    with pytest.raises(GuildhallError, match=r"machine=aarch64.*x86_64"):
+        Arena()

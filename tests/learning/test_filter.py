@@ -3,6 +3,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+import torch
 
 from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.profiles import (
@@ -163,3 +164,9 @@ def test_update_that_a_later_rule_vetoes_has_no_gain(fixture):
 def test_total_rule_withholds_an_update_whose_gain_is_not_finite(fixture):
     verdict = fixture.evaluate_rules(np.full_like(fixture.weights, np.nan), [MaxTotalSkillGain("skill")])
     assert verdict == Verdict(Status.SKIPPED, Reason.RULE_ERROR)
+
+
+def test_failed_tensor_allocation_is_not_a_rule_error(fixture, monkeypatch):
+    monkeypatch.setattr("guildhall.learning.filter._decide_rule", lambda *_: torch.empty(1 << 58))
+    with pytest.raises(MemoryError):
+        fixture.evaluate_rules(fixture.create_update(0), [MaxSkillGain("skill")])

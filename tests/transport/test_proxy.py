@@ -11,16 +11,17 @@ import pytest
 import uvloop
 
 from guildhall.config import Endpoint
-from guildhall.errors import UnavailableError
+from guildhall.errors import InvalidInputError, UnavailableError
 from guildhall.formats.wire.agent_messages import Hello, MessageFromAgent, Route
 from guildhall.transport.agent_handshake import AGENT_CHANNEL, connect_to_worker, receive_request
 from guildhall.transport.connection import serve_connections
 from guildhall.transport.http import FailoverSession
-from guildhall.transport.proxy import find_proxy_url
+from guildhall.transport.proxy import find_proxy
 from guildhall.transport.tls import create_tls_context
 from tests.support.certificates import save_tls_config
 
 HOST = "service.invalid"
+PASSWORD = "sä@cret"
 HELLO = Hello("model", 1, "dataset")
 
 
@@ -38,13 +39,16 @@ async def copy_stream(reader, writer):
 
 async def handle_tunnel(reader, writer):
     request = await reader.readuntil(b"\r\n\r\n")
-    if base64.b64encode(b"user:secret") not in request:
+    if base64.b64encode(f"user:{PASSWORD}".encode()) not in request:
         writer.write(b"HTTP/1.1 407 Proxy Authentication Required\r\n\r\n")
         writer.close()
         return
     port = int(request.split()[1].removeprefix(f"{HOST}:".encode()))
     server_reader, server_writer = await asyncio.open_connection("127.0.0.1", port)
-    writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
+    writer.write(b"HTTP/1.0 200 Connection established\r\n")
+    # The delay makes the client receive the response in two segments.
+    await asyncio.sleep(0.05)
+    writer.write(b"Proxy-agent: test\r\n\r\n")
     await asyncio.gather(copy_stream(reader, server_writer), copy_stream(server_reader, writer))
 
 
@@ -83,7 +87,7 @@ async def connect_through_proxy(link, monkeypatch, password):
 
 
 def test_agent_reaches_a_worker_through_the_proxy(link, monkeypatch):
-    assert uvloop.run(connect_through_proxy(link, monkeypatch, "secret")) == Route(())
+    assert uvloop.run(connect_through_proxy(link, monkeypatch, PASSWORD)) == Route(())
 
 
 def test_refusal_names_the_proxy_without_its_password(link, monkeypatch):
@@ -109,7 +113,7 @@ def test_client_reaches_the_api_through_the_proxy(link, monkeypatch):
         context = create_server_context(link.certificates)
         context.verify_mode = ssl.CERT_NONE
         server = await asyncio.start_server(answer_request, "127.0.0.1", 0, ssl=context)
-        async with server, run_proxy(monkeypatch, "secret"):
+        async with server, run_proxy(monkeypatch, PASSWORD):
             return await asyncio.to_thread(send_request, server.sockets[0].getsockname()[1])
 
     assert asyncio.run(run_servers()) == b"ok"
@@ -119,5 +123,54 @@ def test_client_reaches_the_api_through_the_proxy(link, monkeypatch):
 def test_loopback_and_no_proxy_hosts_are_direct(monkeypatch, host):
     monkeypatch.setenv("HTTPS_PROXY", "proxy.invalid:3128")
     monkeypatch.setenv("NO_PROXY", ".internal.invalid")
-    assert find_proxy_url(host, 443) is None
-    assert find_proxy_url(HOST, 443) == "http://proxy.invalid:3128"
+    assert find_proxy(host, 443) is None
+    assert find_proxy(HOST, 443).url == "http://proxy.invalid:3128"
+
+
+@pytest.mark.parametrize(
+    ("no_proxy", "host", "is_direct"),
+    [
+        ("*.corp.invalid", "a.corp.invalid", True),
+        ("*.corp.invalid", "acorp.invalid", False),
+        ("other.invalid CORP.invalid.", "a.corp.invalid", True),
+        ("other.invalid, *", HOST, True),
+        ("corp.invalid:443", "corp.invalid", True),
+        ("corp.invalid:8443", "corp.invalid", False),
+        ("192.0.2.0/25", "192.0.2.7", True),
+        ("192.0.2.0/25", "192.0.2.200", False),
+        ("[2001:db8::1]:443", "2001:db8::1", True),
+        (",.,", HOST, False),
+    ],
+)
+def test_no_proxy_accepts_the_common_notations(monkeypatch, no_proxy, host, is_direct):
+    monkeypatch.setenv("https_proxy", "proxy.invalid")
+    monkeypatch.setenv("no_proxy", no_proxy)
+    assert (find_proxy(host, 443) is None) == is_direct
+
+
+@pytest.mark.parametrize(
+    ("credentials", "expected"),
+    [("u:%C3%A4%2F", "u:ä/".encode()), ("u:%E4", b"u:\xe4"), ("token", b"token:"), ("D\\u:a:b", b"D\\u:a:b")],
+)
+def test_credentials_are_sent_as_the_bytes_that_the_url_encodes(monkeypatch, credentials, expected):
+    monkeypatch.setenv("HTTPS_PROXY", f"http://{credentials}@proxy.invalid:3128/")
+    assert base64.b64decode(find_proxy(HOST, 443).headers["Proxy-Authorization"].split()[1]) == expected
+
+
+@pytest.mark.parametrize("url", ["socks5://127.0.0.1:1", "user:12/secret@127.0.0.1:1", "127.0.0.1:secret"])
+def test_invalid_proxy_url_is_refused_without_its_password(link, monkeypatch, url):
+    monkeypatch.setenv("HTTPS_PROXY", url)
+    with pytest.raises(InvalidInputError, match="HTTPS_PROXY must have the form") as error:
+        FailoverSession([f"https://{HOST}"], "token", link.certificates.ca_file, 0)
+    assert "secret" not in str(error.value)
+
+
+def test_unreachable_proxy_is_named_by_the_agent_and_the_client(link, monkeypatch):
+    # The port is reserved for this test, and its server is not running.
+    monkeypatch.setenv("HTTPS_PROXY", f"127.0.0.1:{link.endpoint.port}")
+    tls, _ = link.certificates.create_agent_tls("clinic", "archive")
+    with pytest.raises(UnavailableError, match="the proxy in HTTPS_PROXY"):
+        uvloop.run(connect_to_worker(Endpoint(name="worker-0", host=HOST, port=443), tls, HELLO))
+    session = FailoverSession([f"https://{HOST}"], "token", link.certificates.ca_file, 0)
+    with contextlib.closing(session), pytest.raises(UnavailableError, match="the proxy in HTTPS_PROXY"):
+        session.send_request("GET", "/", lambda response: response.read(), query={}, timeout_seconds=30)

@@ -8,10 +8,10 @@ from typing import Annotated
 import typer
 
 from guildhall.accounting.control import MAX_NODES_PER_MEMBER
-from guildhall.cli.host import NamesOption, print_processes, stop_processes
+from guildhall.cli.host import NamesOption, print_processes, stop_processes, wait_for_workers
 from guildhall.cli.options import JsonOption, print_json
 from guildhall.cli.retention import RetentionOption, choose_retention
-from guildhall.cluster.local import MAX_STORAGE_BYTES, LocalCluster
+from guildhall.cluster.local import LocalCluster
 from guildhall.cluster.spec import ClusterSpec, create_synthetic_spec
 from guildhall.config import load_config
 from guildhall.errors import InvalidInputError
@@ -74,6 +74,7 @@ def start_cluster(directory: DirectoryArgument, names: NamesOption = None) -> No
 
     cluster = LocalCluster(directory)
     started_names = cluster.start(names)
+    wait_for_workers(cluster, started_names)
     for name in asyncio.run(wait_for_replicas(cluster.admin_config, started_names, REJOIN_TIMEOUT_SECONDS)):
         typer.echo(
             f"Warning: {name} has not caught up; check `guildhall status` before stopping another replica.",
@@ -81,10 +82,7 @@ def start_cluster(directory: DirectoryArgument, names: NamesOption = None) -> No
         )
     typer.echo(f"The API and the dashboard answer at {', '.join(cluster.admin.api_urls)}")
     quoted_directory = shlex.quote(str(directory))
-    typer.echo(
-        "By default, training runs until it no longer improves, "
-        f"or until each replica stores {MAX_STORAGE_BYTES / 1e9:.0f} GB."
-    )
+    typer.echo("By default, training runs until it no longer improves, or until the disk is nearly full.")
     typer.echo(f'Connect this shell with: eval "$(guildhall cluster env {quoted_directory})"')
     typer.echo(f"Stop the cluster with: guildhall cluster down {quoted_directory}")
 

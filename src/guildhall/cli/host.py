@@ -14,6 +14,8 @@ from guildhall.cluster.seeding import seed_replicas
 from guildhall.cluster.stop_check import check_replicas_may_stop
 from guildhall.config import LedgerConfig, load_config
 
+WORKER_START_TIMEOUT_SECONDS = 120.0
+
 app = typer.Typer(help="Run one host's part of a deployment.", add_completion=False, no_args_is_help=True)
 DirectoryArgument = Annotated[Path, typer.Argument(help="The generated directory.")]
 NamesOption = Annotated[list[str] | None, typer.Option("--name", help="Only this process; may be repeated.")]
@@ -29,7 +31,15 @@ def initialize_host(directory: DirectoryArgument) -> None:
 @app.command("up")
 def start_processes(directory: DirectoryArgument, names: NamesOption = None) -> None:
     """Start each process that is not running, in the background."""
-    typer.echo(f"Started {len(Host(directory).start_processes(names))} processes.")
+    host = Host(directory)
+    started_names = host.start_processes(names)
+    wait_for_workers(host, started_names)
+    typer.echo(f"Started {len(started_names)} processes.")
+
+
+def wait_for_workers(host: Host, started_names: Sequence[str]) -> None:
+    for name in host.wait_for_workers(started_names, WORKER_START_TIMEOUT_SECONDS):
+        typer.echo(f"Warning: {name} is still starting; see {host.get_log_path(name)}.", err=True)
 
 
 @app.command("down")

@@ -13,6 +13,7 @@ from typer.core import TyperGroup
 
 from guildhall import cli
 from guildhall.errors import GuildhallError
+from guildhall.system.limits import describe_error, is_limit_error
 from guildhall.system.runtime import limit_thread_counts
 
 HELP_TEXT = "Cooperative model training with member vetoes, exact credit and a replicated ledger."
@@ -41,6 +42,8 @@ def main(arguments: Sequence[str] | None = None) -> None:
     arguments = sys.argv[1:] if arguments is None else arguments
     try:
         create_root_command(arguments).main(arguments, prog_name="guildhall")
-    except (GuildhallError, OSError) as error:
-        print(f"guildhall: error: {error}", file=sys.stderr)
+    except Exception as error:
+        if not isinstance(error, GuildhallError | OSError) and not is_limit_error(error):
+            raise
+        print(f"guildhall: error: {describe_error(error)}", file=sys.stderr)
         sys.exit(1)

@@ -2,13 +2,13 @@
 
 import json
 import logging
-import os
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from typing import Annotated
 
 import typer
 
+from guildhall.system.limits import count_available_cores
 from guildhall.system.runtime import exit_with_parent
 from guildhall.testing.simulator.loop import add_process_name
 from guildhall.testing.simulator.occurrences import Occurrence, Occurrences
@@ -32,7 +32,7 @@ def run_simulations(
     occurrences: Occurrences = Counter()
     failed_seeds = []
     step_count = 0
-    process_count = min(seeds, processes or len(os.sched_getaffinity(0)))
+    process_count = min(seeds, processes or count_available_cores())
     with ProcessPoolExecutor(process_count, initializer=_configure_process, initargs=(verbose,)) as executor:
         for result in executor.map(run_seed, range(first_seed, first_seed + seeds)):
             coverage += result.coverage

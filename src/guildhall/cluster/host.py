@@ -5,19 +5,23 @@ import fcntl
 import os
 import subprocess
 import sys
-from collections.abc import Iterable, Iterator
+import time
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import BinaryIO, Self
 
+import psutil
 from msgspec import Struct
 
 from guildhall.cluster.layout import HostLayout, Role
 from guildhall.cluster.processes import kill_process_groups, read_running_pid, terminate_process_groups
+from guildhall.config import WorkerConfig, load_config
 from guildhall.errors import NotFoundError, UnavailableError
 from guildhall.system.runtime import SINGLE_THREAD_ENVIRONMENT
 
 DEFAULT_AGENT_ENTRY_POINT = "guildhall.agent.main:run_agent"
 LOG_TAIL_BYTES = 2000
+WORKER_POLL_INTERVAL_SECONDS = 0.5
 
 
 class ProcessStatus(Struct, frozen=True):
@@ -109,6 +113,30 @@ class Host(HostLayout):
             if self.get_pid(name) is None:
                 last_line = self.read_log_tail(name).strip().rpartition("\n")[2]
                 raise UnavailableError(f"{name} exited; {self.get_log_path(name)} ends with: {last_line}")
+
+    def wait_for_workers(self, names: Sequence[str], timeout_seconds: float) -> list[str]:
+        """Return the workers among names that do not listen after timeout_seconds.
+
+        A worker listens once it has its model and shared memory. Raises UnavailableError if one exits before.
+        """
+        deadline = time.monotonic() + timeout_seconds
+        pending_names = [name for name in names if self.get_role(name) == "worker"]
+        while pending_names := [name for name in pending_names if not self._is_worker_listening(name)]:
+            self.check_running(pending_names)
+            if time.monotonic() >= deadline:
+                break
+            time.sleep(WORKER_POLL_INTERVAL_SECONDS)
+        return pending_names
+
+    def _is_worker_listening(self, name: str) -> bool:
+        if (pid := self.get_pid(name)) is None:
+            return False
+        port = load_config(self.get_config_path(name), WorkerConfig).endpoint.port
+        try:
+            sockets = psutil.Process(pid).net_connections("tcp")
+        except psutil.Error:
+            return False
+        return any(each.status == psutil.CONN_LISTEN and each.laddr.port == port for each in sockets)
 
     def read_log_tail(self, name: str) -> str:
         path = self.get_log_path(name)

@@ -6,6 +6,7 @@ Each process gets its own process group but stays in the caller's session: with 
 scorers' low priority applies only among the processes of one session.
 """
 
+import contextlib
 import gc
 import os
 import pkgutil
@@ -20,6 +21,7 @@ from guildhall.cluster.layout import HostLayout
 from guildhall.cluster.processes import write_pid_file
 from guildhall.config import AgentConfig, load_config
 from guildhall.errors import GuildhallError
+from guildhall.system.limits import describe_error
 
 AGENT_NICENESS = 10
 
@@ -65,7 +67,9 @@ def run_forked_agent(host: HostLayout, name: str, run_agent: Callable[[Path], No
             os.dup2(log_file.fileno(), sys.stdout.fileno())
             os.dup2(log_file.fileno(), sys.stderr.fileno())
         # A step wakes hundreds of agents at once. They must not delay the services on the same host.
-        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        # gVisor rejects the policy.
+        with contextlib.suppress(OSError):
+            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
         os.nice(AGENT_NICENESS)
         run_agent(host.get_config_path(name))
         exit_code = 0
@@ -87,5 +91,5 @@ def launch_processes(directory: Path, names: Sequence[str], agent_entry_point: s
 if __name__ == "__main__":
     try:
         launch_processes(Path(sys.argv[1]), sys.stdin.read().split(), sys.argv[2], sys.argv[3])
-    except (GuildhallError, OSError) as error:
-        sys.exit(str(error))
+    except (GuildhallError, OSError, MemoryError) as error:
+        sys.exit(describe_error(error))

@@ -2,13 +2,14 @@
 
 import logging
 import math
-import os
+import shutil
 import time
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Self
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from guildhall.client import Client
 from guildhall.cluster.admin import ADMIN_DIRECTORY, AdminDirectory
@@ -18,12 +19,14 @@ from guildhall.cluster.layout import Role
 from guildhall.cluster.placement import count_ports, place_processes
 from guildhall.cluster.ports import allocate_ports
 from guildhall.cluster.spec import ClusterSpec
-from guildhall.config import ServiceConfig
+from guildhall.config import DEFAULT_MIN_FREE_BYTES, ServiceConfig
 from guildhall.errors import GuildhallError, UnavailableError
+from guildhall.system.limits import count_available_cores
 from guildhall.system.output_directory import create_output_directory
 
 LOOPBACK_ADDRESS = "127.0.0.1"
-MAX_STORAGE_BYTES = 10**10
+# The share of the disk's free space at creation that the replicas leave to the machine's other programs.
+RESERVED_DISK_SHARE = 0.1
 CORES_PER_WORKER = 3
 MIN_MEMBERS_PER_CORE = 4
 # With a model that needs more for one sample, the scorers get cores in proportion. The stand-in needs 4.5e6.
@@ -60,6 +63,13 @@ def create_local_host(spec: ClusterSpec, available_core_count: int, multiplicati
     return HostSpec(name="local", address=LOOPBACK_ADDRESS, roles=roles, cores=core_count)
 
 
+def reserve_disk_space(spec: ClusterSpec, free_bytes: int) -> ClusterSpec:
+    """Set the replicas' min_free_bytes unless spec does. Records are permanent, so no fixed size suffices."""
+    min_free_bytes = max(DEFAULT_MIN_FREE_BYTES, round(RESERVED_DISK_SHARE * free_bytes))
+    ledger_overrides = {"min_free_bytes": min_free_bytes} | spec.overrides.get("ledger", {})
+    return replace(spec, overrides=spec.overrides | {"ledger": ledger_overrides})
+
+
 class LocalCluster(Host):
     def __init__(self, directory: Path) -> None:
         super().__init__(directory)
@@ -76,12 +86,11 @@ class LocalCluster(Host):
 
         model = build_model(complete_new_model(spec.model))
         multiplication_count = estimate_multiplication_count(model.module, model.spec)
-        host = create_local_host(spec, len(os.sched_getaffinity(0)), multiplication_count)
-        inventory = Inventory(
-            hosts=(host,), listen_host=LOOPBACK_ADDRESS, max_storage_bytes=MAX_STORAGE_BYTES
-        )
+        host = create_local_host(spec, count_available_cores(), multiplication_count)
+        inventory = Inventory(hosts=(host,), listen_host=LOOPBACK_ADDRESS)
         placement = place_processes(spec, inventory, allocate_ports(count_ports(host.roles)))
         with create_output_directory(directory):
+            spec = reserve_disk_space(spec, shutil.disk_usage(directory).free)
             write_directories(spec, placement, directory / ADMIN_DIRECTORY, {host.name: directory})
             cluster = cls(directory)
             seed_replicas(cluster)

@@ -8,7 +8,6 @@ from guildhall.cluster.spec import CooperativeSpec
 from guildhall.ledger.store.retention import SAMPLE_VERSION_COUNT
 from guildhall.models.factory import build_model
 
-# Half of a local cluster's storage limit.
 RECENT_VERSION_BYTES = 5 * 10**9
 SAMPLE_INTERVAL = 10_000
 # Estimates of a record's size.

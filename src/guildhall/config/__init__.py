@@ -20,6 +20,8 @@ Seconds = Annotated[float, msgspec.Meta(ge=0, le=86400)]
 # Who may see a node's activations, labels and gradients: nobody, or the operator's service.
 Disclosure = Literal["protected", "operator", "members"]
 
+DEFAULT_MIN_FREE_BYTES = 512 << 20
+
 
 class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """Base class of configuration tables."""
@@ -87,7 +89,7 @@ class LedgerConfig(ServiceConfig, frozen=True, kw_only=True):
     etcd_binary: Path | None = None
     # Training pauses when the store exceeds max_storage_bytes or free space is below min_free_bytes.
     max_storage_bytes: PositiveInt | None = None
-    min_free_bytes: PositiveInt = 512 << 20
+    min_free_bytes: PositiveInt = DEFAULT_MIN_FREE_BYTES
 
 
 class OrchestratorConfig(ServiceConfig, frozen=True, kw_only=True):

@@ -36,6 +36,9 @@ def read_parquet_rows(path: Path, start_row: int, chunk_bytes: int) -> Iterator[
                 yield rows
                 rows = []
                 byte_count = 0
+    except MemoryError:
+        # ArrowMemoryError is also an ArrowException, but the file may be valid.
+        raise
     except (pyarrow.ArrowException, UnicodeDecodeError) as error:
         raise InvalidInputError(f"is not a valid Parquet file: {error}") from None
     if rows:

@@ -3,14 +3,18 @@
 No process holds a lock, so pausing or killing one blocks no other. An owner may reuse a slot while a paused
 reader still has its handle. A reader must therefore call Shared.verify after it has used a value and before
 it publishes a result: tokens are never repeated, so a slot that is valid then was valid throughout.
+That relies on x86-64, which keeps loads in order and stores in order; Python has no memory barrier.
 See journal/host-arena.md.
 """
 
+import errno
 import functools
 import itertools
 import mmap
 import os
 import pickle
+import platform
+import resource
 import struct
 import weakref
 from collections import defaultdict
@@ -21,14 +25,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.dataplane.descriptors import is_descriptor_open, open_descriptor, share_descriptor
-from guildhall.errors import IntegrityError
+from guildhall.errors import GuildhallError, IntegrityError
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire.peer_messages import Handle, SharedDescriptor
+from guildhall.system.limits import describe_error
 
 T = TypeVar("T")
 
-# Address space only: a page uses memory once it is written.
+# The size of a sparse file: a page uses memory once it is written.
 SEGMENT_BYTES = 1 << 38
+# A process maps only the prefix of a segment that it accesses, because RLIMIT_AS counts unused pages too.
+MIN_MAPPING_BYTES = 1 << 25
 # A cache line, which is also the widest SIMD vector. The header of a slot has this size.
 ALIGNMENT = 64
 SIZE_CLASSES_PER_DOUBLING = 8
@@ -68,8 +75,11 @@ class Shared(Generic[T]):
     def value(self) -> T:
         """The value, whose arrays are views of the slot. Raises ExpiredHandleError."""
         handle = self.handle
-        memory = memoryview(_map_segment(handle.segment)).toreadonly()
-        pickled, *arrays = _split_slot(memory[handle.offset :], [handle.pickle_size, *handle.array_sizes])
+        sizes = [handle.pickle_size, *handle.array_sizes]
+        # The header and the padding between two parts each take at most ALIGNMENT bytes.
+        end_offset = handle.offset + sum(sizes) + ALIGNMENT * len(sizes)
+        memory = memoryview(_map_segment(handle.segment, end_offset)).toreadonly()
+        pickled, *arrays = _split_slot(memory[handle.offset :], sizes)
         pickled_copy = bytes(pickled)
         self.verify()
         if handle.pickle_size:
@@ -86,20 +96,27 @@ class Shared(Generic[T]):
     def verify(self) -> None:
         """Raise ExpiredHandleError unless the slot still has this value."""
         handle = self.handle
-        segment = _segments.get(handle.segment) or _map_segment(handle.segment)
-        if (token := _HEADER_FIELD.unpack_from(segment, handle.offset)[0]) != handle.token:
+        try:
+            token = _HEADER_FIELD.unpack_from(_segments[handle.segment], handle.offset)[0]
+        except (KeyError, struct.error):
+            # This process has not mapped the slot yet.
+            token = self._read_header()[0]
+        if token != handle.token:
             raise ExpiredHandleError(f"a shared slot has token={token}; expected {self.handle.token}")
 
     def mark_reader(self) -> None:
         """Record this process for get_reader_pid. It is only a hint, so any process may write it."""
         offset = self.handle.offset + _HEADER_FIELD.size
-        _HEADER_FIELD.pack_into(_map_segment(self.handle.segment), offset, os.getpid())
+        _HEADER_FIELD.pack_into(self._map_header(), offset, os.getpid())
 
     def get_reader_pid(self) -> int | None:
         return self._read_header()[1] or None
 
     def _read_header(self) -> tuple[int, ...]:
-        return _HEADER.unpack_from(_map_segment(self.handle.segment), self.handle.offset)
+        return _HEADER.unpack_from(self._map_header(), self.handle.offset)
+
+    def _map_header(self) -> mmap.mmap:
+        return _map_segment(self.handle.segment, self.handle.offset + ALIGNMENT)
 
 
 def _restore_shared(pid: int, number: int, inode: int, *fields: Any) -> Shared[Any]:
@@ -110,11 +127,18 @@ class Arena:
     """This process's segment. A slot is released when its Shared and all views of it are unreferenced."""
 
     def __init__(self) -> None:
+        if (machine := platform.machine()) != "x86_64":
+            raise GuildhallError(
+                f"a worker cannot run on machine={machine}, because its shared memory requires the "
+                "memory ordering of x86_64"
+            )
         number = os.memfd_create("guildhall-arena")
         weakref.finalize(self, os.close, number)
-        os.ftruncate(number, SEGMENT_BYTES)
+        size_limit, _ = resource.getrlimit(resource.RLIMIT_FSIZE)
+        self._size = SEGMENT_BYTES if size_limit == resource.RLIM_INFINITY else min(SEGMENT_BYTES, size_limit)
+        os.ftruncate(number, self._size)
         self._descriptor = share_descriptor(number)
-        self._memory = _map_segment(self._descriptor)
+        self._memory = _map_segment(self._descriptor, ALIGNMENT)
         self._end_offset = 0
         # By slot size. The most recently released slot is reused first, because it is likely in a CPU cache.
         self._free_offsets: defaultdict[int, list[int]] = defaultdict(list)
@@ -152,15 +176,28 @@ class Arena:
         if free_offsets := self._free_offsets[slot_size]:
             offset = free_offsets.pop()
         else:
+            self._check_capacity(self._end_offset + slot_size)
             offset = self._end_offset
             self._end_offset += slot_size
-        slot: NDArray[np.uint8] = np.frombuffer(self._memory, np.uint8, slot_size, offset)
+        memory = self._memory
+        if len(memory) < offset + slot_size:
+            memory = self._memory = _map_segment(self._descriptor, offset + slot_size)
+        slot: NDArray[np.uint8] = np.frombuffer(memory, np.uint8, slot_size, offset)
         release_slot = functools.partial(self._release_slot, offset, slot_size)
         reference = weakref.ref(slot, release_slot)
         _slot_references[id(reference)] = reference
         handle = Handle(self._descriptor, offset, next(self._tokens), pickle_size, array_sizes)
         _HEADER.pack_into(self._memory, offset, handle.token, 0)
         return Shared(handle, slot), slot
+
+    def _check_capacity(self, end_offset: int) -> None:
+        """Raise MemoryError unless the segment can be used up to end_offset."""
+        if end_offset > self._size:
+            raise MemoryError(
+                f"the shared memory needs {end_offset} bytes, but its file has {self._size}; "
+                "check the limit on the file size (`ulimit -f`, LimitFSIZE)"
+            )
+        _map_segment(self._descriptor, end_offset)
 
     def _release_slot(self, offset: int, slot_size: int, reference: object) -> None:
         del _slot_references[id(reference)]
@@ -170,17 +207,26 @@ class Arena:
             self._free_offsets[slot_size].append(offset)
 
 
-def _map_segment(descriptor: SharedDescriptor) -> mmap.mmap:
-    if descriptor not in _segments:
+def _map_segment(descriptor: SharedDescriptor, end_offset: int) -> mmap.mmap:
+    """Return a mapping that covers end_offset bytes. Views of an earlier, shorter mapping stay valid."""
+    mapping = _segments.get(descriptor)
+    if mapping is None:
         # A new segment may replace that of a process that exited, whose memory a mapping would retain.
         for other in [other for other in _segments if not is_descriptor_open(other)]:
             del _segments[other]
-        try:
-            with open(open_descriptor(descriptor, os.O_RDWR), "rb", buffering=0) as file:
-                _segments[descriptor] = mmap.mmap(file.fileno(), 0)
-        except OSError as error:
-            raise ExpiredHandleError(f"cannot map the memory of pid={descriptor.pid}: {error}") from error
-    return _segments[descriptor]
+    elif len(mapping) >= end_offset:
+        return mapping
+    size = max(MIN_MAPPING_BYTES, 1 << end_offset.bit_length())
+    try:
+        with open(open_descriptor(descriptor, os.O_RDWR), "rb", buffering=0) as file:
+            mapping = mmap.mmap(file.fileno(), min(size, os.fstat(file.fileno()).st_size))
+    except OSError as error:
+        message = f"cannot map {size} bytes of the memory of pid={descriptor.pid}: {describe_error(error)}"
+        if error.errno == errno.ENOMEM:
+            raise MemoryError(message) from error
+        raise ExpiredHandleError(message) from error
+    _segments[descriptor] = mapping
+    return mapping
 
 
 @functools.lru_cache(256)

@@ -24,6 +24,7 @@ from guildhall.errors import IntegrityError
 from guildhall.formats.weights import Vector
 from guildhall.learning.vectors import compute_norm
 from guildhall.learning.verdict import PASSED, Verdict
+from guildhall.system.limits import is_limit_error
 
 # The smallest value of the skill_gains column. Recording a larger gain than the true one is safe.
 MIN_RECORDED_GAIN = -(1 << 63)
@@ -75,6 +76,8 @@ def evaluate_rule(update: Vector, rule: Rule, rule_index: int, context: RuleCont
         # The process lost an input or lacks memory, which says nothing about the update or the rule.
         raise
     except Exception as error:
+        if is_limit_error(error):
+            raise MemoryError(str(error)) from error
         # The model is user code that may raise anything, and no failure may let an update pass.
         logger.warning("rule_index=%d cannot be evaluated: %r", rule_index, error)
         return Verdict(Status.SKIPPED, Reason.RULE_ERROR, rule_index)

@@ -17,7 +17,6 @@ from guildhall.formats.wire.agent_messages import (
 )
 from guildhall.formats.wire.protocols import AGENT_PROTOCOL
 from guildhall.transport.connection import Channel, Connection, open_connection
-from guildhall.transport.proxy import find_proxy_url
 from guildhall.transport.tls import create_tls_context
 
 CONNECT_TIMEOUT_SECONDS = 10.0
@@ -38,9 +37,8 @@ async def connect_to_worker(
 ) -> Connection:
     """Send first_message on a new connection. Reloads the files of tls, so a renewal needs no restart."""
     context = create_tls_context(tls, is_server=False)
-    proxy_url = find_proxy_url(endpoint.host, endpoint.port)
     connection = await open_connection(
-        endpoint, context, "worker", channel, CONNECT_TIMEOUT_SECONDS, proxy_url
+        endpoint, context, "worker", channel, CONNECT_TIMEOUT_SECONDS, uses_proxy=True
     )
     connection.send_message(first_message)
     return connection

@@ -21,7 +21,7 @@ from guildhall.config import Endpoint
 from guildhall.errors import UnavailableError
 from guildhall.formats.wire.protocols import WireProtocol
 from guildhall.transport.listener import get_descriptor_ceiling, open_listener
-from guildhall.transport.proxy import open_tunnel
+from guildhall.transport.proxy import find_proxy, open_tunnel
 from guildhall.transport.tls import PeerIdentity, get_peer_identity
 
 FRAME_HEADER = struct.Struct(">BI")
@@ -268,14 +268,18 @@ async def open_connection(
     peer_role: str,
     channel: Channel,
     timeout_seconds: float,
-    proxy_url: str | None = None,
+    *,
+    uses_proxy: bool = False,
 ) -> Connection:
     """Connect to endpoint, whose certificate must state peer_role. Raises ConnectionClosedError."""
+    proxy = None
     try:
+        if uses_proxy:
+            proxy = find_proxy(endpoint.host, endpoint.port)
         async with asyncio.timeout(timeout_seconds):
             address: dict[str, Any] = (
-                {"sock": await open_tunnel(proxy_url, endpoint.host, endpoint.port)}
-                if proxy_url
+                {"sock": await open_tunnel(proxy, endpoint.host, endpoint.port)}
+                if proxy
                 else {"host": endpoint.host, "port": endpoint.port}
             )
             _, connection = await asyncio.get_running_loop().create_connection(
@@ -286,8 +290,9 @@ async def open_connection(
             )
     except OSError as error:
         reason = str(error) or f"no handshake within timeout_seconds={timeout_seconds}"
+        route = f" through {proxy.url}" if proxy else ""
         raise ConnectionClosedError(
-            f"cannot connect to {endpoint.name} at {endpoint.host}:{endpoint.port}: {reason}"
+            f"cannot connect to {endpoint.name} at {endpoint.host}:{endpoint.port}{route}: {reason}"
         ) from error
     return connection
 

@@ -12,7 +12,7 @@ import msgspec
 
 from guildhall.errors import GuildhallError, InvalidInputError, RateLimitError, UnavailableError
 from guildhall.schemas.problems import ERROR_TYPES_BY_STATUS, Problem
-from guildhall.transport.proxy import INVALID_PROXY_MESSAGE, find_proxy_url
+from guildhall.transport.proxy import INVALID_PROXY_MESSAGE, find_proxy
 from guildhall.transport.retry_budget import RetryBudget
 
 T = TypeVar("T")
@@ -47,10 +47,11 @@ class FailoverSession:
         self._retry_budget = RetryBudget()
         context = _create_context(ca_file)
         authorization = {"Authorization": f"Bearer {token}"} if token else {}
+        self._proxy_mounts = _create_proxy_mounts(self._api_urls, context) if uses_proxy else {}
         self._http = httpx.Client(
             verify=context,
             headers=authorization | {"Content-Type": "application/json"},
-            mounts=_create_proxy_mounts(self._api_urls, context) if uses_proxy else None,
+            mounts=self._proxy_mounts,
             # httpx's own choice of a proxy would also cover the requests for a loopback cluster.
             trust_env=False,
         )
@@ -106,9 +107,14 @@ class FailoverSession:
                 if not response.is_success:
                     raise _decode_error(response)
                 return read_response(response)
-        except httpx.ConnectError as error:
+        except (httpx.ConnectError, httpx.ProxyError) as error:
+            address = request.url.netloc.decode()
+            if f"https://{address}" in self._proxy_mounts:
+                raise UnavailableError(
+                    f"cannot connect to {address} through the proxy in HTTPS_PROXY: {error}"
+                ) from error
             raise UnavailableError(
-                f"cannot connect to {request.url.netloc.decode()}: {error}; check that the API server is "
+                f"cannot connect to {address}: {error}; check that the API server is "
                 "running, and that api_url and ca_file belong to the same cluster"
             ) from error
         except httpx.TransportError as error:
@@ -118,11 +124,13 @@ class FailoverSession:
 def _create_proxy_mounts(api_urls: Sequence[str], context: ssl.SSLContext) -> dict[str, httpx.HTTPTransport]:
     try:
         return {
-            f"https://{url.netloc.decode()}": httpx.HTTPTransport(verify=context, proxy=proxy_url)
+            f"https://{url.netloc.decode()}": httpx.HTTPTransport(
+                verify=context, proxy=httpx.Proxy(proxy.url, headers=proxy.headers)
+            )
             for url in map(httpx.URL, api_urls)
-            if (proxy_url := find_proxy_url(url.host, url.port or 443))
+            if (proxy := find_proxy(url.host, url.port or 443))
         }
-    except (ValueError, ImportError, httpx.InvalidURL):
+    except (OSError, httpx.InvalidURL):
         raise InvalidInputError(INVALID_PROXY_MESSAGE) from None
 
 

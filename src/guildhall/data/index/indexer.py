@@ -21,6 +21,7 @@ from guildhall.data.index.writer import IndexWriter, lock_index, reset_index
 from guildhall.data.paths import list_data_files
 from guildhall.errors import InvalidInputError
 from guildhall.formats.indexes import FileState, Progress, Segment, Signature
+from guildhall.system.limits import count_available_cores
 from guildhall.system.runtime import exit_with_parent
 
 MAX_PROCESS_COUNT = 8
@@ -35,7 +36,7 @@ logger = logging.getLogger(__name__)
 
 def choose_process_count() -> int:
     """Leave one core to the agent and to the process that reads the files."""
-    return max(1, min(MAX_PROCESS_COUNT, len(os.sched_getaffinity(0)) - 1))
+    return max(1, min(MAX_PROCESS_COUNT, count_available_cores() - 1))
 
 
 class Indexer:

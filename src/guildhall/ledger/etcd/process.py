@@ -5,6 +5,7 @@ import contextlib
 import functools
 import os
 import platform
+import resource
 import subprocess
 from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
@@ -27,6 +28,8 @@ MAX_THREAD_COUNT = 1
 # Without slack, Go's monitor thread wakes every 70 microseconds after each request, for a fifth of etcd's
 # CPU time.
 TIMER_SLACK_SECONDS = 0.001
+# etcd maps 10 GiB for its database, whatever its size, and has no option for that. Go reserves 1.3 GiB more.
+MIN_ADDRESS_SPACE_BYTES = 12 << 30
 
 
 class EtcdExitedError(UnavailableError):
@@ -35,6 +38,16 @@ class EtcdExitedError(UnavailableError):
     def __init__(self, exit_status: int, output: str) -> None:
         super().__init__(f"etcd exited with exit_status={exit_status}: {output}")
         self.exit_status = exit_status
+
+
+def check_address_space_limit() -> None:
+    """Raise UnavailableError if etcd would fail to open its database, which resembles a damaged one."""
+    limit, _ = resource.getrlimit(resource.RLIMIT_AS)
+    if limit != resource.RLIM_INFINITY and limit < MIN_ADDRESS_SPACE_BYTES:
+        raise UnavailableError(
+            f"etcd needs {MIN_ADDRESS_SPACE_BYTES >> 30} GiB of address space, but RLIMIT_AS is "
+            f"{limit / (1 << 30):.1f} GiB; raise `ulimit -v` or LimitAS"
+        )
 
 
 def create_member_options(config: LedgerConfig, replica: ReplicaEndpoint) -> dict[str, object]:

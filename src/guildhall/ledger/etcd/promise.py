@@ -6,6 +6,7 @@ from guildhall.errors import IntegrityError
 from guildhall.formats.promises import decode_promise, encode_promise
 from guildhall.ledger.etcd.checksums import append_checksum, remove_checksum
 from guildhall.system.durable_files import create_directory, write_file_atomically
+from guildhall.system.limits import is_limit_error
 
 ETCD_DIRECTORY_NAME = "etcd"
 # Every release must find the file, so the name does not follow the version.
@@ -20,7 +21,9 @@ def read_promise(data_directory: Path) -> int:
     path = data_directory / ETCD_DIRECTORY_NAME / PROMISE_FILE_NAME
     try:
         content = remove_checksum(PROMISE_FILE_NAME, path.read_bytes())
-    except (OSError, IntegrityError):
+    except (OSError, IntegrityError) as error:
+        if is_limit_error(error):
+            raise
         return 0
     return decode_promise(content, data_directory)
 

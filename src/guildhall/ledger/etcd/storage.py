@@ -12,6 +12,7 @@ from guildhall.ledger.etcd.promise import ETCD_DIRECTORY_NAME, read_promise, wri
 from guildhall.ledger.etcd.raft_log import SNAPSHOT_PATH, RaftLog, create_bootstrap_log, read_log, write_log
 from guildhall.ledger.etcd.wal import SEGMENT_BYTES
 from guildhall.system.durable_files import create_directory, sync_directory
+from guildhall.system.limits import is_limit_error
 
 MEMBER_PREFIX = "member-"
 # etcd preallocates two log segments; the third allows for the database.
@@ -91,6 +92,8 @@ class MemberStorage:
                     return source, create_bootstrap_log(read_bootstrap(source))
                 log = read_log(source)
             except (IntegrityError, OSError) as error:
+                if is_limit_error(error):
+                    raise
                 logger.error("the etcd data in %s is unusable: %s", source, error)
                 return source, None
             if log.includes_own_admission():

@@ -13,6 +13,7 @@ from guildhall.ledger.etcd.binary import find_etcd_binary
 from guildhall.ledger.etcd.guard import Guard, Inspect, Register, RunMember, Task
 from guildhall.ledger.etcd.member import MemberRunner
 from guildhall.ledger.etcd.messages import GuardRequest, Phase, Status
+from guildhall.ledger.etcd.process import check_address_space_limit
 from guildhall.ledger.etcd.storage import MemberStorage
 from guildhall.transport.rpc import RpcClient, serve_rpc
 from guildhall.transport.tls import PeerIdentity, create_tls_context
@@ -31,6 +32,7 @@ class EtcdSupervisor:
     """Keeps an etcd member running on this replica whenever the guard finds that safe."""
 
     def __init__(self, config: LedgerConfig) -> None:
+        check_address_space_limit()
         self._config = config
         self._timeout_seconds = PEER_TIMEOUT_FACTOR * config.topology.failure_timeout_seconds
         promised_generation = MemberStorage(config.data_directory).read_promise()

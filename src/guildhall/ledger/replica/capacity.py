@@ -2,10 +2,13 @@
 
 from collections import deque
 
+from guildhall.system.limits import get_limit_remedy
+
 GROWTH_WINDOW_SECONDS = 60.0
 # A failed write is reported for this long unless a write succeeds, because nothing may retry it.
 WRITE_ERROR_SECONDS = 5.0
 
+_DISK_REMEDY = "free disk space or replace the disk"
 _RETENTION_REMEDY = "set a retention policy with `guildhall training retention keep_latest=N`"
 
 
@@ -19,7 +22,7 @@ class CapacityMonitor:
         self._min_free_bytes = min_free_bytes
         self._free_bytes = min_free_bytes
         self._samples: deque[tuple[float, int]] = deque()
-        self._write_error: tuple[float, str] | None = None
+        self._write_error: tuple[float, str, str] | None = None
 
     def add_measurement(self, now: float, storage_bytes: int, free_bytes: int) -> None:
         self.storage_bytes, self._free_bytes = storage_bytes, free_bytes
@@ -28,7 +31,7 @@ class CapacityMonitor:
             self._samples.popleft()
 
     def record_write_result(self, now: float, error: OSError | None) -> None:
-        self._write_error = (now, str(error)) if error else None
+        self._write_error = (now, str(error), get_limit_remedy(error) or _DISK_REMEDY) if error else None
 
     def get_limit_reason(self) -> str | None:
         """Return the limit that forbids further writes, with the remedy."""
@@ -46,10 +49,8 @@ class CapacityMonitor:
 
     def get_pause_reason(self, now: float) -> str | None:
         if self._write_error and now - self._write_error[0] < WRITE_ERROR_SECONDS:
-            return (
-                f"{self._name} cannot write to its disk ({self._write_error[1]}): "
-                "free disk space or replace the disk"
-            )
+            _, message, remedy = self._write_error
+            return f"{self._name} cannot write to its disk ({message}): {remedy}"
         return self.get_limit_reason()
 
     def estimate_seconds_until_full(self) -> float | None:

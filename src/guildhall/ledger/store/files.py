@@ -16,6 +16,7 @@ from guildhall.system.durable_files import (
     sync_directory,
     write_file_atomically,
 )
+from guildhall.system.limits import is_limit_error
 
 T = TypeVar("T")
 
@@ -27,12 +28,17 @@ logger = logging.getLogger(__name__)
 
 
 def parse_file(path: Path, read_content: Callable[[BinaryIO], T], offset: int = 0) -> T:
-    """A missing or unreadable file reads as empty, which fails every checksum."""
+    """A missing or unreadable file reads as empty, which fails every checksum.
+
+    Raises OSError if the process lacks descriptors or memory, because the file may be intact.
+    """
     try:
         with path.open("rb", READ_BUFFER_BYTES) as file:
             file.seek(offset)
             return read_content(file)
     except OSError as error:
+        if is_limit_error(error):
+            raise
         if not isinstance(error, FileNotFoundError):
             logger.warning("cannot read path=%s: %s", path, error)
         return read_content(io.BytesIO())
@@ -46,7 +52,9 @@ def list_names(directory: Path) -> set[str]:
     """Return the entry names of directory; none if it is missing or unreadable."""
     try:
         return set(os.listdir(directory))
-    except OSError:
+    except OSError as error:
+        if is_limit_error(error):
+            raise
         return set()
 
 

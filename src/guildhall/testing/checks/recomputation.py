@@ -2,7 +2,6 @@
 
 import functools
 import multiprocessing
-import os
 import signal
 from collections.abc import Callable, Collection, Iterable, Sequence
 from concurrent.futures import Executor, ProcessPoolExecutor
@@ -22,6 +21,7 @@ from guildhall.data.batch import decode_batch
 from guildhall.errors import InvalidInputError
 from guildhall.formats.entries import count_used_samples
 from guildhall.formats.weights import decode_checkpoint, decode_weights
+from guildhall.system.limits import count_available_cores
 from guildhall.system.runtime import configure_allocator
 from guildhall.testing.checks.evidence import Evidence
 from guildhall.testing.checks.ledger import ExportedLedger
@@ -281,7 +281,7 @@ def _initialize_process() -> None:
 
 
 def _count_processes(ledger: ExportedLedger) -> int:
-    return min(max(1, len(ledger.member_ids) // MIN_ENTRIES_PER_PROCESS), len(os.sched_getaffinity(0)))
+    return min(max(1, len(ledger.member_ids) // MIN_ENTRIES_PER_PROCESS), count_available_cores())
 
 
 def _load_weights(frame: StepFrame) -> Vector64:
