@@ -12,7 +12,7 @@ import pytest
 from guildhall.cli.host import start_processes
 from guildhall.cluster.local import LocalCluster, create_local_host, reserve_disk_space
 from guildhall.cluster.spec import create_synthetic_spec
-from guildhall.config import LedgerConfig, load_config
+from guildhall.config import LedgerConfig, WorkerConfig, load_config
 from guildhall.errors import UnavailableError
 from tests.support.cluster import create_test_spec, wait_for_steps
 from tests.support.commands import run_guildhall
@@ -116,7 +116,7 @@ def test_processes_stop_when_the_owning_process_is_killed(tmp_path):
 
 def test_up_fails_if_a_worker_exits_before_it_listens(tmp_path):
     with LocalCluster.create(tmp_path, create_test_spec()) as cluster:
-        (tmp_path / "cache").write_text("a file instead of the workers' cache directory")
+        load_config(cluster.get_config_path("worker-0"), WorkerConfig).cache_directory.write_text("a file")
         with pytest.raises(UnavailableError, match=r"worker-0 exited.*cache"):
             start_processes(tmp_path, ["worker-0"])
 
