@@ -34,6 +34,7 @@ from guildhall.learning.inspection import SampleInspector
 from guildhall.learning.planner import derive_visit_seed, get_sample_indexes
 from guildhall.learning.sketches import sketch_visit
 from guildhall.learning.skill_baseline import ProbeResult, SkillBaseline, evaluate_probe
+from guildhall.learning.text_sketches import sketch_text_visit
 from guildhall.learning.traversal import (
     EncoderPass,
     run_local_visit,
@@ -250,6 +251,8 @@ class ShardRunner:
         sketches = sketch_visit(
             activations[rows], batch.tasks[rows], batch.labels[rows], member.index, plan.batch_size, generator
         )
+        trunk_gradient = gradient[model.encoder_parameter_count :]
+        sketches += sketch_text_visit(model, trunk_gradient, len(batch) - len(rows), member.index)
         discount = plan.discounts[member.member_id]
         trunk_start = model.encoder_parameter_count if is_split else model.parameter_count
         return filter_gradient(plan, gradient, len(batch), evaluate_profile, discount, trunk_start, sketches)

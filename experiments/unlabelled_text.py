@@ -1,6 +1,7 @@
 """Trains CLINC150's labelled tasks beside members with unlabelled text, and saves the run for pay_report."""
 
 import gzip
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -32,18 +33,19 @@ MINILM_FIELDS: dict[str, Any] = {
 SENTENCES_PER_MEMBER = 480
 VALIDATION_SENTENCE_COUNT = 1500
 SAMPLES_PER_MEMBER = 16
-SUBSET_SIZE = 16
 SAVE_INTERVAL = 50
+RANDOM_KINDS = ("uniform-words", "frequent-words", "shuffled-sentences")
 
 
 class TextSupply(ClincSupply):
     """draw_dataset returns one dataset for each of member_kinds, in order.
 
-    "clean" is Wikipedia sentences. "random-words" draws uniformly from their distinct words, and
-    "shuffled-words" in proportion to each word's frequency.
+    "clean" is Wikipedia sentences. "uniform-words" draws uniformly from their distinct words,
+    "frequent-words" in proportion to each word's frequency, and "shuffled-sentences" permutes the words of
+    each sentence. A Path is a file with one text per line.
     """
 
-    def __init__(self, seed: int, directory: Path, member_kinds: list[str], minilm: bool) -> None:
+    def __init__(self, seed: int, directory: Path, member_kinds: Sequence[str | Path], minilm: bool) -> None:
         spec_fields = MINILM_FIELDS if minilm else {}
         super().__init__(seed, {}, directory, member_kinds.count("labelled"), **spec_fields)
         tasks = *self.spec.tasks, Task("text", kind="masked-token")
@@ -62,10 +64,17 @@ class TextSupply(ClincSupply):
             return super().draw_dataset([1.0] * len(task_weights))
         return MemoryDataset(self._draw_samples(kind, SENTENCES_PER_MEMBER))
 
-    def _draw_samples(self, kind: str, sentence_count: int) -> Batch:
-        texts = [self._sentences.pop() for _ in range(sentence_count)]
-        if kind != "clean":
-            words = np.unique(self._words) if kind == "random-words" else self._words
+    def _draw_samples(self, kind: str | Path, sentence_count: int) -> Batch:
+        if isinstance(kind, Path):
+            texts = self.generator.permutation(kind.read_text().splitlines())[:sentence_count].tolist()
+        elif kind in ("clean", "shuffled-sentences"):
+            texts = [self._sentences.pop() for _ in range(sentence_count)]
+        else:
+            texts = self._sentences[:sentence_count]
+        if kind == "shuffled-sentences":
+            texts = [" ".join(self.generator.permutation(text.split())) for text in texts]
+        elif kind in RANDOM_KINDS:
+            words = np.unique(self._words) if kind == "uniform-words" else self._words
             texts = [" ".join(self.generator.choice(words, len(text.split()))) for text in texts]
         return encode_examples(self.spec, [Example(text) for text in texts])
 
@@ -75,8 +84,8 @@ def run_experiment(
     output_file: Path,
     labelled_count: int = 30,
     clean_count: Annotated[int, typer.Option(min=0, max=20)] = 20,
-    random_count: int = 2,
-    shuffled_count: int = 1,
+    random_count: Annotated[int, typer.Option(help="Members of each kind of random words.")] = 1,
+    text_file: Annotated[list[Path] | None, typer.Option(help="Adds a member with these lines.")] = None,
     seed: int = 1,
     step_count: int = 400,
     draw_size: int = 1024,
@@ -85,18 +94,16 @@ def run_experiment(
     """Members other than the labelled ones have only unlabelled text."""
     torch.set_num_threads(1)
     configure_allocator()
-    counts = {
-        "labelled": labelled_count,
-        "clean": clean_count,
-        "random-words": random_count,
-        "shuffled-words": shuffled_count,
-    }
-    kinds = [kind for kind, count in counts.items() for _ in range(count)]
-    supply = TextSupply(seed, clinc_directory, kinds, minilm)
+    counts = {"labelled": labelled_count, "clean": clean_count} | dict.fromkeys(RANDOM_KINDS, random_count)
+    sources = [*(kind for kind, count in counts.items() for _ in range(count)), *(text_file or ())]
+    kinds = [Path(source).stem for source in sources]
+    supply = TextSupply(seed, clinc_directory, sources, minilm)
     policy = TrainingPolicy(target_batch_size=SAMPLES_PER_MEMBER * len(kinds))
     members = [(kind, Strategy()) for kind in kinds]
     cooperative = create_population(members, supply, policy, PayRules()).cooperative
-    trainer = Trainer(cooperative, Scorer(cooperative.validation, seed, [SUBSET_SIZE], draw_size))
+    trainer = Trainer(
+        cooperative, Scorer(cooperative.validation, seed, [policy.scoring_subset_size], draw_size)
+    )
     masked_held_out = LossEvaluator(cooperative.model, supply.masked_held_out)
     print(f"initial masked_loss={masked_held_out.compute_loss(trainer.weights):.4f}")
     entries = []

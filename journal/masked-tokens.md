@@ -34,6 +34,45 @@ The MiniLM runs add `--minilm --labelled-count 4 --clean-count 4 --random-count 
 - With MiniLM, a labelled member had a quota of 32 and a member with sentences 5. Real and shuffled text were paid equally because
   both reached the rate limit; the net score of shuffled text was 73 to 87% of real text's, and that of uniform words negative.
 
+## Random words
+
+**Scores cannot separate them.** The token head starts at random and first learns word frequencies, which random words teach too. In MiniLM's first 25
+steps, a sentence scored 1,821 millionths, words with natural frequencies 1,896 and a shuffled sentence 1,920. Over 50 steps they earned 98 and 112%.
+
+Two projections of the update failed. Values are standard deviations of a visit of 16 samples from real text (MiniLM, step 40):
+
+| Projection on | Natural frequencies | Shuffled | Honest queries | Honest Chinese |
+| --- | --- | --- | --- | --- |
+| The gradient of shuffled text minus that of the pool | 0.1 | 0.7 | 1.3 | 3.0 |
+| The trunk's weights, which measures overconfidence | -0.1 | 0.2 | 0.0 | 0.6 |
+
+**The state at the mask does separate them**, from the first step on, and the service already has it: the head's bias gradient times its weight gradient is
+a weighted mean of the visit's states. Its effective sample count is 4 to 5 of 5, and 11 to 15 of 16. The inspector compares a member's mean with those
+of the pool's text, of that text shuffled, and of uniform tokens. A detected sample enters the existing evidence columns as a random label, so no
+stored format, standing or audit rule changed. Each cell is the fraction of the reference's offset, and the cosine with it (MiniLM, step 80):
+
+| Text | Shuffled reference | Uniform reference |
+| --- | --- | --- |
+| Wikipedia | 0.0, -0.1 | 0.0, 0.1 |
+| Shuffled sentences | 0.7, 0.8 | 0.1, 0.3 |
+| Natural frequencies | 1.0, 0.8 | 0.2, 0.4 |
+| Uniform words | 1.1, 0.4 | 0.6, 0.8 |
+| The 7% of sentences with the rarest words | 0.5, 0.3 | 0.3, 0.7 |
+| The shortest 7% | 0.6, 0.3 | 0.1, 0.1 |
+| German, French, Finnish or Vietnamese program messages | 0.4-2.1, at most 0.2 | at most 0.2, 0.1 |
+| CLINC150's out-of-scope queries, or software licenses | at most 0.0, 0.0 | -0.2, -0.2 |
+
+- A projection to 64 values, as for labelled samples, needs three times as many samples as all 384.
+- Wrong guess: that a cosine of 0.5, and then of 0.6, protects honest text. The member with the rarest words was discounted by 90 to 99% for a while in three, and then
+  two, of three runs. Its long offset projects on the noise of an early reference. The test now allows for that noise, and compares the two fractions.
+  The thresholds were chosen on these data and seeds.
+- **The stand-in ignores word order.** Shuffling moves its state by 0.14 to 0.2 standard deviations, against 0.9 to 1.0 with MiniLM. It does separate uniform words
+  (1.0, cosine 0.99), but not safely from rare words (0.7, 0.88) or a mix of languages (1.0 to 1.6, up to 0.69), so the test stays inactive.
+- The references add 144 encoder passes per step on one host. A modified node can forge the gradient, as it can forge activations.
+
+**The missing trunk norm** discounted no member with unlabelled text in three runs of 900 steps with the stand-in, or in 250 steps with MiniLM, where those updates
+were still clipped. Their norms are compared only with each other. A cooperative in which most such visits also contain labelled samples was not measured.
+
 ## Disclosure
 
 Wrong guess: that a frozen output layer hides the masked tokens. The linear layer's gradient has one direction per sample, close to

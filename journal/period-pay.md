@@ -87,4 +87,4 @@ The loss target is 0.25 for synthetic data and 1.0 for text. Without periods, se
 ## A wrong turn
 
 The trainer first recorded no trunk norm for a distant member, which was then discounted by up to 60% after convergence. A worker runs the trunk in local visits too,
-so distance does not cause this on a cluster. Visits with unlabelled text do lack that norm; whether they are discounted in the same way was not measured.
+so distance does not cause this on a cluster. Visits with unlabelled text do lack that norm; they are [not discounted](masked-tokens.md#random-words) for it.

@@ -38,7 +38,10 @@ _WORDING = {
         "Ask the operator to verify and record the size, which raises your quota.",
     ),
     "small_dataset": ("Discount for having very few rows", "Add more distinct rows."),
-    "wrong_labels": ("Discount for labels that do not fit their texts", "Check and correct your labels."),
+    "wrong_labels": (
+        "Discount for labels that do not fit their texts, or for text of random words",
+        "Check and correct your labels and texts.",
+    ),
     "repeats": ("Discount for repeated rows", "Remove repeated and nearly identical rows."),
     "copies": ("Discount for rows that other members also sent", f"Remove shared rows. {_ASK_OPERATOR}"),
     "validation_overlap": (

@@ -7,10 +7,12 @@ from guildhall.accounting.control import ControlState
 from guildhall.accounting.entries import Entries, Status, create_entries
 from guildhall.accounting.standings import AGREEMENT_SCALE, EVIDENCE_COLUMNS, RECENCY_SCALE, Floats
 from guildhall.data.batch import IntArray
+from guildhall.formats.entries import count_used_samples
 from guildhall.learning.class_statistics import TASK_COUNT, ClassStatistics, get_class_indexes
 from guildhall.learning.duplicates import NOVELTY_WINDOW_STEPS, DuplicateIndex, Matches
 from guildhall.learning.passes import PassTracker, Recurrences
-from guildhall.learning.sketches import SKETCH_DTYPE, VALIDATION_INDEX
+from guildhall.learning.random_words import RandomWordDetector
+from guildhall.learning.sketches import VALIDATION_INDEX, Sketches, TextSketches, decode_sketches
 
 # A task's expected agreement covers about this many of its latest validation sketches.
 AGREEMENT_HORIZON = 128
@@ -47,6 +49,7 @@ class SampleInspector:
         # By member index: whether it has ever had enough pending evidence.
         self._has_min_evidence = np.zeros(0, np.bool_)
         self._passes = PassTracker()
+        self._random_words = RandomWordDetector()
 
     def add_validation_sketches(self, data: bytes) -> None:
         """data is a result of sketch_validation_samples. It takes effect with the next add_sketches."""
@@ -62,11 +65,31 @@ class SampleInspector:
         self._step_count += 1
         if entries is not None and control is not None:
             self._passes.record_visits(entries, control, self._step_count)
-        data += self._validation_data
+        sketches, texts = decode_sketches(data + self._validation_data)
         self._validation_data = b""
-        if not data:
-            return
-        sketches = np.frombuffer(data, SKETCH_DTYPE)
+        if len(texts):
+            self._inspect_texts(texts, create_entries(0) if entries is None else entries)
+        if len(sketches):
+            self._inspect_labelled_samples(sketches)
+
+    def _inspect_texts(self, texts: TextSketches, entries: Entries) -> None:
+        """A sample of random words counts as a random label in a task whose labels always agree."""
+        is_member = texts["member_index"] != VALIDATION_INDEX
+        self._random_words.add_references(texts[~is_member], self._step_count)
+        is_random = self._random_words.check_visits(texts[is_member], self._step_count)
+        indexes, text_counts = texts["member_index"][is_member], texts["label"][is_member]
+        # Only new evidence ends a discount. Where no label supplies it, text counts as untested labels.
+        # Counting all text would dilute the evidence on a member's labelled samples.
+        discounted = entries[entries["discount"] > 0]
+        sample_counts = dict(zip(discounted["member_index"], count_used_samples(discounted), strict=True))
+        is_counted = is_random | (text_counts == [sample_counts.get(index, 0) for index in indexes])
+        self._add_members(int(indexes.max(initial=-1)) + 1)
+        self._add_untested_labels(indexes.repeat(text_counts * is_counted))
+        self._evidence["compared_count"][indexes] += (text_counts * is_counted).astype(np.uint16)
+        expected_agreements = AGREEMENT_SCALE * text_counts * is_random
+        self._evidence["expected_agreement"][indexes] += expected_agreements.astype(np.uint32)
+
+    def _inspect_labelled_samples(self, sketches: Sketches) -> None:
         class_indexes = get_class_indexes(sketches["task"], sketches["label"])
         # Of equal samples in one step, the last is the original. A shuffle favors no member.
         order = self._generator.permutation(len(sketches))

@@ -1,5 +1,6 @@
 """What a worker measures of a split visit: sketches of its samples."""
 
+import enum
 import functools
 
 import numpy as np
@@ -18,7 +19,25 @@ SKETCH_DTYPE = np.dtype(
     [("member_index", "<i4"), ("task", "<i4"), ("label", "<i4"), ("vector", "<i2", (SKETCH_WIDTH,))]
 )
 
+# A text sketch is sent as consecutive sketches with this task. Its label is a visit's number of unlabelled
+# samples, or 2 * TextKind + the half of the pool.
+TEXT_TASK = -1
+TEXT_SKETCH_WIDTH = 6 * SKETCH_WIDTH
+TEXT_SKETCH_SCALE = 1024
+TEXT_SKETCH_DTYPE = np.dtype(
+    [("member_index", "i4"), ("label", "i4"), ("vector", "f8", (TEXT_SKETCH_WIDTH,))]
+)
+
 Sketches = NDArray[np.void]
+TextSketches = NDArray[np.void]
+
+
+class TextKind(enum.IntEnum):
+    """A sample of the validation pool: unchanged, with its tokens permuted, or with them replaced."""
+
+    ORIGINAL = 0
+    SHUFFLED = 1
+    UNIFORM = 2
 
 
 def sketch_samples(
@@ -51,6 +70,31 @@ def sketch_visit(
     rows = np.flatnonzero(generator.random(len(tasks)) < SKETCHES_PER_STEP / batch_size)
     member_indexes = member_index[rows] if isinstance(member_index, np.ndarray) else member_index
     return sketch_samples(activations[rows], tasks[rows], labels[rows], member_indexes)
+
+
+def encode_text_sketches(vectors: NDArray[np.float32], labels: int | IntArray, member_index: int) -> bytes:
+    """vectors are finite. Each row is truncated, or padded with zeros, to TEXT_SKETCH_WIDTH."""
+    values = np.zeros((len(vectors), TEXT_SKETCH_WIDTH))
+    values[:, : vectors.shape[1]] = vectors[:, :TEXT_SKETCH_WIDTH]
+    limit = np.iinfo(np.int16).max
+    sketches = np.empty((len(vectors), TEXT_SKETCH_WIDTH // SKETCH_WIDTH), SKETCH_DTYPE)
+    sketches["member_index"] = member_index
+    sketches["task"] = TEXT_TASK
+    sketches["label"] = np.reshape(labels, (-1, 1))
+    sketches["vector"] = np.rint(TEXT_SKETCH_SCALE * values).clip(-limit, limit).reshape(*sketches.shape, -1)
+    return sketches.tobytes()
+
+
+def decode_sketches(data: bytes) -> tuple[Sketches, TextSketches]:
+    """data concatenates results of sketch_samples and encode_text_sketches."""
+    sketches = np.frombuffer(data, SKETCH_DTYPE)
+    is_text = sketches["task"] == TEXT_TASK
+    parts = sketches.compress(is_text).reshape(-1, TEXT_SKETCH_WIDTH // SKETCH_WIDTH)
+    texts = np.empty(len(parts), TEXT_SKETCH_DTYPE)
+    texts["member_index"] = parts["member_index"][:, 0]
+    texts["label"] = parts["label"][:, 0]
+    texts["vector"] = parts["vector"].reshape(-1, TEXT_SKETCH_WIDTH) / TEXT_SKETCH_SCALE
+    return sketches.compress(~is_text), texts
 
 
 @functools.cache

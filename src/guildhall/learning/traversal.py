@@ -12,6 +12,7 @@ from guildhall.data.masking import find_labelled_rows, move_masks
 from guildhall.errors import InvalidInputError
 from guildhall.formats.weights import Vector
 from guildhall.learning.sketches import VALIDATION_INDEX, VALIDATION_SKETCHES_PER_STEP, sketch_samples
+from guildhall.learning.text_sketches import draw_text_references, sketch_text_references
 from guildhall.learning.vectors import is_finite
 from guildhall.models.flat import FlatModel
 
@@ -82,15 +83,22 @@ def run_local_visit(
 
 
 def sketch_validation_samples(model: FlatModel, weights: Vector, pool: Batch, step: int) -> bytes:
-    """Return the sketches of the labelled rows of pool whose turn it is in step."""
+    """Return the sketches of the labelled rows of pool whose turn it is in step, and of text references."""
+    encoder_weights = weights[: model.encoder_parameter_count]
+    text_sketches = b"".join(
+        sketch_text_references(
+            model, weights, EncoderPass(model, encoder_weights, texts, step).activations, labels
+        )
+        for texts, labels in draw_text_references(model, pool, step)
+    )
     # A stride spreads the rows over the tasks, by which a file is often sorted.
     stride = math.ceil(len(pool) / VALIDATION_SKETCHES_PER_STEP)
     batch = pool[np.arange(step % stride, len(pool), stride)]
     batch = batch[find_labelled_rows(model.spec, batch.tasks)]
     if not len(batch):
-        return b""
-    activations = EncoderPass(model, weights[: model.encoder_parameter_count], batch, step).activations
-    return sketch_samples(activations, batch.tasks, batch.labels, VALIDATION_INDEX)
+        return text_sketches
+    activations = EncoderPass(model, encoder_weights, batch, step).activations
+    return text_sketches + sketch_samples(activations, batch.tasks, batch.labels, VALIDATION_INDEX)
 
 
 def _check_shape(name: str, shape: tuple[int, ...], expected_shape: tuple[int, ...]) -> None:

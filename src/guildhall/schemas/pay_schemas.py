@@ -9,7 +9,7 @@ _FINDING_TEMPLATES = {
     "duplicate_dataset": "a node has the dataset of an earlier node",
     "small_dataset": "too little data for the minimum quota",
     "large_updates": "gradients have {0.norm_ratio:.1f} times the expected norm",
-    "wrong_labels": "labels reach {0.agreement_ratio:.0%} of the expected agreement",
+    "wrong_labels": "labels or word order reach {0.agreement_ratio:.0%} of the expected agreement",
     "repeats": "{0.repeat_share:.0%} of samples are repeats",
     "copies": "{0.copy_share:.0%} of samples were last sent by others",
     "validation_overlap": "{0.validation_share:.0%} of samples are in the validation pool",

@@ -15,6 +15,7 @@ from guildhall.formats.weights import Vector
 from guildhall.formats.wire.agent_messages import ForwardReply, ForwardRequest
 from guildhall.formats.wire.protocols import AGENT_PROTOCOL
 from guildhall.learning.sketches import sketch_visit
+from guildhall.learning.text_sketches import sketch_text_visit
 from guildhall.learning.traversal import start_trunk
 from guildhall.learning.vectors import is_finite
 from guildhall.models.flat import FlatModel
@@ -32,6 +33,7 @@ class TrunkResult(NamedTuple):
     cut_gradient: Vector
     # Reads the step's parent model. The encoder's gradient is added to the prefix of its result.
     write_gradient: GradientWriter
+    text_sketch: bytes = b""
 
     @property
     def is_computed_by_node(self) -> bool:
@@ -93,16 +95,21 @@ class VisitPasses:
         model.validate_targets(labelled_tasks, labels)
         if not is_finite(activations):
             raise InvalidInputError("activations contains a non-finite value")
+        gradient = self._read_trunk_gradient(reply)
         return TrunkResult(
-            activations, tasks, labels, np.empty(0, np.float32), self._read_trunk_gradient(reply)
+            activations,
+            tasks,
+            labels,
+            np.empty(0, np.float32),
+            lambda out: np.copyto(out[len(out) - len(gradient) :], gradient),
+            sketch_text_visit(model, gradient, len(tasks) - len(labels), attempt.request.member.index),
         )
 
-    def _read_trunk_gradient(self, reply: ForwardReply) -> GradientWriter:
+    def _read_trunk_gradient(self, reply: ForwardReply) -> Vector:
         if reply.encoder_gradient is None or reply.trunk_gradient is None:
             raise InvalidInputError("unlabelled samples require encoder_gradient and trunk_gradient")
         size = self._model.parameter_count - self._model.encoder_parameter_count
-        trunk_gradient = view_tensor("trunk_gradient", reply.trunk_gradient, np.float32, (size,))
-        return lambda out: np.copyto(out[len(out) - size :], trunk_gradient)
+        return view_tensor("trunk_gradient", reply.trunk_gradient, np.float32, (size,))
 
     def complete_gradient(self, attempt: Attempt) -> Shared[Vector]:
         """Return the gradient of a completed attempt, which may not be finite. Raises InvalidInputError."""
@@ -123,7 +130,7 @@ class VisitPasses:
         results: list[TrunkResult] = [attempt.trunk_result for attempt in attempts]
         tasks = np.concatenate([result.tasks for result in results])
         member_indexes = np.array([attempt.request.member.index for attempt in attempts], np.int32)
-        return sketch_visit(
+        return b"".join(result.text_sketch for result in results) + sketch_visit(
             np.concatenate([result.activations for result in results]),
             tasks[find_labelled_rows(self._model.spec, tasks)],
             np.concatenate([result.labels for result in results]),
