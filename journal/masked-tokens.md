@@ -23,10 +23,13 @@ pass for labelled members took 46 of 180 profiler samples of the experiment, and
 ## Measurements
 
 `python -m experiments.unlabelled_text CLINC_DIRECTORY run.npz --seed N` for seeds 1 to 3, and `experiments.pay_report`. The data
-is CLINC150 (Larson et al., EMNLP 2019, CC BY 3.0) and its Wikipedia sentences (CC BY-SA). There are 30 labelled members, 20 with 480
-sentences each, 2 with uniformly random words, and 1 whose random words have natural frequencies. A third of the pool is sentences.
+is CLINC150 (Larson et al., EMNLP 2019, CC BY 3.0) and its Wikipedia sentences (CC BY-SA). There are 30 labelled members, 8 with 480
+sentences each (`--clean-count 8`), one for each kind of random words, and five with [other honest text](#random-words) (`--text-file`; three with MiniLM).
+A third of the pool is sentences.
 The control has the same model and pool, and only the labelled members. The results are in [Models](../docs/models.md#unlabelled-text).
-The MiniLM runs add `--minilm --labelled-count 4 --clean-count 4 --random-count 1 --draw-size 128 --step-count 150`.
+The MiniLM runs add `--minilm --labelled-count 6 --clean-count 4 --draw-size 128 --step-count 200`, and ran the trunk eagerly.
+With 20 members with sentences, the stand-in's accuracy at step 400 was about 80%. They then held half of the samples, so the smoothed rule took the gap between
+the two kinds of member for noise, and paid every kind 90 to 115% in the first 300 steps. The following notes are from earlier runs, under the monthly rule.
 
 - **The stand-in learns little besides word frequencies, it seems.** Its masked-token loss is 8.77 to 8.79 after 50 steps and then nearly flat.
   Frozen random embeddings of width 64 can raise only a few tokens' logits at once. A wider frozen output table was not tried.
