@@ -57,8 +57,10 @@ ASSET_COUNTS = {RELEASE_0_1: 4, RELEASE_0_2: 10}
 # The step of a model change has no fingerprints.
 MODEL_CHANGE_COUNTS = {RELEASE_0_1: 0, RELEASE_0_2: 1}
 
-only_release_0_1 = pytest.mark.parametrize("release", [RELEASE_0_1], ids=str, scope="module")
-only_release_0_2 = pytest.mark.parametrize("release", [RELEASE_0_2], ids=str, scope="module")
+# A direct parameter would replace the release fixture without finalizing it, so that directory and records
+# could keep the files of the other release.
+only_release_0_1 = pytest.mark.parametrize("release", [RELEASE_0_1], ids=str, indirect=True)
+only_release_0_2 = pytest.mark.parametrize("release", [RELEASE_0_2], ids=str, indirect=True)
 
 
 @pytest.fixture(scope="module", params=RELEASES, ids=str)
