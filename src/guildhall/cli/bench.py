@@ -21,7 +21,6 @@ from guildhall.errors import InvalidInputError
 from guildhall.system.output_directory import create_output_directory
 from guildhall.testing.recording.run_directory import RunDirectory
 from guildhall.testing.recording.runner import record_deployment_run, record_local_run
-from guildhall.testing.results.loss_target import read_loss_target
 from guildhall.testing.workload.cooperative import create_cluster_spec
 from guildhall.testing.workload.launch import start_workload_processes
 from guildhall.testing.workload.spec import WORKLOAD_FILE, Workload
@@ -116,12 +115,6 @@ def verify_recorded_run(output_directory: Path) -> None:
     print_report(report)
     if not report.is_valid:
         raise typer.Exit(1)
-
-
-@app.command("loss-target")
-def print_loss_target(output_directory: Path) -> None:
-    """Print the steps and seconds to the loss target of a run that this or an earlier release recorded."""
-    typer.echo(msgspec.json.encode(read_loss_target(RunDirectory(output_directory))))
 
 
 def _load_workload(

@@ -40,7 +40,7 @@ class Hello(Message, frozen=True):
     # Asks only for the answer: the worker opens no session, so a running agent keeps its own.
     is_preflight: bool = False
     region: Region = ""
-    # Whether the agent accepts ForwardRequest.trunk_weights.
+    # Whether the agent accepts ForwardRequest.trunk_weights. False above MAX_LOCAL_TRUNK_PARAMETERS.
     can_run_trunk: bool = False
     # Whether the node's updates may be applied in a step that is too small to hide its words from members.
     discloses_to_members: bool = False

@@ -2,16 +2,11 @@
 
 from collections.abc import Sequence
 
-import msgspec
 import numpy as np
 from msgspec import Struct
 from numpy.lib.stride_tricks import sliding_window_view
 
-from guildhall.accounting.export_format import StepFrame, read_export
-from guildhall.accounting.records import decode_record
-from guildhall.config import load_config
-from guildhall.testing.checks.ledger import list_validation_losses
-from guildhall.testing.recording.run_directory import RunDirectory, TimedInterval
+from guildhall.testing.recording.run_directory import TimedInterval
 
 LOSS_TARGET = 0.25
 WINDOW_STEP_COUNT = 5
@@ -22,17 +17,6 @@ class LossTargetResult(Struct, frozen=True):
 
     steps_to_loss_target: int | None = None
     seconds_to_loss_target: float | None = None
-
-
-class _ReportedWorkload(Struct):
-    preloaded_step_count: int = 0
-
-
-class _ReportedTimes(Struct):
-    """The fields of report.json that every release writes. JSON stores an infinite time as null."""
-
-    workload: _ReportedWorkload
-    commit_times: list[float | None]
 
 
 def measure_loss_target(
@@ -56,14 +40,3 @@ def measure_loss_target(
     warmup_seconds = min(step_count, warmup_step_count) * mean_step_seconds
     timed_seconds = max(0.0, commit_times[step_count - 1] - interval.start_time)
     return LossTargetResult(step_count, round(warmup_seconds + timed_seconds, 4))
-
-
-def read_loss_target(run: RunDirectory) -> LossTargetResult:
-    """Measure a verified run of this or an earlier release, without changing its files."""
-    interval = load_config(run.interval_file, TimedInterval)
-    report = msgspec.json.decode(run.report_file.read_bytes(), type=_ReportedTimes)
-    frames = (frame for frame in read_export(run.export_file) if isinstance(frame, StepFrame))
-    _genesis_loss, *losses = list_validation_losses(decode_record(frame.record) for frame in frames)
-    commit_times = [np.inf if time is None else time for time in report.commit_times]
-    first_step = report.workload.preloaded_step_count
-    return measure_loss_target(losses[first_step:], commit_times[first_step:], interval)
