@@ -4,9 +4,8 @@ import asyncio
 import contextlib
 import itertools
 import time
-from collections.abc import Coroutine, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from typing import Any, TypeVar
 
 import aiohttp
 
@@ -15,6 +14,8 @@ from guildhall.errors import GuildhallError, InvalidInputError, UnavailableError
 from guildhall.ledger.etcd.failover import LeaderFailover
 from guildhall.ledger.etcd.gateway import Gateway, create_session, get_client_url
 from guildhall.ledger.keyspace.transactions import Condition, Operation, TransactionResult
+from guildhall.system.task_set import TaskSet
+from guildhall.transport.hedging import HedgedRequest
 from guildhall.transport.tls import create_tls_context
 
 # The deadline of a transaction, in units of Topology.failure_timeout_seconds. It covers several elections.
@@ -26,9 +27,7 @@ LEADER_PROBE_INTERVAL_SECONDS = 2.0
 # Weight of the newest sample in a member's latency estimate.
 LATENCY_SMOOTHING = 0.3
 
-T = TypeVar("T")
 _Transaction = tuple[Sequence[Condition], Sequence[Operation], Sequence[Operation]]
-_Attempt = asyncio.Task[TransactionResult | GuildhallError]
 
 
 @dataclass
@@ -58,7 +57,7 @@ class EtcdClient:
         self._timeout_seconds = DEADLINE_FACTOR * topology.failure_timeout_seconds
         self._session: aiohttp.ClientSession | None = None
         self._members: list[_Member] = []
-        self._tasks: set[asyncio.Task[Any]] = set()
+        self._tasks = TaskSet()
         # The estimate of the member that answered last, and the time of the first hedge since then.
         self._recent_latency_seconds = 0.0
         self._stall_start_time: float | None = None
@@ -74,13 +73,13 @@ class EtcdClient:
         members = self._rank_members()
         rotation = itertools.cycle(members)
         deadline = time.monotonic() + self._timeout_seconds
-        pending: set[_Attempt] = set()
-        errors: list[GuildhallError] = []
+        request: HedgedRequest[_Member, TransactionResult] = HedgedRequest(GuildhallError)
         while time.monotonic() < deadline:
             member = next(rotation)
-            pending.add(self._start_task(self._run_attempt(member, (conditions, success, failure))))
+            attempt = self._run_attempt(member, (conditions, success, failure))
+            request.add_attempt(member, self._tasks.start_redundant_task(attempt))
             with self._watch_leader() as leader_change:
-                if result := await self._wait_for_result(pending, errors, leader_change):
+                if result := await self._wait_for_result(request, leader_change):
                     return result
             if leader_change.done():
                 rotation = itertools.cycle(self._rank_members())
@@ -90,13 +89,11 @@ class EtcdClient:
             self._stall_start_time = self._stall_start_time or time.monotonic()
         raise UnavailableError(
             f"no etcd member committed the transaction within timeout_seconds={self._timeout_seconds:g}"
-            + (f"; last error: {errors[-1]}" if errors else "")
+            + (f"; last error: {request.errors[-1][1]}" if request.errors else "")
         )
 
     async def close(self) -> None:
-        for task in self._tasks:
-            task.cancel()
-        await asyncio.gather(*self._tasks, return_exceptions=True)
+        await self._tasks.close()
         if self._session:
             await self._session.close()
 
@@ -120,7 +117,7 @@ class EtcdClient:
         if time.monotonic() >= self._next_probe_time:
             self._next_probe_time = time.monotonic() + LEADER_PROBE_INTERVAL_SECONDS
             for member in members[:1] if members[0].is_leader else members:
-                self._start_task(member.update_role())
+                self._tasks.start_task(member.update_role())
 
     @contextlib.contextmanager
     def _watch_leader(self) -> Iterator[asyncio.Future[None]]:
@@ -139,9 +136,9 @@ class EtcdClient:
         """At most one runs per stall, so clients cannot keep interrupting an election on slow disks."""
         if self._failover is None and self._session:
             self._failover = LeaderFailover(
-                self._session, self._topology, self._recent_latency_seconds, self._start_task
+                self._session, self._topology, self._recent_latency_seconds, self._tasks.start_task
             )
-            self._start_task(self._run_failover(self._failover))
+            self._tasks.start_task(self._run_failover(self._failover))
 
     async def _run_failover(self, failover: LeaderFailover) -> None:
         replica = await failover.replace_leader()
@@ -161,43 +158,28 @@ class EtcdClient:
         return min(delay_seconds, self._topology.failure_timeout_seconds)
 
     async def _wait_for_result(
-        self, pending: set[_Attempt], errors: list[GuildhallError], leader_change: asyncio.Future[None]
+        self, request: HedgedRequest[_Member, TransactionResult], leader_change: asyncio.Future[None]
     ) -> TransactionResult | None:
-        """Return None when the next attempt is due. Moves failed attempts from pending to errors."""
+        """Return None when the next attempt is due."""
         hedge_time = time.monotonic() + self._get_hedge_delay()
-        while pending:
-            awaited: list[asyncio.Future[Any]] = [*pending, leader_change]
-            await asyncio.wait(
-                awaited, timeout=hedge_time - time.monotonic(), return_when=asyncio.FIRST_COMPLETED
-            )
-            done = {attempt for attempt in pending if attempt.done()}
-            pending -= done
-            outcomes = [attempt.result() for attempt in done]
-            if results := [outcome for outcome in outcomes if isinstance(outcome, TransactionResult)]:
+        while request.pending:
+            has_ended = await request.wait_for_attempt(hedge_time - time.monotonic(), leader_change)
+            if results := [answer.result for answer in iter(request.pop_answer, None)]:
                 return max(results, key=lambda result: result.succeeded)
-            errors.extend(outcome for outcome in outcomes if isinstance(outcome, GuildhallError))
-            if errors and isinstance(errors[-1], InvalidInputError):
-                raise errors[-1]
-            if not done or len(errors) < len(self._members):
+            if request.errors and isinstance(error := request.errors[-1][1], InvalidInputError):
+                raise error
+            if not has_ended or len(request.errors) < len(self._members):
                 return None
         await asyncio.wait([leader_change], timeout=hedge_time - time.monotonic())
         return None
 
-    def _start_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
-        task = asyncio.create_task(coroutine)
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
-        return task
-
-    async def _run_attempt(
-        self, member: _Member, transaction: _Transaction
-    ) -> TransactionResult | GuildhallError:
+    async def _run_attempt(self, member: _Member, transaction: _Transaction) -> TransactionResult:
         start_time = time.monotonic()
         try:
             result = await member.gateway.run_transaction(*transaction)
-        except GuildhallError as error:
+        except GuildhallError:
             member.is_suspected = True
-            return error
+            raise
         member.latency_seconds += LATENCY_SMOOTHING * (time.monotonic() - start_time - member.latency_seconds)
         member.is_suspected = False
         self._recent_latency_seconds = member.latency_seconds

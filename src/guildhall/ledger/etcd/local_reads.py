@@ -17,11 +17,13 @@ from guildhall.errors import UnavailableError
 from guildhall.ledger.etcd.client import FAILOVER_DELAY_SECONDS, LATENCY_SMOOTHING, EtcdClient
 from guildhall.ledger.etcd.membership import CLAIM_KEY
 from guildhall.ledger.keyspace.transactions import Condition, Get, Operation, TransactionResult
+from guildhall.transport.hedging import HedgedRequest
 
 # While reads go through the log, one in this interval also tries all members at once.
 LOCAL_RETRY_INTERVAL_SECONDS = 0.5
 
 _ReadFunction = Callable[[], Coroutine[Any, Any, TransactionResult]]
+_HedgedRead = HedgedRequest[_ReadFunction, TransactionResult]
 
 
 class LocalReadClient(EtcdClient):
@@ -54,36 +56,28 @@ class LocalReadClient(EtcdClient):
         self, run_local: _ReadFunction, run_logged: _ReadFunction
     ) -> TransactionResult:
         """A read starts on the path that answered last, and is hedged on the other one."""
-        is_log_first = self._is_log_faster
-        first = self._start_read(run_logged() if is_log_first else run_local())
-        await self._wait_until_hedge(first)
-        if first.done() and not first.exception():
-            return first.result()
-        second = self._start_read(run_local() if is_log_first else run_logged())
-        logged = first if is_log_first else second
-        pending = {first, second}
-        while pending:
-            done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-            if winner := next((task for task in done if not task.exception()), None):
-                self._is_log_faster = winner is logged
-                self._slower_read = second if winner is first else first
-                return winner.result()
-        return logged.result()
+        run_first, run_second = (run_logged, run_local) if self._is_log_faster else (run_local, run_logged)
+        read: _HedgedRead = HedgedRequest(Exception)
+        read.add_attempt(run_first, self._tasks.start_redundant_task(run_first()))
+        await self._wait_until_hedge(read)
+        if answer := read.pop_answer():
+            return answer.result
+        read.add_attempt(run_second, self._tasks.start_redundant_task(run_second()))
+        if not (answer := await read.wait_for_answer()):
+            raise dict(read.errors)[run_logged]
+        self._is_log_faster = answer.target is run_logged
+        self._slower_read = next(iter(read.pending), None)
+        return answer.result
 
-    async def _wait_until_hedge(self, first: asyncio.Task[TransactionResult]) -> None:
-        """Return when first has ended, or when the other path should be tried."""
+    async def _wait_until_hedge(self, read: _HedgedRead) -> None:
+        """Return when the first attempt has ended, or when the other path should be tried."""
+        has_ended = False
         is_retry_due = time.monotonic() - self._local_start_time > LOCAL_RETRY_INTERVAL_SECONDS
         if not (self._is_log_faster and is_retry_due):
-            await asyncio.wait([first], timeout=self._min_delay_seconds + self._read_latency_seconds)
+            has_ended = await read.wait_for_attempt(self._min_delay_seconds + self._read_latency_seconds)
         # Further reads on a stalled path would each open connections, and so deepen an overload.
-        if not first.done() and self._slower_read and not self._slower_read.done():
-            await asyncio.wait([first, self._slower_read], return_when=asyncio.FIRST_COMPLETED)
-
-    def _start_read(self, read: Coroutine[Any, Any, TransactionResult]) -> asyncio.Task[TransactionResult]:
-        """The slower read continues, because cancellation would close its connections."""
-        task = self._start_task(read)
-        task.add_done_callback(lambda _: task.cancelled() or task.exception())
-        return task
+        if not has_ended and self._slower_read and not self._slower_read.done():
+            await read.wait_for_attempt(interrupt=self._slower_read)
 
     async def _read_all_members(
         self, conditions: Sequence[Condition], success: Sequence[Operation], failure: Sequence[Operation]

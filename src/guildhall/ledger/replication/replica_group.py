@@ -4,8 +4,7 @@ import asyncio
 import contextlib
 import random
 import time
-from collections import deque
-from collections.abc import Collection, Coroutine, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any, TypeVar
 
 import msgspec
@@ -28,6 +27,8 @@ from guildhall.ledger.replication.replica_transfer import (
     send_request,
 )
 from guildhall.ledger.request_cost import add_cost
+from guildhall.system.task_set import TaskSet
+from guildhall.transport.hedging import Answer, HedgedRequest
 from guildhall.transport.rpc import RpcClient
 from guildhall.transport.tls import create_tls_context
 
@@ -65,11 +66,10 @@ class ReplicaGroup:
         self._large_read_slots = asyncio.Semaphore(MAX_LARGE_READS)
         self._write_locks = {name: asyncio.Lock() for name in self._clients}
         self._backlogs: dict[str, list[asyncio.Task[Any]]] = {name: [] for name in self._clients}
-        self._tasks: set[asyncio.Task[Any]] = set()
+        self._tasks = TaskSet()
 
     def close(self) -> None:
-        for task in self._tasks:
-            task.cancel()
+        self._tasks.cancel_tasks()
         for client in self._clients.values():
             client.close()
 
@@ -80,7 +80,9 @@ class ReplicaGroup:
         encoded = msgspec.msgpack.encode(request)
         timeout_seconds = self._topology.failure_timeout_seconds
         return {
-            name: self._start_task(self._call_replica(name, encoded, response_type, timeout_seconds))
+            name: self._tasks.start_redundant_task(
+                self._call_replica(name, encoded, response_type, timeout_seconds)
+            )
             for name in self._clients
         }
 
@@ -101,11 +103,11 @@ class ReplicaGroup:
         """
         encoded = [msgspec.msgpack.encode(request) for request in requests]
         pending = {
-            self._start_task(self._write_to_replica(name, encoded, response_type)): name
+            self._tasks.start_redundant_task(self._write_to_replica(name, encoded, response_type)): name
             for name in self._clients
         }
         responses: dict[str, T] = {}
-        errors: dict[str, GuildhallError] = {}
+        errors: dict[str, Exception] = {}
         quorum_size = self._topology.quorum_size
         try:
             while len(responses) < quorum_size <= len(responses) + len(pending):
@@ -130,7 +132,7 @@ class ReplicaGroup:
             return await self._read_with_failover(request, response_type)
 
     async def _read_with_failover(self, request: ReplicaRequest, response_type: type[T]) -> T:
-        errors: dict[str, GuildhallError] = {}
+        errors: dict[str, Exception] = {}
         while answer := await self._request_first_fragment(request, errors):
             name, fragment = answer
             add_cost(COST_SECONDS_PER_BYTE * fragment.total_size)
@@ -149,47 +151,38 @@ class ReplicaGroup:
         raise _combine_errors(f"no replica answered {type(request).__name__}", errors)
 
     async def _request_first_fragment(
-        self, request: ReplicaRequest, errors: dict[str, GuildhallError]
-    ) -> tuple[str, Fragment] | None:
+        self, request: ReplicaRequest, errors: dict[str, Exception]
+    ) -> Answer[str, Fragment] | None:
         """Try the replicas that are not in errors, and add their failures. Returns None if all fail."""
         encoded = msgspec.msgpack.encode(request)
         # No head covers an asset, so another replica may hold one that this replica lacks.
         retryable = (UnavailableError, NotFoundError if isinstance(request, GetAsset) else NotRestoredError)
-        candidates = deque(name for name in self._read_order if name not in errors)
-        pending: dict[asyncio.Task[Fragment], str] = {}
+        read: HedgedRequest[str, Fragment] = HedgedRequest(*retryable)
+        answer = None
         try:
-            while candidates or pending:
-                if candidates:
-                    name = candidates.popleft()
-                    call = send_request(self._clients[name], encoded, FRAGMENT_TIMEOUT_SECONDS)
-                    pending[self._start_task(call)] = name
-                    add_cost(CALL_COST_SECONDS)
-                    await self._wait_until_hedge(pending, name)
-                else:
-                    await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-                for task in [task for task in pending if task.done()]:
-                    name = pending.pop(task)
-                    try:
-                        fragment = task.result()
-                    except retryable as error:
-                        errors[name] = error
-                    else:
-                        self._answer_times[name] = time.monotonic()
-                        add_cost((1 + len(pending)) * fragment.cost_seconds)
-                        return name, fragment
-            return None
+            for name in [name for name in self._read_order if name not in errors]:
+                call = send_request(self._clients[name], encoded, FRAGMENT_TIMEOUT_SECONDS)
+                read.add_attempt(name, self._tasks.start_redundant_task(call))
+                add_cost(CALL_COST_SECONDS)
+                await self._wait_until_hedge(read, name)
+                if answer := read.pop_answer():
+                    break
+            if answer := answer or await read.wait_for_answer():
+                self._answer_times[answer.target] = time.monotonic()
+                add_cost((1 + len(read.pending)) * answer.result.cost_seconds)
+            errors.update(read.errors)
+            return answer
         finally:
-            for task, name in pending.items():
+            for task, name in read.pending.items():
                 if not task.cancel() and not task.cancelled() and not task.exception():
                     self._clients[name].send_notification(CancelTransfer(task.result().transfer_id))
 
-    async def _wait_until_hedge(self, pending: Collection[asyncio.Task[Fragment]], name: str) -> None:
+    async def _wait_until_hedge(self, read: HedgedRequest[str, Fragment], name: str) -> None:
         """Return when a pending call ends, or when the call that has just been sent to name is overdue."""
         delay_seconds = HEDGE_DELAY_SECONDS + 2 * self._topology.round_trip_seconds
         for _ in range(MAX_HEDGE_DELAY_FACTOR):
             answer_time = self._answer_times[name]
-            done, _ = await asyncio.wait(pending, timeout=delay_seconds, return_when=asyncio.FIRST_COMPLETED)
-            if done or self._answer_times[name] == answer_time:
+            if await read.wait_for_attempt(delay_seconds) or self._answer_times[name] == answer_time:
                 return
 
     async def _write_to_replica(self, name: str, requests: Sequence[bytes], response_type: type[T]) -> T:
@@ -223,18 +216,6 @@ class ReplicaGroup:
         if len(backlog) > MAX_BACKLOG_LENGTH:
             backlog.pop(1).cancel()
 
-    def _start_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
-        task = asyncio.create_task(coroutine)
-        self._tasks.add(task)
-        task.add_done_callback(self._release_task)
-        return task
-
-    def _release_task(self, task: asyncio.Task[Any]) -> None:
-        self._tasks.discard(task)
-        if not task.cancelled():
-            # Marks the exception as retrieved: nobody awaits a call once other replicas have answered.
-            task.exception()
-
 
 def _has_large_response(request: ReplicaRequest) -> bool:
     if isinstance(request, GetRecords):
@@ -242,6 +223,6 @@ def _has_large_response(request: ReplicaRequest) -> bool:
     return isinstance(request, GetBlob | GetAsset)
 
 
-def _combine_errors(summary: str, errors: dict[str, GuildhallError]) -> UnavailableError:
+def _combine_errors(summary: str, errors: dict[str, Exception]) -> UnavailableError:
     details = "; ".join(f"{name}: {errors[name]}" for name in sorted(errors))
     return UnavailableError(f"{summary} ({details})")

@@ -6,7 +6,6 @@ import itertools
 import ssl
 import statistics
 from collections import deque
-from collections.abc import Iterable
 from pathlib import Path
 from typing import Self, TypeVar
 
@@ -17,7 +16,9 @@ from msgspec.structs import replace
 from guildhall.accounting.records import compute_sha256
 from guildhall.cluster.admin import AdminDirectory
 from guildhall.errors import UnavailableError
+from guildhall.system.task_set import TaskSet
 from guildhall.testing.recording.history import NULL, Operation, OperationKind, Request, read_clock
+from guildhall.transport.hedging import HedgedRequest
 from guildhall.transport.retry_budget import RetryBudget
 
 T = TypeVar("T")
@@ -83,7 +84,7 @@ class RecordingSession:
             for url in admin.api_urls
             for method, _ in ROUTES.values()
         }
-        self._attempts: set[asyncio.Task[Operation]] = set()
+        self._attempts = TaskSet()
         self._active_request_ids: set[int] = set()
         self._history_file = history_path.open("wb")
         self._request_ids = itertools.count()
@@ -95,9 +96,7 @@ class RecordingSession:
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        for attempt in self._attempts:
-            attempt.cancel()
-        await asyncio.gather(*self._attempts, return_exceptions=True)
+        await self._attempts.close()
         self._history_file.close()
         await self._http.close()
 
@@ -144,24 +143,22 @@ class RecordingSession:
     async def _retry_request(self, unanswered: Operation) -> Operation:
         """Keep at most one attempt pending at each server."""
         servers = itertools.cycle(self._order_servers(unanswered.request_id))
-        pending: dict[str, asyncio.Task[Operation]] = {}
+        request: HedgedRequest[str, Operation] = HedgedRequest()
         backoff_seconds = INITIAL_BACKOFF_SECONDS
         while True:
-            if (server := next(servers)) not in pending:
-                pending[server] = asyncio.create_task(self._run_attempt(replace(unanswered, server=server)))
-                self._attempts.add(pending[server])
-                pending[server].add_done_callback(self._attempts.remove)
+            if (server := next(servers)) not in request.pending.values():
+                attempt = self._run_attempt(replace(unanswered, server=server))
+                request.add_attempt(server, self._attempts.start_task(attempt))
             delay_seconds = max(MIN_HEDGE_DELAY_SECONDS, HEDGE_FACTOR * statistics.median(self._latencies))
-            done = await _wait_for_attempts(pending.values(), delay_seconds)
-            if not done and len(pending) < len(self._api_urls):
-                done = await _wait_for_attempts(pending.values(), self._retry_budget.reserve_retry())
-            for operation in (attempt.result() for attempt in done):
+            has_ended = await request.wait_for_attempt(delay_seconds)
+            if not has_ended and len(request.pending) < len(self._api_urls):
+                has_ended = await request.wait_for_attempt(self._retry_budget.reserve_retry())
+            for _, operation in iter(request.pop_answer, None):
                 if operation.is_final:
                     self._latencies.append(operation.response_time - operation.invocation_time)
                     return operation
-                del pending[operation.server]
             self._failure_times[server] = read_clock()
-            if done:
+            if has_ended:
                 await asyncio.sleep(max(backoff_seconds, self._retry_budget.reserve_retry()))
                 backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
 
@@ -204,10 +201,3 @@ class RecordingSession:
         operation = replace(operation, response_time=read_clock())
         self._history_file.write(msgspec.json.encode(operation) + b"\n")
         return operation
-
-
-async def _wait_for_attempts(
-    attempts: Iterable[asyncio.Task[Operation]], timeout_seconds: float
-) -> set[asyncio.Task[Operation]]:
-    done, _ = await asyncio.wait(attempts, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED)
-    return done
