@@ -28,3 +28,20 @@ peer". The options below were compared by reasoning; only the chosen ones were b
 | HTTPS lifetime | One certificate per API server: Apple's 825 days include the backdating, which would cut the service links' tolerance of a slow clock from 2 years to 60 days. | A separate HTTPS certificate of 60 + 760 days. The limit of 398 days applies only to preinstalled authorities. |
 
 The systemd unit made the key read-only and denied `chown`, which the manual renewal always called. Both had to change.
+
+## Authorities and token expiry
+
+The authorities ended after 20 years with no way to continue, and a forgotten token stayed valid forever. These options
+were also compared by reasoning.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| What does an authority's renewal change? | A new key. Every host and member would have to trust both keys before any certificate changed, and the agent's unit deliberately cannot rewrite the file that it trusts. This is still what a leaked key would need. | A new certificate for the same key and subject. Either one verifies every leaf, so files can be replaced in any order. |
+| When? | A separate command, which would first run in production after 19 years. | At every `certificate renew`. |
+| Which clock expires a token? | The latest step's timestamp, which stands still while training is paused. | The API server's. Replay never reads it, so a wrong clock refuses or accepts requests but cannot make replicas differ. |
+| How long is an enrollment token valid? | A week: one server whose clock is 45 days off would refuse all of them. | A year, like every token. It works once. |
+| What may an expired member token do? | Nothing: the member's nodes would train while only the operator could restore its veto. Renew itself: expiry would mean nothing. | Read what `profile apply` needs, and make the profile stricter. Someone who finds the token can therefore stop the member's training until it is revoked. |
+| How does the operator return? | One token that never expires. | The operator's certificate, which could always write to the ledger. The command existed for restores. |
+
+A paused ledger with a full control log admitted an operator token only when no token existed. With expiry, that would have
+locked the operator out permanently, because only an operator can resume training. It now admits one when none is valid.

@@ -1,20 +1,25 @@
 """The commands and examples of docs/administration.md and docs/api.md, on a running cluster."""
 
+import asyncio
 import json
 import os
 import re
+from datetime import UTC, datetime, timedelta
 from unittest import mock
 
 import pytest
 import typer
 from msgspec.structs import replace
 
-from guildhall.accounting.tokens import hash_token
+from guildhall.accounting.profiles import DenyAll
+from guildhall.accounting.tokens import create_token, create_token_change, hash_token
+from guildhall.api.access import VETO_OPERATIONS
 from guildhall.api.app import OPERATIONS
 from guildhall.cli.main import main
 from guildhall.client import Client, statements
 from guildhall.errors import PermissionDeniedError
-from tests.support.api import create_examples
+from guildhall.ledger.client import LedgerClient
+from tests.support.api import assert_problem, create_examples, send_request
 from tests.support.docs import REPOSITORY_DIRECTORY, DocumentRunner, extract_code_blocks
 from tests.support.waiting import wait_until
 
@@ -55,6 +60,8 @@ def test_operator_follows_the_administration_page(clients, replacements, tmp_pat
     runner.run_section("Manage tokens")
     auditor_hashes = [token.token_sha256 for token in operator.list_tokens() if token.role == "auditor"]
     assert auditor_hashes[1:] == [hash_token((tmp_path / "auditor.token").read_text().strip())]
+    runner.run_section("Token expiry")
+    assert "this token" in runner.run_script("guildhall token list --token-file recovered.token").stdout
     assert "paused by the operator" in runner.run_section("Pause and resume training")
     assert not operator.get_status().is_paused
 
@@ -95,6 +102,49 @@ def test_token_is_revoked_by_its_identifier(run_command, tmp_path):
     assert list(balances) == ["member-001"]
     run_command("token", "revoke", hash_token(token)[:16])
     assert "revoked" in run_command("balance", "--token-file", token_file, expected_exit_code=1)
+
+
+def issue_expired_token(cluster, role, member_id=None):
+    token, config = create_token(), cluster.admin_config
+
+    async def append_token():
+        async with LedgerClient(config.topology, config.tls) as ledger:
+            await ledger.metadata.append_change(create_token_change(token, role, member_id, validity_days=-1))
+
+    asyncio.run(append_token())
+    return token
+
+
+def test_tokens_are_listed_with_their_expiry(cluster, clients, run_command):
+    token = run_command("token", "issue", "treasurer", "--validity-days", 7).strip()
+    expiry_times = {item.token_sha256: item.expiry_time for item in clients["treasurer"].list_tokens()}
+    for secret, expected_days in (token, 7), (cluster.admin.read_token("treasurer"), 365):
+        remaining_time = expiry_times[hash_token(secret)] - datetime.now(UTC)
+        assert round(remaining_time / timedelta(days=1)) == expected_days
+    expired_token = issue_expired_token(cluster, "treasurer")
+    output = run_command("token", "list", "--token-file", cluster.admin.token_files["treasurer"])
+    assert re.search(f"{hash_token(token)[:16]}.*{expiry_times[hash_token(token)]:%Y-%m-%d}", output)
+    assert re.search(f"{hash_token(expired_token)[:16]}.*expired", output)
+
+
+def test_expired_member_token_submits_a_veto_and_nothing_else(cluster, clients, http, run_command, tmp_path):
+    member_id = "member-003"
+    token = issue_expired_token(cluster, "member", member_id)
+    (tmp_path / "token").write_text(token)
+    options = "--token-file", tmp_path / "token"
+    profile_file = tmp_path / "profile.toml"
+    run_command("profile", "init", profile_file, *options)
+    profile_file.write_text(f'{profile_file.read_text()}\n[[rules]]\ntype = "deny_all"\n')
+    run_command("profile", "apply", profile_file, "--wait", *options)
+    profile_file.write_text(f'member_id = "{member_id}"\nbase_version = 1\nrules = []\n')
+    output = run_command("profile", "apply", profile_file, "--yes", *options, expected_exit_code=1)
+    assert "can only make the profile stricter" in output
+    assert clients[member_id].get_profile(member_id).rules == (DenyAll(),)
+    clients[member_id].edit_profile(member_id, 1, ())
+
+    for method, path in {(operation.method, operation.path) for operation in OPERATIONS} - VETO_OPERATIONS:
+        response = send_request(http, method, re.sub(r"\{.*?\}", member_id, path), token)
+        assert_problem(response, 401, "the member token expired at")
 
 
 def test_existing_token_file_is_not_overwritten(clients, run_command, tmp_path):

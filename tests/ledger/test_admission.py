@@ -2,6 +2,7 @@ import pytest
 
 from guildhall.accounting import events
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain
+from guildhall.accounting.tokens import create_token_change
 from guildhall.errors import InvalidInputError, RateLimitError
 from guildhall.ledger.control.admission import (
     MAX_PENDING_EVENTS,
@@ -38,6 +39,13 @@ def test_full_log_admits_each_protective_change_once(full_admission, exempt_chan
     full_admission.admit_change(exempt_change)
     with pytest.raises(RateLimitError, match="pending_event_count"):
         full_admission.admit_change(refused_change)
+
+
+def test_full_log_admits_an_operator_token_only_while_all_are_expired(full_admission):
+    full_admission.admit_change(create_token_change("expired", "operator", validity_days=-1))
+    full_admission.admit_change(create_token_change("recovered", "operator"))
+    with pytest.raises(RateLimitError, match="pending_event_count"):
+        full_admission.admit_change(create_token_change("additional", "operator"))
 
 
 def test_profile_edits_of_one_member_do_not_fill_the_log():

@@ -51,6 +51,14 @@ def test_certificate_near_its_expiry_fails(client, config, monkeypatch):
     assert "node renew" in get_failures(run_preflight(config))["certificate"]
 
 
+def test_copy_of_the_authority_near_its_expiry_is_reported(config, monkeypatch):
+    monkeypatch.setattr(certificates, "AUTHORITY_VALIDITY", timedelta(days=200))
+    config.tls.ca_file.write_text(certificates.Authority.create("services").certificate_pem)
+    check = next(run_preflight(config))
+    assert (check.name, check.status) == ("certificate", "warning")
+    assert "renewed service-ca.crt" in check.detail
+
+
 def test_another_user_does_not_write_the_index(config, monkeypatch):
     monkeypatch.setattr(os, "geteuid", lambda: os.getuid() + 1)
     with pytest.raises(PermissionDeniedError, match="run this command as that user"):

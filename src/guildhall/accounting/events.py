@@ -7,7 +7,7 @@ so the hash chain contains the whole log and etcd keeps only the tail.
 from collections.abc import Iterable
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from guildhall.accounting.manifest import Identifier, Manifest, RetentionPolicy, Sha256, TrainingPolicy
 from guildhall.accounting.pay_rules import PayRules
@@ -127,6 +127,8 @@ class TokenIssued(BaseChange, frozen=True):
     token_sha256: Sha256
     role: TokenRole
     member_id: Identifier | None = None
+    # Unix time. A token that a release before 0.3.0 issued has none, and does not expire.
+    expiry_timestamp: int | UnsetType = UNSET
 
 
 class TokenRevoked(BaseChange, frozen=True):

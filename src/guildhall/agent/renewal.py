@@ -19,7 +19,12 @@ from guildhall.transport.node_credentials import (
     replace_credentials,
     require_writable_credentials,
 )
-from guildhall.transport.renewal import create_signed_renewal, get_renewal_time, require_certificate_of_key
+from guildhall.transport.renewal import (
+    create_signed_renewal,
+    find_authority_warning,
+    get_renewal_time,
+    require_certificate_of_key,
+)
 
 CHECK_INTERVAL_SECONDS = 3600.0
 MIN_RETRY_SECONDS = 5.0
@@ -49,6 +54,8 @@ async def _wait_for_renewal(config: AgentConfig) -> None:
     retry_seconds = MIN_RETRY_SECONDS
     while node == initial_node:
         try:
+            if warning := find_authority_warning(config.tls.ca_file):
+                logger.warning("%s", warning)
             if datetime.now(UTC) < get_renewal_time(node):
                 await asyncio.sleep(CHECK_INTERVAL_SECONDS)
             elif read_identity(config.tls.certificate_file) == node:

@@ -1,9 +1,10 @@
 """Authentication of bearer tokens and authorization by role. No I/O."""
 
 from guildhall.accounting.control import ControlState
-from guildhall.accounting.events import TokenIssued, TokenRole
-from guildhall.accounting.tokens import hash_token
+from guildhall.accounting.events import Change, TokenIssued, TokenRole
+from guildhall.accounting.tokens import get_expiry_time, hash_token, is_expired
 from guildhall.errors import PermissionDeniedError
+from guildhall.ledger.control.restrictions import is_veto
 from guildhall.schemas.problems import AuthenticationError
 
 Roles = tuple[TokenRole, ...]
@@ -13,6 +14,16 @@ READERS: Roles = (*STAFF, "member")
 ALL_ROLES: Roles = (*READERS, "enrollment")
 # The roles that may read profiles and probes: members only their own.
 PROFILE_READERS: Roles = ("operator", "auditor", "member")
+# The requests of `guildhall profile apply`. A member's nodes keep training after its token has expired, so
+# that token can still submit a veto.
+VETO_OPERATIONS = {
+    ("GET", "/v1/identity"),
+    ("GET", "/v1/cooperative"),
+    ("GET", "/v1/status"),
+    ("GET", "/v1/skills"),
+    ("GET", "/v1/members/{member_id}/profile"),
+    ("PUT", "/v1/members/{member_id}/profile"),
+}
 
 
 def parse_bearer_token(authorization: str) -> str:
@@ -23,7 +34,33 @@ def parse_bearer_token(authorization: str) -> str:
 
 
 def authenticate_token(control: ControlState, token: str) -> TokenIssued:
-    return get_unrevoked_token(control, hash_token(token))
+    """Accepts an expired member token, which check_operation_expiry and authorize_change then restrict."""
+    caller = get_unrevoked_token(control, hash_token(token))
+    if caller.role != "member" and is_expired(caller):
+        raise _create_expiry_error(caller)
+    return caller
+
+
+def check_operation_expiry(caller: TokenIssued, method: str, path: str) -> None:
+    if is_expired(caller) and (method, path) not in VETO_OPERATIONS:
+        raise _create_expiry_error(caller)
+
+
+def authorize_change(control: ControlState, token_sha256: str, change: Change) -> None:
+    """Raise AuthenticationError unless the token may append change directly after control."""
+    caller = get_unrevoked_token(control, token_sha256)
+    if is_expired(caller) and not is_veto(control, change):
+        raise _create_expiry_error(caller)
+
+
+def _create_expiry_error(token: TokenIssued) -> AuthenticationError:
+    remedies = {
+        "operator": "run `guildhall token recover`",
+        "member": "it can only make the profile stricter; ask the operator for a new token",
+        "enrollment": "issue another with `guildhall token issue enrollment`",
+    }
+    remedy = remedies.get(token.role, "ask the operator for a new token")
+    return AuthenticationError(f"the {token.role} token expired at {get_expiry_time(token)}; {remedy}")
 
 
 def get_unrevoked_token(control: ControlState, token_sha256: str) -> TokenIssued:

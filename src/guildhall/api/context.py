@@ -4,7 +4,7 @@ import asyncio
 from dataclasses import dataclass
 
 from guildhall.accounting.events import Change, Event, TokenIssued
-from guildhall.api.access import get_unrevoked_token
+from guildhall.api.access import authorize_change
 from guildhall.api.breakdowns import BreakdownReader
 from guildhall.api.monitor import ClusterMonitor
 from guildhall.api.overload import ReadAdmission, RefusalPacer
@@ -47,10 +47,10 @@ class RequestContext:
         return self.services.ledger
 
     async def append_change(self, change: Change, *preconditions: Precondition) -> Event:
-        """Append change unless a precondition refuses it or the caller's token was revoked since view."""
+        """Append change unless a precondition refuses it or the caller's token no longer allows it."""
         return await self.ledger.metadata.append_change(
             change,
-            lambda control: get_unrevoked_token(control, self.caller.token_sha256),
+            lambda control: authorize_change(control, self.caller.token_sha256, change),
             *preconditions,
             has_read_view=True,
             is_by_staff=self.caller.member_id is None,

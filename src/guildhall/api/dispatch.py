@@ -12,7 +12,12 @@ from starlette.requests import ClientDisconnect, Request
 from starlette.responses import Response
 from starlette.types import Send
 
-from guildhall.api.access import authenticate_token, authorize_caller, parse_bearer_token
+from guildhall.api.access import (
+    authenticate_token,
+    authorize_caller,
+    check_operation_expiry,
+    parse_bearer_token,
+)
 from guildhall.api.anonymous import KNOWN_TOKEN_KEY
 from guildhall.api.context import RequestContext, Services
 from guildhall.api.operations import Operation
@@ -92,6 +97,7 @@ class Exchange:
             else:
                 view = await (services.ledger.metadata if is_urgent else services.views).read_view()
             caller = authenticate_token(view.control, token)
+            check_operation_expiry(caller, self._operation.method, self._operation.path)
             max_wait_seconds = services.topology.failure_timeout_seconds
             if kind == "bulk":
                 deadline.reschedule(asyncio.get_running_loop().time() + BULK_DEADLINE_SECONDS)

@@ -10,7 +10,8 @@ from rich.table import Column, Table
 from guildhall.cli.connection import pass_client
 from guildhall.cli.options import JsonOption, print_json
 from guildhall.client import Client
-from guildhall.cluster.certificate_renewal import renew_service_certificates
+from guildhall.cluster.admin import ADMIN_DIRECTORY, SERVICE_CA_FILE
+from guildhall.cluster.certificate_renewal import renew_deployment_certificates
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, help="List and renew certificates.")
 
@@ -33,7 +34,8 @@ def list_certificates(client: Client, as_json: JsonOption = False) -> None:
 def renew_certificates(
     directory: Annotated[Path, typer.Argument(help="A local cluster, or the output of `deploy generate`.")],
 ) -> None:
-    """Reissue the HTTPS, service and operator certificates in place. Nodes renew their own."""
-    for host_directory in renew_service_certificates(directory):
+    """Renew both authorities and the HTTPS, service and operator certificates. Nodes renew their own."""
+    for host_directory in renew_deployment_certificates(directory):
         print(f"Renewed {host_directory}")
     print("One host at a time: copy its credentials/ and config/ directories in, and restart its processes.")
+    print(f"Then send {directory / ADMIN_DIRECTORY / SERVICE_CA_FILE} to everyone who has a copy of it.")

@@ -1,6 +1,5 @@
 """guildhall restore: what the operator, the treasurer and the members do after `ledger restore`."""
 
-import asyncio
 from pathlib import Path
 from typing import Annotated
 
@@ -12,17 +11,13 @@ from guildhall.accounting.currencies import Currency
 from guildhall.accounting.money import format_amount, parse_amount
 from guildhall.accounting.payment_file import read_payments
 from guildhall.cli.connection import MemberOption, pass_client, resolve_member_id
-from guildhall.cli.ledger import AccessConfig, AccessConfigOption
 from guildhall.cli.month import get_currency
 from guildhall.cli.options import JsonOption, YesOption, print_json
 from guildhall.cli.payout import MembersOption
 from guildhall.cli.revenues import confirm_revenue, create_unattended_error, read_revenue_lines
-from guildhall.cli.token import TOKEN_ID_LENGTH, create_token_file, find_token
+from guildhall.cli.token import TOKEN_ID_LENGTH, find_token, recover_operator_token
 from guildhall.client import Client
-from guildhall.config import load_config
 from guildhall.errors import InvalidInputError
-from guildhall.ledger.client import LedgerClient
-from guildhall.ledger.maintenance.restore import issue_recovery_token
 from guildhall.member.profile_edits import describe_rule
 from guildhall.schemas import MemberInfo, RestoreStatus
 
@@ -30,21 +25,7 @@ app = typer.Typer(
     add_completion=False, no_args_is_help=True, help="Resume service after `guildhall ledger restore`."
 )
 
-
-@app.command("token")
-def issue_operator_token(
-    config_file: AccessConfigOption, output: Annotated[Path, typer.Option(help="A new file.")]
-) -> None:
-    """Issue an operator token with the operator's certificate, because every old token is suspended."""
-    config = load_config(config_file, AccessConfig)
-
-    async def issue_token() -> str:
-        async with LedgerClient(config.topology, config.tls) as ledger:
-            return await issue_recovery_token(ledger.metadata)
-
-    with create_token_file(output) as file:
-        print(asyncio.run(issue_token()), file=file)
-    print(f"Wrote an operator token to {output}.")
+app.command("token")(recover_operator_token)
 
 
 @app.command("status")

@@ -1,7 +1,9 @@
-"""guildhall token: issue, renew, revoke and list API tokens."""
+"""guildhall token: issue, renew, recover, revoke and list API tokens."""
 
+import asyncio
 import contextlib
 from collections.abc import Iterator
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated, TextIO
 
@@ -10,15 +12,26 @@ import typer
 from rich.table import Column, Table
 
 from guildhall.accounting.events import TokenRole
+from guildhall.accounting.tokens import (
+    DEFAULT_VALIDITY_DAYS,
+    MAX_VALIDITY_DAYS,
+    create_token,
+    create_token_change,
+)
 from guildhall.cli.connection import MemberOption, TokenFile, pass_client, resolve_member_id
 from guildhall.cli.options import JsonOption, print_json
 from guildhall.client import Client
+from guildhall.config import load_config
 from guildhall.errors import InvalidInputError, NotFoundError
 from guildhall.schemas import TokenInfo
 from guildhall.system.durable_files import PRIVATE_FILE_MODE, open_private_descriptor, write_file_atomically
 
 # A token's identifier is this many leading characters of its SHA-256.
 TOKEN_ID_LENGTH = 16
+
+ValidityOption = Annotated[
+    int, typer.Option(min=1, max=MAX_VALIDITY_DAYS, help="The new token expires after this many days.")
+]
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, help="Issue, renew and revoke API tokens.")
 
@@ -43,10 +56,15 @@ def list_tokens(client: Client, as_json: JsonOption = False) -> None:
         print_json(tokens)
         return
     identity = client.get_identity()
-    table = Table(Column("Token ID", no_wrap=True), "Role", Column("Member", overflow="fold"), "")
+    table = Table(
+        Column("Token ID", no_wrap=True), "Role", Column("Member", overflow="fold"), "Expiry (UTC)", ""
+    )
     for token in tokens:
         note = "this token" if token == identity else ""
-        table.add_row(token.token_sha256[:TOKEN_ID_LENGTH], token.role, token.member_id, note)
+        if token.expiry_time and token.expiry_time <= datetime.now(UTC):
+            note = "expired"
+        expiry_date = f"{token.expiry_time:%Y-%m-%d}" if token.expiry_time else "never"
+        table.add_row(token.token_sha256[:TOKEN_ID_LENGTH], token.role, token.member_id, expiry_date, note)
     rich.print(table)
 
 
@@ -57,25 +75,28 @@ def issue_token(
     role: Annotated[TokenRole, typer.Argument(help="An enrollment token enrolls one node, once.")],
     member_id: MemberOption = None,
     output: Annotated[Path | None, typer.Option(help="A new file, instead of standard output.")] = None,
+    validity_days: ValidityOption = DEFAULT_VALIDITY_DAYS,
 ) -> None:
     """Issue a token. It is shown only once."""
     if role in ("member", "enrollment"):
         member_id = resolve_member_id(client, member_id)
     if output is None:
-        print(client.issue_token(role, member_id).token)
+        print(client.issue_token(role, member_id, validity_days).token)
         return
     with create_token_file(output) as file:
-        issued = client.issue_token(role, member_id)
+        issued = client.issue_token(role, member_id, validity_days)
         print(issued.token, file=file)
     print(f"Wrote the {role} token {issued.token_sha256[:TOKEN_ID_LENGTH]} to {output}.")
 
 
 @app.command("renew")
 @pass_client
-def renew_token(client: Client, token_file: TokenFile) -> None:
+def renew_token(
+    client: Client, token_file: TokenFile, validity_days: ValidityOption = DEFAULT_VALIDITY_DAYS
+) -> None:
     """Replace the token in the token file with a new one, then revoke the old one."""
     old = client.get_identity()
-    new = client.issue_token(old.role, old.member_id)
+    new = client.issue_token(old.role, old.member_id, validity_days)
     try:
         write_file_atomically(token_file.expanduser().resolve(), f"{new.token}\n".encode(), PRIVATE_FILE_MODE)
     except PermissionError:
@@ -85,6 +106,29 @@ def renew_token(client: Client, token_file: TokenFile) -> None:
     with Client(client.api_urls, new.token, client.ca_file) as new_client:
         new_client.revoke_token(old.token_sha256)
     print(f"Revoked the token {old.token_sha256[:TOKEN_ID_LENGTH]}.")
+
+
+@app.command("recover")
+def recover_operator_token(
+    config_file: Annotated[Path, typer.Option("--config", help="The operator's configuration file.")],
+    output: Annotated[Path, typer.Option(help="A new file.")],
+) -> None:
+    """Issue an operator token with the operator's certificate, when all are expired, lost or suspended."""
+    # Imported here, so that the other commands do not load the ledger's clients.
+    from guildhall.cli.ledger import AccessConfig
+    from guildhall.ledger.client import LedgerClient
+
+    config = load_config(config_file, AccessConfig)
+    token = create_token()
+
+    async def append_token() -> None:
+        async with LedgerClient(config.topology, config.tls) as ledger:
+            await ledger.metadata.append_change(create_token_change(token, "operator"))
+
+    with create_token_file(output) as file:
+        asyncio.run(append_token())
+        print(token, file=file)
+    print(f"Wrote an operator token to {output}.")
 
 
 @app.command("revoke")

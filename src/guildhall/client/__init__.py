@@ -18,6 +18,7 @@ from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.pool_sensitivity import PoolSensitivity
 from guildhall.accounting.profiles import Profile, Rule
 from guildhall.accounting.settlement import Payment, Payout, Settlement
+from guildhall.accounting.tokens import DEFAULT_VALIDITY_DAYS
 from guildhall.data.examples import Example
 from guildhall.errors import GuildhallError
 from guildhall.schemas.pay_schemas import AdjustmentRequest, Breakdown, Explanation, PayRulesInfo, Standing
@@ -266,9 +267,12 @@ class Client:
     def list_tokens(self) -> list[schemas.TokenInfo]:
         return self._call("GET", "/tokens", list[schemas.TokenInfo])
 
-    def issue_token(self, role: TokenRole, member_id: str | None = None) -> schemas.IssuedToken:
+    def issue_token(
+        self, role: TokenRole, member_id: str | None = None, validity_days: int = DEFAULT_VALIDITY_DAYS
+    ) -> schemas.IssuedToken:
         """A retry after a lost response leaves an additional token whose secret nobody holds."""
-        return self._call("POST", "/tokens", schemas.IssuedToken, schemas.TokenRequest(role, member_id))
+        request = schemas.TokenRequest(role, member_id, validity_days)
+        return self._call("POST", "/tokens", schemas.IssuedToken, request)
 
     def revoke_token(self, token_sha256: str) -> None:
         path = f"/v1/tokens/{quote(token_sha256, safe='')}"

@@ -1,4 +1,4 @@
-"""Reissues the service certificates of a deployment or local cluster in place, from the same authority."""
+"""Renews the authorities and the service certificates of a deployment or local cluster in place."""
 
 import os
 from pathlib import Path
@@ -8,27 +8,45 @@ from cryptography import x509
 
 from guildhall.cluster import admin, layout
 from guildhall.system.durable_files import PUBLIC_FILE_MODE, write_file_atomically
-from guildhall.transport.certificates import Authority, load_key_pair
+from guildhall.transport.certificates import Authority, encode_pem, load_key_pair, read_certificates
 
 
 def get_https_file_name(api_name: str) -> str:
     return f"{api_name}-https.pem"
 
 
-def renew_service_certificates(directory: Path) -> list[Path]:
+def renew_deployment_certificates(directory: Path) -> list[Path]:
     """Return the host directories, whose processes use the new files after a restart. Safe to repeat.
 
     The previous certificates stay valid until they expire, so hosts can restart one at a time.
     """
     operator = admin.AdminDirectory(directory / admin.ADMIN_DIRECTORY)
+    agent_ca_file = operator.directory / admin.AGENT_CA_FILE
     authority = Authority.load(operator.ca_file, operator.directory / admin.SERVICE_CA_KEY_FILE)
+    agent_authority = Authority.load(agent_ca_file, operator.directory / admin.AGENT_CA_KEY_FILE)
+    authority, agent_authority = authority.extend_validity(), agent_authority.extend_validity()
+    ca_files = [operator.ca_file, agent_ca_file]
     _extend_certificate(authority, operator.load_operator_config().tls.certificate_file)
     host_files = [*directory.glob(layout.HOST_FILE), *sorted(directory.glob(f"hosts/*/{layout.HOST_FILE}"))]
     hosts = [layout.HostLayout(path.parent) for path in host_files]
     for host in hosts:
         for name in set(host.list_names()) - set(host.list_names("agent")):
             _renew_process(authority, host, name, operator.api_urls)
+        ca_files += (host.directory / layout.CREDENTIALS_DIRECTORY).glob("*-ca.crt")
+    for ca_file in ca_files:
+        _replace_authorities(ca_file, [authority, agent_authority])
     return [host.directory for host in hosts]
+
+
+def _replace_authorities(ca_file: Path, authorities: list[Authority]) -> None:
+    """Keep any other certificate that the operator has added to ca_file."""
+    certificates = read_certificates(ca_file)
+    for authority in authorities:
+        certificates = [
+            authority.certificate if certificate.public_key() == authority.key.public_key() else certificate
+            for certificate in certificates
+        ]
+    write_file_atomically(ca_file, "".join(map(encode_pem, certificates)).encode(), PUBLIC_FILE_MODE)
 
 
 def _renew_process(

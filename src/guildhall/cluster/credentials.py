@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from guildhall.accounting.events import TokenIssued
-from guildhall.accounting.tokens import create_token, hash_token
+from guildhall.accounting.tokens import create_token, create_token_change
 from guildhall.cluster.admin import STAFF_ROLES
 from guildhall.cluster.spec import CooperativeSpec
 from guildhall.errors import InvalidInputError
@@ -38,7 +38,7 @@ def create_credentials(spec: CooperativeSpec) -> DeploymentCredentials:
         },
         tokens=tokens,
         token_changes=[
-            *(TokenIssued(hash_token(tokens[role]), role) for role in STAFF_ROLES),
-            *(TokenIssued(hash_token(tokens[member_id]), "member", member_id) for member_id in member_ids),
+            *(create_token_change(tokens[role], role) for role in STAFF_ROLES),
+            *(create_token_change(tokens[member_id], "member", member_id) for member_id in member_ids),
         ],
     )

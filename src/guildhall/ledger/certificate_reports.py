@@ -12,13 +12,13 @@ from cryptography.x509.oid import NameOID
 from prometheus_client import Gauge
 
 from guildhall.config import ApiConfig, ServiceConfig
-from guildhall.errors import GuildhallError, InvalidInputError
+from guildhall.errors import GuildhallError
 from guildhall.ledger.etcd.client import EtcdClient
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.keyspace.transactions import Get, Put, RevisionCondition, TransactionStore
 from guildhall.schemas import CertificateExpiry
 from guildhall.system.exception_groups import raise_first_error
-from guildhall.transport.certificates import EXPIRY_WARNING_INTERVAL
+from guildhall.transport.certificates import EXPIRY_WARNING_INTERVAL, read_certificates
 
 # Outside keys.PREFIX, because reports describe running processes and belong in no backup.
 REPORT_PREFIX = "certificate-reports/1/"
@@ -64,13 +64,7 @@ def _read_certificates(config: ServiceConfig) -> list[CertificateExpiry]:
     paths = {config.tls.certificate_file, config.tls.ca_file}
     if isinstance(config, ApiConfig):
         paths |= {config.agent_ca_file, config.https_tls.certificate_file}
-    certificates = []
-    for path in paths:
-        try:
-            certificates += x509.load_pem_x509_certificates(path.read_bytes())
-        except (OSError, ValueError) as error:
-            raise InvalidInputError(f"cannot read the certificates in {path}: {error}") from error
-    return [_describe_certificate(certificate) for certificate in certificates]
+    return [_describe_certificate(certificate) for path in paths for certificate in read_certificates(path)]
 
 
 def _describe_certificate(certificate: x509.Certificate) -> CertificateExpiry:

@@ -32,6 +32,7 @@ from guildhall.transport.agent_handshake import (
 )
 from guildhall.transport.connection import Connection, ConnectionClosedError, ProtocolError
 from guildhall.transport.node_credentials import read_identity, require_writable_credentials
+from guildhall.transport.renewal import find_authority_warning
 from guildhall.transport.tls import create_tls_context
 
 MIN_REMAINING_VALIDITY = timedelta(days=30)
@@ -61,7 +62,7 @@ def _run_check(name: str, check: Callable[[AgentConfig], str | Check], config: A
     return Check(name, "ok", result) if isinstance(result, str) else result
 
 
-def _check_certificate(config: AgentConfig) -> str:
+def _check_certificate(config: AgentConfig) -> str | Check:
     node = read_identity(config.tls.certificate_file)
     create_tls_context(config.tls, is_server=False)
     if node.node_id != config.name:
@@ -74,6 +75,8 @@ def _check_certificate(config: AgentConfig) -> str:
     validity = f"valid until {node.expiry_time:%Y-%m-%d}"
     if node.expiry_time - datetime.now(UTC) < MIN_REMAINING_VALIDITY:
         raise InvalidInputError(f"the certificate is only {validity}; run `guildhall node renew`")
+    if warning := find_authority_warning(config.tls.ca_file):
+        return Check("certificate", "warning", warning)
     return f"member_id={node.member_id}, node_id={node.node_id}, {validity}"
 
 

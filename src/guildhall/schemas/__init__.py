@@ -19,6 +19,7 @@ from guildhall.accounting.manifest import (
 from guildhall.accounting.profiles import Rules
 from guildhall.accounting.settlement import Payment
 from guildhall.accounting.skill_totals import MemberTotals
+from guildhall.accounting.tokens import DEFAULT_VALIDITY_DAYS, MAX_VALIDITY_DAYS
 from guildhall.config import Endpoint
 from guildhall.data.examples import Example
 from guildhall.errors import InvalidInputError
@@ -68,11 +69,12 @@ class PaymentRequest(RequestBody, frozen=True):
     payment_reference: str
 
 
-class TokenRequest(RequestBody, frozen=True):
+class TokenRequest(RequestBody, frozen=True, omit_defaults=True):
     """member_id is required for the member and enrollment roles, and refused for the others."""
 
     role: TokenRole
     member_id: Identifier | None = None
+    validity_days: Annotated[int, Meta(ge=1, le=MAX_VALIDITY_DAYS)] = DEFAULT_VALIDITY_DAYS
 
 
 class SampleLimitRequest(RequestBody, frozen=True):
@@ -357,12 +359,15 @@ class StepInputs(Struct, frozen=True, kw_only=True):
 
 
 class TokenInfo(Struct, frozen=True):
+    """expiry_time is null for a token that a release before 0.3.0 issued, which does not expire."""
+
     token_sha256: str
     role: TokenRole
     member_id: str | None
+    expiry_time: datetime | None = None
 
 
-class IssuedToken(TokenInfo, frozen=True):
+class IssuedToken(TokenInfo, frozen=True, kw_only=True):
     """The only response that contains token; the ledger stores its SHA-256."""
 
     token: str

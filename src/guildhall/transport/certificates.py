@@ -52,7 +52,17 @@ class Authority:
 
     @classmethod
     def create(cls, name: str) -> Self:
-        key, subject = _create_key(), _create_subject(name, "authority")
+        return cls._create_self_signed(_create_subject(name, "authority"), _create_key())
+
+    def extend_validity(self) -> Self:
+        """Return this authority with a new certificate, which is valid for AUTHORITY_VALIDITY from now.
+
+        The subject and the key are unchanged, so both certificates verify everything that either issues.
+        """
+        return self._create_self_signed(self.certificate.subject, self.key)
+
+    @classmethod
+    def _create_self_signed(cls, subject: x509.Name, key: ec.EllipticCurvePrivateKey) -> Self:
         usage = x509.KeyUsage(
             digital_signature=True,
             content_commitment=False,
@@ -191,6 +201,13 @@ def load_key_pair(
     if not isinstance(key, ec.EllipticCurvePrivateKey) or key.public_key() != certificate.public_key():
         raise InvalidInputError(f"key_file={key_file} is not the EC key of {certificate_file}")
     return certificate, key
+
+
+def read_certificates(path: Path) -> list[x509.Certificate]:
+    try:
+        return x509.load_pem_x509_certificates(path.read_bytes())
+    except (OSError, ValueError) as error:
+        raise InvalidInputError(f"cannot read the certificates in {path}: {error}") from error
 
 
 def get_serial_expiry(serial: str) -> datetime | None:

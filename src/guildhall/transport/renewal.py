@@ -2,6 +2,7 @@
 
 import random
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
 from typing import cast
 
 from cryptography import x509
@@ -12,7 +13,13 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from guildhall.config import TlsConfig
 from guildhall.errors import ConflictError, IntegrityError, PermissionDeniedError
 from guildhall.formats.wire.agent_messages import SignedRenewal
-from guildhall.transport.certificates import Authority, create_key_and_request, encode_pem, load_key_pair
+from guildhall.transport.certificates import (
+    Authority,
+    create_key_and_request,
+    encode_pem,
+    load_key_pair,
+    read_certificates,
+)
 from guildhall.transport.node_credentials import NodeIdentity, get_node_identity
 
 # A node renews this long before its expiry, so it can be offline for as long without expiring.
@@ -27,6 +34,17 @@ _SIGNATURE_ALGORITHM = ec.ECDSA(hashes.SHA256())
 
 def get_renewal_time(node: NodeIdentity) -> datetime:
     return node.expiry_time - RENEWAL_MARGIN - random.Random(node.serial).random() * RENEWAL_JITTER
+
+
+def find_authority_warning(ca_file: Path) -> str | None:
+    """A node cannot replace the authority that it trusts, and the operator cannot see which copy it has."""
+    expiry_time = max(certificate.not_valid_after_utc for certificate in read_certificates(ca_file))
+    if expiry_time - datetime.now(UTC) > RENEWAL_MARGIN:
+        return None
+    return (
+        f"ca_file={ca_file} is valid only until {expiry_time:%Y-%m-%d}; "
+        "replace it with the operator's renewed service-ca.crt"
+    )
 
 
 def create_signed_renewal(tls: TlsConfig) -> tuple[str, SignedRenewal]:
@@ -57,7 +75,10 @@ def verify_renewal(authority: Authority, renewal: SignedRenewal) -> NodeIdentity
     if remaining_time > MAX_RENEWAL_MARGIN:
         raise ConflictError(f"the certificate is valid until {node.expiry_time} and not due for renewal")
     if node.expiry_time >= authority.certificate.not_valid_after_utc:
-        raise ConflictError(f"the agent authority expires at {authority.certificate.not_valid_after_utc}")
+        raise ConflictError(
+            f"the agent authority expires at {authority.certificate.not_valid_after_utc}; "
+            "the operator must run `guildhall certificate renew`"
+        )
     return node
 
 

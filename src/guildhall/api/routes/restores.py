@@ -3,8 +3,6 @@
 import asyncio
 import contextlib
 
-import msgspec
-
 from guildhall import schemas
 from guildhall.accounting.events import MemberReinstated, ProfileConfirmed, TokenReinstated
 from guildhall.accounting.profiles import Profile
@@ -12,6 +10,7 @@ from guildhall.accounting.settlement import Payout
 from guildhall.api.access import STAFF
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup
+from guildhall.api.routes.tokens import describe_token
 from guildhall.errors import ConflictError, NotFoundError
 
 group = OperationGroup("restores")
@@ -24,10 +23,9 @@ async def get_restore_status(context: RequestContext) -> schemas.RestoreStatus:
     """List what a restore has suspended and nobody has reviewed, confirmed or reconciled yet."""
     restore = context.view.control.restore
     members = context.view.control.list_enrolled_members()
-    tokens = list(restore.suspended_tokens.values())
     return schemas.RestoreStatus(
         step=restore.step,
-        suspended_tokens=msgspec.convert(tokens, list[schemas.TokenInfo], from_attributes=True),
+        suspended_tokens=[describe_token(token) for token in restore.suspended_tokens.values()],
         unreviewed_member_ids=[member.member_id for member in members if member.needs_review],
         unconfirmed_member_ids=[member.member_id for member in members if member.needs_confirmation],
         needs_reconciliation=restore.needs_reconciliation,

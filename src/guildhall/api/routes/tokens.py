@@ -8,7 +8,7 @@ from msgspec import Meta
 from guildhall import schemas
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.events import TokenIssued, TokenRevoked
-from guildhall.accounting.tokens import create_token, hash_token
+from guildhall.accounting.tokens import create_token, create_token_change, get_expiry_time
 from guildhall.api.access import ALL_ROLES, READERS
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup
@@ -23,28 +23,30 @@ MAX_TOKEN_COUNT = 128
 @group.add_operation("GET", "/v1/identity", ALL_ROLES)
 async def get_identity(context: RequestContext) -> schemas.TokenInfo:
     """Describe the token of this request."""
-    return _describe_token(context.caller)
+    return describe_token(context.caller)
 
 
 @group.add_operation("GET", "/v1/tokens", READERS)
 async def list_tokens(context: RequestContext) -> list[schemas.TokenInfo]:
-    """List the unrevoked tokens that the caller may revoke, suspended ones included."""
+    """List the unrevoked tokens that the caller may revoke, expired and suspended ones included."""
     tokens = _get_revocable_tokens(context.view.control).values()
-    return [_describe_token(token) for token in tokens if _can_manage(context.caller, token)]
+    return [describe_token(token) for token in tokens if _can_manage(context.caller, token)]
 
 
 @group.add_operation("POST", "/v1/tokens", READERS)
 async def issue_token(context: RequestContext, body: schemas.TokenRequest) -> schemas.IssuedToken:
-    """Issue a token.
+    """Issue a token that expires after validity_days.
 
     The operator issues any token, a member its own member and single-use enrollment tokens, and the
     treasurer and the auditor tokens of their own role.
     """
     secret = create_token()
-    token = TokenIssued(hash_token(secret), body.role, body.member_id)
+    token = create_token_change(secret, body.role, body.member_id, body.validity_days)
     _require_management(context.caller, token)
     await context.append_change(token, lambda control: _check_token_limit(control, token))
-    return schemas.IssuedToken(token.token_sha256, token.role, token.member_id, secret)
+    return schemas.IssuedToken(
+        token.token_sha256, token.role, token.member_id, get_expiry_time(token), token=secret
+    )
 
 
 @group.add_operation("DELETE", "/v1/tokens/{token_sha256}", READERS)
@@ -94,5 +96,5 @@ def _require_management(caller: TokenIssued, token: TokenIssued) -> None:
         )
 
 
-def _describe_token(token: TokenIssued) -> schemas.TokenInfo:
-    return schemas.TokenInfo(token.token_sha256, token.role, token.member_id)
+def describe_token(token: TokenIssued) -> schemas.TokenInfo:
+    return schemas.TokenInfo(token.token_sha256, token.role, token.member_id, get_expiry_time(token))

@@ -7,6 +7,7 @@ import msgspec
 
 from guildhall.accounting import events
 from guildhall.accounting.control import ControlState, apply_events
+from guildhall.accounting.tokens import is_expired
 from guildhall.errors import InvalidInputError, RateLimitError
 from guildhall.ledger.control.restrictions import is_finite_restriction
 
@@ -92,6 +93,8 @@ class ChangeAdmission:
                 return True
             case events.ProfileConfirmed(member_id):
                 return self._control.get_member(member_id).needs_confirmation
-            case events.TokenIssued(role="operator") if not self._control.tokens:
-                return True
+            # Only an operator can resume training, which empties the log.
+            case events.TokenIssued(role="operator"):
+                tokens = self._control.tokens.values()
+                return all(is_expired(token) for token in tokens if token.role == "operator")
         return is_finite_restriction(self._control, change)

@@ -29,6 +29,13 @@ def is_tighter_profile(control: ControlState, change: events.Change) -> bool:
     return _implies_rules(change.rules, current_rules) and not _implies_rules(current_rules, change.rules)
 
 
+def is_veto(control: ControlState, change: events.Change) -> bool:
+    """Return whether change is an edit after which the profile allows less than before."""
+    return isinstance(change, events.ProfileEdited) and (
+        is_finite_restriction(control, change) or is_tighter_profile(control, change)
+    )
+
+
 def _implies_rules(rules: tuple[Rule, ...], other_rules: tuple[Rule, ...]) -> bool:
     return all(any(_implies_rule(rule, other) for rule in rules) for other in other_rules)
 

@@ -6,12 +6,10 @@ from pathlib import Path
 from typing import NamedTuple
 
 from guildhall.accounting.control import ControlState
-from guildhall.accounting.events import LedgerRestored, TokenIssued
+from guildhall.accounting.events import LedgerRestored
 from guildhall.accounting.records import Head, StepRecord
-from guildhall.accounting.tokens import create_token, hash_token
-from guildhall.errors import ConflictError, IntegrityError
+from guildhall.errors import IntegrityError
 from guildhall.ledger.control.control_log import add_initial_changes
-from guildhall.ledger.control.metadata import MetadataStore
 from guildhall.ledger.data_directory import check_no_ledger_data, lock_data_directory
 from guildhall.ledger.etcd.bootstrap import write_bootstrap
 from guildhall.ledger.maintenance.backup import BackupManifest, read_manifest
@@ -50,18 +48,6 @@ def restore_replica(backup_directory: Path, data_directory: Path) -> RestoredLed
             raise
         write_bootstrap(data_directory, add_initial_changes(manifest.key_values, [LedgerRestored()]))
     return RestoredLedger(manifest.head, lost_versions, state.control)
-
-
-async def issue_recovery_token(metadata: MetadataStore) -> str:
-    """Return a new operator token for a restored ledger.
-
-    No token of the backup may authorize the review, because each could have been revoked afterward.
-    """
-    if (await metadata.read_view()).control.restore.step is None:
-        raise ConflictError("the ledger was not restored from a backup; use `guildhall token issue`")
-    token = create_token()
-    await metadata.append_change(TokenIssued(hash_token(token), "operator"))
-    return token
 
 
 def _copy_records(source: StepStore, destination: StepStore, head: Head) -> Iterator[LedgerState]:
