@@ -27,9 +27,7 @@ def test_period_grows_as_in_the_orchestrator():
 def test_training_gives_the_periods_to_the_first_members(tmp_path):
     workload_file = tmp_path / "workload.toml"
     workload_file.write_text(
-        WORKLOAD_FILE.read_text().replace(
-            "policy = {", "policy = { max_period_share = 1.0, first_period_step = 1,"
-        )
+        WORKLOAD_FILE.read_text().replace("policy = {", "policy = { max_period_share = 1.0,")
     )
     period_pay.run_training(workload_file, tmp_path / "run.npz", [2], step_count=4)
     entries = np.load(tmp_path / "run.npz")["entries"]

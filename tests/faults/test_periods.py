@@ -16,7 +16,7 @@ def run_with_lost_worker_and_leader(directory, *cohorts, **fields):
         Fault(kind="kill", role="worker"), Fault(kind="pause", role="orchestrator"), cohorts=cohorts, **fields
     )
     # With the default share, none of six members could have a period.
-    workload = replace(workload, policy=replace(workload.policy, max_period_share=1, first_period_step=1))
+    workload = replace(workload, policy=replace(workload.policy, max_period_share=1))
     run_verified_scenario(directory, workload, continue_through_faults)
     return Evidence.load(RunDirectory(directory)).ledger
 

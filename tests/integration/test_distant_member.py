@@ -33,7 +33,7 @@ def wait_for_local_entry_with_period(cluster, status):
 
 def create_spec_with_periods(**options):
     spec = create_training_spec(MEMBER_COUNT, **options)
-    return replace(spec, policy=replace(spec.policy, max_period_share=1, first_period_step=1))
+    return replace(spec, policy=replace(spec.policy, max_period_share=1))
 
 
 def count_samples(entries):

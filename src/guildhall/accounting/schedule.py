@@ -78,11 +78,15 @@ def compute_profile_interval(control: ControlState, rules: Iterable[Rule]) -> in
 
 
 def compute_max_periods(policy: TrainingPolicy, quotas: Integers, step: int) -> Integers:
-    """Return the bound on a period that starts in step. See TrainingPolicy for the reasons."""
-    added_counts = np.minimum(int(policy.max_period_share * quotas.sum()), MAX_STEP_QUOTA - quotas)
+    """Return the bound on a period that starts in step. Beyond it, a member would earn less than its share.
+
+    A large visit scores less per sample, because the loss is curved. And a few of the first steps hold most
+    of their credit, so it would be chance whether a member is due in them.
+    """
+    share = policy.max_period_share
+    added_counts = np.minimum(int(share * quotas.sum()), MAX_STEP_QUOTA - quotas)
     max_periods = 1 + added_counts // np.maximum(quotas, 1)
-    max_period = policy.max_period if step >= policy.first_period_step else 1
-    return np.asarray(max_periods.clip(1, max_period), np.int64)
+    return np.asarray(max_periods.clip(1, max(1, min(policy.max_period, int(share * step)))), np.int64)
 
 
 def compute_step_quotas(quotas: Integers, periods: Integers, step: int) -> Integers:

@@ -38,7 +38,6 @@ POLICY_MIGRATION = Migration(
         # Periods keep every gradient fresh and every member's quota, so they suit any earlier policy.
         "max_period": 128,
         "max_period_share": 0.125,
-        "first_period_step": 32,
         **VERSION_2_POLICY_MIGRATION.added,
     },
     removed=(),

@@ -129,15 +129,13 @@ class ReferenceSchedule:
             else:
                 share = self._policy.max_period_share
                 is_small = (period - 1) * self.quotas[index] <= share * self.quotas.sum()
-                is_short = period <= self._policy.max_period
-                is_early = period > 1 and record.step < self._policy.first_period_step
-                is_legal = record.step % period == 0 and is_small and is_short and not is_early
+                is_short = period <= min(self._policy.max_period, max(1, share * record.step))
+                is_legal = record.step % period == 0 and is_small and is_short
             if not is_legal:
                 yield (
                     ScheduleRule.PERIOD,
                     f"{_describe_entry(record, member)} has {period=} after {previous_period=}, "
-                    f"with max_period={self._policy.max_period}, "
-                    f"first_period_step={self._policy.first_period_step} and "
+                    f"with max_period={self._policy.max_period} and "
                     f"max_period_share={self._policy.max_period_share}",
                 )
 

@@ -101,7 +101,6 @@ def create_genesis(
         pause_on_convergence=False,
         # A few members and steps then have periods.
         max_period_share=1,
-        first_period_step=1,
     )
     validation_set, held_out_set, *probes = map(compute_sha256, ASSETS)
     changes: list[events.Change] = [
