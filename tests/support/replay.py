@@ -12,7 +12,11 @@ from guildhall.learning.validation_pool import select_samples
 from guildhall.models.factory import build_model
 from guildhall.testing.checks.ledger import ExportedLedger
 from guildhall.testing.checks.reference_schedule import replay_schedule
+from guildhall.testing.checks.reference_training import (
+    compute_score,
+)
 from tests.support.centralized import (
+    CentralizedBaseline,
     CentralizedModel,
     CentralizedOptimizer,
     compute_relative_error,
@@ -92,18 +96,12 @@ class RecordedRun:
         reference, weights, record = self.reference, self.weights[step], self._records[step + 1]
         samples = select_samples(self.validation_set, record.validation_draw)
         assert len(samples) == len(self.validation_set)
-
-        def compute_gain(batch):
-            return reference.compute_loss(weights, batch) - reference.compute_loss(weights + update, batch)
-
-        def compute_first_order_gain(batch):
-            return -reference.sum_gradients(weights, batch) @ update / len(batch)
-
-        if not (subset := record.scoring_subset):
-            return compute_gain(samples)
-        rows = [samples[index : index + 1] for index in subset.indexes]
-        remainders = [compute_gain(row) - compute_first_order_gain(row) for row in rows]
-        return compute_first_order_gain(samples) + np.dot(subset.sample_weights, remainders)
+        subset = None
+        if rows := record.scoring_subset:
+            subset = CentralizedBaseline(
+                reference, weights, samples[np.array(rows.indexes)], rows.sample_weights
+            )
+        return compute_score(update, CentralizedBaseline(reference, weights, samples), subset)
 
     def _verify_entry(self, step, entry, optimizer):
         """Return the entry's contribution to the next model version."""

@@ -73,7 +73,7 @@ def test_gradient_may_move_only_between_near_tied_positions(gap, moved_share, up
     update = update_factor * compute_update(inputs, entry)
     update[:2] = update[0] * np.array([1 - moved_share, moved_share])
     next_weights = inputs.weights + update
-    row["score"] = round(inputs.validation.measure_gain(next_weights) * SCORE_UNITS_PER_LOSS)
+    row["score"] = round(inputs.validation.measure_gain(update) * SCORE_UNITS_PER_LOSS)
 
     (result,) = replay_entries(inputs, [entry], next_weights)
 

@@ -35,7 +35,11 @@ from guildhall.testing.checks.reference_entries import (
     recompute_entries,
     resolve_near_ties,
 )
-from guildhall.testing.checks.reference_model import Vector64
+from guildhall.testing.checks.reference_training import (
+    OptimizerStep,
+    Vector64,
+    create_second_moment,
+)
 from guildhall.testing.checks.validation import (
     has_rows_outside_the_pool,
     list_half_weights,
@@ -120,15 +124,13 @@ class Recomputation:
 
     def _create_second_moment(self, weights: Vector64) -> Vector64:
         batch = read_held_out_samples(self._ledger, model_version=0)
-        squares = self._create_baseline(weights, batch).gradient ** 2
-        return np.asarray(squares + squares.mean())
+        return create_second_moment(self._create_baseline(weights, batch).gradient)
 
     def _advance_second_moment(self, step: int, second_moment: Vector64, change: Vector64) -> Vector64:
         ledger, record, policy = self._ledger, self._ledger.steps[step], self._ledger.policies[step]
         sample_count = count_used_samples(ledger.entries[step, ledger.is_applied[step]]).sum()
-        decay = 1 - policy.second_moment_rate * sample_count / max(1, record.batch_size)
-        gradient = change * (np.sqrt(second_moment) + policy.epsilon) / record.learning_rate
-        return np.asarray(decay * second_moment + policy.second_moment_rate * gradient**2)
+        optimizer = OptimizerStep(policy, record.learning_rate, second_moment)
+        return optimizer.advance_second_moment(change, sample_count / max(1, record.batch_size))
 
     def _compare_checkpoint(self, frame: StepFrame, version: int, expected: Vector64) -> Vector64:
         """Return the stored second moment if there is one, so that rounding errors do not accumulate."""

@@ -11,10 +11,7 @@ from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS, Status
 from guildhall.accounting.manifest import Manifest, ModelSpec, TrainingPolicy
 from guildhall.accounting.profiles import (
     ExcludeTask,
-    MaxSkillGain,
-    MaxSkillLoss,
     MaxTotalSkillGain,
-    MaxUpdateNorm,
     Rule,
 )
 from guildhall.accounting.records import StepRecord
@@ -22,7 +19,13 @@ from guildhall.config import SyntheticSource
 from guildhall.data.batch import Batch
 from guildhall.data.synthetic import SyntheticDataset
 from guildhall.learning.planner import derive_visit_seed, get_sample_indexes
-from guildhall.testing.checks.reference_model import Vector64, get_reference_model, list_chunks
+from guildhall.testing.checks.reference_model import get_reference_model, list_chunks
+from guildhall.testing.checks.reference_training import (
+    OptimizerStep,
+    Vector64,
+    compute_score,
+    measure_excess,
+)
 
 SCORE_TOLERANCE = 2e-7
 # The float32 update that the system evaluated differs from the float64 one. Either verdict is accepted if
@@ -48,6 +51,7 @@ class LossBaseline:
         map_chunks: MapFunction = map,
     ) -> None:
         self._spec = spec
+        self._weights = weights
         self._batch = batch
         self._sample_weights = np.full(len(batch), sample_weights or 1 / len(batch))
         self.loss = 0.0
@@ -61,8 +65,8 @@ class LossBaseline:
             self.loss += loss
             self.gradient += gradient
 
-    def measure_gain(self, updated_weights: Vector64) -> float:
-        return self.loss - self._compute_loss(updated_weights)
+    def measure_gain(self, update: Vector64) -> float:
+        return self.loss - self._compute_loss(self._weights + update)
 
     def _compute_loss(self, weights: Vector64) -> float:
         losses = get_reference_model(self._spec).compute_losses(weights, self._batch)
@@ -130,7 +134,7 @@ def recompute_entries(inputs: StepInputs, entries: Sequence[RecordedEntry]) -> C
         result.applied_norms.append(float(np.linalg.norm(update)))
         result.violations += _check_skill_gains(inputs, entry, update)
         result.violations += _check_half_difference(inputs, entry, update)
-        expected = _compute_score(inputs, update)
+        expected = compute_score(update, inputs.validation, inputs.scoring_subset)
         actual = int(entry.row["score"]) / SCORE_UNITS_PER_LOSS
         result.score_errors.append(abs(actual - expected))
         if not abs(actual - expected) <= SCORE_TOLERANCE:
@@ -187,20 +191,9 @@ def _describe_visit(inputs: StepInputs, entry: RecordedEntry) -> tuple[Vector64,
 
 def _create_update(inputs: StepInputs, entry: RecordedEntry, gradient: Vector64) -> Vector64:
     record = inputs.record
-    scale = 1 / (np.sqrt(inputs.second_moment) + inputs.policy.epsilon)
-    update: Vector64 = -record.learning_rate * scale * gradient / record.batch_size
-    sample_share = len(_read_samples(inputs.manifest, entry)) / record.batch_size
-    max_norm = inputs.policy.clip_factor * inputs.policy.learning_rate * math.sqrt(len(update) * sample_share)
-    update *= max_norm / max(max_norm, float(np.linalg.norm(update)))
-    return update * (1 - int(entry.row["discount"]) / 1000)
-
-
-def _compute_score(inputs: StepInputs, update: Vector64) -> float:
-    subset, updated_weights = inputs.scoring_subset, inputs.weights + update
-    if subset is None:
-        return inputs.validation.measure_gain(updated_weights)
-    remainder = subset.measure_gain(updated_weights) + subset.gradient @ update
-    return float(remainder - inputs.validation.gradient @ update)
+    optimizer = OptimizerStep(inputs.policy, record.learning_rate, inputs.second_moment)
+    sample_count = len(_read_samples(inputs.manifest, entry))
+    return optimizer.compute_update(gradient, sample_count, record.batch_size, int(entry.row["discount"]))
 
 
 def _check_half_difference(inputs: StepInputs, entry: RecordedEntry, update: Vector64) -> Iterator[str]:
@@ -214,9 +207,14 @@ def _check_half_difference(inputs: StepInputs, entry: RecordedEntry, update: Vec
 
 def _check_verdict(inputs: StepInputs, entry: RecordedEntry, update: Vector64) -> Iterator[str]:
     is_applied = entry.row["status"] == Status.APPLIED
+    task_names = [
+        inputs.manifest.model.tasks[task].name for task in _read_samples(inputs.manifest, entry).tasks
+    ]
     for rule_index, rule in enumerate(entry.rules):
         if is_applied or rule_index == entry.row["rule_index"]:
-            excess, magnitude = _measure_excess(inputs, entry, rule, update)
+            excess, magnitude = measure_excess(
+                rule, update, inputs.probes.__getitem__, task_names, entry.skill_totals
+            )
             tolerance = VERDICT_RELATIVE_TOLERANCE * magnitude + VERDICT_ABSOLUTE_TOLERANCE
             if is_applied and not excess <= tolerance:
                 yield f"{entry.description} is applied, but exceeds {rule} by {excess:.3g} in float64"
@@ -228,31 +226,7 @@ def _check_skill_gains(inputs: StepInputs, entry: RecordedEntry, update: Vector6
     skills = [rule.skill for rule in entry.rules if isinstance(rule, MaxTotalSkillGain)]
     for skill, gain in zip(skills, entry.row["skill_gains"] / SCORE_UNITS_PER_LOSS, strict=False):
         probe = inputs.probes[skill]
-        expected = probe.measure_gain(inputs.weights + update)
+        expected = probe.measure_gain(update)
         tolerance = VERDICT_RELATIVE_TOLERANCE * np.abs(probe.gradient * update).sum()
         if not abs(gain - expected) <= tolerance + 1 / SCORE_UNITS_PER_LOSS:
             yield f"{entry.description} has {gain=:.9f} on {skill=}; float64 gives {expected:.9f}"
-
-
-def _measure_excess(
-    inputs: StepInputs, entry: RecordedEntry, rule: Rule, update: Vector64
-) -> tuple[float, float]:
-    """Return the rule's measurement minus its limit, and the total magnitude of the measurement's terms."""
-    if isinstance(rule, MaxUpdateNorm):
-        norm = float(np.linalg.norm(update))
-        return norm - rule.limit, norm
-    if isinstance(rule, ExcludeTask):
-        names = [
-            inputs.manifest.model.tasks[task].name for task in _read_samples(inputs.manifest, entry).tasks
-        ]
-        return names.count(rule.task) - 0.5, 0.0
-    if not isinstance(rule, MaxSkillGain | MaxSkillLoss | MaxTotalSkillGain):
-        return math.inf, 0.0
-    probe = inputs.probes[rule.skill]
-    terms = -probe.gradient * update
-    if isinstance(rule, MaxTotalSkillGain):
-        allowed_gain = max(0, rule.limit - entry.skill_totals[rule.skill] / SCORE_UNITS_PER_LOSS)
-        return probe.measure_gain(inputs.weights + update) - allowed_gain, float(np.abs(terms).sum())
-    gains = np.array([terms.sum(), probe.measure_gain(inputs.weights + update)])
-    measurement = gains.max() if isinstance(rule, MaxSkillGain) else -gains.min()
-    return float(measurement - rule.limit), float(np.abs(terms).sum())

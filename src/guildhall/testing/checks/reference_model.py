@@ -6,16 +6,17 @@ import functools
 import msgspec
 import numpy as np
 import torch
-from numpy.typing import NDArray
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.data.batch import Batch
 from guildhall.data.masking import move_masks
 from guildhall.models.factory import build_model
 from guildhall.models.precision import Float64Mode
+from guildhall.models.split import SplitModel
 from guildhall.testing.checks.near_ties import NearTieMode
-
-Vector64 = NDArray[np.float64]
+from guildhall.testing.checks.reference_training import (
+    Vector64,
+)
 
 # Keeps activations within the processor's cache.
 EVALUATION_CHUNK_SIZE = 32
@@ -24,9 +25,10 @@ EVALUATION_CHUNK_SIZE = 32
 class ReferenceModel:
     """Vectors concatenate the trainable parameters in name order."""
 
-    def __init__(self, spec: ModelSpec) -> None:
+    def __init__(self, spec: ModelSpec, module: SplitModel | None = None) -> None:
+        """module replaces the one that spec's factory builds."""
         self._spec = spec
-        self._module = copy.deepcopy(build_model(spec).module).double()
+        self._module = copy.deepcopy(build_model(spec).module if module is None else module).double()
         named_parameters = dict(self._module.named_parameters())
         self._parameters = [
             named_parameters[name]
@@ -52,8 +54,11 @@ class ReferenceModel:
 
     def compute_visit_gradient(self, weights: Vector64, batch: Batch, dropout_seed: int) -> Vector64:
         """Return the gradient of the summed loss in training mode."""
+        return self.sum_gradients(weights, move_masks(self._spec, batch, dropout_seed), dropout_seed)
+
+    def sum_gradients(self, weights: Vector64, batch: Batch, dropout_seed: int | None = None) -> Vector64:
+        """Return the gradient of the summed loss, in evaluation mode if dropout_seed is None."""
         self._load_weights(weights)
-        batch = move_masks(self._spec, batch, dropout_seed)
         return self._run_backward(self._run_forward(batch, dropout_seed).sum())
 
     def list_visit_gradients(self, weights: Vector64, batch: Batch, dropout_seed: int) -> list[Vector64]:
@@ -73,7 +78,7 @@ class ReferenceModel:
         return torch.cat([gradient.flatten() for gradient in gradients]).numpy()
 
     def _load_weights(self, weights: Vector64) -> None:
-        torch.nn.utils.vector_to_parameters(torch.tensor(weights), self._parameters)
+        torch.nn.utils.vector_to_parameters(torch.tensor(weights, dtype=torch.float64), self._parameters)
 
     def _run_forward(self, batch: Batch, dropout_seed: int | None) -> torch.Tensor:
         """dropout_seed seeds the encoder and, plus 1, the trunk. None selects evaluation mode."""

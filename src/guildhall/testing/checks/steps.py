@@ -11,6 +11,9 @@ from guildhall.accounting.entries import SKIP_REASONS, Status
 from guildhall.testing.checks.evidence import Check, Evidence
 from guildhall.testing.checks.ledger import get_revision_order
 from guildhall.testing.checks.reference_schedule import ScheduleRule
+from guildhall.testing.checks.reference_training import (
+    compute_learning_rate,
+)
 
 
 def check_steps_form_one_chain(evidence: Evidence) -> Iterator[str]:
@@ -89,8 +92,7 @@ def check_steps_use_the_pinned_validation_set(evidence: Evidence) -> Iterator[st
 
 def check_learning_rates_follow_the_pinned_policy(evidence: Evidence) -> Iterator[str]:
     for record, policy in zip(evidence.ledger.steps, evidence.ledger.policies, strict=True):
-        divisor = min(max(1, record.step / policy.decay_start_step), 1 / policy.final_learning_rate_ratio)
-        if not math.isclose(record.learning_rate, expected := policy.learning_rate / divisor):
+        if not math.isclose(record.learning_rate, expected := compute_learning_rate(policy, record.step)):
             yield f"step={record.step} has learning_rate={record.learning_rate}; expected {expected}"
 
 

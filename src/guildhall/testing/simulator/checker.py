@@ -20,7 +20,7 @@ from guildhall.testing.simulator.disks import Disk
 from guildhall.testing.simulator.loop import ViolationError
 from guildhall.testing.simulator.model import FEATURE_COUNT
 from guildhall.testing.simulator.occurrences import Occurrence
-from guildhall.testing.simulator.reference import ReferenceModel, check_equal
+from guildhall.testing.simulator.reference import StepReplay, check_equal
 
 
 class SafetyChecker:
@@ -30,7 +30,7 @@ class SafetyChecker:
         # The committed steps, and their hashes by model version.
         self.records: list[StepRecord] = []
         self.hashes = [compute_sha256(genesis.record)]
-        self._reference = ReferenceModel(genesis)
+        self._reference = StepReplay(genesis)
         self._store = store
         self._disks = disks
         # Acknowledged events that no committed step embeds yet.

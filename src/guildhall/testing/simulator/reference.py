@@ -1,6 +1,5 @@
-"""An independent model of training. It shares no update, planning or control logic with the cluster."""
+"""Checks simulated steps against the reference of testing.checks, which shares no logic with the cluster."""
 
-import math
 from collections import Counter
 from dataclasses import dataclass, field
 
@@ -10,11 +9,8 @@ from guildhall.accounting import events
 from guildhall.accounting.entries import Entries, Reason, Status, decode_entries
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profiles import (
-    DenyAll,
     ExcludeTask,
-    MaxSkillGain,
     MaxTotalSkillGain,
-    MaxUpdateNorm,
     Rules,
 )
 from guildhall.accounting.records import StepPayload, StepRecord, decode_record
@@ -24,6 +20,12 @@ from guildhall.formats.weights import decode_checkpoint, decode_weights
 from guildhall.learning.planner import get_sample_indexes
 from guildhall.learning.validation_pool import select_samples
 from guildhall.testing.checks.reference_schedule import ReferenceSchedule
+from guildhall.testing.checks.reference_training import (
+    OptimizerStep,
+    compute_learning_rate,
+    compute_score,
+    measure_excess,
+)
 from guildhall.testing.simulator import model
 from guildhall.testing.simulator.loop import ViolationError
 from guildhall.testing.simulator.model import Floats
@@ -47,6 +49,21 @@ def _check_close(
         raise ViolationError(f"{description} is {actual}; expected {expected} within {tolerance}")
 
 
+class _Baseline:
+    """See reference_training.Baseline. The default is the mean loss."""
+
+    def __init__(self, weights: Floats, samples: Batch, sample_weights: Floats | None = None) -> None:
+        self._weights = weights
+        self._samples = samples
+        self._factors = np.full(len(samples), 1 / len(samples) if sample_weights is None else sample_weights)
+        self._losses = model.compute_losses(weights, samples)
+        self.gradient: Floats = self._factors @ model.compute_gradients(weights, samples)
+
+    def measure_gain(self, update: Floats) -> float:
+        losses = model.compute_losses(self._weights + update, self._samples)
+        return float(self._factors @ (self._losses - losses))
+
+
 @dataclass
 class _Member:
     index: int
@@ -63,7 +80,7 @@ class _Member:
         return self.rules_by_version[self.profile_version]
 
 
-class ReferenceModel:
+class StepReplay:
     """Recomputes each committed step from its recorded paths. Raises ViolationError at any difference."""
 
     def __init__(self, genesis: StepPayload) -> None:
@@ -104,7 +121,10 @@ class ReferenceModel:
             loss = model.compute_losses(weights, model.HELD_OUT_SET).mean()
             _check_close(f"the validation loss of step={record.step}", record.validation_loss, loss, 1e-9)
         sample_counts = (applied["sample_count"] - applied["excluded_count"]).astype(int)
-        self._advance_optimizer(weights, sample_counts.sum() / record.batch_size)
+        self._second_moment = self._create_optimizer().advance_second_moment(
+            weights - self._weights, sample_counts.sum() / record.batch_size
+        )
+        self._weights = weights
         used_counts = (entries["sample_count"] - entries["excluded_count"]).astype(int)
         for status, steps in (
             (Status.APPLIED, self.paid_sample_counts),
@@ -162,7 +182,7 @@ class ReferenceModel:
             check_equal(f"the score {subject}", entry["score"], 0)
             return None
         for skill, recorded_gain in zip(skills, entry["skill_gains"].tolist(), strict=False):
-            gain = self._measure_gains(model.PROBES[skill], update).mean()
+            gain = self._create_probe(skill).measure_gain(update)
             _check_close(f"the gain {subject}", recorded_gain, gain * 1e9, SCORE_TOLERANCE)
             member.skill_totals[skill] = max(MIN_TOTAL, member.skill_totals[skill] + recorded_gain)
         return update
@@ -183,63 +203,43 @@ class ReferenceModel:
         return samples[rows]
 
     def _compute_update(self, record: StepRecord, entry: np.void, samples: Batch) -> Floats:
-        gradients = model.compute_gradients(self._weights, samples)
-        update: Floats = -self._get_step_sizes() * gradients.sum(axis=0) / record.batch_size
-        max_norm = self._policy.clip_factor * self._policy.learning_rate
-        max_norm *= math.sqrt(model.PARAMETER_COUNT * len(samples) / record.batch_size)
-        if (norm := math.hypot(*update)) > max_norm:
-            update *= max_norm / norm
-        return update * (1 - int(entry["discount"]) / 1000)
+        gradient = model.compute_gradients(self._weights, samples).sum(axis=0)
+        return self._create_optimizer().compute_update(
+            gradient, len(samples), record.batch_size, int(entry["discount"])
+        )
 
     def _evaluate_rules(self, member: _Member, samples: Batch, update: Floats, margin: float) -> Status:
+        task_names = [model.TASKS[index].name for index in samples.tasks]
         for rule in member.rules:
-            match rule:
-                case MaxUpdateNorm(limit):
-                    is_vetoed = math.hypot(*update) + margin > limit
-                case ExcludeTask(task):
-                    is_vetoed = any(model.TASKS[index].name == task for index in samples.tasks)
-                case MaxSkillGain(skill, limit):
-                    probe = model.PROBES[skill]
-                    gains = self._measure_gains(probe, update), self._estimate_gains(probe, update)
-                    is_vetoed = any(each.mean() + margin > limit for each in gains)
-                case MaxTotalSkillGain(skill, limit):
-                    gain = self._measure_gains(model.PROBES[skill], update).mean()
-                    is_vetoed = gain + margin > max(0, limit - member.skill_totals[skill] / 1e9)
-                case _:
-                    is_vetoed = rule == DenyAll()
-            if is_vetoed:
+            excess, _ = measure_excess(rule, update, self._create_probe, task_names, member.skill_totals)
+            if excess + margin > 0:
                 return Status.VETOED
         return Status.APPLIED
 
     def _check_scores(self, record: StepRecord, applied: Entries, updates: list[Floats]) -> None:
         samples = select_samples(model.VALIDATION_SET, record.drawn_rows or record.validation_draw)
         draw_weights = record.drawn_rows.decode_weights() if record.drawn_rows else 1
+        validation = _Baseline(self._weights, samples, np.full(len(samples), draw_weights) / len(samples))
+        gradients = model.compute_gradients(self._weights, samples)
         half_differences = np.frombuffer(record.half_differences, "<f4")
-        subset = record.scoring_subset
+        subset = None
+        if rows := record.scoring_subset:
+            subset = _Baseline(self._weights, samples[np.array(rows.indexes)], np.array(rows.sample_weights))
         self.occurrences[Occurrence.SAMPLED_SCORE if subset else Occurrence.DIRECT_SCORE] += len(updates)
         for index, (entry, update) in enumerate(zip(applied, updates, strict=True)):
             subject = _describe_entry(record, entry)
-            gains = self._measure_gains(samples, update) * 1e9
-            estimates = self._estimate_gains(samples, update) * 1e9
-            score = (draw_weights * gains).mean()
-            if subset:
-                remainder = (gains - estimates)[list(subset.indexes)] @ subset.sample_weights
-                score = (draw_weights * estimates).mean() + remainder
+            score = compute_score(update, validation, subset) * 1e9
             _check_close(f"the score {subject}", entry["score"], score, SCORE_TOLERANCE)
             if record.validation_draw:
+                estimates = -gradients @ update * 1e9
                 first_half, second_half = np.split(draw_weights * estimates, [len(samples) // 2])
                 expected = first_half.mean() - second_half.mean()
                 _check_close(
                     f"the half difference {subject}", half_differences[index], expected, SCORE_TOLERANCE
                 )
 
-    def _measure_gains(self, samples: Batch, update: Floats) -> Floats:
-        losses = model.compute_losses(self._weights, samples)
-        return losses - model.compute_losses(self._weights + update, samples)
-
-    def _estimate_gains(self, samples: Batch, update: Floats) -> Floats:
-        """Return each sample's gain to first order."""
-        return -model.compute_gradients(self._weights, samples) @ update
+    def _create_probe(self, skill: str) -> _Baseline:
+        return _Baseline(self._weights, model.PROBES[skill])
 
     def _count_occurrences(self, record: StepRecord, member: _Member, entry: np.void) -> None:
         period = 2 ** int(entry["period_exponent"])
@@ -261,15 +261,9 @@ class ReferenceModel:
         member.worker_name = worker_name
         member.period = period
 
-    def _get_step_sizes(self) -> Floats:
-        policy, step = self._policy, len(self.scores)
-        divisor = min(max(1, step / policy.decay_start_step), 1 / policy.final_learning_rate_ratio)
-        return policy.learning_rate / divisor / (np.sqrt(self._second_moment) + policy.epsilon)
-
-    def _advance_optimizer(self, weights: Floats, participation: float) -> None:
-        gradient, rate = (weights - self._weights) / self._get_step_sizes(), self._policy.second_moment_rate
-        self._second_moment = (1 - rate * participation) * self._second_moment + rate * gradient**2
-        self._weights = weights
+    def _create_optimizer(self) -> OptimizerStep:
+        learning_rate = compute_learning_rate(self._policy, step=len(self.scores))
+        return OptimizerStep(self._policy, learning_rate, self._second_moment)
 
     def _check_checkpoint(self, step: int, encoded_checkpoint: bytes) -> None:
         checkpoint, expected = decode_checkpoint(encoded_checkpoint), self._second_moment
