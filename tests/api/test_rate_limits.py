@@ -41,7 +41,7 @@ async def test_expensive_request_is_repaid_before_the_next_one_runs(clock):
 
 
 @run_async
-async def test_debt_applies_to_all_tokens_of_a_member_and_to_no_other_member_or_kind():
+async def test_throttling_applies_to_all_tokens_of_a_member_and_to_no_other_member_or_kind():
     queues = RequestQueues()
     await run_request(queues, 100)
     for role in "member", "enrollment":
@@ -62,7 +62,7 @@ async def test_failed_request_is_charged_for_the_tasks_that_outlive_it():
             task = asyncio.create_task(load_value())
             raise NotFoundError
     await task
-    assert queue.is_in_debt
+    assert queue.is_throttled
 
 
 @run_async

@@ -4,8 +4,8 @@ from guildhall.orchestrator.assignment import (
     SHARD_COST,
     LoadModel,
     assign_members,
-    is_worth_adopting,
     list_candidates,
+    should_reassign,
 )
 
 NAMES = ("first", "second")
@@ -61,7 +61,7 @@ def test_assignment_changes_only_for_a_clear_gain_or_a_new_member(first_count, a
 
     shards = assign_members(candidates, costs, {}, previous)
 
-    assert is_worth_adopting(shards, previous, candidates, costs, {}) == is_expected
+    assert should_reassign(shards, previous, candidates, costs, {}) == is_expected
 
 
 def test_avoided_worker_serves_only_members_that_are_ready_nowhere_else():

@@ -97,7 +97,7 @@ async def resume_after_faults(driver):
         await wait_for_recovery(driver)
 
 
-def list_unexcused_failures(evidence):
+def list_unexpected_failures(evidence):
     """Return the unanswered requests during which an API server and a majority of replicas had no fault.
 
     A benchmark excuses a request during any fault of those roles.
@@ -150,7 +150,7 @@ def run_verified_scenario(directory, workload, scenario, final_step_count=0):
     faults = [impact.fault for impact in report.measurements.fault_impacts]
     assert report.violations == {}
     assert report.shortfalls == {}
-    assert list_unexcused_failures(Evidence.load(run)) == []
+    assert list_unexpected_failures(Evidence.load(run)) == []
     assert report.measurements.read_count and report.measurements.edit_count
     assert report.recomputation.score_count
     assert {fault.kind for fault in faults} == {f"{fault.kind} {fault.role}" for fault in workload.faults}

@@ -91,7 +91,7 @@ class Exchange:
             owner = owner or authenticate_token((await services.views.read_view()).control, token)
             queue = services.queues.get_queue(owner, kind)
             self._admissions.enter_context(queue.admit_request())
-            is_urgent = kind in ("edit", "write") and not queue.is_in_debt
+            is_urgent = kind in ("edit", "write") and not queue.is_throttled
             if kind == "read":
                 view = await services.reads.read_view(queue.pending_count)
             else:

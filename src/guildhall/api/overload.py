@@ -44,8 +44,8 @@ class ReadAdmission:
 
     async def read_view(self, caller_pending_count: int) -> LedgerView:
         """Return a linearizable view once the read may run, or raise OverloadError."""
-        is_light_caller = caller_pending_count <= MAX_READS_PER_CALLER_UNDER_OVERLOAD
-        if self._waiting_count >= (MAX_WAITING_READS if is_light_caller else MAX_WAITING_READS // 2):
+        has_few_pending_reads = caller_pending_count <= MAX_READS_PER_CALLER_UNDER_OVERLOAD
+        if self._waiting_count >= (MAX_WAITING_READS if has_few_pending_reads else MAX_WAITING_READS // 2):
             raise OverloadError(f"the server is overloaded: waiting_read_count={self._waiting_count}")
         self._waiting_count += 1
         try:

@@ -23,7 +23,7 @@ ANONYMOUS_BURST_SIZE = 300
 class CostLimit(NamedTuple):
     cpu_seconds_per_second: float
     burst_cpu_seconds: float
-    # A cost is known only afterward, so this bounds the debt as well as the concurrent work.
+    # A cost is known only afterward, so this bounds the negative balance as well as the concurrent work.
     max_running_count: int
     # Includes the requests that wait, and those whose response is being sent.
     max_pending_count: int
@@ -72,12 +72,12 @@ class RequestQueue:
         self._limit = limit
         self._bucket = TokenBucket(limit.cpu_seconds_per_second, limit.burst_cpu_seconds)
         self._running_slots = asyncio.Semaphore(limit.max_running_count)
-        # Without it, all running slots would start together each time the debt is repaid.
-        self._debt_lock = asyncio.Lock()
+        # Without it, all running slots would start together each time the balance reaches zero.
+        self._throttle_lock = asyncio.Lock()
         self.pending_count = 0
 
     @property
-    def is_in_debt(self) -> bool:
+    def is_throttled(self) -> bool:
         return self._bucket.get_balance() < 0
 
     @contextlib.contextmanager
@@ -95,12 +95,15 @@ class RequestQueue:
 
     @contextlib.asynccontextmanager
     async def run_request(self, max_wait_seconds: float) -> AsyncIterator[None]:
-        """Wait for a slot and for the repayment of the debt, then charge the block's add_cost calls.
+        """Wait for a slot and for a nonnegative balance, then charge the block's add_cost calls.
 
-        Raises RateLimitError if a debt remains after max_wait_seconds.
+        Raises RateLimitError if the balance is still negative after max_wait_seconds.
         """
         deadline = time.monotonic() + max_wait_seconds
-        async with self._running_slots, self._debt_lock if self.is_in_debt else contextlib.nullcontext():
+        async with (
+            self._running_slots,
+            self._throttle_lock if self.is_throttled else contextlib.nullcontext(),
+        ):
             await self._wait_for_balance(deadline)
             with attribute_cost(self._bucket.withdraw_amount):
                 yield

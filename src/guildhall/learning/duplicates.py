@@ -29,7 +29,7 @@ HISTORY_SIZE = NOVELTY_WINDOW_STEPS * (SKETCHES_PER_STEP + VALIDATION_SKETCHES_P
 MAX_REVERTED_STEPS = 64
 # Odd and near TABLE_SIZE divided by the golden ratio, so the classes spread evenly over a table.
 _CLASS_STRIDE = 648_061
-_SIGHTING_DTYPE = np.dtype(
+_OBSERVATION_DTYPE = np.dtype(
     [
         ("member_index", "<i4"),
         ("node_index", "<i4"),
@@ -51,12 +51,12 @@ class Origins:
 
 @dataclass(frozen=True)
 class Matches:
-    """The latest earlier sighting of each sample."""
+    """The latest earlier observation of each sample."""
 
-    # In steps; NOVELTY_WINDOW_STEPS without a sighting.
+    # In steps; NOVELTY_WINDOW_STEPS without an observation.
     ages: IntArray
     origins: Origins
-    # Whether any sighting in the window came from the validation pool.
+    # Whether any observation in the window came from the validation pool.
     is_validation: NDArray[np.bool_]
 
 
@@ -76,7 +76,7 @@ class DuplicateIndex:
     def __init__(self) -> None:
         # A ring buffer. Row 0 is unused, so that 0 marks an empty slot of the tables.
         self._signatures = np.zeros((HISTORY_SIZE + 1, SIGNATURE_BITS // 64), np.uint64)
-        self._sightings = np.zeros(HISTORY_SIZE + 1, _SIGHTING_DTYPE)
+        self._observations = np.zeros(HISTORY_SIZE + 1, _OBSERVATION_DTYPE)
         self._tables = np.zeros(TABLE_COUNT * TABLE_SIZE, np.int32)
         self._sample_count = 0
         self._undo_log: deque[_Insertion] = deque(maxlen=MAX_REVERTED_STEPS)
@@ -94,25 +94,27 @@ class DuplicateIndex:
         self._sample_count += len(rows)
         signatures = np.packbits(residuals @ (whitening @ _get_hyperplanes()) > 0, axis=1).view(np.uint64)
         self._signatures[rows] = signatures
-        sightings = np.empty(len(rows), _SIGHTING_DTYPE)
-        sightings["member_index"] = member_indexes = origins.member_indexes
-        sightings["node_index"] = origins.node_indexes
-        sightings["pass_id"] = origins.pass_ids
-        sightings["expiry_step"] = step + NOVELTY_WINDOW_STEPS
-        sightings["validation_expiry_step"] = sightings["expiry_step"] * (member_indexes == VALIDATION_INDEX)
-        self._sightings.put(rows, sightings)
+        observations = np.empty(len(rows), _OBSERVATION_DTYPE)
+        observations["member_index"] = member_indexes = origins.member_indexes
+        observations["node_index"] = origins.node_indexes
+        observations["pass_id"] = origins.pass_ids
+        observations["expiry_step"] = step + NOVELTY_WINDOW_STEPS
+        observations["validation_expiry_step"] = observations["expiry_step"] * (
+            member_indexes == VALIDATION_INDEX
+        )
+        self._observations.put(rows, observations)
 
         candidates = self._replace_candidates(signatures, class_indexes, rows, step)
         differences = self._signatures.take(candidates, axis=0)
         differences ^= signatures[:, None].repeat(TABLE_COUNT, axis=1)
         # A reduction along a short axis is several times slower than adding its slices.
         distances = sum(np.moveaxis(np.bitwise_count(differences).astype(np.uint16), -1, 0))
-        matches = self._sightings.take(candidates * (distances <= MAX_DIFFERENT_BITS))
+        matches = self._observations.take(candidates * (distances <= MAX_DIFFERENT_BITS))
         latest = matches.take(TABLE_COUNT * np.arange(len(rows)) + matches["expiry_step"].argmax(axis=1))
-        # A newer sighting replaces an older one in the tables, so it inherits the older one's mark.
+        # A newer observation replaces an older one in the tables, so it inherits the older one's mark.
         inherited_steps = matches["validation_expiry_step"].max(axis=1)
-        self._sightings["validation_expiry_step"][rows] = np.maximum(
-            sightings["validation_expiry_step"], inherited_steps
+        self._observations["validation_expiry_step"][rows] = np.maximum(
+            observations["validation_expiry_step"], inherited_steps
         )
         return Matches(
             NOVELTY_WINDOW_STEPS - np.maximum(latest["expiry_step"] - step, 0),
@@ -120,21 +122,23 @@ class DuplicateIndex:
             inherited_steps > step,
         )
 
-    def keep_earlier_sightings(self, is_kept: NDArray[np.bool_], matches: Matches) -> None:
-        """Give the marked samples of the latest step the sightings of their matches, which they replaced."""
+    def keep_earlier_observations(self, is_kept: NDArray[np.bool_], matches: Matches) -> None:
+        """Give the latest step's marked samples the observations of their matches, which they replaced."""
         insertion = self._undo_log[-1]
         rows = insertion.rows[is_kept]
-        self._sightings["member_index"][rows] = matches.origins.member_indexes[is_kept]
-        self._sightings["node_index"][rows] = matches.origins.node_indexes[is_kept]
-        self._sightings["pass_id"][rows] = matches.origins.pass_ids[is_kept]
-        self._sightings["expiry_step"][rows] = insertion.step + NOVELTY_WINDOW_STEPS - matches.ages[is_kept]
+        self._observations["member_index"][rows] = matches.origins.member_indexes[is_kept]
+        self._observations["node_index"][rows] = matches.origins.node_indexes[is_kept]
+        self._observations["pass_id"][rows] = matches.origins.pass_ids[is_kept]
+        self._observations["expiry_step"][rows] = (
+            insertion.step + NOVELTY_WINDOW_STEPS - matches.ages[is_kept]
+        )
 
     def revert_steps(self, first_step: int) -> None:
-        """Remove the samples of first_step and all later steps, and restore the sightings that they hid."""
+        """Remove the samples of first_step and later steps, and restore the observations that they hid."""
         while self._undo_log and self._undo_log[-1].step >= first_step:
             insertion = self._undo_log.pop()
             self._tables.put(insertion.slots, insertion.earlier_rows)
-            self._sightings[insertion.rows] = 0
+            self._observations[insertion.rows] = 0
             self._sample_count -= len(insertion.rows)
 
     def _replace_candidates(

@@ -106,7 +106,7 @@ class SampleInspector:
         )
         is_seen = (matches.ages < NOVELTY_WINDOW_STEPS) & ~matches.is_validation
         recurrences = self._passes.explain_recurrences(member_indexes, is_seen, matches.origins)
-        self._index.keep_earlier_sightings(recurrences.is_from_copied_dataset, matches)
+        self._index.keep_earlier_observations(recurrences.is_from_copied_dataset, matches)
         is_duplicate = is_seen & ~recurrences.is_explained & is_member
         is_copy = is_duplicate & (matches.origins.member_indexes != member_indexes)
         columns = {

@@ -95,7 +95,7 @@ class PassTracker:
     def explain_recurrences(
         self, member_indexes: IntArray, is_seen: NDArray[np.bool_], earlier: Origins
     ) -> Recurrences:
-        """is_seen marks the sketches that have an earlier sighting, and earlier describes the latest one."""
+        """is_seen marks the sketches with an earlier observation, and earlier describes the latest one."""
         rows = self._get_rows(member_indexes)
         is_same_member = earlier.member_indexes == member_indexes
         is_same_node = is_same_member & (earlier.node_indexes == rows["node_index"])

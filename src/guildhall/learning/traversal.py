@@ -83,7 +83,7 @@ def run_local_visit(
 
 
 def sketch_validation_samples(model: FlatModel, weights: Vector, pool: Batch, step: int) -> bytes:
-    """Return the sketches of the labelled rows of pool whose turn it is in step, and of text references."""
+    """Return the sketches of the labelled rows of pool that step selects, and of text references."""
     encoder_weights = weights[: model.encoder_parameter_count]
     text_sketches = b"".join(
         sketch_text_references(

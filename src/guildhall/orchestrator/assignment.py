@@ -126,7 +126,7 @@ def assign_members(
     return dict(sorted(shards.items()))
 
 
-def is_worth_adopting(
+def should_reassign(
     shards: Shards,
     previous_shards: Shards,
     candidates: Mapping[str, Sequence[str]],

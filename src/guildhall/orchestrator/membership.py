@@ -17,7 +17,7 @@ from guildhall.formats.wire.step_messages import (
     UpdateControl,
     UpdateRoutes,
 )
-from guildhall.orchestrator.assignment import Shards, assign_members, is_worth_adopting, list_candidates
+from guildhall.orchestrator.assignment import Shards, assign_members, list_candidates, should_reassign
 from guildhall.orchestrator.layout import group_workers, list_dedicated_coordinators
 from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.workers import WorkerPool
@@ -185,6 +185,6 @@ class Membership:
         self.needs_other_workers = bool(self.hosts) and not names <= self.worker_names
         if self.needs_other_workers:
             return
-        if not self.hosts or is_worth_adopting(shards, self.shards, candidates, costs, slowdowns):
+        if not self.hosts or should_reassign(shards, self.shards, candidates, costs, slowdowns):
             self.shards = {name: shards.get(name, []) for name in sorted(self.worker_names or names)}
         self.shard_costs = {name: sum(map(costs.__getitem__, shard)) for name, shard in self.shards.items()}

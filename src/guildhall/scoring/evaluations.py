@@ -48,8 +48,8 @@ class HostEvaluations:
     async def compute_held_out_loss(
         self, control: ControlState, step: int, model: Shared[ModelState]
     ) -> HeldOutLoss | None:
-        """Return the loss of the model that step produced, if it is due and it is this host's turn."""
-        if not is_held_out_loss_due(control, step) or not self._has_turn(step):
+        """Return the loss of the model that step produced, if it is due and assigned to this host."""
+        if not is_held_out_loss_due(control, step) or not self._is_assigned_to_host(step):
             return None
         sha256, draw = get_held_out_samples(control)
         samples = await self._scoring.load_asset(sha256)
@@ -65,7 +65,7 @@ class HostEvaluations:
         return summarize_losses(sample_losses, samples.value.tasks, len(control.manifest.model.tasks))
 
     async def sketch_pool(self, control: ControlState, step: int, model: Shared[ModelState]) -> bytes:
-        if not self._has_turn(step):
+        if not self._is_assigned_to_host(step):
             return b""
         pool = await self._scoring.load_asset(control.validation_set)
         job = self._queue.run_shared_job(Priority.NORMAL, jobs.sketch_pool, model, pool, step)
@@ -78,7 +78,7 @@ class HostEvaluations:
         weights = factors[drawn.samples.value.tasks] * (drawn.weights.value if drawn.weights else 1.0)
         return drawn._replace(weights=self._scoring.arena.share_value(weights))
 
-    def _has_turn(self, step: int) -> bool:
+    def _is_assigned_to_host(self, step: int) -> bool:
         return step % self._collective.host_count == self._collective.host_index
 
     async def _evaluate_draw(

@@ -76,7 +76,7 @@ class TwoPassProgram:
         first = remove_dead_kernels(kernels, [first_output])
         if any(load.buffer is late_sample for kernel in first for load in kernel.loads):
             raise UnsupportedModelError("the first output depends on the last sample argument")
-        available = {kernel.output.buffer for kernel in first if _is_worth_saving(kernel)} - {first_output}
+        available = {kernel.output.buffer for kernel in first if _should_save_output(kernel)} - {first_output}
         second = remove_dead_kernels([x for x in kernels if x.output.buffer not in available], [total])
         saved = list(dict.fromkeys(x.buffer for k in second for x in k.loads if x.buffer in available))
         self._first = FirstPass(graph, first, early_samples, saved, target)
@@ -130,7 +130,7 @@ def optimize_graph(graph: Graph, target: Target) -> list[Kernel]:
     return optimize_kernels(kernels, graph.output_shapes, target.vector_size, is_single_sample=True)
 
 
-def _is_worth_saving(kernel: Kernel) -> bool:
+def _should_save_output(kernel: Kernel) -> bool:
     buffer = kernel.output.buffer
     is_small = buffer.size <= MAX_SMALL_BUFFER_SIZE
     return buffer.is_per_sample and (is_small or bool(list_reductions(kernel.value)))

@@ -170,7 +170,7 @@ class HostResult(Struct, frozen=True):
     # Of the model that the step produced.
     weights_sha256: str
     scoring_subset: ScoringSubset | None
-    # The hosts take turns to supply these.
+    # The hosts supply these in round-robin order.
     held_out_loss: HeldOutLoss | None = None
     validation_sketches: bytes = b""
     # See StepRecord.

@@ -96,14 +96,14 @@ class Driver:
 
 
 async def poll_until(
-    read_value: Callable[[], Awaitable[T]], predicate: Callable[[T], object], goal: str
+    read_value: Callable[[], Awaitable[T]], predicate: Callable[[T], object], description: str
 ) -> T:
-    """Return the first value that satisfies predicate. Raises UnavailableError, naming goal, on timeout."""
+    """Return the first value that satisfies predicate. Raises UnavailableError on timeout."""
     deadline = read_clock() + RECOVERY_TIMEOUT_SECONDS
     while not predicate(value := await read_value()):
         if read_clock() > deadline:
             raise UnavailableError(
-                f"the cluster did not reach {goal} within {RECOVERY_TIMEOUT_SECONDS:.0f} s: {value}"
+                f"the cluster did not reach {description} within {RECOVERY_TIMEOUT_SECONDS:.0f} s: {value}"
             )
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
     return value
