@@ -1,49 +1,45 @@
 """Drives the product's step functions without a cluster: quotas, visits, filters, entries and checkpoints."""
 
-import functools
+import asyncio
 import multiprocessing
+from collections.abc import Mapping, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
-from experiments.agents import Agent, VisitContext
+from experiments.agents import VisitContext
 from experiments.cooperative import Cooperative
 from experiments.scoring import Scorer, ScoringInputs
-from guildhall.accounting.control import Member, apply_events
+from experiments.shard import create_passes, create_shard, visit_member
+from guildhall.accounting.control import apply_events
 from guildhall.accounting.discounts import compute_discounts
-from guildhall.accounting.entries import Entries, Reason, Status, create_entries
+from guildhall.accounting.entries import Entries
 from guildhall.accounting.events import Change, Event
-from guildhall.accounting.profiles import get_skill_names
+from guildhall.accounting.profiles import Rule, get_skill_names
 from guildhall.accounting.quotas import allocate_batch
 from guildhall.accounting.schedule import compute_step_quotas, find_reason_without_visit
-from guildhall.accounting.skill_totals import SkillTotals, advance_skill_totals
-from guildhall.data.batch import Batch
-from guildhall.data.masking import find_labelled_rows
+from guildhall.accounting.skill_totals import MemberTotals, SkillTotals, advance_skill_totals
+from guildhall.dataplane.arena import Shared
+from guildhall.dataplane.models import ModelState
 from guildhall.formats.weights import Checkpoint, Vector
+from guildhall.formats.wire.step_messages import StartStep, StepKey
 from guildhall.learning.contribution import (
-    FilterResult,
     UpdateParameters,
-    filter_gradient,
-    record_filter_results,
 )
-from guildhall.learning.exclusion import count_tasks, list_excluded_tasks, omit_tasks
 from guildhall.learning.filter import RuleContext, evaluate_rules
 from guildhall.learning.inspection import SampleInspector
-from guildhall.learning.planner import derive_visit_seed, get_sample_indexes
-from guildhall.learning.sketches import sketch_visit
 from guildhall.learning.skill_baseline import ProbeResult, SkillBaseline, evaluate_probe
-from guildhall.learning.text_sketches import sketch_text_visit
 from guildhall.learning.traversal import (
-    EncoderPass,
-    run_local_visit,
-    run_trunk,
     run_visit,
     sketch_validation_samples,
 )
 from guildhall.learning.update import advance_checkpoint, compute_scale, get_learning_rate
 from guildhall.learning.verdict import Verdict
+from guildhall.scoring.rules import EvaluateRules
+from guildhall.worker.plan import StepPlan as WorkerPlan
+from guildhall.worker.updates import ShardUpdates
 
 # Shape [member_count, len(subset_sizes)].
 Scores = NDArray[np.int64]
@@ -124,8 +120,6 @@ class Trainer:
         entries = np.concatenate([shard.entries for shard in shards])
         order = np.argsort(entries["member_index"])
         entries = entries[order]
-        entries["discount"] = list(plan.discounts.values())
-        entries["period_exponent"] = np.log2(list(plan.periods.values()))
         self._inspector.write_evidence(entries)
         pool = self._cooperative.validation.batch
         pool_sketches = sketch_validation_samples(self._cooperative.model, plan.weights, pool, step)
@@ -187,88 +181,78 @@ class ShardRunner:
             for member in plan.control.list_enrolled_members()
             if member.index % self.shard_count == shard_index
         ]
+        model, checkpoint = self.cooperative.model, plan.checkpoint
+        worker_plan = WorkerPlan(_create_message(plan), plan.control)
+        shard = create_shard(members, dict(enumerate(checkpoint.cursors.tolist())), plan.skill_totals)
+        passes = create_passes(model)
+        parent = ModelState(plan.weights, checkpoint.second_moment)
+        updates = ShardUpdates(worker_plan, parent, self._bind_rules(plan), passes)
+        context = VisitContext(plan.step, model, plan.weights, plan.scale)
+        score_update = self.scorer.bind_step(plan.scoring, plan.weights)
+        scores = np.zeros((len(plan.control.members), len(self.scorer.subset_sizes)), np.int64)
+        sketches = []
+
+        async def visit_members() -> None:
+            for member in shard.start_step(worker_plan):
+                job = visit_member(shard, passes, member, self.cooperative.agents[member.member_id], context)
+                if job is None:
+                    continue
+                shard.record_verdict(member.member_id, await updates.filter_gradient(job))
+                if update := updates.applied.pop(member.index, None):
+                    scores[member.index] = score_update(update.value, member.index)
+                    # With the visit's own seed, the sketches do not depend on shard_count.
+                    seeded_passes = create_passes(model, job.attempt.request.dropout_seed)
+                    sketches.append(seeded_passes.sketch_samples([job.attempt], plan.batch_size))
+
+        asyncio.run(visit_members())
+        entries = updates.create_entries(shard.finish_step())
+        entry_scores = scores[entries["member_index"]]
+        entries["score"] = entry_scores[:, 0]
+        return ShardResult(updates.total.value.copy(), b"".join(sketches), entries, entry_scores)
+
+    def _bind_rules(self, plan: StepPlan) -> EvaluateRules:
+        """Return a function that evaluates rules in this process instead of on scorers."""
         baselines = {
             name: SkillBaseline(self.cooperative.skills[name], plan.weights, result)
             for name, result in plan.probe_results.items()
         }
-        score_update = self.scorer.bind_step(plan.scoring, plan.weights)
-        update_sum = np.zeros_like(plan.weights)
-        sketches = []
-        results = []
-        entries = create_entries(len(members))
-        scores = np.zeros((len(members), len(self.scorer.subset_sizes)), np.int64)
-        for member, entry, member_scores in zip(members, entries, scores, strict=True):
-            entry["member_index"] = member.index
-            entry["profile_version"] = member.profile.version
-            result = self._visit_member(member, entry, plan, baselines)
-            results.append(result)
-            if result.update is not None:
-                member_scores[:] = score_update(result.update, member.index)
-                update_sum += result.update
-                sketches.append(result.sketches)
-        record_filter_results(entries, results)
-        entries["score"] = scores[:, 0]
-        return ShardResult(update_sum, b"".join(sketches), entries, scores)
 
-    def _visit_member(
-        self, member: Member, entry: np.void, plan: StepPlan, baselines: dict[str, SkillBaseline]
-    ) -> FilterResult:
-        """Also write the path to entry."""
-        period = plan.periods[member.member_id]
-        reason = find_reason_without_visit(plan.control, member, plan.step, period)
-        if reason not in (Reason.NONE, Reason.DENY_ALL):
-            return FilterResult(Verdict(Status.SKIPPED, reason))
-        node = next(iter(member.nodes.values()))
-        cursors = plan.checkpoint.cursors
-        entry["node_index"] = node.index
-        entry["sample_start"] = sample_start = cursors[node.index] if node.index < len(cursors) else 0
-        sample_count = min(plan.quotas[member.member_id], period * node.sample_count)
-        entry["sample_count"] = sample_count
+        async def evaluate_profile(
+            update: Shared[Vector],
+            rules: Sequence[Rule],
+            task_counts: Mapping[str, int],
+            totals: MemberTotals,
+        ) -> Verdict:
+            return evaluate_rules(
+                update.value, rules, RuleContext(baselines.__getitem__, task_counts, totals)
+            )
 
-        model = self.cooperative.model
-        agent = self.cooperative.agents[member.member_id]
-        seed = plan.control.manifest.seed
-        visit_seed = derive_visit_seed(seed, plan.step, member.index)
-        context = VisitContext(plan.step, model, plan.weights, plan.scale)
-        indexes = get_sample_indexes(seed, node.index, node.sample_count, sample_start, sample_count)
-        excluded_tasks = list_excluded_tasks(model.spec, member.profile.rules)
-        batch = omit_tasks(agent.read_batch(context, indexes), excluded_tasks)
-        if len(batch) < sample_count:
-            entry["excluded_count"] = sample_count - len(batch)
-            entry["exclusion_version"] = member.profile.version
-        if not len(batch):
-            return FilterResult(Verdict(Status.SKIPPED, Reason.ALL_EXCLUDED))
-        rows = find_labelled_rows(model.spec, batch.tasks)
-        is_split = len(rows) == len(batch)
-        if is_split:
-            activations, gradient = _run_split_visit(agent, context, batch, visit_seed)
-        else:
-            activations, gradient = run_local_visit(model, plan.weights, batch, visit_seed)
-        skill_totals = plan.skill_totals.get(member.index, {})
-        rule_context = RuleContext(baselines.__getitem__, count_tasks(model.spec, batch.tasks), skill_totals)
-        evaluate_profile = functools.partial(evaluate_rules, rules=member.profile.rules, context=rule_context)
-        generator = np.random.default_rng(visit_seed)
-        sketches = sketch_visit(
-            activations[rows], batch.tasks[rows], batch.labels[rows], member.index, plan.batch_size, generator
-        )
-        trunk_gradient = gradient[model.encoder_parameter_count :]
-        sketches += sketch_text_visit(model, trunk_gradient, len(batch) - len(rows), member.index)
-        discount = plan.discounts[member.member_id]
-        trunk_start = model.encoder_parameter_count if is_split else model.parameter_count
-        return filter_gradient(plan, gradient, len(batch), evaluate_profile, discount, trunk_start, sketches)
+        return evaluate_profile
 
 
-def _run_split_visit(
-    agent: Agent, context: VisitContext, batch: Batch, visit_seed: int
-) -> tuple[Vector, Vector]:
-    """Return the activations and the gradient, as altered by agent."""
-    model, weights = context.model, context.weights
-    encoder_pass = EncoderPass(model, weights[: model.encoder_parameter_count], batch, visit_seed)
-    activations = agent.send_activations(context, encoder_pass.activations)
-    cut_gradient, gradient = run_trunk(model, weights, activations, batch.tasks, batch.labels, visit_seed)
-    encoder_gradient = agent.send_gradient(context, encoder_pass.run_backward(cut_gradient))
-    gradient[: model.encoder_parameter_count] += encoder_gradient
-    return activations, gradient
+def _create_message(plan: StepPlan) -> StartStep:
+    """Every visit is split unless the model requires a local one."""
+    members = plan.control.members
+    periods = [plan.periods.get(member_id, 1) for member_id in members]
+    return StartStep(
+        key=StepKey(0, plan.step),
+        control_sequence=plan.control.sequence,
+        committed_version=plan.step,
+        learning_rate=plan.learning_rate,
+        validation_draw=None,
+        batch_size=plan.batch_size,
+        typical_visit_seconds=1.0,
+        reasons=bytes(
+            find_reason_without_visit(plan.control, member, plan.step, period)
+            for member, period in zip(members.values(), periods, strict=True)
+        ),
+        quotas=tuple(plan.quotas.get(member_id, 0) for member_id in members),
+        discounts=tuple(plan.discounts.get(member_id, 0) for member_id in members),
+        period_exponents=np.log2(periods).astype(np.uint8).tobytes(),
+        local_flags=bytes(len(members)),
+        visit_seconds=(0.0,) * len(members),
+        round_trip_seconds=(0.0,) * len(members),
+    )
 
 
 def _set_runner(runner: ShardRunner) -> None:

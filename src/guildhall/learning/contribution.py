@@ -1,12 +1,12 @@
 """What a step does with one member's gradient. It depends on no other member's visit."""
 
 import functools
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from guildhall.accounting.control import ControlState
-from guildhall.accounting.entries import Entries, Status
+from guildhall.accounting.entries import Entries
 from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.formats.weights import Vector
 from guildhall.learning.update import UpdateBuilder, UpdateNorms, discount_update
@@ -33,49 +33,30 @@ class FilterResult(NamedTuple):
     """The fields after verdict are set only if the update passed."""
 
     verdict: Verdict
-    update: Vector | None = None
     fingerprint: Vector | None = None
     # Before the discount.
     norms: UpdateNorms = UpdateNorms(0.0, 0.0)
-    sketches: bytes = b""
-
-
-def filter_gradient(
-    step: UpdateParameters,
-    gradient: Vector,
-    sample_count: int,
-    evaluate_profile: Callable[[Vector], Verdict],
-    discount: int,
-    trunk_start: int,
-    sketches: bytes = b"",
-) -> FilterResult:
-    """Overwrite gradient, which is summed over sample_count samples, with its update, and filter that.
-
-    The trunk's norm covers the elements from trunk_start on. sketches come from sketch_visit.
-    Raises InvalidInputError if gradient is not finite.
-    """
-    norms = create_update(step, gradient, sample_count, discount, trunk_start)
-    verdict = evaluate_profile(gradient)
-    if verdict.status != Status.APPLIED:
-        return FilterResult(verdict)
-    return create_filter_result(step, gradient, norms, verdict, sketches)
 
 
 def create_update(
     step: UpdateParameters, gradient: Vector, sample_count: int, discount: int, trunk_start: int
 ) -> UpdateNorms:
-    """The part of filter_gradient before the rules. Returns the update's norms before the discount."""
+    """Overwrite gradient, a sum over sample_count samples, with its update. Return its undiscounted norms.
+
+    The trunk's norm covers the elements from trunk_start on.
+    Raises InvalidInputError if gradient is not finite.
+    """
     norms = step.builder.scale_gradient(gradient, sample_count, trunk_start)
     discount_update(gradient, discount)
     return norms
 
 
 def create_filter_result(
-    step: UpdateParameters, update: Vector, norms: UpdateNorms, verdict: Verdict, sketches: bytes = b""
+    step: UpdateParameters, update: Vector, norms: UpdateNorms, verdict: Verdict
 ) -> FilterResult:
-    """The part of filter_gradient after the rules, for an update that passed them."""
+    """Return the result of an update that passed the rules."""
     fingerprinter = _get_fingerprinter(step.control.manifest.seed, update.size)
-    return FilterResult(verdict, update, fingerprinter.compute_fingerprint(update), norms, sketches)
+    return FilterResult(verdict, fingerprinter.compute_fingerprint(update), norms)
 
 
 def record_filter_results(entries: Entries, results: Sequence[FilterResult]) -> None:

@@ -2,7 +2,7 @@
 
 import asyncio
 import functools
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from guildhall.accounting.entries import Status
 from guildhall.accounting.profiles import MaxTotalSkillGain, Rule, SkillRule
@@ -16,6 +16,11 @@ from guildhall.learning.verdict import Verdict
 from guildhall.scoring.jobs import SharedProbe, create_skill_baseline, evaluate_skill_rule
 from guildhall.scoring.pipes import Priority
 from guildhall.scoring.service import ScoringService
+
+# The signature of RuleEvaluator.evaluate_rules.
+EvaluateRules = Callable[
+    [Shared[Vector], Sequence[Rule], Mapping[str, int], MemberTotals], Awaitable[Verdict]
+]
 
 
 class _DirectionalCheck:

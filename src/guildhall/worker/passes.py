@@ -42,7 +42,7 @@ class TrunkResult(NamedTuple):
 
 class VisitPasses:
     def __init__(self, model: FlatModel, arena: Arena, sketch_generator: np.random.Generator) -> None:
-        self._model = model
+        self.model = model
         self._has_masked_task = model.spec.has_masked_task
         self._arena = arena
         self._sketch_generator = sketch_generator
@@ -50,7 +50,7 @@ class VisitPasses:
     def encode_forward_request(self, attempt: Attempt, state: Shared[ModelState]) -> bytearray:
         request = attempt.request
         weights = state.value.weights
-        encoder_size = self._model.encoder_parameter_count
+        encoder_size = self.model.encoder_parameter_count
         message = ForwardRequest(
             visit=attempt.key,
             permutation_seed=request.permutation_seed,
@@ -68,7 +68,7 @@ class VisitPasses:
         return frame
 
     def allocate_gradient(self) -> Shared[Vector]:
-        return self._arena.allocate_vector(self._model.parameter_count)
+        return self._arena.allocate_vector(self.model.parameter_count)
 
     def run_trunk(self, attempt: Attempt, reply: ForwardReply, weights: Vector) -> TrunkResult:
         """Raises InvalidInputError if reply is invalid.
@@ -76,7 +76,7 @@ class VisitPasses:
         The worker runs the trunk in a local visit too, so that a node cannot choose the trunk's gradient.
         That is impossible if a sample is unlabelled.
         """
-        model = self._model
+        model = self.model
         tasks = view_tensor("tasks", reply.tasks, np.int32, (attempt.row_count,)).copy()
         labelled_tasks = tasks
         if self._has_masked_task:
@@ -108,18 +108,18 @@ class VisitPasses:
     def _read_trunk_gradient(self, reply: ForwardReply) -> Vector:
         if reply.encoder_gradient is None or reply.trunk_gradient is None:
             raise InvalidInputError("unlabelled samples require encoder_gradient and trunk_gradient")
-        size = self._model.parameter_count - self._model.encoder_parameter_count
+        size = self.model.parameter_count - self.model.encoder_parameter_count
         return view_tensor("trunk_gradient", reply.trunk_gradient, np.float32, (size,))
 
     def complete_gradient(self, attempt: Attempt) -> Shared[Vector]:
         """Return the gradient of a completed attempt, which may not be finite. Raises InvalidInputError."""
-        size = self._model.encoder_parameter_count
+        size = self.model.encoder_parameter_count
         data = attempt.encoder_gradient or memoryview(b"")
         encoder_gradient = view_tensor("encoder_gradient", data, np.float32, (size,))
         gradient = self.allocate_gradient()
         attempt.trunk_result.write_gradient(gradient.value)
         # In a local visit, the node has already added the trunk's term for the parameters that are tied.
-        if attempt.is_local or not self._model.has_tied_parameters:
+        if attempt.is_local or not self.model.has_tied_parameters:
             gradient.value[:size] = encoder_gradient
         else:
             with np.errstate(all="ignore"):
@@ -132,7 +132,7 @@ class VisitPasses:
         member_indexes = np.array([attempt.request.member.index for attempt in attempts], np.int32)
         return b"".join(result.text_sketch for result in results) + sketch_visit(
             np.concatenate([result.activations for result in results]),
-            tasks[find_labelled_rows(self._model.spec, tasks)],
+            tasks[find_labelled_rows(self.model.spec, tasks)],
             np.concatenate([result.labels for result in results]),
             member_indexes.repeat([len(result.labels) for result in results]),
             batch_size,

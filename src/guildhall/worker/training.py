@@ -162,7 +162,7 @@ class EpochTrainer:
         evaluator = RuleEvaluator(
             components.scoring, parent, lambda skill: self._start_task(self._receive_probe(plan.step, skill))
         )
-        updates = ShardUpdates(plan, parent, evaluator, components.scoring, components.passes)
+        updates = ShardUpdates(plan, parent.value, evaluator.evaluate_rules, components.passes)
         self._collector = GradientCollector(
             self.shard, parent, updates, components.passes, components.runner, self._start_task
         )

@@ -23,8 +23,7 @@ from guildhall.learning.contribution import (
 from guildhall.learning.exclusion import count_tasks
 from guildhall.learning.update import compute_scale
 from guildhall.learning.verdict import PASSED, Verdict
-from guildhall.scoring.rules import RuleEvaluator
-from guildhall.scoring.service import ScoringService
+from guildhall.scoring.rules import EvaluateRules
 from guildhall.worker.passes import VisitPasses
 from guildhall.worker.plan import StepPlan
 from guildhall.worker.shard import Decision, FilterJob
@@ -37,9 +36,8 @@ class ShardUpdates:
     def __init__(
         self,
         plan: StepPlan,
-        parent: Shared[ModelState],
-        evaluator: RuleEvaluator,
-        scoring: ScoringService,
+        parent: ModelState,
+        evaluate_rules: EvaluateRules,
         passes: VisitPasses,
     ) -> None:
         self.total = passes.allocate_gradient()
@@ -48,11 +46,11 @@ class ShardUpdates:
         # By member index.
         self.applied: dict[int, Shared[Vector]] = {}
         self._results: dict[int, FilterResult] = {}
-        self._encoder_size = scoring.model.encoder_parameter_count
+        self._encoder_size = passes.model.encoder_parameter_count
         self._plan = plan
         self._passes = passes
-        self._evaluator = evaluator
-        scale = compute_scale(plan.control.policy, parent.value.second_moment)
+        self._evaluate_rules = evaluate_rules
+        scale = compute_scale(plan.control.policy, parent.second_moment)
         self._parameters = UpdateParameters(plan.control, scale, plan.message.learning_rate, plan.batch_size)
 
     async def filter_gradient(self, job: FilterJob) -> Verdict:
@@ -72,7 +70,7 @@ class ShardUpdates:
         verdict = PASSED
         if rules := member.profile.rules:
             task_counts = count_tasks(self._plan.control.manifest.model, attempt.trunk_result.tasks)
-            verdict = await self._evaluator.evaluate_rules(update, rules, task_counts, job.skill_totals)
+            verdict = await self._evaluate_rules(update, rules, task_counts, job.skill_totals)
         if verdict.status == Status.APPLIED:
             self._results[member.index] = create_filter_result(self._parameters, update.value, norms, verdict)
             self.applied[member.index] = update

@@ -1,0 +1,126 @@
+"""Runs the worker's Shard and VisitPasses against agents in the same process."""
+
+import functools
+import os
+from collections import deque
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+
+from experiments.agents import Agent, VisitContext
+from guildhall.accounting.control import Member
+from guildhall.accounting.skill_totals import SkillTotals
+from guildhall.data.masking import find_labelled_rows
+from guildhall.dataplane.arena import Arena
+from guildhall.formats.weights import Vector
+from guildhall.formats.wire.agent_messages import BackwardReply, BackwardRequest, ForwardReply, Hello
+from guildhall.formats.wire.step_messages import MemberState
+from guildhall.learning.exclusion import omit_tasks
+from guildhall.learning.planner import get_sample_indexes
+from guildhall.learning.traversal import EncoderPass, run_local_visit, run_trunk
+from guildhall.models.flat import FlatModel
+from guildhall.transport.tls import PeerIdentity
+from guildhall.worker.actions import Send
+from guildhall.worker.passes import VisitPasses
+from guildhall.worker.sessions import AgentSession, SessionRegistry
+from guildhall.worker.shard import FilterJob, Shard
+from guildhall.worker.timers import TimerSettings
+from guildhall.worker.visits import Attempt, RequestForward, TrunkJob
+
+# The shard's clock does not advance, so no timer expires.
+_NOW = 0.0
+
+
+def create_shard(members: Sequence[Member], cursors: Mapping[int, int], skill_totals: SkillTotals) -> Shard:
+    """Only each member's first node is connected, so it supplies all of the member's samples."""
+    sessions, states = SessionRegistry(), []
+    for member in members:
+        node = next(iter(member.nodes.values()))
+        peer = PeerIdentity(node.node_id, "agent", member.member_id, node.certificate_serials[0])
+        hello = Hello("", node.sample_count, node.dataset_digest)
+        list(sessions.add_session(AgentSession(node.index, peer, hello)))
+        member_cursors = {node.index: cursors.get(node.index, 0)}
+        states.append(MemberState(member.member_id, member_cursors, skill_totals.get(member.index, {})))
+    shard = Shard(sessions, TimerSettings(min_deadline_seconds=1, max_deadline_seconds=1, sample_seconds=0))
+    shard.assign_members(states)
+    return shard
+
+
+def create_passes(model: FlatModel, sketch_seed: int = 0) -> VisitPasses:
+    return VisitPasses(model, _get_arena(os.getpid()), np.random.default_rng(sketch_seed))
+
+
+def visit_member(
+    shard: Shard, passes: VisitPasses, member: Member, agent: Agent, context: VisitContext
+) -> FilterJob | None:
+    """Perform the actions of member's visit. Returns None if shard skips member."""
+    node = _NodeVisit(agent, context)
+    actions = deque(shard.start_visit(member, _NOW))
+    while actions:
+        match action := actions.popleft():
+            case RequestForward(attempt):
+                actions += shard.handle_reply(attempt.session, node.run_forward(attempt), _NOW)
+            case TrunkJob(attempt, reply):
+                attempt.trunk_result = passes.run_trunk(attempt, reply, context.weights)
+                actions += shard.handle_trunk_result(attempt, attempt.trunk_result.cut_gradient.data, _NOW)
+            case Send(_, BackwardRequest() as request):
+                actions += shard.handle_reply(attempt.session, node.run_backward(request), _NOW)
+            case FilterJob():
+                return action
+    return None
+
+
+class _NodeVisit:
+    """The replies of one visit, as altered by agent."""
+
+    def __init__(self, agent: Agent, context: VisitContext) -> None:
+        self._agent = agent
+        self._context = context
+
+    def run_forward(self, attempt: Attempt) -> ForwardReply:
+        context, request, node = self._context, attempt.request, attempt.node
+        model, seed, encoder_size = context.model, request.dropout_seed, context.model.encoder_parameter_count
+        indexes = get_sample_indexes(
+            request.permutation_seed,
+            node.index,
+            node.sample_count,
+            attempt.sample_start,
+            attempt.sample_count,
+        )
+        batch = omit_tasks(self._agent.read_batch(context, indexes), request.excluded_tasks)
+        if not len(batch):
+            empty = memoryview(b"")
+            return ForwardReply(attempt.key, empty, empty, empty)
+        rows = find_labelled_rows(model.spec, batch.tasks)
+        gradient = None
+        if len(rows) < len(batch):
+            activations, gradient = run_local_visit(model, context.weights, batch, seed)
+        else:
+            self._encoder_pass = EncoderPass(model, context.weights[:encoder_size], batch, seed)
+            activations = self._agent.send_activations(context, self._encoder_pass.activations)
+            if attempt.is_local:
+                cut_gradient, gradient = run_trunk(
+                    model, context.weights, activations, batch.tasks, batch.labels, seed
+                )
+                gradient[:encoder_size] += self._compute_encoder_gradient(cut_gradient)
+        return ForwardReply(
+            visit=attempt.key,
+            activations=np.ascontiguousarray(activations[rows], np.float32).ravel().data,
+            tasks=np.ascontiguousarray(batch.tasks, np.int32).data,
+            labels=np.ascontiguousarray(batch.labels[rows], np.int32).data,
+            encoder_gradient=None if gradient is None else gradient[:encoder_size].data,
+            trunk_gradient=None if gradient is None else gradient[encoder_size:].data,
+        )
+
+    def run_backward(self, request: BackwardRequest) -> BackwardReply:
+        gradient = self._compute_encoder_gradient(np.asarray(request.cut_gradient))
+        return BackwardReply(request.visit, np.ascontiguousarray(gradient, np.float32).data)
+
+    def _compute_encoder_gradient(self, cut_gradient: Vector) -> Vector:
+        return self._agent.send_gradient(self._context, self._encoder_pass.run_backward(cut_gradient))
+
+
+@functools.cache
+def _get_arena(process_id: int) -> Arena:
+    """A forked process must not allocate from its parent's arena."""
+    return Arena()
