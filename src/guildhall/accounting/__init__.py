@@ -1,1 +1,1 @@
-"""Ledger records, balances, settlement and audit. No I/O and no PyTorch."""
+"""Ledger records, balances, settlement and audit. No PyTorch; only export and payment files are read."""

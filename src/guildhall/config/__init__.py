@@ -17,7 +17,7 @@ Region = Annotated[str, msgspec.Meta(max_length=63)]
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 PositiveInt = Annotated[int, msgspec.Meta(ge=1)]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=86400)]
-# Who may see a node's activations, labels and gradients: nobody, or the operator's service.
+# Who may recover a node's words: nobody, the operator's service, or also the other members.
 Disclosure = Literal["protected", "operator", "members"]
 
 DEFAULT_MIN_FREE_BYTES = 512 << 20
@@ -110,9 +110,10 @@ class OrchestratorConfig(ServiceConfig, frozen=True, kw_only=True):
 class WorkerConfig(ServiceConfig, frozen=True, kw_only=True):
     model: ModelSpec
     scorer_count: PositiveInt = 1
-    # Workers that share this directory compute each step's probe gradients once. Its files are disposable.
+    # Holds the named pipes of the scoring queue, so all workers of a host need the same directory.
     cache_directory: Path
-    # A member's deadline follows its latency history within these bounds.
+    # A request fails min_deadline_seconds after its expected duration, or max_deadline_seconds after its
+    # start. worker.timers extends both for a slow model.
     min_deadline_seconds: Seconds = 1.0
     max_deadline_seconds: Seconds = 10.0
     # The API servers to which the worker relays nodes' certificate renewals.
