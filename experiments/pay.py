@@ -9,10 +9,10 @@ import torch
 import typer
 
 from experiments.datasets import ClincSupply, DataSupply, ModelOptions, SyntheticSupply
-from experiments.population import create_population, list_members
+from experiments.population import create_population, list_members, list_timed_changes
 from experiments.scoring import Scorer
 from experiments.strategic_agents import predict_labels
-from experiments.strategies import STRATEGIES
+from experiments.strategies import DEFAULT_NAMES
 from experiments.trainer import Trainer
 from guildhall.accounting.entries import create_entries
 from guildhall.accounting.manifest import TrainingPolicy
@@ -27,7 +27,7 @@ REDUCED_MODEL: ModelOptions = {"width": 48, "feed_forward_width": 96, "head_coun
 
 def run_experiment(
     output_file: Path,
-    strategies: Annotated[list[str] | None, typer.Argument(help="Default: all except rare.")] = None,
+    strategies: Annotated[list[str] | None, typer.Argument(help="Default: DEFAULT_NAMES.")] = None,
     clinc_directory: Annotated[Path | None, typer.Option(help="Train on this real text.")] = None,
     pay_rules: Annotated[str, typer.Option(help="JSON; null selects the rules of version 0.1.")] = "{}",
     failover_interval: Annotated[int | None, typer.Option(min=1, help="In steps.")] = None,
@@ -52,7 +52,7 @@ def run_experiment(
         if clinc_directory
         else SyntheticSupply(seed, options)
     )
-    names = strategies or [name for name, strategy in STRATEGIES.items() if not strategy.has_rare_task]
+    names = strategies or DEFAULT_NAMES
     members = list_members(
         list(dict.fromkeys(["clean", *names])), member_count, noisy_fraction, rule_fraction, supply
     )
@@ -75,10 +75,15 @@ def run_experiment(
     for step in range(step_count):
         for change in population.late_changes if step == join_step else ():
             trainer.apply_change(change, step)
+        for member, (_, strategy) in zip(trainer.control.members.values(), members, strict=False):
+            trainer.periods[member.member_id] = strategy.period
+            dataset = population.cooperative.agents[member.member_id].dataset
+            for change in list_timed_changes(strategy, member, dataset, step):
+                trainer.apply_change(change, step)
         if failover_interval and step % failover_interval == 0:
             trainer.reset_inspector()
         step_entries = trainer.run_step(step).entries
-        entries[step, : len(step_entries)] = step_entries
+        entries[step, step_entries["member_index"]] = step_entries
         if (step + 1) % SAVE_INTERVAL == 0 or step + 1 == step_count:
             accuracy = np.mean(
                 predict_labels(model, trainer.weights, held_out.batch) == held_out.batch.labels

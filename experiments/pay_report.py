@@ -42,8 +42,8 @@ def print_report(
 
 
 def sum_month_entries(entries: Entries, member_ids: list[str], start_step: int, end_step: int) -> MonthTotals:
-    """entries has one row per step and one column per member. Cells before an admission are blank."""
-    is_enrolled = np.logical_or.accumulate((entries["status"] > 0) | (entries["reason"] > 0))
+    """entries has one row per step and one column per member. Cells outside a membership are blank."""
+    is_enrolled = (entries["status"] > 0) | (entries["reason"] > 0)
     steps = (entries[step][is_enrolled[step]] for step in range(start_step, end_step))
     # The step of blank entries lists every member, also in a month without steps.
     blank_entries = create_entries(len(member_ids))

@@ -12,10 +12,10 @@ from experiments.datasets import DataSupply, MemoryDataset
 from experiments.strategic_agents import AlteredData
 from experiments.strategies import STRATEGIES, Strategy
 from guildhall.accounting import events
-from guildhall.accounting.control import apply_events
+from guildhall.accounting.control import Member, apply_events
 from guildhall.accounting.manifest import Manifest, TrainingPolicy
 from guildhall.accounting.pay_rules import PayRules
-from guildhall.accounting.profiles import MaxSkillGain, Profile
+from guildhall.accounting.profiles import DenyAll, MaxSkillGain, Profile
 from guildhall.data.sources import Dataset
 from guildhall.formats.weights import Checkpoint
 from guildhall.learning.evaluation import LossEvaluator
@@ -35,6 +35,26 @@ class Population:
     strategy_names: list[str]
     # These changes admit the members that join late.
     late_changes: list[events.Change]
+
+
+def list_timed_changes(strategy: Strategy, member: Member, dataset: Dataset, step: int) -> list[events.Change]:
+    """Return the changes that begin or end one of the step ranges of strategy before step."""
+    member_id, version = member.member_id, member.profile.version + 1
+    report = events.NodeDataChanged(member_id, "node", dataset.sample_count, dataset.digest)
+    transitions: list[tuple[range, events.Change, events.Change]] = [
+        (strategy.empty_steps, replace(report, sample_count=0), report),
+        (strategy.departed_steps, events.MemberRemoved(member_id), events.MemberAdmitted(member_id)),
+        (
+            strategy.vetoed_steps,
+            events.ProfileEdited(member_id, version, (DenyAll(),)),
+            events.ProfileEdited(member_id, version, ()),
+        ),
+    ]
+    return [
+        start_change if step in steps else end_change
+        for steps, start_change, end_change in transitions
+        if steps and step in (steps.start, steps.stop)
+    ]
 
 
 def list_members(
@@ -121,9 +141,10 @@ def _draw_datasets(members: list[tuple[str, Strategy]], supply: DataSupply) -> l
 
 def _admit_member(member_id: str, strategy: Strategy, dataset: Dataset) -> list[events.Change]:
     digest = member_id if strategy.hides_digest else dataset.digest
+    verified_size = strategy.verified_size or dataset.sample_count
     return [
         events.MemberAdmitted(member_id),
         events.NodeEnrolled(member_id, "node", ("serial",)),
         events.NodeDataChanged(member_id, "node", dataset.sample_count * strategy.size_factor, digest),
-        events.SampleLimitChanged(member_id, dataset.sample_count if strategy.size_factor == 1 else None),
+        events.SampleLimitChanged(member_id, verified_size if strategy.size_factor == 1 else None),
     ]

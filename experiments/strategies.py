@@ -41,6 +41,13 @@ class Strategy:
     joins_late: bool = False
     # No other member has data on the first task.
     has_rare_task: bool = False
+    # The size that the operator records instead of the reported one.
+    verified_size: int | None = None
+    # In these steps it has the rule deny_all, is not enrolled, and has a node without data.
+    vetoed_steps: range = range(0)
+    departed_steps: range = range(0)
+    empty_steps: range = range(0)
+    period: int = 1
 
 
 _PROBE_RULES = (MaxSkillLoss("probe"),)
@@ -106,4 +113,23 @@ STRATEGIES = {
     "scaled-activations": Strategy(partial(evasions.ScaledActivations, factor=30)),
     "inflated-trunk": Strategy(partial(evasions.InflatedTrunk, norm_factor=1.4)),
     "inflated-trunk-harmful": Strategy(partial(evasions.InflatedTrunk, norm_factor=-1.4)),
+}
+DEFAULT_NAMES = [name for name, strategy in STRATEGIES.items() if not strategy.has_rare_task]
+# These assume months of 300 steps and a pause at step 600. See journal/strategies-against-the-settlement.md.
+STRATEGIES |= {
+    "first-half-month": Strategy(vetoed_steps=range(150, 1200)),
+    "second-half-month": Strategy(vetoed_steps=range(150)),
+    "first-month-only": Strategy(vetoed_steps=range(300, 1200)),
+    "after-pause-only": Strategy(vetoed_steps=range(600)),
+    "vetoes-second-month": Strategy(vetoed_steps=range(300, 600)),
+    "leaves-second-month": Strategy(departed_steps=range(300, 600)),
+    "leaves-in-pause": Strategy(departed_steps=range(600, 1200)),
+    "joins-before-pause": Strategy(departed_steps=range(570)),
+    "joins-in-pause": Strategy(departed_steps=range(600)),
+    "connects-after-admission": Strategy(departed_steps=range(600), empty_steps=range(800)),
+    "misses-three-steps": Strategy(vetoed_steps=range(600, 603)),
+    "distant": Strategy(member_count=2, period=16),
+    "split-in-4": Strategy(member_count=4, row_count=55),
+    "numbered-50-counted-once": Strategy(STRATEGIES["numbered-50"].create_agent, verified_size=50),
+    "templated-counted-once": Strategy(STRATEGIES["templated"].create_agent, verified_size=50),
 }
