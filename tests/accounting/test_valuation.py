@@ -29,7 +29,10 @@ def settle_months(*months, rule="smoothed", max_rate_percent=120, adjustments=()
         net_scores = {key: row.net_score for key, row in rows.items()}
         sample_counts = {key: SampleCounts(row.applied_count, row.vetoed_count) for key, row in rows.items()}
         entry_counts = {key: row.entry_count for key, row in rows.items()}
-        history.insert(0, MonthTotals("2027-01", 0, 0, net_scores, sample_counts, entry_counts))
+        earlier_count = sum(totals.applied_count for totals in history)
+        history.insert(
+            0, MonthTotals("2027-01", 0, 0, net_scores, sample_counts, entry_counts, earlier_count)
+        )
     return settle_totals(history, 10_000, rule, max_rate_percent, adjustments)
 
 
@@ -79,6 +82,13 @@ def test_short_month_does_not_cost_a_distant_member_its_pay():
     month = create_month(a=MemberMonth(0, 0, 0, 2), d=MemberMonth(7, 20, 0, 2))
     weights = settle_months(LEARNING_MONTH, month).weights
     assert weights["a"] == weights["d"] == 20
+
+
+def test_months_of_one_step_do_not_replace_the_month_that_trained_the_model():
+    trained_month = LEARNING_MONTH | create_month(idle=MemberMonth(0, 0, 0, 100))
+    short_month = dict.fromkeys("abcde", MemberMonth(0, 0, 0, 1)) | {"idle": MemberMonth(0, 10, 0, 1)}
+    amounts = settle_months(trained_month, *[short_month] * 6).amounts
+    assert 0 < amounts["idle"] < amounts["a"] / 4
 
 
 def create_random_month(generator, member_count):

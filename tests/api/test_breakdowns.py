@@ -139,6 +139,16 @@ async def test_paused_month_is_explained_by_the_months_that_it_counts():
     assert await ledger.create_breakdown() == replace(expected, month="2027-02")
 
 
+@pytest.mark.parametrize(("step_count", "first_counted_index"), [(1, 0), (13, 1), (18, 2)])
+@run_async
+async def test_months_count_until_they_have_a_twentieth_of_all_samples(step_count, first_counted_index):
+    ledger = TableLedger()
+    boundaries = [0, *range(STEP_COUNT - 4 * step_count, STEP_COUNT + 1, step_count)]
+    ledger.months = [Month(f"2027-0{index + 1}", *boundaries[index : index + 2]) for index in range(5)]
+    expected_months = [each.month for each in ledger.months[first_counted_index:]]
+    assert (await ledger.create_breakdown()).counted_months == expected_months
+
+
 @run_async
 async def test_distant_member_pays_only_for_the_due_steps_that_it_misses():
     ledger = TableLedger()

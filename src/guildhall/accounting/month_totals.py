@@ -46,17 +46,20 @@ class MonthTotals:
     sample_counts: dict[str, SampleCounts]
     # The number of steps in which the member was enrolled.
     entry_counts: dict[str, int]
+    # The sum of applied_count over all earlier months.
+    earlier_applied_count: int
 
     @property
-    def has_applied_samples(self) -> bool:
-        return any(counts.applied for counts in self.sample_counts.values())
+    def applied_count(self) -> int:
+        return sum(counts.applied for counts in self.sample_counts.values())
 
 
 def compute_month_totals(
     month: str, start_step: int, end_step: int, member_ids: list[str], start: Boundary, end: Boundary
 ) -> MonthTotals:
     """start and end are the boundaries at start_step and end_step. member_ids is in index order."""
-    totals = MonthTotals(month, start_step, end_step, {}, {}, {})
+    earlier_count = sum(start.get_member_totals(index)[1] for index in range(len(start.balances.credit)))
+    totals = MonthTotals(month, start_step, end_step, {}, {}, {}, earlier_count)
     for index, member_id in enumerate(member_ids[: len(end.balances.credit)]):
         pairs = zip(start.get_member_totals(index), end.get_member_totals(index), strict=True)
         net_score, applied_count, vetoed_count, entry_count = (last - first for first, last in pairs)

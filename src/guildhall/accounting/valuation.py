@@ -3,6 +3,7 @@
 docs/credit-and-settlement.md defines both rules, and journal/settlement-rule.md has the measurements.
 """
 
+import itertools
 import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -14,6 +15,8 @@ from guildhall.accounting.rate_limit import compute_excess_scores, compute_paid_
 
 # The smoothed rule counts the latest months with applied samples this many times, the latest first.
 MONTH_MULTIPLIERS = (4, 2, 1)
+# Earlier months count with the last multiplier until the counted ones have this share of all applied samples.
+MIN_COUNTED_SHARE = Fraction(1, 20)
 # A member's value reaches 0 no sooner than this many median deviations below the median rate.
 MIN_SCALE_DEVIATIONS = 5
 
@@ -36,16 +39,20 @@ def value_months(
 ) -> list[MonthValues]:
     """Return the months that count for history[0]. history continues with earlier months, the latest first.
 
-    The smoothed rule needs them up to the third with applied samples. Months without steps may be omitted.
+    The smoothed rule needs them until is_history_complete holds. Months without steps may be omitted.
     """
     if rule == "monthly":
         return [_value_net_scores(history[0], max_rate_percent)]
-    counted = [totals for totals in history if totals.has_applied_samples][: len(MONTH_MULTIPLIERS)]
+    counted: list[MonthTotals] = []
+    for totals in history:
+        if totals.applied_count and not is_history_complete(counted):
+            counted.append(totals)
     if not counted:
         # Entries from version 0.1 have scores, but add no sample counts.
         scored = [totals for totals in history if max(totals.net_scores.values(), default=0) > 0]
         return [_value_net_scores(totals, max_rate_percent) for totals in scored[:1]]
-    months = list(zip(MONTH_MULTIPLIERS, counted, strict=False))
+    multipliers = itertools.chain(MONTH_MULTIPLIERS, itertools.repeat(MONTH_MULTIPLIERS[-1]))
+    months = list(zip(multipliers, counted, strict=False))
     # Dividing by a member's own enrolled steps keeps the months before its admission from diluting its pay.
     step_ratios = {
         member_id: Fraction(
@@ -60,6 +67,14 @@ def value_months(
         )
         for multiplier, totals in months
     ]
+
+
+def is_history_complete(history: Sequence[MonthTotals]) -> bool:
+    """Return whether the smoothed rule counts no month before history, which has the latest month first."""
+    counts = [count for totals in history if (count := totals.applied_count)]
+    if len(counts) < len(MONTH_MULTIPLIERS):
+        return False
+    return sum(counts) >= MIN_COUNTED_SHARE * (sum(counts) + history[-1].earlier_applied_count)
 
 
 def compute_weight(months: Sequence[MonthValues], member_id: str, is_limited: bool = True) -> int:

@@ -7,7 +7,7 @@ from guildhall.accounting.control import ControlState
 from guildhall.accounting.month_totals import Boundary, MonthTotals, compute_month_totals
 from guildhall.accounting.months import Month
 from guildhall.accounting.pay_rules import SettlementRule
-from guildhall.accounting.valuation import MONTH_MULTIPLIERS
+from guildhall.accounting.valuation import MONTH_MULTIPLIERS, is_history_complete
 from guildhall.ledger.control.metadata import LedgerView
 from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.ledger.store.state import LedgerState
@@ -37,8 +37,9 @@ async def load_month_history(
     history = MonthHistory([], {})
     states: dict[int, LedgerState] = {}
     member_ids = list(view.control.members)
-    missing_count = len(MONTH_MULTIPLIERS)
-    while remaining and missing_count:
+    while remaining and not is_history_complete(history.totals):
+        trained_count = sum(each.applied_count > 0 for each in history.totals)
+        missing_count = max(1, len(MONTH_MULTIPLIERS) - trained_count)
         batch, remaining = remaining[:missing_count], remaining[missing_count:]
         ranges = {
             each.month: (each.start_step, view.head.model_version if each.end_step is None else each.end_step)
@@ -52,5 +53,4 @@ async def load_month_history(
             totals = compute_month_totals(name, start_step, end_step, member_ids, start, end)
             history.totals.append(totals)
             history.controls[name] = states[end_step].control
-            missing_count -= totals.has_applied_samples
     return history

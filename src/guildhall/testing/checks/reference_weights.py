@@ -47,15 +47,23 @@ def _weigh_by_month(month: ReferenceMonth, max_rate_percent: int | None) -> dict
 
 
 def _weigh_smoothly(months: Sequence[ReferenceMonth], max_rate_percent: int | None) -> dict[str, int]:
-    counted = [month for month in months if _compute_rates(month)][-3:]
+    counted = [month for month in months if _compute_rates(month)]
+    total_count = _count_applied_samples(counted)
+    while len(counted) > 3 and 20 * _count_applied_samples(counted[1:]) >= total_count:
+        del counted[0]
     values, step_counts = Counter[str](), Counter[str]()
-    # Each month counts twice as much as the one before it.
-    for index, month in enumerate(counted):
-        values.update({key: value << index for key, value in _value_month(month, max_rate_percent).items()})
-        step_counts.update({key: row.entry_count << index for key, row in month.items()})
+    # Each of the last two months counts twice as much as the one before it.
+    for index, month in enumerate(counted, min(0, 3 - len(counted))):
+        shift = max(0, index)
+        values.update({key: value << shift for key, value in _value_month(month, max_rate_percent).items()})
+        step_counts.update({key: row.entry_count << shift for key, row in month.items()})
     return {
         key: -(-value * counted[-1][key].entry_count // step_counts[key]) for key, value in values.items()
     }
+
+
+def _count_applied_samples(months: Sequence[ReferenceMonth]) -> int:
+    return sum(row.applied_count for month in months for row in month.values())
 
 
 def _value_month(month: ReferenceMonth, max_rate_percent: int | None) -> dict[str, int]:
