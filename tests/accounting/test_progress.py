@@ -159,7 +159,7 @@ def test_steps_that_leave_the_model_unchanged_do_not_pause():
     "change",
     [
         events.PauseChanged(False),
-        events.MemberAdmitted("joiner"),
+        "readmission",
         "larger dataset",
         events.PolicyChanged(TrainingPolicy(learning_rate=0.001)),
     ],
@@ -169,12 +169,31 @@ def test_change_resumes_training_until_it_converges_again_and_the_best_version_s
     if change == "larger dataset":
         node_ids = paused_run.control.members[MEMBER_ID].nodes
         change = events.NodeDataChanged(MEMBER_ID, *node_ids, 10**9, "other")
+    elif change == "readmission":
+        paused_run.append_changes(events.MemberRemoved(MEMBER_ID))
+        change = events.MemberAdmitted(MEMBER_ID)
     paused_run.append_changes(change)
     assert paused_run.pause_reason is None
 
     assert paused_run.train_until(2000, compute_overfitting_loss, compute_overfitting_loss)
     assert paused_run.version == pause_version + 208
     assert paused_run.progress.best.version == 224
+
+
+def test_new_member_resumes_training_only_once_its_node_has_data(paused_run):
+    paused_run.append_changes(events.MemberAdmitted("joiner"), events.NodeEnrolled("joiner", "node", ("1",)))
+    assert paused_run.pause_reason
+    paused_run.append_changes(events.NodeDataChanged("joiner", "node", 100, "digest"))
+    assert paused_run.pause_reason is None
+
+
+def test_change_during_slow_improvement_does_not_cause_a_pause():
+    run = Run()
+    curve = lambda version: 0.5 + compute_improving_loss(version)  # noqa: E731
+    assert not run.train_until(40_000, curve, curve)
+    run.edit_profile(DenyAll())
+    run.edit_profile()
+    assert not run.train_until(42_000, curve, curve)
 
 
 def test_only_a_profile_edit_that_removes_a_rule_resumes_training(paused_run):
@@ -187,7 +206,7 @@ def test_only_a_profile_edit_that_removes_a_rule_resumes_training(paused_run):
 def test_resumed_training_continues_while_it_improves_on_an_overfitted_model(paused_run):
     start_version = paused_run.version
     start_loss = compute_overfitting_loss(start_version)
-    paused_run.append_changes(events.MemberAdmitted("joiner"))
+    paused_run.append_changes(events.PauseChanged(False))
 
     curve = lambda version: start_loss - 0.00003 * (version - start_version)  # noqa: E731
     assert not paused_run.train_until(start_version + 1000, curve, curve)

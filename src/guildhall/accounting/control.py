@@ -238,7 +238,10 @@ def _is_resuming_change(state: ControlState, change: events.Change) -> bool:
             return sample_count > 0
         case events.ProfileEdited(member_id, _, rules):
             return any(rule not in rules for rule in state.get_member(member_id).profile.rules)
-    return isinstance(change, events.MemberAdmitted | events.ModelChanged | events.PolicyChanged)
+        case events.MemberAdmitted(member_id):
+            # A new member has no node yet, so the resumed steps would count as its absence.
+            return member_id in state.members and state.members[member_id].sample_count > 0
+    return isinstance(change, events.ModelChanged | events.PolicyChanged)
 
 
 def _apply_change(state: ControlState, event: events.Event) -> ControlState:

@@ -49,8 +49,13 @@ class Convergence(Struct, frozen=True, kw_only=True):
         return self.step_count - self.improving_step_count
 
     @property
+    def remaining_step_count(self) -> int:
+        """The steps until the pause, if none of them improves the model."""
+        return max(MIN_PLATEAU_STEP_COUNT, self.improving_step_count // 2) - self.plateau_step_count
+
+    @property
     def has_converged(self) -> bool:
-        return self.plateau_step_count >= max(MIN_PLATEAU_STEP_COUNT, self.improving_step_count // 2)
+        return self.remaining_step_count <= 0
 
     def add_measurement(self, version: int, latest_losses: TaskLosses) -> Self:
         if latest_losses == self.latest_losses:
@@ -76,6 +81,9 @@ class Convergence(Struct, frozen=True, kw_only=True):
 
     def resume_training(self) -> Self:
         """Measure progress from the current losses, which may be above the best ones."""
+        if self.remaining_step_count > MIN_PLATEAU_STEP_COUNT:
+            # A reset would shorten the plateau, and pause a model that still improves slowly.
+            return self
         latest = self.latest_losses
         return replace(self, losses=latest, reference_losses=latest, step_count=0, improving_step_count=0)
 

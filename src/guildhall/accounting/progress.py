@@ -72,7 +72,7 @@ def describe_convergence(progress: Progress, control: ControlState) -> str | Non
         return None
     return (
         f"the model has not improved for {progress.convergence.plateau_step_count:,} steps, and its best "
-        f"version is {progress.best.version}; training resumes when a member, data or a task is added, "
+        f"version is {progress.best.version}; training resumes when data or a task is added, "
         "or with `guildhall training resume`"
     )
 
