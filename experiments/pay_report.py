@@ -44,12 +44,12 @@ def print_report(
 def sum_month_entries(entries: Entries, member_ids: list[str], start_step: int, end_step: int) -> MonthTotals:
     """entries has one row per step and one column per member. Cells outside a membership are blank."""
     is_enrolled = (entries["status"] > 0) | (entries["reason"] > 0)
-    steps = (entries[step][is_enrolled[step]] for step in range(start_step, end_step))
+    steps = [entries[step][is_enrolled[step]] for step in range(end_step)]
     # The step of blank entries lists every member, also in a month without steps.
     blank_entries = create_entries(len(member_ids))
     blank_entries["member_index"] = np.arange(len(member_ids))
-    start = Boundary.create_empty().add_entries(blank_entries)
-    end = functools.reduce(Boundary.add_entries, steps, start)
+    start = functools.reduce(Boundary.add_entries, [blank_entries, *steps[:start_step]], Boundary.create_empty())
+    end = functools.reduce(Boundary.add_entries, steps[start_step:], start)
     return compute_month_totals(FIRST_MONTH, start_step, end_step, member_ids, start, end)
 
 

@@ -37,7 +37,9 @@ class Population:
     late_changes: list[events.Change]
 
 
-def list_timed_changes(strategy: Strategy, member: Member, dataset: Dataset, step: int) -> list[events.Change]:
+def list_timed_changes(
+    strategy: Strategy, member: Member, dataset: Dataset, step: int
+) -> list[events.Change]:
     """Return the changes that begin or end one of the step ranges of strategy before step."""
     member_id, version = member.member_id, member.profile.version + 1
     report = events.NodeDataChanged(member_id, "node", dataset.sample_count, dataset.digest)
