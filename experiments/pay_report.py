@@ -48,7 +48,9 @@ def sum_month_entries(entries: Entries, member_ids: list[str], start_step: int, 
     # The step of blank entries lists every member, also in a month without steps.
     blank_entries = create_entries(len(member_ids))
     blank_entries["member_index"] = np.arange(len(member_ids))
-    start = functools.reduce(Boundary.add_entries, [blank_entries, *steps[:start_step]], Boundary.create_empty())
+    start = functools.reduce(
+        Boundary.add_entries, [blank_entries, *steps[:start_step]], Boundary.create_empty()
+    )
     end = functools.reduce(Boundary.add_entries, steps[start_step:], start)
     return compute_month_totals(FIRST_MONTH, start_step, end_step, member_ids, start, end)
 

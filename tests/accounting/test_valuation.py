@@ -54,6 +54,14 @@ def test_noise_does_not_separate_equal_members(offset):
     assert 1800 < min(amounts) <= max(amounts) < 2400
 
 
+def test_negative_score_within_the_noise_costs_as_much_as_a_score_of_zero():
+    converged_month = create_month(a=30, b=70, c=50, d=90, e=100, f=60, zero=0, joiner=-300, harmful=-900)
+    weights = settle_months(converged_month).weights
+    assert 800 < weights["joiner"] == weights["zero"] < weights["c"]
+    assert weights["harmful"] == 0
+    assert settle_months(LEARNING_MONTH | create_month(harmful=-300)).weights["harmful"] == 0
+
+
 @pytest.mark.parametrize("paused_month", [{}, create_month(a=MemberMonth(0, 0, 0, 3))])
 def test_month_without_applied_updates_repeats_the_last_weights(paused_month):
     months = LEARNING_MONTH, create_month(a=5, b=-9, c=0, d=MemberMonth(0, 0, FULL_COUNT, 100), e=4)

@@ -19,6 +19,9 @@ MONTH_MULTIPLIERS = (4, 2, 1)
 MIN_COUNTED_SHARE = Fraction(1, 20)
 # A member's value reaches 0 no sooner than this many median deviations below the median rate.
 MIN_SCALE_DEVIATIONS = 5
+# This many median deviations of a negative rate cost nothing further. A converged model has memorized the
+# earlier members' rows, so a new member's scores have several times their noise.
+IGNORED_NEGATIVE_DEVIATIONS = 10
 
 
 @dataclass(frozen=True)
@@ -137,6 +140,8 @@ def _compute_relative_rates(totals: MonthTotals) -> dict[str, Fraction]:
     relative_rates = {}
     for member_id, rate in rates.items():
         difference = rate - min(max(rate, median_rate - tolerance), median_rate + tolerance)
+        shortfall = max(Fraction(0), min(Fraction(0), median_rate - tolerance) - rate)
+        difference += min(shortfall, IGNORED_NEGATIVE_DEVIATIONS * tolerance)
         # scale is 0 only if most net scores are exactly 0, and the rate then has no unit.
         change = difference / (scale - tolerance) if scale else Fraction(0)
         relative_rates[member_id] = max(Fraction(0), 1 + change)

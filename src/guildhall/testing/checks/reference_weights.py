@@ -74,7 +74,8 @@ def _value_month(month: ReferenceMonth, max_rate_percent: int | None) -> dict[st
     tolerance = deviations[_find_median(deviations, month)] if deviations else Fraction(0)
     scale = max(abs(median), 5 * tolerance)
     values = {}
-    for key, rate in rates.items():
+    for key in rates:
+        rate = max(rates[key], min(Fraction(0), median, rates[key] + 10 * tolerance))
         change = max(Fraction(0), abs(rate - median) - tolerance) / (scale - tolerance) if scale else 0
         value = math.floor(month[key].applied_count * (1 + change if rate > median else 1 - change))
         if max_rate_percent:
