@@ -95,4 +95,4 @@ Percent of a clean member's pay with hidden copies (CLINC150, 20 members, narrow
 supplier of shared rows, and near repeats" compares each sketch with its member's last 256, and acts if 70% have a neighbour at cosine 0.6.
 That paid 28 to 45% in steps 0-100 and 14 to 15% afterwards. Narrow honest members stayed at or below 55% neighbours, once four principal axes were removed.
 But honest text from 50 forms with two to four variable words was also flagged, in 7 of 8 cases with the stand-in and 1 of 8 with MiniLM
-(initial weights), so it was removed.
+(initial weights), so it was removed. [Counting them in the node's index](strategies-against-the-settlement.md#near-repeats-in-the-nodes-index-rejected) failed too.
