@@ -4,7 +4,7 @@ import asyncio
 import multiprocessing
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -116,7 +116,8 @@ class Trainer:
     def run_step(self, step: int) -> StepResult:
         plan = self._plan_step(step)
         futures = [each.submit(_run_shard, index, plan) for index, each in enumerate(self._executors, 1)]
-        shards = [self._runner.run_shard(0, plan), *(future.result() for future in futures)]
+        # Shard 0 gets a copy, because it caches plan.builder while other threads pickle plan.
+        shards = [self._runner.run_shard(0, replace(plan)), *(future.result() for future in futures)]
         entries = np.concatenate([shard.entries for shard in shards])
         order = np.argsort(entries["member_index"])
         entries = entries[order]
