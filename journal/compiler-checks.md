@@ -26,8 +26,16 @@ merging of equal copies that had just been added. The remaining outlier is the g
 
 ## Choice
 
-Evaluators repeat the comparison on their own samples and the current weights; [the manual](../docs/models.md) has the
-schedule. A check costs about seven compiled passes, or 0.3% of the passes between two checks. These were rejected on paper:
+Evaluators repeat the comparison on their own samples and the current weights:
+
+| Compared | When | Tolerance | Beyond it |
+| --- | --- | --- | --- |
+| Each program with eager execution | At compilation | 2e-5 of the norm; 1e-10 in float64 | That pass runs eagerly |
+| Float64 programs with eager execution, on up to 8 real samples | Every 32nd pass, or 512th below 8 samples | 1e-10 of the norm | The process runs eagerly |
+| A probe's float32 logits with float64 | Every step | 4 times the largest difference is the rules' margin | Samples are repeated in float64 |
+| Float32 validation losses and gradients with float64 | Every 64th pass | A score's error has a deviation of 5e-8; 1e-5 of the gradient's norm | Float64 until a check passes |
+
+A check costs about seven compiled passes, or 0.3% of the passes between two checks. These were rejected on paper:
 
 - **One tolerance.** With three times the weights, eager float32 itself erred by 5e-4 in a two-layer transformer. A
   tolerance that admits this misses the constant row. Float64 therefore arbitrates when the two results differ.

@@ -143,7 +143,16 @@ node has no sibling to hedge with. A busy node still answers pings, so a long re
 
 ### Fifteen members
 
-The results are in [Models](../docs/models.md#speed). The scorers of a local cluster followed its member count, which left up to half of 8 cores idle; they now follow
+[Models](../docs/models.md#speed) describes the comparison. Centralized PEFT ended at 96.8 to 97.0% accuracy.
+
+| Seconds until | Cluster | Centralized PEFT |
+| --- | --- | --- |
+| The first commit | 13, 14, 11 | |
+| 96.45% accuracy, which is half a point below PEFT's final mean | 96, 91, 76 | 215, 149, 110 |
+
+With `tokenizer = "distilbert/distilbert-base-uncased"` and no other change, one run reached 92% after 40 steps and 107 s.
+
+The scorers of a local cluster followed its member count, which left up to half of 8 cores idle; they now follow
 the model's arithmetic too, and the cores were 96% busy. With a fixed draw of 256, a step took 0.4 s. The draw that grows with a step's duration makes that 0.5 to 0.7 s.
 PEFT's own times varied by a factor of two with the machine's load. Its products run on MKL, which is slow on this processor, so the ratio will be worse on others.
 
