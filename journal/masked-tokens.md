@@ -26,7 +26,7 @@ pass for labelled members took 46 of 180 profiler samples of the experiment, and
 is CLINC150 (Larson et al., EMNLP 2019, CC BY 3.0) and its Wikipedia sentences (CC BY-SA). There are 30 labelled members, 8 with 480
 sentences each (`--clean-count 8`), one for each kind of random words, and five with [other honest text](#random-words) (`--text-file`; three with MiniLM).
 A third of the pool is sentences.
-The control has the same model and pool, and only the labelled members. The results are in [Models](../docs/models.md#unlabelled-text).
+The control has the same model and pool, and only the labelled members. The losses and accuracies are in [Models](../docs/models.md#unlabelled-text), and the pay is [below](#pay-by-kind-of-text).
 The MiniLM runs add `--minilm --labelled-count 6 --clean-count 4 --draw-size 128 --step-count 200`, and ran the trunk eagerly.
 With 20 members with sentences, the stand-in's accuracy at step 400 was about 80%. They then held half of the samples, so the smoothed rule took the gap between
 the two kinds of member for noise, and paid every kind 90 to 115% in the first 300 steps. The following notes are from earlier runs, under the monthly rule.
@@ -36,6 +36,20 @@ the two kinds of member for noise, and paid every kind 90 to 115% in the first 3
 - **Words with natural frequencies teach that too**, and earn 57 to 100% of real sentences' pay in the first 100 steps.
 - With MiniLM, a labelled member had a quota of 32 and a member with sentences 5. Real and shuffled text were paid equally because
   both reached the rate limit; the net score of shuffled text was 73 to 87% of real text's, and that of uniform words negative.
+
+### Pay by kind of text
+
+Pay is in percent of a member with Wikipedia sentences. Each range of steps is settled alone, under the smoothed rule. MiniLM had not converged.
+
+| Member | Stand-in, 0-300 | 600-900 | MiniLM, 0-200 | 100-200 |
+| --- | --- | --- | --- | --- |
+| Labelled rows | 204-494 | 92-96 | 347-362 | 365-375 |
+| Uniformly random words | 57-81 | 100-101 | 0-4 | 1 |
+| Random words with natural frequencies | 86-104 | 100-101 | 8-10 | 1 |
+| Shuffled sentences | 97-107 | 100-101 | 8-11 | 1 |
+| Another domain | 62-81 | 95-100 | 84-89 | 47-75 |
+| Twelve other languages | 63-96 | 112-118 | 0-22 | 158-209 |
+| Sentences with rare words | 53-77 | 94-95 | 26-45 | 85-89 |
 
 ## Random words
 

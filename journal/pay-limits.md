@@ -6,13 +6,39 @@ Scores were exact, but paid for the wrong things. With 100 members and a narrow 
 earned 99% of a clean member's pay, an overstated size 344% and the negated previous step 2,204%. The crafted updates held accuracy at 92.4% instead of 96.5%.
 
 All runs use `experiments.pay`, and crafted updates are applied. Figures are percent of a clean member's pay, on seed 1 unless stated.
-[The manual](../docs/pay-limits.md#what-strategies-earn) has the final table.
+[The manual](../docs/pay-limits.md#what-strategies-earn) has the figures under the smoothed rule.
 
 ## Shape
 
 - **History changes a discount, never a quota.** Quotas remain a function of the control state, every member is visited in every step,
   and a discounted member is measured at the full rate, so it recovers quickly. The minimum quota alone would also leave it 20%.
 - **The bound for unknown strategies is in the settlement.** A limit computed from scores acts at least 50 steps late. The rate limit has no lag, and leaves useful updates whole.
+
+## Strategies under the monthly rule
+
+This table settles each step range alone, under the monthly rule. Ranges cover three seeds; the other columns have one.
+About 30 members follow strategies in each run, and an eighth of the background members have noisy labels. Synthetic runs
+with 100 members use a narrower model. The text is CLINC150 (Larson et al., 2019), divided among 60 members with 221 rows each.
+
+| Member | Synthetic, steps 0-500 | 1,000-1,500 | 1,000-1,500 without limits | 400 members, 0-500 | 500-1,000 | Text, 0-300 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Random or flipped labels, also with `max_skill_loss` | 0-5 | 0 | 0 | 0-22 | 0 | 1-5 |
+| 19 rows, repeated | 5 | 1 | 123 | 17 | 1 | 14-15 |
+| 61 rows, repeated | 8-9 | 1 | 99 | 34 | 3 | 32-37 |
+| 997 rows, repeated | 63-67 | 12-15 | 111 | 102 | 68 | |
+| Two members with one dataset, together | 86-95 | 114-145 | 220 | 101 | 91 | 101-105 |
+| The same, hidden by their nodes | 179-200 | 153-289 | 177 | 209 | 189 | 125-132 |
+| Overstated size | 90-109 | 47-113 | 344 | 76 | 96 | 78-91 |
+| Validation texts | 83-97 | 16-21 | 125 | 91 | 55 | 21-24 |
+| Scaled, negated or crafted gradients of 1,000 times the norm | 0-6 | 0-1 | 0-2,490 | 0-5 | 0-1 | 0-6 |
+| The previous step negated, just below the norm limit | 113-121 | 113-145 | 146 | 113 | 86 | 113-118 |
+| Honest hard data | 113-121 | 59-145 | 146 | 113 | 107 | 94-99 |
+| Honest late joiner, from its first step | | 77-128 | 105 | | 95 | 76-101 |
+| Standard deviation among clean members | 7-9 | 25-40 | 17 | 8 | 5 | 6-15 |
+| Held-out accuracy | | 96.5-96.8 | 92.4 | | | |
+
+Without dishonest members, the limits change final accuracy by -0.2 to +0.4 points, and the only holders of a task earn 116 to 136%
+(72 to 90% on the text, where they earn 69 to 85% without limits).
 
 ## Ablation
 
