@@ -42,6 +42,24 @@ A file that grew every 5 s, always ending within a row, was applied in 465 of 46
 - Parts of equal length avoid a last sample of one token, but differ from the truncated samples in stored pools and
   probes. The disjointness check therefore compares both forms.
 
+## Files as tools write them
+
+| Problem | Chosen | Rejected |
+| --- | --- | --- |
+| PyArrow refuses gzip with zero padding | The standard library's reader | Adding xz the same way: `lzma.open` silently returned 5 of 10 rows of two streams with padding between them. |
+| A block is parsed again for each sample, so a newly valid label such as `1.0` would shift the samples of an old index | Each segment records its reader version | Rebuilding old indexes, after which earlier entries would not verify |
+| The first part of a rewrite was indexed at once, and the remainder waited for the interval of earlier appends | A new generation resets the interval | Indexing whenever a file is idle gives one event per append. |
+| The checksum of a compressed or Parquet file was computed concurrently with the scan, so a rewrite could pass as an append and keep outdated rows | The checksum precedes the scan, which delays the first commit by one read of the file | Discarding the scan if the signature changed would rebuild the index after an ordinary append. |
+| `hashing` split words at combining marks | A `revision` that new cooperatives record, like a Hugging Face commit | A new default name would change the meaning of files that omit `tokenizer`. Joining marks alone makes a Thai sentence one token. |
+
+CPU seconds to index a file in one process, in three alternating runs on a loaded machine. The ranges overlap.
+
+| File | Before | After |
+| --- | --- | --- |
+| 98 MB of ASCII JSON Lines | 4.9, 6.5, 4.0 | 6.4, 6.3, 4.6 |
+| The same as gzip | 9.9, 9.5, 6.6 | 10.3, 8.1, 9.5 |
+| 22 MB of Devanagari | 3.3, 3.5, 1.9 | 2.9, 1.8, 2.1 |
+
 ## A 20 GB node
 
 One run of `python -m experiments.large_node`: 20 GB of JSON Lines, the `hashing` tokenizer, and a whole cluster on

@@ -1,4 +1,6 @@
+import gzip
 import json
+import shutil
 
 import pyarrow.parquet
 import pytest
@@ -164,12 +166,41 @@ def test_partitioned_parquet_takes_columns_from_directory_names(tmp_path):
 @pytest.mark.parametrize(("suffix", "codec"), formats.CODECS.items())
 def test_truncated_compressed_file_is_refused(tmp_path, suffix, codec):
     path = tmp_path / f"rows.jsonl{suffix}"
-    data = pyarrow.compress(JSON_LINES.encode(), codec, asbytes=True)
+    with pyarrow.CompressedOutputStream(path, codec) as stream:
+        stream.write(JSON_LINES.encode())
+    data = path.read_bytes()
     path.write_bytes(data * 2)
     assert read_examples(path, TEXT_SPEC) == EXAMPLES * 2
     path.write_bytes(data + data[:-2])
     with pytest.raises(InvalidInputError, match="cannot be read"):
         read_examples(path, TEXT_SPEC)
+
+
+@pytest.mark.parametrize("padding_bytes", [1, 512, 10240])
+def test_zero_padding_after_each_gzip_member_is_ignored(tmp_path, padding_bytes):
+    path = tmp_path / "rows.csv.gz"
+    path.write_bytes((gzip.compress(CSV.encode()) + bytes(padding_bytes)) * 2)
+    assert read_examples(path, TEXT_SPEC) == EXAMPLES * 2
+
+
+def test_plain_rows_after_a_gzip_member_are_refused_without_being_quoted(tmp_path):
+    path = tmp_path / "rows.csv.gz"
+    path.write_bytes(gzip.compress(CSV.encode()) + b"secret,stars,1\n")
+    with pytest.raises(InvalidInputError, match=r"all or part of it is not gzip data$"):
+        read_examples(path, TEXT_SPEC)
+
+
+@pytest.mark.parametrize(
+    ("archive_format", "name", "expected"),
+    [("gztar", "a.csv.gz", "tar"), ("gztar", "a.jsonl", "gzip"), ("zip", "a.txt", "zip")],
+)
+def test_archive_or_codec_that_the_extension_omits_is_named(tmp_path, archive_format, name, expected):
+    (tmp_path / "rows.csv").write_bytes(CSV.encode())
+    shutil.move(
+        shutil.make_archive(tmp_path / "archive", archive_format, tmp_path, "rows.csv"), tmp_path / name
+    )
+    with pytest.raises(InvalidInputError, match=f"contains {expected} data"):
+        read_examples(tmp_path / name, TEXT_SPEC)
 
 
 def test_parquet_page_with_a_wrong_checksum_is_refused(tmp_path):

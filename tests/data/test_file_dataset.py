@@ -1,4 +1,5 @@
 import csv
+import functools
 import gzip
 import io
 import os
@@ -15,7 +16,7 @@ from guildhall.accounting.quotas import DIGEST_SEPARATOR, count_distinct_samples
 from guildhall.config import FileSource
 from guildhall.data import formats
 from guildhall.data.batch import encode_batch
-from guildhall.data.examples import Document, Example, encode_examples, stream_documents
+from guildhall.data.examples import Document, Example, ExampleParser, encode_examples, stream_documents
 from guildhall.data.file_dataset import FileDataset
 from guildhall.data.index import blocks, file_scan, hash_set, indexer, writer
 from guildhall.data.index.catalog import Catalog
@@ -197,6 +198,51 @@ def test_append_indexes_only_new_rows_and_keeps_the_earlier_dataset(tmp_path, mo
     assert_samples(open_files(path, second), EXAMPLES)
     assert contents == [encode_lines(EXAMPLES[390:])]
     assert FileDataset(open_catalog(path), 390).digest == earlier.digest
+
+
+def test_partly_appended_gzip_member_keeps_the_generation(tmp_path):
+    path = write_examples(tmp_path / "a.jsonl.gz", EXAMPLES[:200])
+    generation = open_files(path).generation
+    member = gzip.compress(encode_lines(EXAMPLES[200:]))
+    append_bytes(path, member[:20])
+    assert_samples(open_files(path), EXAMPLES[:200])
+    append_bytes(path, member[20:])
+    assert_samples(open_files(path), EXAMPLES)
+    assert open_catalog(path).generation == generation
+
+
+@pytest.mark.parametrize("name", ["a.jsonl", "a.jsonl.gz", "a.parquet"])
+@pytest.mark.parametrize(("module", "function_name"), [(indexer, "FileScan"), (file_scan, "read_chunks")])
+def test_rewrite_after_the_check_for_changes_leaves_no_outdated_row(
+    tmp_path, monkeypatch, name, module, function_name
+):
+    path = write_examples(tmp_path / name, EXAMPLES[:100])
+    open_files(path)
+    os.utime(path, ns=(1, 1))
+    function = getattr(module, function_name)
+
+    def rewrite_file(*arguments):
+        write_examples(path, EXAMPLES[100:])
+        return function(*arguments)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(module, function_name, rewrite_file)
+        open_files(path)
+    assert_samples(open_files(path), EXAMPLES[100:])
+
+
+def test_index_of_reader_version_1_keeps_its_samples_and_gains_refused_files(path, monkeypatch):
+    respelled = [replace(example, label=f"{example.label}.00") for example in EXAMPLES]
+    write_examples(path, [*EXAMPLES[:5], respelled[5], *EXAMPLES[6:10]])
+    refused = write_examples(path.with_name("refused.csv"), respelled[20:])
+    with monkeypatch.context() as patch:
+        patch.setattr(blocks, "ExampleParser", functools.partial(ExampleParser, reader_version=1))
+        for module in file_scan, writer:
+            patch.setattr(module, "READER_VERSION", 1)
+        earlier = open_files(path, refused)
+    append_bytes(path, encode_lines(respelled[10:20]))
+    assert_samples(open_files(path, refused), EXAMPLES[:5] + EXAMPLES[6:])
+    assert FileDataset(open_catalog(path), 9).digest == earlier.digest
 
 
 def count_member_samples(*datasets):

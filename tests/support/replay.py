@@ -6,6 +6,7 @@ import pytest
 from guildhall.accounting.export_format import read_export
 from guildhall.data.batch import Batch, decode_batch
 from guildhall.data.sources import open_dataset
+from guildhall.data.tokenizer import pin_revision
 from guildhall.formats.weights import decode_weights
 from guildhall.learning.planner import get_sample_indexes
 from guildhall.learning.validation_pool import select_samples
@@ -50,7 +51,7 @@ class RecordedRun:
             self._records = ExportedLedger(read_export(export_path)).records
             self._rules = {key: client.get_profile(*key).rules for key in profile_keys}
         self._datasets = {
-            node_id: open_dataset(source, spec.model, cluster.directory / "replay-cache")
+            node_id: open_dataset(source, pin_revision(spec.model), cluster.directory / "replay-cache")
             for member in spec.members
             for node_id, source in member.get_node_sources().items()
         }

@@ -57,7 +57,8 @@ class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     tasks: Annotated[tuple[Task, ...], Meta(min_length=1)]
     # "hashing", or the name or directory of a Hugging Face tokenizer.
     tokenizer: str = "hashing"
-    # The commit of that Hugging Face repository. UNSET is not encoded, so older specs keep their bytes.
+    # The commit of that Hugging Face repository, or the revision of "hashing", for which a stored UNSET is 1.
+    # UNSET is not encoded, so older specs keep their bytes.
     revision: str | UnsetType = UNSET
     vocabulary_size: Annotated[int, Meta(ge=2)] = 8192
     sequence_length: Annotated[int, Meta(ge=1)] = 32

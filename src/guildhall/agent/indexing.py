@@ -79,9 +79,16 @@ def _poll_files(catalog: Catalog) -> None:
     logged_version = None
     logged_problems: list[str] = []
     while True:
+        generation = catalog.generation
+        had_samples = catalog.sample_count > 0
         indexer.update_index(include_growth=schedule.is_due(time.monotonic()))
+        if catalog.generation != generation or not had_samples:
+            # A rewrite may still be in progress, and its remainder must not inherit the delay of appends.
+            schedule = GrowthSchedule()
         if (version := (catalog.generation, catalog.committed_bytes)) != logged_version:
-            schedule.record_growth(time.monotonic())
+            # A commit that was not due follows from new metadata, which must not lengthen the interval.
+            if schedule.is_due(time.monotonic()):
+                schedule.record_growth(time.monotonic())
             logger.log(logging.INFO if catalog.sample_count else logging.ERROR, "%s", describe_usage(catalog))
             problems = list_problems(catalog)
             for problem in problems:

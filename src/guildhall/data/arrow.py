@@ -30,7 +30,7 @@ def read_parquet_rows(path: Path, start_row: int, chunk_bytes: int) -> Iterator[
         for batch in _read_batches(path):
             remainder = batch.slice(min(start_row, len(batch)))
             start_row = max(0, start_row - len(batch))
-            rows += remainder.to_pylist()
+            rows += _widen_floats(remainder).to_pylist()
             byte_count += remainder.nbytes
             if rows and byte_count >= chunk_bytes:
                 yield rows
@@ -43,6 +43,14 @@ def read_parquet_rows(path: Path, start_row: int, chunk_bytes: int) -> Iterator[
         raise InvalidInputError(f"is not a valid Parquet file: {error}") from None
     if rows:
         yield rows
+
+
+def _widen_floats(batch: Any) -> Any:
+    """Convert float32 through its shortest decimal form, so that 0.1 does not become 0.10000000149."""
+    for index, field in enumerate(batch.schema):
+        if pyarrow.types.is_float32(field.type):
+            batch = batch.set_column(index, field.name, batch[index].cast("string").cast("float64"))
+    return batch
 
 
 def _read_batches(path: Path) -> Iterator[Any]:

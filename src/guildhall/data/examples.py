@@ -2,8 +2,8 @@
 
 import itertools
 import math
-import unicodedata
 from collections.abc import Iterator, Sequence
+from decimal import Decimal
 from pathlib import Path
 
 import msgspec
@@ -13,15 +13,15 @@ from guildhall.accounting.manifest import ModelSpec
 from guildhall.data.batch import Batch, Indexes
 from guildhall.data.formats import parse_rows, read_chunks, read_layout
 from guildhall.data.masking import add_masks
+from guildhall.data.names import NameIndex
 from guildhall.data.paths import require_data_files
 from guildhall.data.rows import Values
 from guildhall.data.tokenizer import load_tokenizer
 from guildhall.errors import InvalidInputError
-from guildhall.formats.indexes import FileLayout
+from guildhall.formats.indexes import READER_VERSION, FileLayout
 
 # The most examples that read_examples holds in memory. Training data has no limit.
 MAX_EXAMPLE_COUNT = 1 << 20
-MAX_NAMES_IN_MESSAGE = 20
 # These determine the samples of a long text, so a change needs a new version of the index format.
 PASSAGE_CHARACTERS_PER_TOKEN = 32
 MIN_PASSAGE_LIMIT = 1024
@@ -45,41 +45,19 @@ class Document(msgspec.Struct, frozen=True, array_like=True, gc=False):
     label_index: int
 
 
-class NameIndex:
-    """Finds a task or label by name. Letter case and spacing matter only where they distinguish two."""
-
-    def __init__(self, description: str, names: Sequence[str]) -> None:
-        self._description = description
-        self._names = list(names)
-        self._indexes = {name: index for index, name in enumerate(names)}
-        self._normalized_indexes: dict[str, list[int]] = {}
-        for index, name in enumerate(names):
-            self._normalized_indexes.setdefault(_normalize_name(name), []).append(index)
-
-    def find_index(self, name: str) -> int:
-        if name in self._indexes:
-            return self._indexes[name]
-        if not name.strip() and len(self._names) == 1:
-            return 0
-        if len(indexes := self._normalized_indexes.get(_normalize_name(name), [])) == 1:
-            return indexes[0]
-        # name is not quoted, because in a file with shifted columns it is private text.
-        problem = "unknown" if name.strip() else "missing"
-        names = ", ".join(map(repr, self._names[:MAX_NAMES_IN_MESSAGE]))
-        ellipsis = ", ..." if len(self._names) > MAX_NAMES_IN_MESSAGE else ""
-        raise InvalidInputError(f"{self._description} is {problem}; expected one of {names}{ellipsis}")
-
-
 class UnlabelledExampleError(InvalidInputError):
     """The example is well-formed but has no label, and the model has no task for unlabelled text."""
 
 
 class ExampleParser:
-    def __init__(self, spec: ModelSpec) -> None:
+    def __init__(self, spec: ModelSpec, reader_version: int = READER_VERSION) -> None:
+        compares_numbers = reader_version >= 2
         self._spec = spec
-        self._tasks = NameIndex("task", [task.name for task in spec.tasks])
+        self._tasks = NameIndex("task", [task.name for task in spec.tasks], compares_numbers)
         self._default_task_name = spec.default_task_name
-        self._labels = [NameIndex(f"label of task={task.name!r}", task.labels) for task in spec.tasks]
+        self._labels = [
+            NameIndex(f"label of task={task.name!r}", task.labels, compares_numbers) for task in spec.tasks
+        ]
 
     def parse_chunk(
         self, content: bytes | list[Values], layout: FileLayout
@@ -90,7 +68,10 @@ class ExampleParser:
             if isinstance(values, str):
                 return InvalidInputError(values)
             try:
-                return self.resolve_example(_create_example({**layout.partition_values, **values}))
+                document = self.resolve_example(_create_example({**layout.partition_values, **values}))
+                if isinstance(label := values.get("label"), (float, Decimal)):
+                    self._labels[document.task_index].require_unambiguous_number(label)
+                return document
             except InvalidInputError as error:
                 return error
 
@@ -204,9 +185,11 @@ def create_batch(spec: ModelSpec, samples: Sequence[Sample]) -> Batch:
     return add_masks(spec, Batch(tokens, lengths, tasks, labels))
 
 
-def stream_documents(path: Path, spec: ModelSpec) -> Iterator[Document | InvalidInputError]:
+def stream_documents(
+    path: Path, spec: ModelSpec, reader_version: int = READER_VERSION
+) -> Iterator[Document | InvalidInputError]:
     """Yield each row's document, or an error that names the file and line. An error of the file is last."""
-    parser = ExampleParser(spec)
+    parser = ExampleParser(spec, reader_version)
     try:
         layout = read_layout(path)
         line_count = layout.header_line_count
@@ -270,11 +253,9 @@ def _get_string(values: Values, column_name: str) -> str:
     if isinstance(value, int | float):
         # Data frames turn an integer column that has missing values into floats, and those values into NaN.
         return "" if math.isnan(value) else str(value).removesuffix(".0")
+    if isinstance(value, Decimal):
+        return format(value, "f").rstrip("0").rstrip(".") if value != int(value) else str(int(value))
     if value is None:
         return ""
     type_name = "object" if isinstance(value, tuple) else type(value).__name__
     raise InvalidInputError(f"{column_name} has type {type_name}; expected a string, and one example per row")
-
-
-def _normalize_name(name: str) -> str:
-    return " ".join(unicodedata.normalize("NFKC", name).casefold().split())

@@ -1,6 +1,7 @@
 """Random access to the samples of data files of any size. A sample is tokenized when it is read."""
 
 import bisect
+import functools
 import operator
 import os
 import zlib
@@ -46,7 +47,7 @@ class FileDataset:
         self._files = catalog.files
         self._segments = catalog.segments
         self._blocks_path = catalog.directory / BLOCKS_FILE
-        self._parser = ExampleParser(catalog.spec)
+        self._get_parser = functools.cache(functools.partial(ExampleParser, catalog.spec))
         total_hash, set_hash = self._compute_hashes() if sample_count else (0, None)
         self.digest = compute_sha256(b"%b %d %d" % (catalog.encoding, sample_count, total_hash))
         if set_hash is not None:
@@ -108,7 +109,9 @@ class FileDataset:
         end, _, checksum = blocks[block_index].item()
         if state.layout and not segment.is_copied:
             data = self._read_range(state.path, segment.start + start, end - start, checksum)
-            return parse_block(self._catalog.spec, self._parser, state.layout, data)
+            return parse_block(
+                self._catalog.spec, self._get_parser(segment.reader_version), state.layout, data
+            )
         try:
             signature = read_signature(state.path)
         except OSError as error:

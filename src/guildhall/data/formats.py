@@ -5,11 +5,14 @@ Functions raise InvalidInputError for a problem of the whole file; the caller ad
 
 import codecs
 import contextlib
+import gzip
 import json
+import re
 import urllib.parse
+import zlib
 from collections.abc import Iterator
 from pathlib import Path
-from typing import BinaryIO, NamedTuple
+from typing import BinaryIO, NamedTuple, cast
 
 from msgspec.structs import replace
 
@@ -37,8 +40,21 @@ FORMATS: dict[str, FileFormat] = {
     ".txt": "text",
     ".parquet": "parquet",
 }
-CODECS = {".gz": "gzip", ".zst": "zstd"}
+CODECS = {
+    ".gz": "gzip",
+    ".gzip": "gzip",
+    ".zst": "zstd",
+    ".zstd": "zstd",
+    ".bz2": "bz2",
+    ".lz4": "lz4",
+}
 
+# These only name the cause in an error message. The extension alone selects the codec.
+_MAGIC_NUMBER_PATTERN = re.compile(
+    rb"(?P<gzip>\x1f\x8b)|(?P<zstd>\x28\xb5\x2f\xfd)|(?P<bzip2>BZh\d1AY&SY)|(?P<xz>\xfd7zXZ)"
+    rb"|(?P<lz4>\x04\x22\x4d\x18)|(?P<zip>PK\x03\x04)|(?P<tar>.{256}\0ustar)",
+    re.DOTALL,
+)
 # UTF-32 is first, because its little-endian mark begins with that of UTF-16.
 _BYTE_ORDER_MARKS = {
     "UTF-32": (codecs.BOM_UTF32_LE, codecs.BOM_UTF32_BE),
@@ -73,12 +89,12 @@ def read_layout(path: Path) -> FileLayout:
     if file_format is None:
         raise InvalidInputError(
             f"expected a file whose extension is one of {', '.join(FORMATS)}; "
-            f"{' or '.join(CODECS)} may follow that of a text file"
+            f"one of {', '.join(CODECS)} may follow that of a text file"
         )
     layout = FileLayout(file_format, CODECS.get(path.suffix.lower()), _parse_partition_values(path))
     if file_format == "parquet":
         return layout
-    with _convert_os_errors(), _open_stream(path, layout) as stream:
+    with _convert_read_errors(layout), _open_stream(path, layout) as stream:
         data = stream.read(_MAX_HEADER_BYTES)
     _require_utf8(data)
     if file_format != "delimited":
@@ -93,7 +109,7 @@ def read_layout(path: Path) -> FileLayout:
 
 def read_chunks(path: Path, layout: FileLayout, start: int) -> Iterator[Chunk]:
     """Yield the file from start on, which is layout.start or the end of an earlier chunk."""
-    with _convert_os_errors():
+    with _convert_read_errors(layout):
         if layout.format == "parquet":
             from guildhall.data.arrow import read_parquet_rows
 
@@ -167,20 +183,34 @@ def _split_stream(stream: BinaryIO, layout: FileLayout, start: int) -> Iterator[
 def _open_stream(path: Path, layout: FileLayout) -> contextlib.AbstractContextManager[BinaryIO]:
     if layout.codec is None:
         return path.open("rb")
+    if layout.codec == "gzip":
+        # PyArrow refuses the zero padding that block-oriented writers add.
+        return cast(BinaryIO, gzip.open(path))
     from guildhall.data.arrow import open_compressed_file
 
     return open_compressed_file(path, layout.codec)
 
 
 @contextlib.contextmanager
-def _convert_os_errors() -> Iterator[None]:
+def _convert_read_errors(layout: FileLayout) -> Iterator[None]:
     try:
         yield
+    except EOFError:
+        raise InvalidInputError(f"cannot be read: the {layout.codec} stream is truncated") from None
+    except (gzip.BadGzipFile, zlib.error):
+        # The message of BadGzipFile quotes the file's content.
+        raise InvalidInputError(
+            f"cannot be read: it is corrupt, or all or part of it is not {layout.codec} data"
+        ) from None
     except OSError as error:
         raise InvalidInputError(f"cannot be read: {error.strerror or error}") from error
 
 
 def _require_utf8(data: bytes) -> None:
+    if match := _MAGIC_NUMBER_PATTERN.match(data):
+        raise InvalidInputError(
+            f"contains {match.lastgroup} data, which its extension does not indicate; extract it first"
+        )
     advice = "save the file with the UTF-8 encoding"
     for encoding, marks in _BYTE_ORDER_MARKS.items():
         if data.startswith(marks):

@@ -9,6 +9,7 @@ from pathlib import Path
 from types import ModuleType
 from typing import Protocol
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from guildhall.accounting.manifest import ModelSpec
@@ -46,7 +47,10 @@ def split_tokens(tokens: list[int], max_length: int) -> list[list[int]]:
 
 
 class HashingTokenizer:
-    """Hashes each case-folded word or punctuation mark into [1, vocabulary_size)."""
+    """Hashes each case-folded word or punctuation mark into [1, vocabulary_size).
+
+    This is revision 1, which splits words at combining marks. Stored models depend on its exact tokens.
+    """
 
     digest = "hashing-1"
     special_token_counts = (0, 0)
@@ -89,15 +93,58 @@ class HashingTokenizer:
         ]
 
 
+class MarkAwareHashingTokenizer(HashingTokenizer):
+    """Revision 2: a combining mark stays in its word, and invisible formatting characters are ignored."""
+
+    digest = "hashing-2"
+    # The soft hyphen, joiners, direction controls, variation selectors and the byte order mark.
+    _IGNORED_PATTERN = re.compile(
+        r"[\xad\u034f\u061c\u180b-\u180f\u200c-\u200f\u202a-\u202e\u2060-\u206f\ufe00-\ufe0f\ufeff"
+        r"\U000e0000-\U000e0fff]"
+    )
+
+    def _find_words(self, text: str) -> list[str]:
+        if text.isascii():
+            return super()._find_words(text)
+        text = self._IGNORED_PATTERN.sub("", text).replace("\N{ZERO WIDTH SPACE}", " ")
+        # Case folding turns the Turkish capital U+0130 into an i with a second dot.
+        text = unicodedata.normalize("NFKC", text).casefold().replace("i\N{COMBINING DOT ABOVE}", "i")
+        return _compile_word_pattern().findall(text)
+
+
+_HASHING_TOKENIZERS = {"1": HashingTokenizer, "2": MarkAwareHashingTokenizer}
+
+
+@functools.cache
+def _compile_word_pattern() -> re.Pattern[str]:
+    # The re module has no class for marks. Above plane 1, the only ones are variation selectors.
+    basic_marks, supplementary_marks = (
+        "".join(each for each in map(chr, plane) if unicodedata.category(each).startswith("M"))
+        for plane in (range(0x10000), range(0x10000, 0x20000))
+    )
+    skin_tones = r"\U0001f3fb-\U0001f3ff"
+    # The lookahead avoids the linear search that re makes in a class of supplementary characters.
+    mark = rf"(?:[{basic_marks}]|(?=[^\0-\uffff])[{supplementary_marks}{skin_tones}])"
+    # Thai, Lao, Burmese, Khmer, Japanese and Chinese have no spaces between words. Each of their characters
+    # is one token with its marks, because a whole sentence would otherwise be one.
+    letter = r"[^\W\u0e00-\u0eff\u1000-\u109f\u1780-\u17ff\u3040-\u30ff\u3400-\u9fff\U00020000-\U0003ffff]"
+    return re.compile(rf"{letter}+(?:{mark}{letter}*)*|\S{mark}*")
+
+
 def load_tokenizer(spec: ModelSpec) -> Tokenizer:
     revision = spec.revision or None
     return _load_cached_tokenizer(spec.tokenizer, spec.vocabulary_size, spec.sequence_length, revision)
 
 
 def pin_revision(spec: ModelSpec) -> ModelSpec:
-    """Return spec with a commit hash as its revision, if its tokenizer names a Hugging Face repository."""
+    """Return spec with the revision to store: a commit hash, or a revision of the hashing tokenizer."""
     name = spec.tokenizer
-    if name != "hashing" and not Path(name).is_dir():
+    if name == "hashing":
+        # Every ledger stores revision 1 as an absent revision.
+        return replace(
+            spec, revision=UNSET if spec.revision == "1" else _check_revision(spec.revision or "2")
+        )
+    if not Path(name).is_dir():
         return replace(spec, revision=_import_huggingface(name).resolve_commit(name, spec.revision or None))
     if spec.revision:
         raise InvalidInputError(
@@ -106,12 +153,21 @@ def pin_revision(spec: ModelSpec) -> ModelSpec:
     return spec
 
 
+def _check_revision(revision: str) -> str:
+    if revision not in _HASHING_TOKENIZERS:
+        raise InvalidInputError(
+            f"revision={revision!r} requires a Hugging Face repository; "
+            f"tokenizer='hashing' has the revisions {list(_HASHING_TOKENIZERS)}"
+        )
+    return revision
+
+
 @functools.lru_cache(maxsize=4)
 def _load_cached_tokenizer(
     name: str, vocabulary_size: int, sequence_length: int, revision: str | None
 ) -> Tokenizer:
     if name == "hashing":
-        return HashingTokenizer(vocabulary_size, sequence_length)
+        return _HASHING_TOKENIZERS[_check_revision(revision or "1")](vocabulary_size, sequence_length)
     module = _import_huggingface(name)
     tokenizer: Tokenizer = module.HuggingFaceTokenizer(name, vocabulary_size, sequence_length, revision)
     return tokenizer

@@ -69,7 +69,9 @@ def write_version_1_indexes(
     for path in filter(Path.is_file, paths):
         index_directory = _get_index_directory(directory, path)
         index_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        documents = (each for each in stream_documents(path, spec) if isinstance(each, Document))
+        documents = (
+            each for each in stream_documents(path, spec, reader_version=1) if isinstance(each, Document)
+        )
         digest = hashlib.sha256()
         with (index_directory / "rebuilt.index").open("wb") as stream:
             for document in itertools.islice(documents, sample_count):

@@ -19,6 +19,9 @@ from guildhall.formats.versions import INDEX_FORMAT
 CATALOG_FILE = "catalog"
 BLOCKS_FILE = "blocks"
 GENERATION_BYTES = 16
+# Increment this when more rows or files become valid. A segment counts only the rows that were valid when it
+# was indexed, so its blocks must be parsed by the same rules. Version 2 compares numeric names by value.
+READER_VERSION = 2
 # Both ends are exclusive and relative to the segment. checksum is the CRC-32 of the block's bytes.
 BLOCK_DTYPE = np.dtype([("byte_end", "<u4"), ("passage_end", "<u4"), ("checksum", "<u4")])
 
@@ -83,6 +86,8 @@ class FileState(msgspec.Struct, frozen=True, array_like=True):
     invalid_rows: tuple[tuple[int, str], ...] = ()
     # Why the file is not used from end on.
     problem: str = ""
+    # The READER_VERSION that found problem.
+    reader_version: int = 1
 
 
 class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -102,6 +107,7 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     total_hash: int
     # Unlike total_hash, it does not depend on the order. None throughout a generation that version 2 began.
     total_set_hash: int | None = None
+    reader_version: int = 1
 
 
 class Progress(msgspec.Struct, frozen=True, array_like=True):

@@ -18,13 +18,11 @@ def has_indexed_content(
     Of a seekable file that grew, only the first and last segment are compared. An edit between them
     never reaches training, because each read compares the checksum of its block.
     """
+    if state.layout and not state.layout.is_seekable:
+        return has_copied_content(path, state)
     try:
-        layout = read_layout(path)
-        if layout != state.layout:
+        if read_layout(path) != state.layout:
             return False
-        if not layout.is_seekable:
-            checksum = compute_checksum(path, 0, state.signature.size)
-            return checksum is not None and checksum == state.checksum
         if signature.size > state.signature.size:
             segments = [segments[0], segments[-1]]
         return not _is_line_continued(path, state.end) and all(
@@ -32,6 +30,11 @@ def has_indexed_content(
         )
     except (InvalidInputError, OSError):
         return False
+
+
+def has_copied_content(path: Path, state: FileState) -> bool:
+    """Return whether path, which is not seekable, still begins with the bytes that state describes."""
+    return state.checksum is not None and compute_checksum(path, 0, state.signature.size) == state.checksum
 
 
 def compute_checksum(path: Path, start: int, end: int) -> int | None:

@@ -13,10 +13,10 @@ from guildhall.data.examples import describe_location
 from guildhall.data.formats import Chunk, parse_rows, read_chunks, read_layout
 from guildhall.data.index.blocks import MAX_STORED_INVALID_ROWS, IndexedChunk, index_chunk
 from guildhall.data.index.catalog import read_signature
-from guildhall.data.index.changes import compute_checksum
+from guildhall.data.index.changes import compute_checksum, has_copied_content
 from guildhall.data.index.writer import IndexWriter
 from guildhall.errors import InvalidInputError
-from guildhall.formats.indexes import FileLayout, FileState
+from guildhall.formats.indexes import READER_VERSION, FileLayout, FileState, Signature
 
 # An unterminated last row is used once its file has not been modified for this long.
 NEW_FILE_IDLE_SECONDS = 6.0
@@ -26,15 +26,25 @@ MAX_WITHHELD_CHUNK_COUNT = 256
 
 
 class FileScan:
-    def __init__(self, path: Path, file_index: int, state: FileState, writer: IndexWriter) -> None:
-        """state has the file's current signature."""
+    def __init__(
+        self, path: Path, file_index: int, state: FileState, signature: Signature, writer: IndexWriter
+    ) -> None:
+        """state is the committed one. Under signature, the file begins with the content of state."""
         self._path = path
         self._file_index = file_index
         self._writer = writer
+        self._committed_state = state
         self._is_new = not state.end
         self._withheld_chunks: list[IndexedChunk] = []
         # Without and with the withheld chunks.
-        self._accepted_state = replace(state, is_complete=False, checksum=None, problem="")
+        self._accepted_state = replace(
+            state,
+            signature=signature,
+            is_complete=False,
+            checksum=None,
+            problem="",
+            reader_version=READER_VERSION,
+        )
         self._state = self._accepted_state
         self._is_finished = False
 
@@ -47,13 +57,16 @@ class FileScan:
 
     def submit_chunks(self, spec: ModelSpec, executor: Executor) -> Iterator[Callable[[], None]]:
         """Yield callbacks that pass results to the writer. Call each once, in order, at any later time."""
+        signature = self._state.signature
         checksum = None
         problem = ""
         is_complete = True
         try:
-            layout = read_layout(self._path)
+            # read_layout fails on a small compressed file while a stream is being appended to it.
+            known_layout = self._state.layout if self._state.row_counts.valid else None
+            layout = known_layout or read_layout(self._path)
             if not layout.is_seekable:
-                checksum = executor.submit(compute_checksum, self._path, 0, self._state.signature.size)
+                signature, checksum = self._identify_content()
             for chunk in read_chunks(self._path, layout, self._state.end or layout.start):
                 if len(self._withheld_chunks) >= MAX_WITHHELD_CHUNK_COUNT:
                     break
@@ -67,7 +80,20 @@ class FileScan:
             problem = str(error)
             # An error of the operating system may end without a change of the file.
             is_complete = getattr(error.__cause__ or error, "errno", None) is None
-        yield functools.partial(self._finish_file, checksum, problem, is_complete)
+        yield functools.partial(self._finish_file, signature, checksum, problem, is_complete)
+
+    def _identify_content(self) -> tuple[Signature, int | None]:
+        """Return the current signature and checksum of a file that is not seekable.
+
+        Call this before reading rows. Beside the checksum of a later rewrite, outdated rows would pass
+        every check, and the rewrite would count as an append.
+        """
+        signature = read_signature(self._path)
+        checksum = compute_checksum(self._path, 0, signature.size)
+        is_verified = self._is_new or signature == self._state.signature
+        if not is_verified and not has_copied_content(self._path, self._committed_state):
+            raise InvalidInputError("was edited while it was being indexed")
+        return signature, checksum
 
     def _wait_for_last_row(self, layout: FileLayout, chunk: Chunk) -> bool:
         """Return whether the unterminated chunk is a whole row rather than a write in progress."""
@@ -105,7 +131,9 @@ class FileScan:
             self._writer.update_file(self._file_index, self._state, self._withheld_chunks)
             self._withheld_chunks = []
 
-    def _finish_file(self, checksum: Future[int | None] | None, problem: str, is_complete: bool) -> None:
+    def _finish_file(
+        self, signature: Signature, checksum: int | None, problem: str, is_complete: bool
+    ) -> None:
         if self._withheld_chunks:
             counts = self._state.row_counts
             line_number, cause = self._state.invalid_rows[0]
@@ -117,7 +145,8 @@ class FileScan:
         state = replace(
             self._accepted_state,
             is_complete=is_complete,
-            checksum=checksum.result() if checksum else None,
+            signature=signature,
+            checksum=checksum,
             problem=problem,
         )
         self._writer.update_file(self._file_index, state, [])

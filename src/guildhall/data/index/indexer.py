@@ -20,7 +20,7 @@ from guildhall.data.index.hash_set import HashSet
 from guildhall.data.index.writer import IndexWriter, lock_index, reset_index
 from guildhall.data.paths import list_data_files
 from guildhall.errors import InvalidInputError
-from guildhall.formats.indexes import FileState, Progress, Segment, Signature
+from guildhall.formats.indexes import READER_VERSION, FileState, Progress, Segment, Signature
 from guildhall.system.limits import count_available_cores
 from guildhall.system.runtime import exit_with_parent
 
@@ -150,9 +150,9 @@ class Indexer:
         for path, signature in signatures.items():
             index = indexes[path] if path in indexes else next(new_indexes)
             state = files.get(index) or FileState(path, signature)
-            if not state.is_complete or state.signature != signature:
-                state = replace(state, signature=signature)
-                scans.append(FileScan(Path(os.fsdecode(path)), index, state, writer))
+            has_outdated_problem = state.problem and state.reader_version < READER_VERSION
+            if not state.is_complete or state.signature != signature or has_outdated_problem:
+                scans.append(FileScan(Path(os.fsdecode(path)), index, state, signature, writer))
         return scans
 
     def _create_executor(self, byte_count: int) -> Executor:

@@ -18,6 +18,7 @@ from guildhall.formats.indexes import (
     BLOCKS_FILE,
     CATALOG_FILE,
     GENERATION_BYTES,
+    READER_VERSION,
     Commit,
     FileState,
     Progress,
@@ -129,4 +130,5 @@ class IndexWriter:
             total_sample_count=self._total_sample_count,
             total_hash=self._total_hash,
             total_set_hash=self._total_set_hash,
+            reader_version=READER_VERSION,
         )

@@ -1,0 +1,79 @@
+"""Matches the task or label of a row to a name in the model."""
+
+import re
+import unicodedata
+from collections.abc import Sequence
+from decimal import Decimal
+
+from guildhall.errors import InvalidInputError
+
+MAX_NAMES_IN_MESSAGE = 20
+
+# By decimal separator and group separator.
+_NUMBER_PATTERNS = {
+    (point, group): re.compile(
+        rf"[+-]?(?=[{point}]?\d)(\d*|[1-9]\d?\d?([{group} ]\d\d\d)+)([{point}]\d*)?(e[+-]?\d\d?\d?)?"
+    )
+    for point, group in ((".", ","), (",", "."))
+}
+
+
+class NameIndex:
+    """Letter case, spacing and the notation of a number matter only where they distinguish two names."""
+
+    def __init__(self, description: str, names: Sequence[str], compares_numbers: bool) -> None:
+        self._description = description
+        self._names = list(names)
+        # Also caches each other spelling that has matched.
+        self._indexes = {name: index for index, name in enumerate(names)}
+        self._normalized_indexes: dict[str, list[int]] = {}
+        self._number_indexes: dict[Decimal | float | None, list[int]] = {}
+        for index, name in enumerate(map(_normalize_name, names)):
+            self._normalized_indexes.setdefault(name, []).append(index)
+            if compares_numbers and (number := _parse_number(name)) is not None:
+                self._number_indexes.setdefault(number, []).append(index)
+
+    def find_index(self, name: str) -> int:
+        if name in self._indexes:
+            return self._indexes[name]
+        if not name.strip() and len(self._names) == 1:
+            return 0
+        indexes = self._list_matches(_normalize_name(name))
+        if len(indexes) == 1:
+            self._indexes[name] = indexes[0]
+            return indexes[0]
+        # name is not quoted, because in a file with shifted columns it is private text.
+        problem = "unknown" if name.strip() else "missing"
+        names = ", ".join(map(repr, self._names[:MAX_NAMES_IN_MESSAGE]))
+        ellipsis = ", ..." if len(self._names) > MAX_NAMES_IN_MESSAGE else ""
+        advice = f"; it could mean {len(indexes)} of them, so spell it exactly" if indexes else ""
+        raise InvalidInputError(
+            f"{self._description} is {problem}; expected one of {names}{ellipsis}{advice}"
+        )
+
+    def require_unambiguous_number(self, number: float | Decimal) -> None:
+        """A value of a numeric type has no spelling that could distinguish "1.1" from "1.10"."""
+        if len(indexes := self._number_indexes.get(float(number), [])) > 1:
+            names = " and ".join(repr(self._names[index]) for index in indexes)
+            raise InvalidInputError(
+                f"{self._description} is a number that equals {names}; store the column as strings"
+            )
+
+    def _list_matches(self, name: str) -> list[int]:
+        if name in self._normalized_indexes:
+            return self._normalized_indexes[name]
+        numbers = {_parse_number(name, *separators) for separators in _NUMBER_PATTERNS}
+        return [index for number in numbers for index in self._number_indexes.get(number, [])]
+
+
+def _normalize_name(name: str) -> str:
+    return " ".join(unicodedata.normalize("NFKC", name).casefold().split())
+
+
+def _parse_number(name: str, point: str = ".", group: str = ",") -> Decimal | float | None:
+    name = name.replace("\N{MINUS SIGN}", "-")
+    if not _NUMBER_PATTERNS[point, group].fullmatch(name):
+        return None
+    number = Decimal(name.replace(group, "").replace(" ", "").replace(point, "."))
+    # Long identifiers need every digit, whereas NumPy writes 0.1 as 1.000000000000000056e-01.
+    return number if number == number.to_integral_value() else float(number)
