@@ -13,6 +13,7 @@ from unittest.mock import Mock
 import numpy as np
 import psutil
 import pytest
+import torch
 
 from guildhall.dataplane.arena import Arena, ExpiredHandleError
 from guildhall.errors import GuildhallError, InvalidInputError
@@ -93,10 +94,10 @@ def create_pid_vector(_):
     return np.full(9, os.getpid())
 
 
-def exhaust_first_scorer_memory(_, marker_path):
+def exhaust_first_scorer_memory(_, marker_path, allocate):
     with contextlib.suppress(FileExistsError):
         marker_path.touch(exist_ok=False)
-        raise MemoryError
+        allocate(1 << 60)
     return "result"
 
 
@@ -181,12 +182,12 @@ async def test_job_is_repeated_if_its_scorer_exits_before_the_result_is_read(tmp
         assert (await job).value[0] == await queue.run_job(Priority.NORMAL, get_pid) != pid
 
 
+@pytest.mark.parametrize("allocate", [bytearray, torch.empty])
 @run_async
-async def test_job_is_repeated_if_its_scorer_runs_out_of_memory(tmp_path):
+async def test_job_is_repeated_if_its_scorer_runs_out_of_memory(tmp_path, allocate):
     async with start_queue(tmp_path) as queue:
-        assert (
-            await queue.run_job(Priority.NORMAL, exhaust_first_scorer_memory, tmp_path / "marker") == "result"
-        )
+        job = queue.run_job(Priority.NORMAL, exhaust_first_scorer_memory, tmp_path / "marker", allocate)
+        assert await job == "result"
 
 
 @pytest.mark.parametrize("lock_name", LOCKS)

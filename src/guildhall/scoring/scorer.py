@@ -18,6 +18,7 @@ from guildhall.errors import GuildhallError, InvalidInputError
 from guildhall.formats.wire.peer_messages import SharedDescriptor
 from guildhall.models.flat import FlatModel
 from guildhall.scoring.pipes import JOB_RECORD, REPLY_HEADER, Job, Reply, decode_job_record
+from guildhall.system.limits import is_limit_error
 from guildhall.system.runtime import exit_with_parent
 
 BACKGROUND_NICENESS = 19
@@ -70,10 +71,10 @@ class _Scorer:
             reply = Reply(
                 token, self._share_result(shared_job, result) if job.shares_result else result, None
             )
-        except MemoryError:
-            # The scorer exits, so the job is repeated as if the kernel had killed it.
-            raise
         except Exception as error:
+            if is_limit_error(error):
+                # The scorer exits, so the job is repeated as if the kernel had killed it.
+                raise
             # The model is user code that may raise anything. So may a job whose inputs were released.
             shared_job.verify()
             if not isinstance(error, GuildhallError):
