@@ -120,6 +120,17 @@ def test_shorter_round_trip_needs_more_visits_to_count_as_distance(round_trips, 
     assert record_steps([(each + 0.04, each) for each in round_trips]).distance_seconds[0] == expected_seconds
 
 
+def test_queueing_of_all_visits_does_not_count_as_distance():
+    estimate = DurationEstimate()
+    estimate.add_members(4)
+    round_trips = np.array([0.3, 0.15, 0.1, 0.08])
+    for _ in range(32):
+        visits = Visits(np.arange(4), np.zeros(4, int), ONES[:4], QUOTAS[:4], round_trips + 0.04, round_trips)
+        estimate.record_step(visits, 0.4)
+
+    assert (estimate.distance_seconds > 0.05).tolist() == [True, False, False, False]
+
+
 def test_longer_route_is_no_overrun_even_after_earlier_overruns():
     estimate = record_steps([(1, 0.001)] * 3 + [(0.04, 0.001), (0.94, 0.9)])
     assert not estimate.overrun_seconds.any()

@@ -21,6 +21,8 @@ MIN_VISIT_COUNT = 3
 # A round trip counts as distance once consecutive visits have spent this long on it. A long one thus counts
 # soon, and one that queueing could explain only after many visits.
 EVIDENCE_SECONDS = 1.5
+# On saturated hosts every visit queues, so distance must also exceed this multiple of the lower quartile.
+MIN_DISTANCE_RATIO = 2.0
 # A member's nodes are slow if its latest visit overran, and MIN_VISIT_COUNT of this many did.
 HISTORY_LENGTH = 32
 # The same for spikes of the round trip. A route that becomes longer causes MIN_VISIT_COUNT - 1 of them.
@@ -112,7 +114,8 @@ class DurationEstimate:
         if not len(indexes):
             return
         is_measured = visits.round_trip_seconds > 0
-        self._record_round_trips(indexes[is_measured], visits.round_trip_seconds[is_measured])
+        if is_measured.any():
+            self._record_round_trips(indexes[is_measured], visits.round_trip_seconds[is_measured])
         round_trips = self.round_trip_seconds[indexes]
         work_seconds = np.maximum(visits.visit_seconds - round_trips, 1e-6)
         if is_measured.any():
@@ -156,7 +159,11 @@ class DurationEstimate:
         # One measurement suffices to show that a member is too near to ever give that evidence.
         least_seconds = self.min_round_trip_seconds[indexes]
         near_seconds = least_seconds * (least_seconds * HISTORY_LENGTH < EVIDENCE_SECONDS)
-        self.distance_seconds[indexes] = np.maximum((minima * is_evident).max(axis=1), near_seconds)
+        distances = np.maximum((minima * is_evident).max(axis=1), near_seconds)
+        recent = self._round_trip_history[:, -RECENT_COUNT:]
+        is_common = distances < MIN_DISTANCE_RATIO * _compute_quantile(recent[recent > 0], 0.25)
+        distances[is_common] = distances[is_common].clip(max=EVIDENCE_SECONDS / HISTORY_LENGTH)
+        self.distance_seconds[indexes] = distances
 
     def _compute_allowances(self, visits: Visits, work_seconds: Floats) -> Floats:
         """A worker that stalls delays all of its visits, which is not the fault of their members."""
