@@ -77,6 +77,25 @@ Scoring one visit as several small updates would, but it changes the entry forma
 
 The loss target is 0.25 for synthetic data and 1.0 for text. Without periods, seed 1 needed 124 and 145 steps; with the unbounded mix, 121 and 152.
 
+## Looser bounds, which lost
+
+The bound is expensive in a cooperative's first minute: one member at 0.3, 0.55 and 0.9 s leaves the others 68, 41 and 19% of their rate.
+We therefore tried two looser ones on clusters of 400 identical members. Figures cover steps 0 to 1,000.
+
+| Bound | Commit | Distant members | Net score | Settlement weight |
+| --- | --- | --- | --- | --- |
+| A sixteenth of the steps and of the batch (kept) | | 40 at period 4 | 102, 102, 99 | |
+| Period 1 before step 32, then an eighth of the batch | d78d525 | 8 at period 32 | 105, 104, **133** | 105, 102, **124** |
+| An eighth of the steps and of the batch | a1dabac | 20 at period 4 | **125, 84** | **117, 90** |
+| | | 4 at period 32 | **123, 80** | **116, 86** |
+
+The last two runs had only 8 cores, and were invalid because some nearby members had periods too. Steps 0 to 31 hold 90 to 93% of the credit, and the
+133% came from one spike in step 32. A replay of three runs had predicted 97 to 104% for an eighth, so three seeds are too few to find such spikes.
+The same replay gives 96 to 105% for period 1 before step 32 and a quarter of the steps afterward, with 68 waits instead of 112. It was not run on a cluster.
+
+From step 128 on, members of period 32 had net scores of 114 to 213%, and settlement weights of 103 to 112%. We had expected less than 100.
+The likely cause is that a large visit is clipped less often.
+
 ## Still open
 
 - The bound of 90 to 110% is shown only for windows that start at step 0. After convergence, identical nearby members differ by more than that.

@@ -50,7 +50,7 @@ A change now has no effect while more than 200 steps remain, and no replay pause
 | Joins 30 steps before the pause | 8, 2, 5 | 81, 22, 51 after a month of one step |
 | Leaves during the pause | Unchanged, then 0 | Any other member can end that pay by causing a step |
 | Four members with a quarter of the rows each, together | 88-104 | |
-| Has period 16 without need | 59, 65, 83 in the first month | 60, 70, 87 over 1,000 steps; 51, 58, 73 under the monthly rule. An honest member with that period loses as much. |
+| Has period 16 without need | 59, 65, 83 in the first month | 60, 70, 87 over 1,000 steps; 51, 58, 73 under the monthly rule. The experiment forced the period from step 0, with a quarter of the batch; `max_period_share` allows such a member a period of 4. |
 | Vetoes all 600 steps, then resumes training once a month | 43-46, 70-84, 92-109 | In the three months |
 | Resumes for 200 steps while all other agents are stopped; for 600 | 186-197; 362-373 | Computed by marking the others' entries as skipped |
 | 40% random labels while one task has no data | 110, 109, 110 | Probably because noise slows the rise of that task's loss |

@@ -37,7 +37,7 @@ POLICY_MIGRATION = Migration(
         "task_weights": {},
         # Periods keep every gradient fresh and every member's quota, so they suit any earlier policy.
         "max_period": 128,
-        "max_period_share": 0.125,
+        "max_period_share": 0.0625,
         **VERSION_2_POLICY_MIGRATION.added,
     },
     removed=(),
