@@ -53,6 +53,25 @@ With a new node in every step, every failure of any node cost a hedge. Ten worke
 - **That two timers suffice for a slow model.** Its visits mostly wait for a core, so the timeout is several seconds, and each absent node cost that much:
   6.4 s per step instead of 1.7 with MiniLM. A long request therefore also fails when its node does not answer a ping.
 - **That a member has one distance.** A node that was delayed in step 0 made its member seem distant, and stayed in use. Nodes are now compared by their pings.
+- **That 1.5 s of evidence excludes queueing.** With 20 skills, the median round trip of members on the same machine is 110 ms, and two of three runs gave
+  one of them a period. A distance must now also exceed twice the lower quartile of all round trips.
+
+## One machine
+
+On 32 cores with AVX-512, a step takes 87 ms and 2.05 CPU seconds, so a quarter of the cores' time is idle. Twice the rate of a440644 would take 89% utilization.
+The median worker never idles during a step: it computes for 64 ms and waits 23 ms for a core, in an instrumented run. Its requests are sent after 29 ms, the probes are ready
+after 32, its last visit ends after 73, and its last verdict after 82. These variants alternated within one run, except for the first. None was committed.
+
+| Variant | Change of the step, ms |
+| --- | --- |
+| 19 workers instead of 11 (one run each; the read p99 rose from 36 to 45 ms) | -6 |
+| Scores at idle priority | -0.5, -3.7, -1.3 |
+| Hedging after 0.65 expected visits | +2.4, -1.9, -1.4 |
+| Members with rules and large quotas first | -2.3, +0.7, +1.6 |
+| Agents at idle priority; workers at the highest priority | +8; -1 |
+| Each worker pinned to a core | -7 |
+
+Pinning had [lost before](host-arena.md), and would make the workers of two clusters on one machine share cores.
 
 ## Many hosts
 
