@@ -7,7 +7,7 @@ kernel. They cannot show what happens when a replica, an etcd member, the leader
 or when a real file system drops etcd's unsynchronized writes.
 
 The first campaign follows. The [second](#second-campaign-after-optimization) repeats it on the optimized code, and the
-[third](#third-campaign) after the failover fixes. The [fourth](#fourth-campaign) covers periods and reads without the Raft log.
+[third](#third-campaign) after the failover fixes. The [fourth](#fourth-campaign) covers periods and reads without the Raft log. The [fifth](#fifth-campaign) repeats the check on later code.
 
 ## Set-up
 
@@ -206,3 +206,31 @@ and no period exceeds a sixteenth of the steps so far. The ledger was exported f
 - **A restarted replica waits for the unreachable one**, by design: it must prove its disk before it votes. Commits resumed 1 to 3 s after the partition ended.
 - **After a restart of all service processes, the first commit took 16.1, 15.3 and 16.5 s.** In the first case, the ledger served after 4.8 s, a leader existed after 7.6 s,
   the last worker had loaded after 14.9 s, and the step took 1.2 s. Loading the workers is the critical path.
+
+## Fifth campaign
+
+Commit 3743d6d, seed 3355640180, on hosts of the fourth campaign's sizes. Of 400 members, 20 were 200 ms away and one 550 ms. One run of 365 s had 19 faults and
+six month closes. It began after about 1,350 steps without faults, and the export followed a power loss of every service host.
+
+**No guarantee was violated.** 93,562 operations were checked against 2,126 steps, the audit passed, and four steps were recomputed (1,536 verdicts; largest score error 1.6e-9).
+The participation conditions held, and no distant member missed a due step. One step, while a compute host restarted, skipped five members as `slow_nodes` and was not counted.
+602 reads were never answered, all of them scheduled in the first 5 s of the full outage.
+
+**The latency targets were missed.** 15 of 18 faults of one host exceeded the commit gap of 2 s, and 14 exceeded a read or edit p99 of 300 ms.
+
+| Fault | Commit gap, s | Read p99, ms | Edit p99, ms |
+| --- | --- | --- | --- |
+| The leader's host loses power | 3.88, 2.75, 2.80 | 4,922, 716, 2,678 | 2,527, 397, 1,548 |
+| The leader's host is paused | 4.22, 3.23, 2.60 | 4,127, 422, 2,615 | 3,709, 282, 4,644 |
+| The leader's host is partitioned | 3.04, 3.95, 2.63 | 891, 3,714, 1,822 | 1,181, 1,947, 1,345 |
+| A compute host loses power | 2.43, 2.84, 2.13 | 303, 281, 272 | 281, 330, 232 |
+| A compute host is paused | 3.05, 2.19, 1.70 | 339, 341, 282 | 198, 370, 289 |
+| A compute host is partitioned | 1.74, 2.24, 1.88 | 311, 298, 285 | 290, 238, 124 |
+| All 11 hosts lose power, and restart about 5 s later | 36.3 | 15,424 | 18,323 |
+
+- **The machines were probably slower than in the fourth campaign.** The run committed 2.07 steps/s. The hypervisor withheld 47% of the CPU time that one compute host requested,
+  and that host needed 35 s to start its processes, against 5 to 15 s for the others. No earlier commit ran on these machines, so the run neither shows nor excludes a regression.
+- **Reads were slowest when the leader's host also ran an API server.** Those five faults had a read p99 of 2.6 to 4.9 s, and the other four 0.4 to 1.8 s. The cause is not confirmed.
+- After the full outage, the ledger served and had a leader 11 s after the restart. The first commit took another 20 s.
+
+The run had no damaged disks, clock skew, one-way partitions, five replicas or restore.
