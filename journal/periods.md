@@ -54,7 +54,9 @@ With a new node in every step, every failure of any node cost a hedge. Ten worke
   6.4 s per step instead of 1.7 with MiniLM. A long request therefore also fails when its node does not answer a ping.
 - **That a member has one distance.** A node that was delayed in step 0 made its member seem distant, and stayed in use. Nodes are now compared by their pings.
 - **That 1.5 s of evidence excludes queueing.** With 20 skills, the median round trip of members on the same machine is 110 ms, and two of three runs gave
-  one of them a period. A distance must now also exceed twice the lower quartile of all round trips.
+  one of them a period. A distance must now also exceed twice the lower quartile of all round trips. **That does not suffice:** with 400 members on 8 cores, three of three runs
+  still gave nearby members a period. Also requiring a distance to exceed a typical visit left 63 to 96 such findings per run, and was not committed. The members' indexes are low,
+  so they probably wait until their worker has sent all other requests. Rotating the order of visits should cure that, and was not tried.
 
 ## One machine
 
