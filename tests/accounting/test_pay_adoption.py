@@ -3,15 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
-from guildhall.accounting.audit import audit_export
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.events import NodeDataChanged, PayRulesAdopted, PayRulesScheduled, PolicyChanged
 from guildhall.accounting.pay_audit import MAX_UNPINNED_STEP_COUNT
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.errors import ConflictError, IntegrityError
-from guildhall.ledger.export import stream_export
 from tests.support.coroutines import run_async
-from tests.support.memory_ledger import FIRST_MONTH, MEMBER_IDS, MemoryLedger
+from tests.support.memory_ledger import FIRST_MONTH, MEMBER_IDS, MemoryLedger, audit_ledger
 
 SCORES = {"alder": 100, "birch": 200, "cedar": 9700}
 SECOND_MONTH = "2027-02"
@@ -27,11 +25,6 @@ async def create_scheduled_ledger():
         await ledger.metadata.append_change(change)
     await ledger.commit_step(SCORES)
     return ledger
-
-
-async def audit_ledger(ledger, path):
-    path.write_bytes(b"".join([chunk async for chunk in stream_export(ledger)]))
-    return audit_export(path)
 
 
 @run_async

@@ -6,13 +6,11 @@ import msgspec
 import pytest
 
 from guildhall.accounting.adjustments import Adjustment
-from guildhall.accounting.audit import audit_export
 from guildhall.errors import ConflictError, IntegrityError, InvalidInputError, NotFoundError
-from guildhall.ledger.export import stream_export
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.keyspace.transactions import Put
 from tests.support.coroutines import run_async
-from tests.support.memory_ledger import FIRST_MONTH, MEMBER_IDS, MemoryLedger
+from tests.support.memory_ledger import FIRST_MONTH, MEMBER_IDS, MemoryLedger, audit_ledger
 
 
 def create_adjustment(discount_percent, member_id="alder", reason="Copied rows", timestamp=1.0):
@@ -30,11 +28,6 @@ async def create_ended_ledger(seed=0):
     await ledger.commit_step(dict.fromkeys(MEMBER_IDS, 100))
     await ledger.treasury.end_month(FIRST_MONTH)
     return ledger
-
-
-async def audit_ledger(ledger, path):
-    path.write_bytes(b"".join([chunk async for chunk in stream_export(ledger)]))
-    return audit_export(path)
 
 
 @run_async

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import numpy as np
 
 from guildhall.accounting import events
+from guildhall.accounting.audit import audit_export
 from guildhall.accounting.control import apply_events
 from guildhall.accounting.entries import Reason, Status, create_entries, decode_entries, encode_entries
 from guildhall.accounting.fingerprints import Fingerprinter
@@ -19,6 +20,7 @@ from guildhall.errors import ExpiredError, FencedError
 from guildhall.formats.weights import decode_weights, encode_weights
 from guildhall.ledger.control.control_log import add_initial_changes
 from guildhall.ledger.control.metadata import MetadataStore
+from guildhall.ledger.export import stream_export
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.months.treasury import Treasury
 from guildhall.ledger.training.leadership import Leadership
@@ -192,3 +194,8 @@ def _create_genesis_events(time_zone, currency):
     for member_id in MEMBER_IDS:
         changes += [events.MemberAdmitted(member_id), events.NodeEnrolled(member_id, "node", ("1",))]
     return tuple(events.Event(sequence, change) for sequence, change in enumerate(changes, 1))
+
+
+async def audit_ledger(ledger, path):
+    path.write_bytes(b"".join([chunk async for chunk in stream_export(ledger)]))
+    return audit_export(path)

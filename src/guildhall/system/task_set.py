@@ -21,9 +21,8 @@ class TaskSet:
 
     def start_redundant_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         """Start a task that nobody awaits if another one answers first. Its exception is not logged."""
-        task = asyncio.create_task(coroutine)
-        self._tasks.add(task)
-        task.add_done_callback(self._release_redundant_task)
+        task = self.start_task(coroutine)
+        task.add_done_callback(lambda ended: ended.cancelled() or ended.exception())
         return task
 
     def cancel_tasks(self) -> None:
@@ -34,8 +33,3 @@ class TaskSet:
         """Cancel all tasks and wait until they have ended."""
         self.cancel_tasks()
         await asyncio.gather(*self._tasks, return_exceptions=True)
-
-    def _release_redundant_task(self, task: asyncio.Task[Any]) -> None:
-        self._tasks.discard(task)
-        if not task.cancelled():
-            task.exception()
