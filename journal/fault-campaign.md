@@ -229,7 +229,7 @@ The participation conditions held, and no distant member missed a due step. One 
 | All 11 hosts lose power, and restart about 5 s later | 36.3 | 15,424 | 18,323 |
 
 - **The machines were probably slower than in the fourth campaign.** The run committed 2.07 steps/s. The hypervisor withheld 47% of the CPU time that one compute host requested,
-  and that host needed 35 s to start its processes, against 5 to 15 s for the others. No earlier commit ran on these machines, so the run neither shows nor excludes a regression.
+  and that host needed 35 s to start its processes, against 5 to 15 s for the others. Two of the three core hosts lost 61% and 77%. No earlier commit ran on these machines, so the run neither shows nor excludes a regression.
 - **Reads were slowest when the leader's host also ran an API server.** Those five faults had a read p99 of 2.6 to 4.9 s, and the other four 0.4 to 1.8 s. The cause is not confirmed.
 - After the full outage, the ledger served and had a leader 11 s after the restart. The first commit took another 20 s.
 
