@@ -1,13 +1,15 @@
 """Matches the task or label of a row to a name in the model."""
 
 import re
-import unicodedata
 from collections.abc import Sequence
 from decimal import Decimal
 
+from guildhall.data.normalization import normalize_text
 from guildhall.errors import InvalidInputError
 
 MAX_NAMES_IN_MESSAGE = 20
+# A spelling that exceeds the longest name by more characters is unknown, without being normalized or parsed.
+MAX_EXTRA_NAME_LENGTH = 1024
 
 # By decimal separator and group separator.
 _NUMBER_PATTERNS = {
@@ -24,6 +26,7 @@ class NameIndex:
     def __init__(self, description: str, names: Sequence[str], compares_numbers: bool) -> None:
         self._description = description
         self._names = list(names)
+        self._max_length = max(map(len, names), default=0) + MAX_EXTRA_NAME_LENGTH
         # Also caches each other spelling that has matched.
         self._indexes = {name: index for index, name in enumerate(names)}
         self._normalized_indexes: dict[str, list[int]] = {}
@@ -36,14 +39,15 @@ class NameIndex:
     def find_index(self, name: str) -> int:
         if name in self._indexes:
             return self._indexes[name]
-        if not name.strip() and len(self._names) == 1:
+        spelling = name.strip()
+        if not spelling and len(self._names) == 1:
             return 0
-        indexes = self._list_matches(_normalize_name(name))
+        indexes = self._list_matches(_normalize_name(spelling)) if len(spelling) <= self._max_length else []
         if len(indexes) == 1:
             self._indexes[name] = indexes[0]
             return indexes[0]
         # name is not quoted, because in a file with shifted columns it is private text.
-        problem = "unknown" if name.strip() else "missing"
+        problem = "unknown" if spelling else "missing"
         names = ", ".join(map(repr, self._names[:MAX_NAMES_IN_MESSAGE]))
         ellipsis = ", ..." if len(self._names) > MAX_NAMES_IN_MESSAGE else ""
         advice = f"; it could mean {len(indexes)} of them, so spell it exactly" if indexes else ""
@@ -67,7 +71,7 @@ class NameIndex:
 
 
 def _normalize_name(name: str) -> str:
-    return " ".join(unicodedata.normalize("NFKC", name).casefold().split())
+    return " ".join(normalize_text(name).casefold().split())
 
 
 def _parse_number(name: str, point: str = ".", group: str = ",") -> Decimal | float | None:

@@ -13,6 +13,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from guildhall.accounting.manifest import ModelSpec
+from guildhall.data.normalization import normalize_text
 from guildhall.errors import InvalidInputError
 from guildhall.system.slices import split_range
 
@@ -84,7 +85,7 @@ class HashingTokenizer:
         return count_parts(word_count + punctuation_count, self._sequence_length)
 
     def _find_words(self, text: str) -> list[str]:
-        return self._WORD_PATTERN.findall(unicodedata.normalize("NFKC", text).casefold())
+        return self._WORD_PATTERN.findall(normalize_text(text).casefold())
 
     def _hash_words(self, words: list[str]) -> list[int]:
         modulus = self._vocabulary_size - 1
@@ -108,7 +109,7 @@ class MarkAwareHashingTokenizer(HashingTokenizer):
             return super()._find_words(text)
         text = self._IGNORED_PATTERN.sub("", text).replace("\N{ZERO WIDTH SPACE}", " ")
         # Case folding turns the Turkish capital U+0130 into an i with a second dot.
-        text = unicodedata.normalize("NFKC", text).casefold().replace("i\N{COMBINING DOT ABOVE}", "i")
+        text = normalize_text(text).casefold().replace("i\N{COMBINING DOT ABOVE}", "i")
         return _compile_word_pattern().findall(text)
 
 
