@@ -7,6 +7,7 @@ import threading
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Protocol
 
+from guildhall.accounting.epochs import get_generation
 from guildhall.accounting.records import Head, StepPayload, StepRecord, decode_record
 from guildhall.errors import ConflictError, FencedError, IntegrityError, UnavailableError
 from guildhall.ledger.replica.payloads import PayloadVerifier, list_verified_blobs
@@ -63,13 +64,16 @@ class ReplicaCore:
     """Holds the states since the latest snapshot: a committed prefix, then an uncommitted suffix.
 
     Call recover_from_storage first, and register_incarnation before store_payloads. Any thread may call
-    register_incarnation, get_state and mark_committed, which never wait for storage. One thread at a time may
-    call the other methods.
+    register_incarnation, check_epoch, get_state and mark_committed, which never wait for storage. One thread
+    at a time may call the other methods.
     """
 
     def __init__(self, storage: StepStorage) -> None:
         self.committed_version = -1
         self.snapshot_version = -1
+        # The hash of a sealed segment's last record, by segment index, once it is known to link to the
+        # committed state. History adds the segments that were sealed before the start or were skipped.
+        self.segment_hashes: dict[int, str] = {}
         self.incarnation: int | None = None
         self._storage = storage
         self._epoch = 0
@@ -103,6 +107,15 @@ class ReplicaCore:
         # Set last, because it admits store_payloads.
         self.incarnation = incarnation
 
+    def check_epoch(self, epoch: int) -> int:
+        """Return the incarnation if epoch may store steps. Raises FencedError or UnavailableError."""
+        if self.incarnation is None:
+            raise UnavailableError("the replica has not registered its incarnation in etcd")
+        # Another generation is a history that a restore abandoned, even if its epochs are higher.
+        if epoch < self._epoch or get_generation(epoch) != get_generation(self._epoch):
+            raise FencedError(f"epoch={epoch} was superseded by epoch={self._epoch}")
+        return self.incarnation
+
     def get_state(self, model_version: int) -> LedgerState | None:
         """Return the state if it is in memory. It is final only up to committed_version."""
         states = self._states
@@ -130,10 +143,7 @@ class ReplicaCore:
         They must extend head, or payloads that epoch has stored. Repeating a call is harmless. Raises
         FencedError, ConflictError, IntegrityError, UnavailableError, or the storage's OSError.
         """
-        if self.incarnation is None:
-            raise UnavailableError("the replica has not registered its incarnation in etcd")
-        if epoch < self._epoch:
-            raise FencedError(f"epoch={epoch} was superseded by epoch={self._epoch}")
+        incarnation = self.check_epoch(epoch)
         self._epoch = epoch
         self.mark_committed(head)
         records = [decode_record(payload.record) for payload in payloads]
@@ -148,7 +158,7 @@ class ReplicaCore:
         # Known records get their blobs again: after a restart or a catch-up, those may be missing.
         self._storage.write_group_blobs(blobs)
         self._append_states(new_states)
-        return self.incarnation
+        return incarnation
 
     def import_records(self, encoded_records: Sequence[bytes]) -> None:
         """Store consecutive committed records from a peer, replacing any suffix that contradicts them."""
@@ -179,7 +189,7 @@ class ReplicaCore:
             version = self._get_open_segment_index() * STEPS_PER_SEGMENT
             index = version - self._states[0].model_version
             self._storage.write_snapshot(self._states[index])
-            self.snapshot_version = version
+            self._mark_sealed(self._states[index])
             self._states = self._states[max(0, index - RECENT_STATE_COUNT) :]
 
     def synchronize_open_segments(self) -> None:
@@ -257,8 +267,12 @@ class ReplicaCore:
 
     def _reset_to_snapshot(self, state: LedgerState) -> None:
         self._states = (state,)
-        self.snapshot_version = state.model_version
+        self._mark_sealed(state)
         self._advance_committed_version(state.model_version)
+
+    def _mark_sealed(self, state: LedgerState) -> None:
+        self.segment_hashes[get_segment_index(state.model_version)] = state.head.hash
+        self.snapshot_version = state.model_version
 
     def _advance_committed_version(self, model_version: int) -> None:
         with self._commit_lock:

@@ -4,6 +4,7 @@ import functools
 from collections.abc import Callable
 
 from guildhall.accounting.entries import Entries, decode_entries
+from guildhall.accounting.events import list_event_assets
 from guildhall.accounting.records import Head, StepRecord, compute_sha256, decode_record, decode_record_header
 from guildhall.errors import ExpiredError, NotFoundError, NotRestoredError, UnavailableError
 from guildhall.ledger.control.metadata import LedgerView
@@ -17,21 +18,25 @@ from guildhall.ledger.store.layout import (
     list_blob_kinds,
     locate_records,
 )
+from guildhall.ledger.store.ledger_retention import create_retention
 from guildhall.ledger.store.member_index import MemberIndex
-from guildhall.ledger.store.retention import Retention, RetentionPeriod, get_month_ends
+from guildhall.ledger.store.retention import Retention
 from guildhall.ledger.store.state import LedgerState, SnapshotSummary, advance_state
-from guildhall.ledger.store.step_store import StepStore
+from guildhall.ledger.store.step_store import Prefix, StepStore
 
 # Only a sealed segment's record locations and snapshot summary are cached: 19 KB at 400 members. Its records
 # and its decoded snapshot would take 4 MB.
 CACHED_SEGMENT_COUNT = 32
 # Most entry listings, of whichever member, cover the latest steps.
 CACHED_STEP_COUNT = 64
+# The later segments that one read may verify to link its segment to the head. Repair verifies all of them.
+MAX_LINKED_SEGMENTS_PER_READ = 64
 
 
 class History:
     """Methods block on the disk and are thread-safe. Every model_version must be committed.
 
+    Checksums do not prove that a sealed segment is committed, so it must also link by hash to the head.
     A method that meets damage schedules the repair and raises UnavailableError, so the caller fails over.
     """
 
@@ -48,8 +53,9 @@ class History:
         self.retention: Retention | None = None
         # The model version of the latest restore, whose backup may have lacked any earlier one.
         self._restored_version = 0
+        self._pending_assets: frozenset[str] = frozenset()
         self._get_cached_step = functools.lru_cache(CACHED_STEP_COUNT)(self.decode_step)
-        self.get_summary = functools.lru_cache(CACHED_SEGMENT_COUNT)(self._read_summary)
+        self.get_summary = functools.lru_cache(CACHED_SEGMENT_COUNT)(self.read_summary)
         self._get_locations = functools.lru_cache(CACHED_SEGMENT_COUNT)(
             lambda segment_index: locate_records(self.read_sealed_segment(segment_index))
         )
@@ -62,24 +68,18 @@ class History:
             raise UnavailableError(f"model_version={head.model_version} does not have hash={head.hash}")
 
     def update_retention(self, view: LedgerView) -> None:
-        """Adopt the policy of view at once: while storage is full, no step could embed it."""
+        """Adopt the model versions and assets that view requires, including by its pending events."""
         self._restored_version = view.control.restore.step or 0
-        periods = [RetentionPeriod(view.control.retention, view.head.model_version)]
-        if state := self.get_committed_state():
-            periods += [*state.past_retention, RetentionPeriod(state.control.retention, state.model_version)]
-        # A month that ends after view was read ends at or after its head, so no period may reach further.
-        self.retention = Retention(
-            tuple(RetentionPeriod(p.policy, min(p.head_version, view.head.model_version)) for p in periods),
-            get_month_ends(view.months),
-            state.progress.retained_versions if state else frozenset(),
-        )
+        # An asset stays listed while this replica lacks the step that has embedded its event.
+        self._pending_assets = self._pending_assets.union(list_event_assets(view.pending_events))
+        self.retention = create_retention(view, self.get_committed_state())
 
     def is_expired(self, model_version: int) -> bool:
         return self.retention is not None and not self.retention.is_retained(model_version)
 
     def list_assets(self) -> frozenset[str]:
         state = self.get_committed_state()
-        return state.assets if state else frozenset()
+        return self._pending_assets.union(state.assets if state else ())
 
     def is_recent(self, model_version: int) -> bool:
         """Return whether the committed versions from model_version on are few and in memory."""
@@ -126,11 +126,24 @@ class History:
         raise UnavailableError(f"the {kind} file of model_version={model_version} is missing or damaged")
 
     def read_sealed_segment(self, segment_index: int) -> list[bytes]:
-        """Read and verify the segment's records and snapshot, bypassing the caches."""
-        records = self.store.read_sealed_segment(segment_index, self._read_summary(segment_index).head.hash)
+        """Read and verify the segment's records, bypassing the caches."""
+        records = self.store.read_sealed_segment(segment_index, self._find_last_hash(segment_index))
         if records is None:
             raise self._report_damage(segment_index, "records")
+        self.link_previous_segment(segment_index, records[0])
         return records
+
+    def link_previous_segment(self, segment_index: int, first_record: bytes) -> None:
+        """Adopt the previous segment's last hash from first_record, which the caller has verified."""
+        if segment_index > 0:
+            self.core.segment_hashes[segment_index - 1] = decode_record_header(first_record).parent_hash
+
+    def read_snapshot(self, segment_index: int) -> LedgerState:
+        return self._verify_snapshot(segment_index, self.store.read_snapshot(segment_index))
+
+    def read_summary(self, segment_index: int) -> SnapshotSummary:
+        """Read and verify the summary of the segment's snapshot, bypassing the cache."""
+        return self._verify_snapshot(segment_index, self.store.read_snapshot_summary(segment_index))
 
     def get_step(self, model_version: int) -> tuple[StepRecord, Entries]:
         """Caches only recent steps, so that a scan does not evict them."""
@@ -145,21 +158,31 @@ class History:
         record = self.decode_record(model_version)
         return record, decode_entries(record.entries)
 
-    def _read_summary(self, segment_index: int) -> SnapshotSummary:
-        if (summary := self.store.read_snapshot_summary(segment_index)) is None:
+    def _find_last_hash(self, segment_index: int) -> str:
+        """Return the hash of the sealed segment's last record, as the records after it determine it."""
+        hashes = self.core.segment_hashes
+        candidates = range(segment_index, segment_index + MAX_LINKED_SEGMENTS_PER_READ + 1)
+        if (linked_index := next((index for index in candidates if index in hashes), None)) is None:
+            raise UnavailableError(f"segment_index={segment_index} is not verified against the head yet")
+        for index in range(linked_index, segment_index, -1):
+            self.yield_to_writer()
+            self.read_sealed_segment(index)
+        return hashes[segment_index]
+
+    def _verify_snapshot(self, segment_index: int, snapshot: Prefix | None) -> Prefix:
+        if snapshot is None or snapshot.head.hash != self._find_last_hash(segment_index):
             raise self._report_damage(segment_index, "snapshot")
-        return summary
+        return snapshot
 
     def _replay_state(self, model_version: int) -> LedgerState:
-        segment_index = model_version // STEPS_PER_SEGMENT
-        if (state := self.store.read_snapshot(segment_index)) is None:
-            raise self._report_damage(segment_index, "snapshot")
+        state = self.read_snapshot(model_version // STEPS_PER_SEGMENT)
         while state.model_version < model_version:
             state = advance_state(state, self.get_record(state.model_version + 1))
         return state
 
     def _report_damage(self, segment_index: int, file_name: str) -> UnavailableError:
-        self.repairs.damaged_segments.add(segment_index)
+        queue = self.repairs.damaged_snapshots if file_name == "snapshot" else self.repairs.damaged_segments
+        queue.add(segment_index)
         return UnavailableError(
             f"the {file_name} file of segment_index={segment_index} is missing or damaged"
         )

@@ -37,7 +37,8 @@ class _Row(NamedTuple):
 
 def find_unindexed_segment(history: History) -> int | None:
     """Return the latest sealed segment that needs an index and is not waiting for a repair."""
-    excluded = history.member_index.indexed_segments | history.repairs.damaged_segments
+    repairs = history.repairs
+    excluded = history.member_index.indexed_segments | repairs.damaged_segments | repairs.damaged_snapshots
     segments = range(history.core.snapshot_version // STEPS_PER_SEGMENT, -1, -1)
     return next((index for index in segments if index not in excluded), None)
 

@@ -8,13 +8,13 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from guildhall.accounting.records import Head, decode_record
-from guildhall.errors import ExpiredError, GuildhallError, IntegrityError, UnavailableError
+from guildhall.errors import ExpiredError, GuildhallError, UnavailableError
 from guildhall.ledger.replica.history import History
+from guildhall.ledger.replica.record_copies import fetch_verified_records, queue_stored_blobs
 from guildhall.ledger.replica.writer import Writer
 from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.ledger.store.layout import BlobKind, get_segment_versions
-from guildhall.ledger.store.salvage import assemble_chain
-from guildhall.ledger.store.state import LedgerState, advance_state
+from guildhall.ledger.store.state import advance_state
 
 Key = TypeVar("Key", int, str)
 
@@ -25,15 +25,29 @@ logger = logging.getLogger(__name__)
 
 
 class Repairer:
-    """Each repair method makes one pass over its queue, requeues what fails and raises the last error."""
+    """Each repair method makes one pass over its queue, requeues what fails and raises the first error.
 
-    def __init__(self, history: History, writer: Writer, peers: ReplicaClient) -> None:
+    While get_limit_reason returns a storage limit, no absent records or assets are copied.
+    """
+
+    def __init__(
+        self,
+        history: History,
+        writer: Writer,
+        peers: ReplicaClient,
+        get_limit_reason: Callable[[], str | None] = lambda: None,
+    ) -> None:
+        self._get_limit_reason = get_limit_reason
         self._history = history
         self._store = history.store
         self._queue = history.repairs
         self._writer = writer
         self._peers = peers
         self._known_assets: frozenset[str] = frozenset()
+
+    def count_pending_repairs(self) -> int:
+        """Includes the assets that repair_assets has not queued yet."""
+        return self._queue.pending_count + len(self._history.list_assets() - self._known_assets)
 
     async def repair_assets(self) -> None:
         assets = self._history.list_assets()
@@ -42,8 +56,14 @@ class Repairer:
         await self._drain_queue(self._queue.unverified_assets, self._repair_asset, is_descending=False)
 
     async def repair_segments(self) -> None:
-        """Oldest first, because a snapshot is rebuilt from the one before it."""
-        await self._drain_queue(self._queue.damaged_segments, self._repair_segment, is_descending=False)
+        """Records newest first, as the next segment has their hash. Then snapshots, oldest first."""
+        try:
+            await self._drain_queue(self._queue.damaged_segments, self._repair_records, is_descending=True)
+        except (GuildhallError, OSError):
+            with contextlib.suppress(GuildhallError, OSError):
+                await self._rebuild_snapshots()
+            raise
+        await self._rebuild_snapshots()
 
     async def repair_blobs(self) -> None:
         """Newest first, because recovery needs those. Has no effect until the retention policy is known."""
@@ -55,7 +75,7 @@ class Repairer:
     async def _drain_queue(
         self, queue: set[Key], repair: Callable[[Key], Awaitable[None]], *, is_descending: bool
     ) -> None:
-        last_error: Exception | None = None
+        first_error: Exception | None = None
         for key in sorted(queue, reverse=is_descending):
             # Removed before the repair, so that damage reported meanwhile is not forgotten.
             if key in queue:
@@ -65,11 +85,11 @@ class Repairer:
                     await repair(key)
                 except (GuildhallError, OSError) as error:
                     queue.add(key)
-                    last_error = error
+                    first_error = first_error or error
                 finally:
                     self._queue.active_count -= 1
-        if last_error:
-            raise last_error
+        if first_error:
+            raise first_error
 
     def _get_head(self) -> Head:
         state = self._history.get_committed_state()
@@ -77,61 +97,58 @@ class Repairer:
             raise UnavailableError("the replica holds no committed record yet")
         return state.head
 
+    def _check_capacity(self, has_file: bool) -> None:
+        """Replacing a damaged file needs no more space, so it is allowed at a storage limit."""
+        if not has_file and (reason := self._get_limit_reason()):
+            raise UnavailableError(reason)
+
     async def _repair_asset(self, sha256: str) -> None:
         if await asyncio.to_thread(self._store.read_asset, sha256) is None:
+            self._check_capacity(await asyncio.to_thread(self._store.has_asset_file, sha256))
             await asyncio.to_thread(self._store.write_asset, await self._peers.get_asset(sha256))
             logger.info("restored the asset with sha256=%s", sha256)
 
-    async def _repair_segment(self, segment_index: int) -> None:
-        first_index, parent = segment_index, None
-        while first_index > 0:
-            if parent := await asyncio.to_thread(self._store.read_snapshot, first_index - 1):
-                break
-            first_index -= 1
-        for index in range(first_index, segment_index + 1):
-            parent = await self._rebuild_segment(index, parent)
-            self._queue.damaged_segments.discard(index)
-
-    async def _rebuild_segment(self, segment_index: int, parent: LedgerState | None) -> LedgerState:
-        """Rewrite the segment's records and snapshot. Intact local records need no peer."""
-        last_hash = await asyncio.to_thread(self._find_last_hash, segment_index) or ""
+    async def _repair_records(self, segment_index: int) -> None:
+        """Restore the segment's records unless they link to the head, then check its snapshot."""
+        if (last_hash := self._history.core.segment_hashes.get(segment_index)) is None:
+            raise UnavailableError(f"segment_index={segment_index} waits for the repair of a later segment")
         records = await asyncio.to_thread(self._store.read_sealed_segment, segment_index, last_hash)
-        try:
-            records = records or await self._fetch_segment(segment_index)
-        except UnavailableError:
-            if (records := await self._merge_damaged_copies(segment_index, last_hash)) is None:
-                raise
-        state = await asyncio.to_thread(_replay_records, parent, records)
-        await asyncio.to_thread(self._store.replace_segment, segment_index, records)
-        await asyncio.to_thread(self._store.write_snapshot, state)
-        logger.info("restored segment_index=%d", segment_index)
-        return state
-
-    def _find_last_hash(self, segment_index: int) -> str | None:
-        """Return the hash of the segment's last record, from a local source other than that record."""
-        last_version = get_segment_versions(segment_index)[-1]
-        if state := self._history.core.get_state(last_version) or self._store.read_snapshot(segment_index):
-            return state.head.hash
-        successors = self._store.read_segment(segment_index + 1)
-        return decode_record(successors[0]).parent_hash if successors else None
-
-    async def _fetch_segment(self, segment_index: int) -> list[bytes]:
-        versions = get_segment_versions(segment_index)
-        records = await self._peers.get_records(self._get_head(), versions.start - 1, versions.stop - 1)
-        if len(records) != len(versions):
-            raise IntegrityError(
-                f"segment_index={segment_index} has {len(records)} records; expected {len(versions)}"
+        if records is None:
+            self._check_capacity(await asyncio.to_thread(self._store.has_records_file, segment_index))
+            versions = get_segment_versions(segment_index)
+            records = await fetch_verified_records(
+                self._store, self._peers, self._get_head(), versions, last_hash
             )
-        return records
+            await queue_stored_blobs(self._history, versions)
+            await asyncio.to_thread(self._store.replace_segment, segment_index, records)
+            logger.info("restored the records of segment_index=%d", segment_index)
+        await asyncio.to_thread(self._history.link_previous_segment, segment_index, records[0])
+        summary = await asyncio.to_thread(self._store.read_snapshot_summary, segment_index)
+        if summary is None or summary.head.hash != last_hash:
+            self._queue.damaged_snapshots.add(segment_index)
 
-    async def _merge_damaged_copies(self, segment_index: int, last_hash: str) -> list[bytes] | None:
-        frames = await self._peers.collect_intact_frames(segment_index)
-        frames += await asyncio.to_thread(self._store.read_intact_frames, segment_index)
-        record_count = len(get_segment_versions(segment_index))
-        return await asyncio.to_thread(assemble_chain, frames, last_hash, record_count)
+    async def _rebuild_snapshots(self) -> None:
+        await self._drain_queue(
+            self._queue.damaged_snapshots,
+            lambda segment_index: asyncio.to_thread(self._rebuild_snapshot, segment_index),
+            is_descending=False,
+        )
+
+    def _rebuild_snapshot(self, segment_index: int) -> None:
+        if segment_index - 1 in self._queue.damaged_snapshots:
+            raise UnavailableError(f"segment_index={segment_index} waits for the previous snapshot")
+        parent = self._history.read_snapshot(segment_index - 1) if segment_index else None
+        first_record, *records = self._history.read_sealed_segment(segment_index)
+        self._store.write_snapshot(
+            functools.reduce(advance_state, records, advance_state(parent, first_record))
+        )
+        logger.info("restored the snapshot of segment_index=%d", segment_index)
 
     async def _complete_segment(self, segment_index: int) -> None:
         blobs = await asyncio.to_thread(self._list_needed_blobs, segment_index)
+        if blobs and segment_index in self._queue.damaged_segments:
+            self._queue.incomplete_segments.add(segment_index)
+            blobs = [blob for blob in blobs if self._history.core.get_state(blob[0])]
         errors: list[BaseException] = []
         for offset in range(0, len(blobs), CONCURRENT_BLOB_COPIES):
             copies = [self._copy_blob(*blob) for blob in blobs[offset : offset + CONCURRENT_BLOB_COPIES]]
@@ -162,7 +179,3 @@ class Repairer:
         with contextlib.suppress(ExpiredError):
             await self._writer.copy_blob(self._get_head(), record, kind)
         self._queue.damaged_blobs.discard((model_version, kind))
-
-
-def _replay_records(parent: LedgerState | None, records: list[bytes]) -> LedgerState:
-    return functools.reduce(advance_state, records[1:], advance_state(parent, records[0]))

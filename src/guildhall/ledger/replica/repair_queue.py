@@ -9,8 +9,10 @@ from guildhall.ledger.store.layout import BlobKind, get_segment_index
 class RepairQueue:
     """Any thread may add. The sets are bounded by the number of stored objects."""
 
-    # Sealed segments whose records or snapshot must be restored.
+    # Sealed segments whose records and snapshot must be verified, and restored if that fails.
     damaged_segments: set[int] = field(default_factory=set)
+    # Segments whose records are verified, and whose snapshot must be rebuilt from them.
+    damaged_snapshots: set[int] = field(default_factory=set)
     # Segments in which a file may be absent.
     incomplete_segments: set[int] = field(default_factory=set)
     # Blobs to verify again, by model version and kind. A corrupt file stays until a copy replaces it.
@@ -21,7 +23,7 @@ class RepairQueue:
 
     @property
     def pending_count(self) -> int:
-        segments = self.damaged_segments | self.incomplete_segments
+        segments = self.damaged_segments | self.damaged_snapshots | self.incomplete_segments
         return len(segments) + len(self.unverified_assets) + self.active_count
 
     def add_versions(self, first_version: int, last_version: int) -> None:

@@ -39,6 +39,8 @@ REPAIR_INTERVAL_SECONDS = 0.2
 POLL_INTERVAL_SECONDS = 1.0
 # The pause between two scrubs of the whole store, and between two checks of the open segments.
 SCRUB_INTERVAL_SECONDS = 10.0
+# How long a request waits for a starting replica to verify its history.
+VERIFY_TIMEOUT_SECONDS = 2.0
 
 MODEL_VERSION = Gauge("guildhall_ledger_model_version", "The latest committed version that the replica holds")
 STORAGE_BYTES = Gauge("guildhall_ledger_storage_bytes", "The size of the step store")
@@ -51,7 +53,10 @@ logger = logging.getLogger(__name__)
 
 
 class ReplicaServer:
-    """peers reaches the other replicas. get_etcd_pause_reason supplies the state of the etcd member."""
+    """peers reaches the other replicas. get_etcd_pause_reason supplies the state of the etcd member.
+
+    Until is_ledger_confirmed is set, the disk may be another ledger's, so only GetStatus is answered.
+    """
 
     def __init__(
         self,
@@ -59,10 +64,12 @@ class ReplicaServer:
         metadata: MetadataStore,
         peers: ReplicaClient,
         get_etcd_pause_reason: Callable[[], str | None],
+        is_ledger_confirmed: asyncio.Event | None = None,
     ) -> None:
         self._config = config
         self._metadata = metadata
         self._get_etcd_pause_reason = get_etcd_pause_reason
+        self._is_ledger_confirmed = is_ledger_confirmed
         self._store = StepStore(config.data_directory)
         self._core = ReplicaCore(self._store)
         self._reads = ReadScheduler()
@@ -71,8 +78,10 @@ class ReplicaServer:
         self._repairer = Repairer(self._history, self._writer, peers)
         self._sweeper = Sweeper(self._store)
         self._capacity = CapacityMonitor(config.name, config.max_storage_bytes, config.min_free_bytes)
+        # Read from etcd by this process. The head of a request may be one that a restore has abandoned.
         self._latest_head: Head | None = None
-        self._polled_head: Head | None = None
+        self._has_unknown_request_head = False
+        self._is_view_current = False
         self._catch_up_failure: str | None = None
 
     async def run(self, port: int) -> None:
@@ -80,17 +89,22 @@ class ReplicaServer:
         with contextlib.closing(self._writer), contextlib.closing(self._reads):
             await self._writer.recover_from_storage()
             logger.info("recovered committed model_version=%d from disk", self._core.committed_version)
+            with contextlib.suppress(OSError):
+                await self._measure_capacity()
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._serve_requests(port))
+                tasks.create_task(_run_periodically(self._measure_capacity, REPAIR_INTERVAL_SECONDS))
+                if self._is_ledger_confirmed:
+                    await self._is_ledger_confirmed.wait()
                 tasks.create_task(self._register_incarnation())
+                tasks.create_task(_run_periodically(self._poll_head, POLL_INTERVAL_SECONDS))
+                tasks.create_task(_run_periodically(self._follow_head, REPAIR_INTERVAL_SECONDS))
+                await self._writer.is_history_verified.wait()
                 for action, interval_seconds in (
-                    (self._follow_head, REPAIR_INTERVAL_SECONDS),
                     (self._repairer.repair_assets, REPAIR_INTERVAL_SECONDS),
                     (self._repairer.repair_segments, REPAIR_INTERVAL_SECONDS),
                     (self._repair_blobs, REPAIR_INTERVAL_SECONDS),
-                    (self._measure_capacity, REPAIR_INTERVAL_SECONDS),
                     (self._index_next_segment, POLL_INTERVAL_SECONDS),
-                    (self._poll_head, POLL_INTERVAL_SECONDS),
                     (self._apply_retention, POLL_INTERVAL_SECONDS),
                     (self._writer.repair_open_segments, SCRUB_INTERVAL_SECONDS),
                     (self._scrub_store, SCRUB_INTERVAL_SECONDS),
@@ -111,8 +125,10 @@ class ReplicaServer:
 
     async def _handle_request(self, request: messages.ReplicaRequest, peer: PeerIdentity) -> object:
         run_read = functools.partial(self._reads.run_read, is_for_client=peer.role == "api")
+        await self._admit_request(request)
         match request:
             case messages.StorePayloads():
+                self._core.check_epoch(request.epoch)
                 self._observe_head(request.head)
                 with self._guard_write(), STORE_SECONDS.time(), self._reads.prioritize_write():
                     return await self._writer.store_payloads(request)
@@ -136,6 +152,24 @@ class ReplicaServer:
                 cost = classify_query(self._history, request)
                 return await run_read(lambda: answer_query(self._history, request), cost)
 
+    async def _admit_request(self, request: messages.ReplicaRequest) -> None:
+        """Raise UnavailableError while the disk may hold another history."""
+        is_verified = self._writer.is_history_verified
+        if is_verified.is_set() or isinstance(request, messages.GetStatus):
+            return
+        is_confirmed = self._is_ledger_confirmed is None or self._is_ledger_confirmed.is_set()
+        # Replicas whose open segments are all damaged need each other's frames to verify their histories.
+        if is_confirmed and isinstance(request, messages.GetIntactFrames):
+            return
+        try:
+            await asyncio.wait_for(
+                is_verified.wait(), 0 if self._catch_up_failure else VERIFY_TIMEOUT_SECONDS
+            )
+        except TimeoutError:
+            raise UnavailableError(
+                self._catch_up_failure or f"{self._config.name} has not verified its history against etcd yet"
+            ) from None
+
     @contextlib.contextmanager
     def _guard_write(self) -> Iterator[None]:
         """Refuse the write at a storage limit, and report its failure as the pause reason."""
@@ -157,14 +191,27 @@ class ReplicaServer:
             or self._get_etcd_pause_reason()
             or self._catch_up_failure,
             clock_time=time.time(),
-            pending_repair_count=self._history.repairs.pending_count,
+            pending_repair_count=self._count_pending_repairs(),
         )
 
+    def _count_pending_repairs(self) -> int:
+        """Return at least 1 while the replica cannot list everything that it lacks."""
+        has_head = self._latest_head and self._latest_head.model_version <= self._core.committed_version
+        return max(self._repairer.count_pending_repairs(), 0 if has_head and self._is_view_current else 1)
+
     def _observe_head(self, head: Head) -> None:
+        """A request's head can commit stored steps, but only a head from etcd causes steps to be copied."""
+        try:
+            self._core.mark_committed(head)
+        except BehindHeadError:
+            self._has_unknown_request_head = True
+
+    def _adopt_etcd_head(self, head: Head) -> None:
         if self._latest_head is None or head.model_version > self._latest_head.model_version:
             self._latest_head = head
-        with contextlib.suppress(BehindHeadError):
-            self._core.mark_committed(head)
+        if self._writer.is_history_verified.is_set():
+            with contextlib.suppress(BehindHeadError):
+                self._core.mark_committed(head)
 
     async def _register_incarnation(self) -> None:
         while self._core.incarnation is None:
@@ -174,20 +221,24 @@ class ReplicaServer:
                 await asyncio.sleep(REPAIR_INTERVAL_SECONDS)
             else:
                 self._core.register_incarnation(incarnation, epoch)
-                self._observe_head(head)
+                self._adopt_etcd_head(head)
                 logger.info("registered incarnation=%d at model_version=%d", incarnation, head.model_version)
 
     async def _poll_head(self) -> None:
-        """Read the head from etcd, unless a request has supplied a new one since the last call."""
-        if self._latest_head is self._polled_head:
-            _, self._latest_head = await self._metadata.read_head()
-        self._polled_head = self._latest_head
+        self._has_unknown_request_head = False
+        _, head = await self._metadata.read_head()
+        self._adopt_etcd_head(head)
 
     async def _follow_head(self) -> None:
+        if self._has_unknown_request_head:
+            await self._poll_head()
         if self._latest_head is None:
             return
         try:
-            await self._writer.catch_up(self._latest_head)
+            if self._capacity.get_limit_reason():
+                await self._writer.verify_history(self._latest_head)
+            else:
+                await self._writer.catch_up(self._latest_head)
         except UnavailableError as error:
             self._catch_up_failure = (
                 f"{self._config.name} lacks committed steps and cannot copy them: {error}"
@@ -214,11 +265,17 @@ class ReplicaServer:
         # Deleting by the previous view leaves readers that hold a slightly old head one interval to finish.
         if retention := self._history.retention:
             await asyncio.to_thread(self._sweeper.delete_expired_blobs, retention)
-        view = await self._metadata.read_view()
+        try:
+            view = await self._metadata.read_view()
+        except GuildhallError:
+            self._is_view_current = False
+            raise
+        self._adopt_etcd_head(view.head)
         if state := self._history.get_committed_state():
             # Any version that this replica has not committed yet can be the best one, so none may expire.
             head = min(view.head, state.head, key=lambda head: head.model_version)
             self._history.update_retention(replace(view, head=head))
+            self._is_view_current = True
             IS_CONVERGED.set(state.progress.has_converged(view.control))
 
     async def _measure_capacity(self) -> None:

@@ -6,14 +6,15 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar, TypeVarTuple
 
-from guildhall.accounting.records import Head, StepRecord
+from guildhall.accounting.records import Head, StepRecord, decode_record_header
 from guildhall.errors import ExpiredError, NotFoundError, UnavailableError
-from guildhall.ledger.replica.core import MAX_UNCOMMITTED_STEPS, BehindHeadError, MissingWeightsError
+from guildhall.ledger.replica.core import BehindHeadError, MissingWeightsError
 from guildhall.ledger.replica.history import History
 from guildhall.ledger.replica.payloads import verify_blob
+from guildhall.ledger.replica.record_copies import fetch_verified_records, queue_stored_blobs
 from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.ledger.replication.replica_messages import StorePayloads
-from guildhall.ledger.store.layout import STEPS_PER_SEGMENT, BlobKind, list_blob_kinds
+from guildhall.ledger.store.layout import STEPS_PER_SEGMENT, BlobKind, get_segment_index
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
@@ -23,6 +24,8 @@ logger = logging.getLogger(__name__)
 
 class Writer:
     def __init__(self, history: History, peers: ReplicaClient) -> None:
+        # Set once the stored committed state is known to be on the chain of a head from etcd.
+        self.is_history_verified = asyncio.Event()
         self._history = history
         self._core = history.core
         self._peers = peers
@@ -36,7 +39,7 @@ class Writer:
 
     async def recover_from_storage(self) -> None:
         await self._run_on_thread(self._core.recover_from_storage)
-        self._history.repairs.add_versions(0, self._core.committed_version)
+        self._queue_unverified_versions(0)
 
     async def store_payloads(self, request: StorePayloads) -> int:
         async with self._store_lock:
@@ -50,13 +53,28 @@ class Writer:
                     raise UnavailableError(f"{missing}: {error}") from error
             return await self._store_once(request)
 
-    async def catch_up(self, head: Head) -> None:
-        """Copy the records that the core needs to continue from head; queue the rest for repair."""
+    async def verify_history(self, head: Head) -> None:
+        """Raise UnavailableError unless head continues the stored history. Writes nothing.
+
+        Until is_history_verified is set, head must have been read from etcd after recover_from_storage.
+        """
         async with self._catch_up_lock:
-            if not await self._has_head(head):
+            if not await self._has_head(head) and not self.is_history_verified.is_set():
                 await self._verify_common_prefix(head)
-                while not await self._has_head(head):
-                    await self._copy_next_steps(head)
+
+    async def catch_up(self, head: Head) -> None:
+        """Copy the records that the core needs to continue from head; queue the rest for repair.
+
+        Includes the check of verify_history, before any write.
+        """
+        async with self._catch_up_lock:
+            if await self._has_head(head):
+                return
+            self._history.repairs.active_count += 1
+            try:
+                await self._copy_missing_steps(head)
+            finally:
+                self._history.repairs.active_count -= 1
 
     async def copy_blob(self, head: Head, record: StepRecord, kind: BlobKind) -> None:
         """Fetch the blob from a peer, unless an intact copy is stored."""
@@ -77,41 +95,81 @@ class Writer:
             await self._run_on_thread(self._history.store.repair_open_segments)
 
     async def _has_head(self, head: Head) -> bool:
-        if (state := self._history.get_committed_state()) and state.head == head:
-            return True
-        try:
-            # On the thread, so that a write in progress, which may supply head, finishes first.
-            await self._run_on_thread(self._core.mark_committed, head)
-        except BehindHeadError:
-            return False
+        if not self.is_history_verified.is_set() and self._core.committed_version > head.model_version:
+            raise self._create_history_error(head)
+        if not ((state := self._history.get_committed_state()) and state.head == head):
+            try:
+                # On the thread, so that a write in progress, which may supply head, finishes first.
+                await self._run_on_thread(self._core.mark_committed, head)
+            except BehindHeadError:
+                return False
+        self.is_history_verified.set()
         return True
 
     async def _verify_common_prefix(self, head: Head) -> None:
         """Refuse to extend a history that head does not continue, such as one that a restore abandoned."""
         state = self._history.get_committed_state()
         if state and not await self._peers.contains_head(head, state.head):
-            raise UnavailableError(
-                f"the stored model_version={state.model_version} belongs to another history; "
-                "stop the replica and run `guildhall ledger replace`"
-            )
+            raise self._create_history_error(head)
+        self.is_history_verified.set()
 
-    async def _copy_next_steps(self, head: Head) -> None:
-        first_version = self._core.committed_version + 1
+    def _create_history_error(self, head: Head) -> UnavailableError:
+        return UnavailableError(
+            f"the stored model_version={self._core.committed_version} belongs to another history than the "
+            f"ledger's model_version={head.model_version}; "
+            "stop the replica and run `guildhall ledger replace`"
+        )
+
+    async def _copy_missing_steps(self, head: Head) -> None:
+        state = self._history.get_committed_state()
         snapshot_version = head.model_version - head.model_version % STEPS_PER_SEGMENT
-        try:
-            if first_version == 0 or snapshot_version - first_version >= STEPS_PER_SEGMENT:
-                logger.info("skipping from model_version=%d to %d", first_version, snapshot_version)
-                state = await self._peers.get_state(head, snapshot_version)
-                await self._run_on_thread(self._core.install_snapshot, state)
-            else:
-                records = await self._peers.get_records(head, first_version - 1, head.model_version)
+        if state and state.model_version >= head.model_version:
+            if await self._has_head(head):
+                return
+            raise self._create_history_error(head)
+        if state and snapshot_version - state.model_version <= STEPS_PER_SEGMENT:
+            parent_hash, records = await self._fetch_suffix(head, state.model_version)
+            if parent_hash != state.head.hash:
+                raise self._create_history_error(head)
+        else:
+            await self._verify_common_prefix(head)
+            parent_hash, records = await self._fetch_suffix(head, snapshot_version)
+            await self._skip_to_snapshot(head, snapshot_version, parent_hash)
+        if records:
+            versions = range(head.model_version + 1 - len(records), head.model_version + 1)
+            try:
                 await self._run_on_thread(self._core.import_records, records)
-        finally:
-            self._history.repairs.add_versions(first_version, self._core.committed_version)
-            # The files of these versions may exist and belong to aborted steps.
-            for version in range(first_version, self._core.committed_version + 1)[:MAX_UNCOMMITTED_STEPS]:
-                for kind in list_blob_kinds(version):
-                    self._history.repairs.add_blob(version, kind)
+            finally:
+                self._history.repairs.add_versions(versions[0], versions[-1])
+                await queue_stored_blobs(self._history, versions)
+        # Only now, because repair_open_segments would discard the intact records after a damaged one.
+        self.is_history_verified.set()
+
+    async def _fetch_suffix(self, head: Head, parent_version: int) -> tuple[str, list[bytes]]:
+        """Return the hash of parent_version on the chain of head, and the records from there to head."""
+        if not (versions := range(parent_version + 1, head.model_version + 1)):
+            return head.hash, []
+        records = await fetch_verified_records(self._history.store, self._peers, head, versions, head.hash)
+        return decode_record_header(records[0]).parent_hash, records
+
+    async def _skip_to_snapshot(self, head: Head, snapshot_version: int, snapshot_hash: str) -> None:
+        first_version = self._core.snapshot_version + 1
+        logger.info("skipping from model_version=%d to %d", self._core.committed_version, snapshot_version)
+        state = await self._peers.get_state(head, snapshot_version)
+        if state.head.hash != snapshot_hash:
+            raise UnavailableError(
+                f"a peer's snapshot of model_version={snapshot_version} has hash={state.head.hash}; "
+                f"expected {snapshot_hash}"
+            )
+        await self._run_on_thread(self._core.install_snapshot, state)
+        self._queue_unverified_versions(first_version)
+
+    def _queue_unverified_versions(self, first_version: int) -> None:
+        """Schedule a check of all files from first_version on. Existing records may be of aborted steps."""
+        repairs, core = self._history.repairs, self._core
+        repairs.add_versions(first_version, core.committed_version)
+        last_index = core.snapshot_version // STEPS_PER_SEGMENT
+        repairs.damaged_segments.update(range(get_segment_index(first_version), last_index + 1))
 
     async def _store_once(self, request: StorePayloads) -> int:
         return await self._run_on_thread(

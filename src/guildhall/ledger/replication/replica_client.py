@@ -15,7 +15,7 @@ from guildhall.accounting.entries import Entries, decode_entries
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profiles import Profile
 from guildhall.accounting.progress import Progress
-from guildhall.accounting.records import Head, StepPayload, compute_sha256
+from guildhall.accounting.records import Head, StepPayload, compute_sha256, decode_record_header
 from guildhall.config import TlsConfig, Topology
 from guildhall.ledger.replication import replica_messages as messages
 from guildhall.ledger.replication.replica_group import ReplicaGroup
@@ -71,10 +71,11 @@ class ReplicaClient:
     async def contains_head(self, head: Head, earlier_head: Head) -> bool:
         """Return whether the chain that ends at head passes through earlier_head."""
         version = earlier_head.model_version
-        if version > head.model_version:
-            return False
-        (record,) = await self.get_records(head, version - 1, version)
-        return compute_sha256(record) == earlier_head.hash
+        if version >= head.model_version:
+            return earlier_head == head
+        # The successor, because the caller may hold the only copy of the records up to earlier_head.
+        (record,) = await self.get_records(head, version, version + 1)
+        return decode_record_header(record).parent_hash == earlier_head.hash
 
     async def get_blob(self, head: Head, version: int, kind: BlobKind) -> bytes:
         """Raises ExpiredError if the retention policy removed the model version, or a restore lost it."""

@@ -162,5 +162,6 @@ class ReplicaStatus(Struct, frozen=True, kw_only=True):
     pause_reason: str | None
     # Unix time on the replica's clock.
     clock_time: float
-    # Segments and assets that wait to be checked or copied from peers; 0 when the replica is complete.
+    # Segments and assets that wait to be checked or copied from peers. 0 only if the replica has read
+    # from etcd what it must hold, has all of those files, and has verified that its records link to the head.
     pending_repair_count: int = 0

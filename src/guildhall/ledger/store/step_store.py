@@ -156,6 +156,9 @@ class StepStore:
             if open_index <= segment_index:
                 self._durable_records.pop(open_index, None)
 
+    def has_records_file(self, segment_index: int) -> bool:
+        return (self._get_directory(segment_index) / RECORDS_FILE).exists()
+
     def has_sealed_files(self, segment_index: int) -> bool:
         directory = self._get_directory(segment_index)
         return (directory / RECORDS_FILE).exists() and (directory / SNAPSHOT_FILE).exists()
@@ -182,6 +185,10 @@ class StepStore:
         """Return the model version and kind of each blob of the segment that has no file."""
         return [(version, kind) for version, kind, exists in self._scan_blobs(segment_index) if not exists]
 
+    def list_stored_blobs(self, segment_index: int) -> list[tuple[int, BlobKind]]:
+        """Return the model version and kind of each blob of the segment that has a file, intact or not."""
+        return [(version, kind) for version, kind, exists in self._scan_blobs(segment_index) if exists]
+
     def delete_expired_blobs(self, segment_index: int, retention: Retention) -> None:
         for version, kind, exists in self._scan_blobs(segment_index):
             if exists and not retention.is_retained(version):
@@ -192,6 +199,9 @@ class StepStore:
             raise InvalidInputError(f"sha256={sha256[:80]!r} is not 64 lowercase hexadecimal digits")
         data = read_file(self._assets_directory / sha256)
         return data if data and compute_sha256(data) == sha256 else None
+
+    def has_asset_file(self, sha256: str) -> bool:
+        return (self._assets_directory / sha256).exists()
 
     def write_asset(self, data: bytes) -> None:
         self._files.replace_file(self._assets_directory / compute_sha256(data), data)
