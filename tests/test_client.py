@@ -17,6 +17,8 @@ from guildhall.client import Client
 from guildhall.errors import ConflictError, GuildhallError, InvalidInputError, UnavailableError
 from guildhall.schemas import ProfileReceipt
 from guildhall.schemas.bulk_requests import BULK_OPERATIONS
+from guildhall.schemas.ordered_writes import TICKET_HEADER
+from guildhall.schemas.problems import SupersededError
 from tests.support.certificates import CertificateFactory
 
 RECEIPT = {"version": 1, "effective_step": 7}
@@ -29,6 +31,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
         bodies, outcomes = self.server.request_bodies, self.server.outcomes
         outcome = outcomes[min(len(bodies), len(outcomes) - 1)]
         bodies.append(self.rfile.read(int(self.headers.get("Content-Length", 0))))
+        self.server.tickets.append(self.headers.get(TICKET_HEADER))
         status = 200 if outcome == "truncated" else outcome
         problem = {"title": "Error", "status": status, "detail": f"scripted {status}"}
         data = json.dumps(RECEIPT if status == 200 else problem).encode()
@@ -39,6 +42,12 @@ class ScriptedHandler(BaseHTTPRequestHandler):
 
     def do_GET(self):
         self.do_PUT()
+
+    def do_POST(self):
+        """Issue a ticket that counts the earlier attempts."""
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(json.dumps({"ticket": str(len(self.server.tickets))}).encode())
 
 
 @pytest.fixture
@@ -54,7 +63,7 @@ def start_server(certificates):
     def start_scripted_server(*outcomes):
         server = stack.enter_context(HTTPServer(("127.0.0.1", 0), ScriptedHandler))
         server.socket = context.wrap_socket(server.socket, server_side=True)
-        server.outcomes, server.request_bodies = outcomes, []
+        server.outcomes, server.request_bodies, server.tickets = outcomes, [], []
         server.url = f"https://127.0.0.1:{server.server_port}"
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         stack.callback(server.shutdown)
@@ -84,6 +93,13 @@ def test_refusal_is_not_retried(certificates, start_server):
     with create_client(certificates, [server]) as client, pytest.raises(ConflictError, match="scripted 409"):
         client.edit_profile("member-000", 0, [])
     assert len(server.request_bodies) == 2
+
+
+def test_superseded_write_is_repeated_only_if_no_attempt_can_have_taken_effect(certificates, start_server):
+    server = start_server(412, 503, 412, 200)
+    with create_client(certificates, [server]) as client, pytest.raises(SupersededError):
+        client.set_paused(True)
+    assert server.tickets == ["0.1", "1.1", "1.2"]
 
 
 def test_unknown_outcome_is_reported_even_after_a_rate_limit(certificates, start_server):
@@ -144,6 +160,7 @@ def test_invalid_setting_is_named(certificates, arguments, expected_message):
 def test_exactly_the_bulk_requests_outlast_the_servers_bulk_deadline(monkeypatch):
     session = Mock(**{"send_request.side_effect": UnavailableError})
     monkeypatch.setattr("guildhall.client.FailoverSession", Mock(return_value=session))
+    monkeypatch.setattr(Client, "create_ticket", Mock())
     for name, method in inspect.getmembers(Client([], "token", "ca.crt"), inspect.ismethod):
         if not name.startswith("_"):
             with contextlib.suppress(UnavailableError):

@@ -20,6 +20,7 @@ ALLOWED_CALLERS = {
     "GET /v1/health": READERS,
     "GET /v1/certificates": READERS,
     "GET /v1/cooperative": CALLERS,
+    "POST /v1/tickets": CALLERS,
     "PUT /v1/training/pause": {"operator"},
     "PUT /v1/training/policy": {"operator"},
     "PUT /v1/training/retention": {"operator"},

@@ -159,7 +159,7 @@ async def test_uninitialized_ledger_is_unavailable():
 async def test_concurrent_changes_share_transactions():
     events = await admit_members(MemoryLedger().metadata, 250)
     assert [event.change.member_id for event in events] == [f"member-{index}" for index in range(250)]
-    assert len({event.revision for event in events}) == 3
+    assert len({event.revision for event in events}) == 5
 
 
 @run_async

@@ -1,7 +1,7 @@
 """What a request handler works with."""
 
 import asyncio
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from guildhall.accounting.events import Change, Event, TokenIssued
 from guildhall.api.access import authorize_change
@@ -15,6 +15,9 @@ from guildhall.config import Topology
 from guildhall.ledger.client import LedgerClient
 from guildhall.ledger.control.admission import Precondition
 from guildhall.ledger.control.metadata import LedgerView
+from guildhall.ledger.keyspace.transactions import RevisionCondition
+from guildhall.ledger.keyspace.write_guard import WriteGuard
+from guildhall.ledger.months.treasury import Treasury
 from guildhall.transport.certificates import Authority
 
 
@@ -41,20 +44,31 @@ class RequestContext:
     caller: TokenIssued
     # The linearizable read that authenticated caller. A read request answers from it.
     view: LedgerView
+    # Accompanies the writes of append_change and treasury.
+    guard: WriteGuard = field(default_factory=WriteGuard)
 
     @property
     def ledger(self) -> LedgerClient:
         return self.services.ledger
 
-    async def append_change(self, change: Change, *preconditions: Precondition) -> Event:
-        """Append change unless a precondition refuses it or the caller's token no longer allows it."""
-        return await self.ledger.metadata.append_change(
+    @property
+    def treasury(self) -> Treasury:
+        """The treasury for writes on behalf of caller."""
+        return self.ledger.treasury.bind_guard(self.guard)
+
+    async def append_change(self, change: Change, *conditions: Precondition | RevisionCondition) -> Event:
+        """Append change unless a condition refuses it or the caller's token no longer allows it."""
+        revision_conditions = [each for each in conditions if isinstance(each, RevisionCondition)]
+        event = await self.ledger.metadata.append_change(
             change,
             lambda control: authorize_change(control, self.caller.token_sha256, change),
-            *preconditions,
+            *(each for each in conditions if not isinstance(each, RevisionCondition)),
             has_read_view=True,
             is_by_staff=self.caller.member_id is None,
+            guard=WriteGuard((*self.guard.conditions, *revision_conditions), self.guard.writes),
         )
+        self.guard.is_committed = True
+        return event
 
     async def refresh_view(self) -> LedgerView:
         """Advance view past this request's own write, or past the concurrent write that refused it."""

@@ -12,6 +12,7 @@ from starlette.requests import ClientDisconnect, Request
 from starlette.responses import Response
 from starlette.types import Send
 
+from guildhall.accounting.events import TokenIssued
 from guildhall.api.access import (
     authenticate_token,
     authorize_caller,
@@ -24,9 +25,13 @@ from guildhall.api.operations import Operation
 from guildhall.api.overload import OverloadError
 from guildhall.api.rate_limits import QueueFullError
 from guildhall.api.responses import encode_error, encode_problem, encode_result
+from guildhall.api.tickets import Ticket, read_write_guard
 from guildhall.errors import GuildhallError, InvalidInputError, UnavailableError
+from guildhall.ledger.control.metadata import LedgerView
+from guildhall.ledger.keyspace.write_guard import GuardedStore, StaleReadError
 from guildhall.ledger.request_cost import add_cost
-from guildhall.schemas.problems import BodyTooLargeError
+from guildhall.schemas.ordered_writes import TICKET_HEADER
+from guildhall.schemas.problems import BodyTooLargeError, SupersededError
 
 # A request's deadline in units of Topology.failure_timeout_seconds. It covers one etcd election.
 DEADLINE_FACTOR = 2
@@ -96,8 +101,7 @@ class Exchange:
                 view = await services.reads.read_view(queue.pending_count)
             else:
                 view = await (services.ledger.metadata if is_urgent else services.views).read_view()
-            caller = authenticate_token(view.control, token)
-            check_operation_expiry(caller, self._operation.method, self._operation.path)
+            caller = self._authenticate_caller(view)
             max_wait_seconds = services.topology.failure_timeout_seconds
             if kind == "bulk":
                 deadline.reschedule(asyncio.get_running_loop().time() + BULK_DEADLINE_SECONDS)
@@ -105,20 +109,57 @@ class Exchange:
             async with queue.run_request(max_wait_seconds):
                 return await self._run_handler(RequestContext(services, caller, view))
 
+    def _authenticate_caller(self, view: LedgerView) -> TokenIssued:
+        caller = authenticate_token(view.control, parse_bearer_token(self._request.headers["authorization"]))
+        check_operation_expiry(caller, self._operation.method, self._operation.path)
+        return caller
+
+    def _require_connection(self) -> None:
+        if self._request.scope.get(DISCONNECTED_KEY):
+            raise UnavailableError("the client closed the connection while its request waited")
+
     async def _run_handler(self, context: RequestContext) -> Response:
         operation = self._operation
         add_cost(operation.base_cost_seconds)
         parameters = operation.parse_url_parameters(self._request)
         authorize_caller(context.caller, operation.roles, parameters.get("member_id"))
-        if self._request.scope.get(DISCONNECTED_KEY):
-            raise UnavailableError("the client closed the connection while its request waited")
+        self._require_connection()
         if operation.body_type is not None:
             data = await read_body(self._request, operation.max_body_bytes)
             add_cost(BODY_COST_SECONDS_PER_BYTE * len(data))
             parameters["body"] = decode_body(data, operation.body_type)
-        response = encode_result(await operation.handler(context, **parameters))
+        # An edit needs no guard: it names its base version, and its append checks the token.
+        if operation.method == "GET" or operation.kind == "edit":
+            response = encode_result(await operation.handler(context, **parameters))
+        else:
+            response = encode_result(await self._run_write(context, parameters))
         add_cost(JSON_COST_SECONDS_PER_BYTE * len(getattr(response, "body", b"")))
         return response
+
+    async def _run_write(self, context: RequestContext, parameters: dict[str, Any]) -> object:
+        """Run the handler again whenever a concurrent write has invalidated its guard."""
+        header = self._request.headers.get(TICKET_HEADER)
+        ticket = Ticket.create(context.view) if header is None else Ticket.parse_header(header, context.view)
+        subject, store = self._operation.get_subject(parameters), context.ledger.store
+        while True:
+            try:
+                guard = await read_write_guard(store, context.caller.token_sha256, subject, ticket)
+            except SupersededError as error:
+                if header is None:
+                    # A client without tickets repeats a request only after 503.
+                    raise UnavailableError(str(error)) from error
+                raise
+            if any(condition.mod_revision > context.view.revision for condition in guard.conditions):
+                await context.refresh_view()
+            self._authenticate_caller(context.view)
+            self._require_connection()
+            context.guard = guard
+            with contextlib.suppress(StaleReadError):
+                result = await self._operation.handler(context, **parameters)
+                # A request that confirms the current state must also supersede the delayed ones.
+                if guard.writes and not guard.is_committed:
+                    await GuardedStore(store, guard).run_write([], [])
+                return result
 
 
 async def read_body(request: Request, max_body_bytes: int) -> bytearray:

@@ -9,12 +9,14 @@ from starlette.responses import Response
 from starlette.routing import Route
 
 from guildhall.accounting.control import ControlState
-from guildhall.accounting.events import NodeEnrolled
+from guildhall.accounting.events import Change
 from guildhall.api.context import Services
 from guildhall.api.dispatch import decode_body, encode_unavailability, read_body, start_deadline
+from guildhall.api.renewals import record_renewal
 from guildhall.api.responses import encode_error, encode_result
 from guildhall.errors import GuildhallError, PermissionDeniedError, RateLimitError, UnavailableError
 from guildhall.formats.wire.agent_messages import SignedRenewal
+from guildhall.ledger.control.admission import Precondition
 from guildhall.schemas import NODE_RENEWAL_PATH, NodeCertificate
 from guildhall.transport.renewal import verify_renewal
 
@@ -34,19 +36,25 @@ def create_renewal_route(services: Services) -> Route:
         pem, serial = services.agent_authority.sign_agent_request(
             renewal.csr_pem, node.member_id, node.node_id
         )
+        certificate = NodeCertificate(
+            member_id=node.member_id, node_id=node.node_id, certificate_pem=pem, serial=serial
+        )
+
+        async def append_change(change: Change, precondition: Precondition) -> None:
+            await services.ledger.metadata.append_change(
+                change,
+                lambda control: _require_reviewed_node(control, node.member_id, node.node_id),
+                precondition,
+                has_read_view=True,
+            )
+
         renewal_times[node.serial] = time.monotonic()
         try:
-            # The control log refuses this change if node.serial was revoked or replaced.
-            await services.ledger.metadata.append_change(
-                NodeEnrolled(node.member_id, node.node_id, (node.serial, serial)),
-                lambda control: _require_reviewed_node(control, node.member_id, node.node_id),
-            )
+            await record_renewal(services.ledger.metadata, certificate, node.serial, append_change)
         except (UnavailableError, asyncio.CancelledError):
             del renewal_times[node.serial]
             raise
-        return NodeCertificate(
-            member_id=node.member_id, node_id=node.node_id, certificate_pem=pem, serial=serial
-        )
+        return certificate
 
     async def handle_renewal(request: Request) -> Response:
         try:

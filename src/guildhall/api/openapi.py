@@ -11,6 +11,7 @@ from guildhall.api.operations import Operation, OperationGroup
 from guildhall.api.responses import BINARY_MEDIA_TYPE, JSON_MEDIA_TYPE
 from guildhall.api.url_parameters import UrlParameter
 from guildhall.schemas import ServerHealth
+from guildhall.schemas.ordered_writes import TICKET_HEADER, is_ordered_write
 from guildhall.schemas.problems import ERROR_TYPES_BY_STATUS, PROBLEM_MEDIA_TYPE, Problem
 
 JsonObject = dict[str, Any]
@@ -20,6 +21,13 @@ API_DESCRIPTION = (
     "Reads are linearizable on every server; one that has no current answer returns 503. "
     "Step t turns model version t into t + 1. Scores are integers in units of 1e-9 validation loss."
 )
+TICKET_PARAMETER = {
+    "name": TICKET_HEADER,
+    "in": "header",
+    "required": False,
+    "description": "A ticket from POST /v1/tickets, a period, and the number of the attempt.",
+    "schema": {"type": "string", "title": "Ticket"},
+}
 
 
 def create_openapi_document(groups: Sequence[OperationGroup]) -> JsonObject:
@@ -87,6 +95,8 @@ def _describe_operation(operation: Operation, tag: str, components: _Components)
         description["parameters"] = [
             _describe_parameter(parameter, operation.path) for parameter in operation.url_parameters
         ]
+    if is_ordered_write(operation.method, operation.path):
+        description.setdefault("parameters", []).append(TICKET_PARAMETER)
     errors = {str(status): _refer_to_error(status) for status in ERROR_TYPES_BY_STATUS}
     description |= {
         "security": [{"token": [role]} for role in operation.roles],

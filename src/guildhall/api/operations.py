@@ -13,6 +13,7 @@ from guildhall.api.access import Roles
 from guildhall.api.rate_limits import RequestKind
 from guildhall.api.url_parameters import UrlParameter, parse_arguments
 from guildhall.schemas.bulk_requests import is_bulk_request
+from guildhall.schemas.ordered_writes import SUBJECTS_BY_OPERATION
 
 Handler = TypeVar("Handler", bound=Callable[..., Awaitable[Any]])
 
@@ -59,6 +60,11 @@ class Operation:
             for name, parameter in parameters.items()
             if name not in ("context", "body")
         ]
+
+    def get_subject(self, arguments: dict[str, Any]) -> str | None:
+        """Return what the handler overwrites with arguments, or None if the operation needs no order."""
+        template = SUBJECTS_BY_OPERATION.get(f"{self.method} {self.path}")
+        return None if template is None else template.format_map(arguments)
 
     def parse_url_parameters(self, request: Request) -> dict[str, Any]:
         """Return the handler's path and query arguments. Raises InvalidInputError."""

@@ -1,5 +1,6 @@
 """The synchronous Python client of the HTTP API."""
 
+import functools
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Literal, Self, TypeVar
@@ -20,9 +21,11 @@ from guildhall.accounting.profiles import Profile, Rule
 from guildhall.accounting.settlement import Payment, Payout, Settlement
 from guildhall.accounting.tokens import DEFAULT_VALIDITY_DAYS
 from guildhall.data.examples import Example
-from guildhall.errors import GuildhallError
+from guildhall.errors import GuildhallError, NotFoundError
 from guildhall.schemas.bulk_requests import is_bulk_request
+from guildhall.schemas.ordered_writes import TICKET_HEADER, is_ordered_write
 from guildhall.schemas.pay_schemas import AdjustmentRequest, Breakdown, Explanation, PayRulesInfo, Standing
+from guildhall.schemas.problems import SupersededError
 from guildhall.system.durable_files import replace_file_atomically
 from guildhall.transport.http import FailoverSession, QueryValue
 
@@ -31,6 +34,8 @@ T = TypeVar("T")
 # Each exceeds the server's own deadline, so only a paused or unreachable server causes a timeout.
 REQUEST_TIMEOUT_SECONDS = 5.0
 BULK_TIMEOUT_SECONDS = 65.0
+# A write takes another ticket only because a concurrent write to its subject has succeeded.
+MAX_TICKET_COUNT = 64
 
 
 class Client:
@@ -68,6 +73,10 @@ class Client:
 
     def get_cooperative(self) -> schemas.Cooperative:
         return self._call("GET", "/cooperative", schemas.Cooperative)
+
+    def create_ticket(self) -> schemas.WriteTicket:
+        """The methods whose writes need a ticket call this themselves."""
+        return self._call("POST", "/tickets", schemas.WriteTicket)
 
     def set_paused(self, is_paused: bool) -> schemas.PauseState:
         return self._call("PUT", "/training/pause", schemas.PauseState, schemas.PauseState(is_paused))
@@ -380,9 +389,37 @@ class Client:
     ) -> T:
         path = f"/v1{path}"
         timeout_seconds = BULK_TIMEOUT_SECONDS if is_bulk_request(method, path) else REQUEST_TIMEOUT_SECONDS
-        return self._session.send_request(
-            method, path, read_response, query=query, timeout_seconds=timeout_seconds, content=content
+        send_request = functools.partial(
+            self._session.send_request,
+            method,
+            path,
+            read_response,
+            query=query,
+            timeout_seconds=timeout_seconds,
+            content=content,
         )
+        return self._send_with_ticket(send_request) if is_ordered_write(method, path) else send_request()
+
+    def _send_with_ticket(self, send_request: Callable[..., T], ticket_count: int = 1) -> T:
+        try:
+            ticket = self.create_ticket().ticket
+        except NotFoundError:
+            # A member may upgrade before the service, which has no tickets before release 0.4.0.
+            return send_request()
+        attempt_count = 0
+
+        def create_headers() -> dict[str, str]:
+            nonlocal attempt_count
+            attempt_count += 1
+            return {TICKET_HEADER: f"{ticket}.{attempt_count}"}
+
+        try:
+            return send_request(create_headers=create_headers)
+        except SupersededError:
+            # An earlier attempt may have taken effect, and the other write may be the response to it.
+            if attempt_count > 1 or ticket_count == MAX_TICKET_COUNT:
+                raise
+        return self._send_with_ticket(send_request, ticket_count + 1)
 
 
 def _get_member_path(member_id: str) -> str:

@@ -110,6 +110,10 @@ class PauseState(RequestBody, frozen=True):
     is_paused: bool
 
 
+class WriteTicket(Struct, frozen=True):
+    ticket: str
+
+
 class WarmUp(Struct, frozen=True):
     """What the first commit waits for: loaded workers, connected members, or the workers' results."""
 

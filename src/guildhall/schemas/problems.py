@@ -15,12 +15,17 @@ class BodyTooLargeError(errors.InvalidInputError):
     """The request body exceeds the endpoint's limit."""
 
 
+class SupersededError(errors.ConflictError):
+    """A write with a later ticket prevails over this request, including any earlier attempt of it."""
+
+
 ERROR_TYPES_BY_STATUS: dict[int, type[errors.GuildhallError]] = {
     401: AuthenticationError,
     403: errors.PermissionDeniedError,
     404: errors.NotFoundError,
     409: errors.ConflictError,
     410: errors.ExpiredError,
+    412: SupersededError,
     413: BodyTooLargeError,
     422: errors.InvalidInputError,
     429: errors.RateLimitError,

@@ -68,10 +68,12 @@ class FailoverSession:
         query: Mapping[str, QueryValue],
         timeout_seconds: float,
         content: bytes | None = None,
+        create_headers: Callable[[], Mapping[str, str]] = dict,
     ) -> T:
         """Return read_response of the first successful response, or raise the server's error.
 
         timeout_seconds bounds the time without progress on one server. None values of query are omitted.
+        create_headers is called once for each attempt.
         """
         deadline = time.monotonic() + self._retry_seconds
         first_index, server_count = self._server_index, len(self._api_urls)
@@ -85,7 +87,7 @@ class FailoverSession:
             attempt_count += 1
             url = self._api_urls[server_index] + path
             request = self._http.build_request(
-                method, url, params=parameters, content=content, timeout=timeout
+                method, url, params=parameters, headers=create_headers(), content=content, timeout=timeout
             )
             try:
                 return self._send_once(request, read_response)

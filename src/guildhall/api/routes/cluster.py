@@ -6,6 +6,7 @@ from guildhall.accounting.manifest import RetentionPolicy, TrainingPolicy
 from guildhall.api.access import ALL_ROLES, READERS
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup
+from guildhall.api.tickets import Ticket
 from guildhall.ledger.replication.replica_messages import ReplicaStatus
 
 group = OperationGroup("cluster")
@@ -67,6 +68,15 @@ async def get_cooperative(context: RequestContext) -> schemas.Cooperative:
         workers=context.services.topology.workers,
         first_model_version=control.first_model_version,
     )
+
+
+@group.add_operation("POST", "/v1/tickets", ALL_ROLES)
+async def create_ticket(context: RequestContext) -> schemas.WriteTicket:
+    """Return a ticket for one write, so that a delayed attempt of it cannot override a later write.
+
+    Send the header `Guildhall-Ticket: TICKET.N` with attempt number N of that write.
+    """
+    return schemas.WriteTicket(Ticket.create(context.view).format_request())
 
 
 @group.add_operation("PUT", "/v1/training/pause", ("operator",))

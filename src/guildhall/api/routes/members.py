@@ -12,6 +12,7 @@ from guildhall.api.access import PROFILE_READERS, READERS, STAFF
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup, UrlNumber
 from guildhall.api.reader import require_committed_step
+from guildhall.api.renewals import record_renewal
 from guildhall.errors import ConflictError, NotFoundError
 
 group = OperationGroup("members")
@@ -97,13 +98,9 @@ async def renew_certificate(
     context: RequestContext, member_id: str, node_id: str, body: schemas.RenewalRequest
 ) -> schemas.NodeCertificate:
     """Issue a new certificate. current_serial stays valid until the next renewal or a revocation."""
-    if body.current_serial not in _get_node(context, member_id, node_id).certificate_serials:
-        raise ConflictError(
-            f"current_serial={body.current_serial!r} is not a valid certificate of node_id={node_id!r}; "
-            "enroll the node again"
-        )
+    _get_node(context, member_id, node_id)
     certificate = _sign_request(context, member_id, node_id, body.csr_pem)
-    await context.append_change(NodeEnrolled(member_id, node_id, (body.current_serial, certificate.serial)))
+    await record_renewal(context.ledger.metadata, certificate, body.current_serial, context.append_change)
     return certificate
 
 

@@ -37,7 +37,7 @@ async def list_months(context: RequestContext) -> list[Month]:
 @group.add_operation("POST", "/v1/months/{month}/end", ("treasurer",))
 async def end_month(context: RequestContext, month: str) -> Month:
     """Fix the month's step range now and open the next month. Idempotent."""
-    return await context.ledger.treasury.end_month(month)
+    return await context.treasury.end_month(month)
 
 
 @group.add_operation("GET", "/v1/months/{month}/settlement/preview", READERS)
@@ -56,7 +56,7 @@ async def settle_month(context: RequestContext, month: str, body: schemas.Settle
 
     An identical retry returns the settlement again, and another revenue gets 409.
     """
-    return await context.ledger.treasury.settle_month(month, body.revenue_cents, body.end_early)
+    return await context.treasury.settle_month(month, body.revenue_cents, body.end_early)
 
 
 @group.add_operation(
@@ -84,7 +84,7 @@ async def adjust_member(
         timestamp=time.time(),
         token_sha256=context.caller.token_sha256,
     )
-    return await context.ledger.treasury.adjust_member(month, adjustment)
+    return await context.treasury.adjust_member(month, adjustment)
 
 
 @group.add_operation(
@@ -116,7 +116,7 @@ async def list_payouts(
 )
 async def request_payout(context: RequestContext, month: str, member_id: str) -> schemas.PayoutReceipt:
     """Request the member's one payout. Idempotent; 409 unless the month is settled."""
-    payout = await context.ledger.treasury.request_payout(month, member_id)
+    payout = await context.treasury.request_payout(month, member_id)
     return schemas.PayoutReceipt(payout.payout_id, payout.month, payout.member_id, payout.amount_cents)
 
 
@@ -125,7 +125,7 @@ async def mark_paid(
     context: RequestContext, month: str, member_id: str, body: schemas.PaymentRequest
 ) -> Payout:
     """Record the transfer of a payout. Idempotent; another payment_reference gets 409."""
-    return await context.ledger.treasury.mark_paid(month, member_id, body.payment_reference)
+    return await context.treasury.mark_paid(month, member_id, body.payment_reference)
 
 
 def _select_visible_adjustments(

@@ -80,6 +80,6 @@ async def reconcile_payments(context: RequestContext, body: schemas.Reconciliati
 
     Returns the payouts whose transferred_cents differ from their amount_cents.
     """
-    return await context.ledger.treasury.reconcile_payments(
+    return await context.treasury.reconcile_payments(
         body.revenue_cents_by_month, body.payments, body.accept_differences
     )

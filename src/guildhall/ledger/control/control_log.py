@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 
 import msgspec
 
-from guildhall.accounting.events import Change, Event
+from guildhall.accounting.events import Change, Event, TokenRevoked
 from guildhall.errors import UnavailableError
 from guildhall.formats.events import decode_stored_event, encode_stored_event
 from guildhall.ledger.keyspace import keys
@@ -17,11 +17,13 @@ from guildhall.ledger.keyspace.transactions import (
     TransactionStore,
     ValueCondition,
 )
+from guildhall.ledger.keyspace.write_guard import WriteGuard
 
 # Events that stay in etcd after a committed step embeds them, for readers and writers that lag.
 RETAINED_EVENT_COUNT = 256
 # With MAX_CHANGE_BYTES, this keeps an append within etcd's limits on operations and bytes.
-MAX_APPEND_SIZE = 100
+# A change has up to two writes and two conditions.
+MAX_APPEND_SIZE = 60
 # Added to effective_step on successive attempts, in case steps begin faster than an append completes.
 _EFFECTIVE_STEP_SLACK = (0, 1, 2, 4, 8, 16, 32, 64, 128, 256)
 _MAX_UNKNOWN_OUTCOMES = 2
@@ -69,11 +71,17 @@ def add_initial_changes(key_values: Mapping[str, bytes], changes: Sequence[Chang
 
 
 async def append_events(
-    store: TransactionStore, after_sequence: int, next_step: int, changes: Sequence[Change], min_slack: int
+    store: TransactionStore,
+    after_sequence: int,
+    next_step: int,
+    changes: Sequence[Change],
+    min_slack: int,
+    guard: WriteGuard,
 ) -> tuple[tuple[Event, ...] | None, TransactionResult]:
     """Append changes directly after after_sequence, effective at least min_slack steps after next_step.
 
-    Returns their events, or None if another writer was first, and the view read after after_sequence.
+    Returns their events, or None if another writer was first or guard failed. Also returns the view read
+    after after_sequence, which in the second case includes the reads of guard.
 
     An attempt that failed because a step began can still succeed later, when a new epoch lowers NEXT_STEP.
     All attempts therefore compete for the same sequence under one append_id, and the outcome is known
@@ -85,7 +93,7 @@ async def append_events(
     for slack in _EFFECTIVE_STEP_SLACK:
         stored_events = [_StoredEvent(append_id, change, next_step + min_slack + slack) for change in changes]
         try:
-            result = await _run_append(store, after_sequence, stored_events)
+            result = await _run_append(store, after_sequence, stored_events, guard)
         except UnavailableError:
             unknown_count += 1
             if unknown_count == _MAX_UNKNOWN_OUTCOMES:
@@ -96,24 +104,30 @@ async def append_events(
             return (decode_events(result)[: len(changes)] if is_own_append else None), result
         if keys.decode_number(result, keys.SEQUENCE) != after_sequence:
             break  # The deciding event was already trimmed.
+        if guard.find_stale_read(result):
+            return None, result
         next_step = keys.decode_number(result, keys.NEXT_STEP)
     raise UnavailableError(f"the outcome of the append at sequence={after_sequence + 1} is unknown")
 
 
 async def _run_append(
-    store: TransactionStore, after_sequence: int, stored_events: Sequence[_StoredEvent]
+    store: TransactionStore, after_sequence: int, stored_events: Sequence[_StoredEvent], guard: WriteGuard
 ) -> TransactionResult:
     last_sequence = after_sequence + len(stored_events)
     writes = [
         Put(keys.get_event_key(sequence), encode_stored_event(stored))
         for sequence, stored in enumerate(stored_events, after_sequence + 1)
     ]
+    changes = (stored.change for stored in stored_events)
+    revoked_sha256s = (change.token_sha256 for change in changes if isinstance(change, TokenRevoked))
+    writes += (Put(key, b"") for key in sorted(set(map(keys.get_revocation_key, revoked_sha256s))))
     view_read = keys.create_view_read(after_sequence)
     return await store.run_transaction(
         [
             ValueCondition(keys.SEQUENCE, keys.encode_number(after_sequence)),
             ValueCondition(keys.NEXT_STEP, keys.encode_number(stored_events[0].effective_step + 1), "LESS"),
+            *guard.conditions,
         ],
-        [*writes, Put(keys.SEQUENCE, keys.encode_number(last_sequence)), view_read],
-        [view_read],
+        [*writes, *guard.writes, Put(keys.SEQUENCE, keys.encode_number(last_sequence)), view_read],
+        [view_read, *guard.list_reads()],
     )

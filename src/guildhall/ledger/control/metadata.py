@@ -1,7 +1,7 @@
 """Linearizable reads of the ledger's metadata, and changes to the control log."""
 
 import functools
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -24,6 +24,7 @@ from guildhall.ledger.keyspace.transactions import (
     TransactionResult,
     TransactionStore,
 )
+from guildhall.ledger.keyspace.write_guard import StaleReadError, WriteGuard
 from guildhall.ledger.months.calendar import decode_calendar, finish_month_end
 from guildhall.ledger.training.leadership import LeaderStatus, decode_leader
 
@@ -37,6 +38,7 @@ class _Append(Struct, frozen=True):
     change: Change
     preconditions: Sequence[Precondition]
     has_read_view: bool
+    guard: WriteGuard
 
 
 class LedgerView(Struct, frozen=True):
@@ -53,6 +55,8 @@ class LedgerView(Struct, frozen=True):
     months: tuple[Month, ...]
     pending_events: tuple[Event, ...] = ()
     heartbeat_revision: int = 0
+    revision: int = 0
+    calendar_revision: int = 0
 
     @property
     def open_month(self) -> str:
@@ -135,8 +139,9 @@ class MetadataStore:
         *preconditions: Precondition,
         has_read_view: bool = False,
         is_by_staff: bool = False,
+        guard: WriteGuard | None = None,
     ) -> Event:
-        """Validate and acknowledge change, atomically with preconditions.
+        """Validate and acknowledge change, atomically with preconditions and guard.
 
         After UnavailableError the change may still take effect, at most once; any other error is a refusal.
         has_read_view saves a transaction if the caller's request has already called read_view.
@@ -144,11 +149,12 @@ class MetadataStore:
         """
         change = normalize_change(change)
         member_id = get_member_id(change)
+        guard = guard or WriteGuard()
         if is_by_staff or member_id is None:
-            return await self._appends.submit_request(_Append(change, preconditions, has_read_view))
+            return await self._appends.submit_request(_Append(change, preconditions, has_read_view, guard))
         async with self.record_budget.charge_bytes(member_id, measure_change(change)) as used_bytes:
             preconditions += (functools.partial(check_budget, member_id, used_bytes, change),)
-            return await self._appends.submit_request(_Append(change, preconditions, has_read_view))
+            return await self._appends.submit_request(_Append(change, preconditions, has_read_view, guard))
 
     async def read_head(self) -> tuple[int, Head]:
         """Return the current epoch and head without contacting a replica."""
@@ -191,6 +197,8 @@ class MetadataStore:
             months=state.calendar.months,
             pending_events=state.pending_events,
             heartbeat_revision=leader.heartbeat_revision,
+            revision=state.revision,
+            calendar_revision=state.calendar_revision,
         )
         return [view] * len(requests)
 
@@ -226,17 +234,23 @@ class MetadataStore:
     async def _append_batch(self, appends: Sequence[_Append]) -> list[Event | GuildhallError]:
         # The append's own condition detects an outdated state, and its result has the current one.
         state = self._state if all(append.has_read_view for append in appends) else None
+        stale_reads: dict[int, StaleReadError] = {}
         for _ in range(_MAX_APPEND_ATTEMPTS):
             if state is None:
                 state, _ = await self._read_state()
-            refusals = _find_refusals(state, appends)
-            accepted = [append.change for index, append in enumerate(appends) if index not in refusals]
+            refusals = _find_refusals(state, appends, stale_reads)
+            accepted = {index: append for index, append in enumerate(appends) if index not in refusals}
             if not accepted:
                 return list(refusals.values())
             previous_state = self._state
             step_slack = max(self._min_step_slack, min(self._recent_step_slack, _MAX_STEP_SLACK))
             events, result = await control_log.append_events(
-                self._store, state.control.sequence, state.next_step, accepted, step_slack
+                self._store,
+                state.control.sequence,
+                state.next_step,
+                [append.change for append in accepted.values()],
+                step_slack,
+                _combine_guards([append.guard for append in accepted.values()]),
             )
             self._recent_step_slack = keys.decode_number(result, keys.NEXT_STEP) - state.next_step
             if state := state.apply_result(result):
@@ -245,15 +259,32 @@ class MetadataStore:
             if events is not None:
                 remaining = iter(events)
                 return [refusals.get(index) or next(remaining) for index in range(len(appends))]
+            for index, append in accepted.items():
+                if error := append.guard.find_stale_read(result):
+                    stale_reads[index] = error
         raise RateLimitError(f"other writers preceded this change {_MAX_APPEND_ATTEMPTS} times; retry it")
 
 
-def _find_refusals(state: _LogState, appends: Sequence[_Append]) -> dict[int, GuildhallError]:
+def _combine_guards(guards: Sequence[WriteGuard]) -> WriteGuard:
+    conditions = dict.fromkeys(condition for guard in guards for condition in guard.conditions)
+    return WriteGuard(tuple(conditions), tuple(write for guard in guards for write in guard.writes))
+
+
+def _find_refusals(
+    state: _LogState, appends: Sequence[_Append], stale_reads: Mapping[int, StaleReadError]
+) -> dict[int, GuildhallError]:
     admission = ChangeAdmission(state.control, state.pending_events)
-    refusals = {}
+    refusals: dict[int, GuildhallError] = dict(stale_reads)
+    written_keys: set[str] = set()
     for index, append in enumerate(appends):
+        if index in refusals:
+            continue
         try:
+            for condition in append.guard.conditions:
+                if condition.key in written_keys:
+                    raise StaleReadError(condition.key)
             admission.admit_change(append.change, *append.preconditions)
+            written_keys.update(write.key for write in append.guard.writes)
         except GuildhallError as error:
             refusals[index] = error
     return refusals

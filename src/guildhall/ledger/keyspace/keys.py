@@ -27,6 +27,12 @@ INCARNATIONS = PREFIX + "incarnations/"
 SETTLEMENTS = PREFIX + "settlements/"
 ADJUSTMENTS = PREFIX + "adjustments/"
 PAYOUTS = PREFIX + "payouts/"
+# By subject: the ticket of the last request that wrote it.
+TICKETS = PREFIX + "tickets/"
+# The keys with the next two prefixes have empty values; transactions compare their revisions.
+REVOCATIONS = PREFIX + "revocations/"
+# By month. Exists if a reconciliation recomputed the settlement, and is rewritten with each payment.
+RECONCILED = PREFIX + "reconciled/"
 
 NUMBER_WIDTH = 20
 
@@ -50,6 +56,11 @@ def encode_value(value: msgspec.Struct) -> bytes:
 
 def get_event_key(sequence: int) -> str:
     return EVENTS + encode_number(sequence).decode()
+
+
+def get_revocation_key(token_sha256: str) -> str:
+    """Return the key that the token's revocation rewrites. All tokens share 256 such keys."""
+    return REVOCATIONS + token_sha256[:2]
 
 
 def create_prefix_read(prefix: str, start_key: str | None = None) -> Get:

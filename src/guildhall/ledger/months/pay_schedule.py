@@ -15,6 +15,9 @@ from guildhall.accounting.pay_rules import PayRules
 from guildhall.errors import ConflictError
 from guildhall.ledger.control.admission import Precondition
 from guildhall.ledger.control.metadata import LedgerView, MetadataStore
+from guildhall.ledger.keyspace import keys
+from guildhall.ledger.keyspace.transactions import RevisionCondition
+from guildhall.ledger.keyspace.write_guard import StaleReadError
 
 
 async def adopt_due_pay_rules(metadata: MetadataStore, view: LedgerView) -> bool:
@@ -31,7 +34,7 @@ async def adopt_due_pay_rules(metadata: MetadataStore, view: LedgerView) -> bool
 async def schedule_next_pay_rules(
     metadata: MetadataStore,
     rules: PayRules,
-    append_change: Callable[[Change, Precondition], Awaitable[object]],
+    append_change: Callable[[Change, Precondition, RevisionCondition], Awaitable[object]],
 ) -> None:
     """Schedule rules for the next month. append_change adds the caller's authorization."""
     while True:
@@ -39,10 +42,18 @@ async def schedule_next_pay_rules(
         if await adopt_due_pay_rules(metadata, view):
             continue
         change = PayRulesScheduled(rules, get_next_month(view.open_month))
-        # After a conflict, the month of view may have ended.
-        with contextlib.suppress(ConflictError):
-            await append_change(change, functools.partial(_require_same_rules, view.control))
+        # Without it, a delayed append could change the rules of a month that has opened.
+        is_same_calendar = RevisionCondition(keys.CALENDAR, view.calendar_revision)
+        try:
+            await append_change(
+                change, functools.partial(_require_same_rules, view.control), is_same_calendar
+            )
             return
+        except ConflictError:
+            continue
+        except StaleReadError as error:
+            if error.key != keys.CALENDAR:
+                raise
 
 
 def _require_same_rules(expected: ControlState, control: ControlState) -> None:

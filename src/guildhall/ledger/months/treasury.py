@@ -34,6 +34,7 @@ from guildhall.ledger.keyspace.transactions import (
     TransactionStore,
     ValueCondition,
 )
+from guildhall.ledger.keyspace.write_guard import GuardedStore, WriteGuard
 from guildhall.ledger.months.adjustment_log import AdjustmentLog, append_adjustment, read_adjustments
 from guildhall.ledger.months.calendar import replace_calendar, start_month_end
 from guildhall.ledger.months.month_history import load_month_history
@@ -51,12 +52,22 @@ class Treasury:
     """quorum_size is the number of replica clocks that must pass a month's calendar end to end it."""
 
     def __init__(
-        self, store: TransactionStore, metadata: MetadataStore, replicas: ReplicaClient, quorum_size: int
+        self,
+        store: TransactionStore,
+        metadata: MetadataStore,
+        replicas: ReplicaClient,
+        quorum_size: int,
+        guard: WriteGuard | None = None,
     ) -> None:
-        self._store = store
+        self._store = GuardedStore(store, guard) if guard else store
+        self._guard = guard
         self._metadata = metadata
         self._replicas = replicas
         self._quorum_size = quorum_size
+
+    def bind_guard(self, guard: WriteGuard) -> "Treasury":
+        """Return a treasury whose writes raise StaleReadError once guard has failed."""
+        return Treasury(self._store, self._metadata, self._replicas, self._quorum_size, guard)
 
     async def end_month(self, month: str) -> Month:
         """Fix the step range of month and open the next one, unless that has happened already."""
@@ -167,7 +178,7 @@ class Treasury:
             await asyncio.gather(*map(self._store_payment, payouts[start : start + CONCURRENT_PAYMENT_COUNT]))
         # Last, so that an interrupted reconciliation releases nothing.
         if view.control.restore.needs_reconciliation:
-            await self._metadata.append_change(TreasuryReconciled())
+            await self._metadata.append_change(TreasuryReconciled(), guard=self._guard)
         return differences
 
     async def get_settlement(self, month: str) -> Settlement:

@@ -1,0 +1,336 @@
+"""Every write, with an attempt that is delayed on its way to the API server or to etcd."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+from dataclasses import dataclass
+from types import SimpleNamespace
+
+import httpx
+import msgspec
+import pytest
+
+from guildhall.accounting import events
+from guildhall.accounting.pay_rules import PayRules
+from guildhall.accounting.tokens import create_token, hash_token
+from guildhall.api.app import OPERATIONS, create_app
+from guildhall.api.context import Services
+from guildhall.api.renewals import MAX_SUCCESSOR_COUNT
+from guildhall.data.batch import encode_batch
+from guildhall.data.examples import Example, encode_examples
+from guildhall.errors import UnavailableError
+from guildhall.ledger.keyspace.transactions import Put
+from guildhall.ledger.months.treasury import Treasury
+from guildhall.schemas.ordered_writes import SUBJECTS_BY_OPERATION, TICKET_HEADER
+from guildhall.transport.certificates import Authority, create_key_and_request
+from tests.api.test_races import MemoryAssets
+from tests.support.coroutines import run_async
+from tests.support.memory_ledger import FIRST_MONTH, MemoryLedger
+
+OPEN_MONTH = "2027-02"
+CSR_PEM = create_key_and_request()[1]
+SPARE_TOKEN = events.TokenIssued("f" * 64, "auditor")
+PATH_ARGUMENTS = {
+    "member_id": "alder",
+    "node_id": "node",
+    "name": "skill",
+    "token_sha256": SPARE_TOKEN.token_sha256,
+}
+
+
+@dataclass(frozen=True)
+class Write:
+    operation: str
+    role: str
+    body: object = None
+    month: str = OPEN_MONTH
+
+
+def create_upload(text):
+    return {"examples": [Example(text, "task", "yes")]}
+
+
+def create_pair(operation, first_body, second_body):
+    return Write(operation, "operator", first_body), Write(operation, "operator", second_body)
+
+
+NODE_PATH = "/v1/members/{member_id}/nodes/{node_id}"
+RENEWAL = Write(f"POST {NODE_PATH}/certificates", "member", {"csr_pem": CSR_PEM, "current_serial": "1"})
+PAY_RULES = create_pair("PUT /v1/pay-rules", PayRules(max_rate_percent=150), PayRules(max_rate_percent=250))
+PAUSES = create_pair("PUT /v1/training/pause", {"is_paused": True}, {"is_paused": False})
+SETTLEMENT = Write("POST /v1/months/{month}/settlement", "treasurer", {"revenue_cents": 1, "end_early": True})
+OPPOSITE_PAIRS = [
+    PAUSES,
+    PAY_RULES,
+    create_pair("PUT /v1/training/policy", {"learning_rate": 0.1}, {"learning_rate": 0.2}),
+    create_pair("PUT /v1/training/retention", {"keep_latest": 100}, {"keep_latest": 200}),
+    create_pair("PUT /v1/validation-set", create_upload("first"), create_upload("second")),
+    create_pair("PUT /v1/held-out-set", create_upload("first"), create_upload("second")),
+    create_pair("PUT /v1/members/{member_id}/sample-limit", {"max_sample_count": 1}, {"max_sample_count": 2}),
+    create_pair(
+        "PUT /v1/months/{month}/adjustments/{member_id}",
+        {"discount_percent": 100, "reason": "Copied rows"},
+        {"discount_percent": 0, "reason": "Wrong member"},
+    ),
+    (Write("DELETE /v1/members/{member_id}", "member"), Write("PUT /v1/members/{member_id}", "operator")),
+    (
+        Write(f"DELETE {NODE_PATH}/certificates", "member"),
+        Write(f"POST {NODE_PATH}/enrollment", "enrollment", {"csr_pem": CSR_PEM, "replace_existing": True}),
+    ),
+]
+OPPOSITE_PAIRS += [pair[::-1] for pair in OPPOSITE_PAIRS if pair is PAUSES or pair[0].role != "operator"]
+RESTORE_WRITES = [
+    Write("POST /v1/restore/review", "operator", {"member_ids": ["alder"]}),
+    Write("POST /v1/members/{member_id}/profile/confirmation", "member", {"version": 0}),
+    Write("POST /v1/restore/reconciliation", "treasurer", {"revenue_cents_by_month": {}, "payments": []}),
+]
+TOKEN_ISSUE = Write("POST /v1/tokens", "operator", {"role": "auditor"})
+OTHER_WRITES = [
+    *RESTORE_WRITES,
+    RENEWAL,
+    SETTLEMENT,
+    TOKEN_ISSUE,
+    Write("DELETE /v1/tokens/{token_sha256}", "operator"),
+    Write("PUT /v1/members/{member_id}/profile", "member", {"base_version": 0, "rules": []}),
+    Write("PUT /v1/skills/{name}", "operator", create_upload("probe") | {"allow_small_probe": True}),
+    Write("PUT /v1/currency", "treasurer", {"decimal_count": 2}),
+    Write("POST /v1/months/{month}/end", "treasurer"),
+    Write("POST /v1/months/{month}/payouts/{member_id}", "member", month=FIRST_MONTH),
+    Write(
+        "PUT /v1/months/{month}/payouts/{member_id}/payment",
+        "treasurer",
+        {"payment_reference": "1"},
+        FIRST_MONTH,
+    ),
+]
+# Each write, and the one that must precede it so that it changes the ledger.
+ALL_PAIRS = [*OPPOSITE_PAIRS, *((write, None) for write in OTHER_WRITES)]
+
+
+def parametrize_pairs(pairs):
+    return pytest.mark.parametrize(("write", "opposite"), pairs, ids=[write.operation for write, _ in pairs])
+
+
+class DelayingStore:
+    """While is_delaying, keeps each write for release_writes and reports an unknown outcome."""
+
+    def __init__(self, store):
+        self.is_delaying = False
+        self._store, self._writes = store, []
+
+    async def run_transaction(self, conditions, success, failure=()):
+        if self.is_delaying and any(isinstance(operation, Put) for operation in success):
+            self._writes.append((conditions, success, failure))
+            raise UnavailableError("injected delay")
+        written_keys = [operation.key for operation in success if isinstance(operation, Put)]
+        assert len(written_keys) == len(set(written_keys)), "etcd refuses duplicate keys"
+        return await self._store.run_transaction(conditions, success, failure)
+
+    async def release_writes(self):
+        assert self._writes
+        for transaction in self._writes:
+            self._store.execute_transaction(*transaction)
+
+
+@dataclass
+class MemoryApi:
+    ledger: MemoryLedger
+    store: DelayingStore
+    http: httpx.AsyncClient
+
+    async def issue_token(self, role):
+        token = create_token()
+        member_id = "alder" if role in ("member", "enrollment") else None
+        await self.ledger.metadata.append_change(events.TokenIssued(hash_token(token), role, member_id))
+        return token
+
+    async def prepare_request(self, write, token=None, has_ticket=True) -> Callable:
+        """Return a function that sends the numbered attempt."""
+        headers = {"Authorization": f"Bearer {token or await self.issue_token(write.role)}"}
+        ticket = (await self.http.post("/v1/tickets", headers=headers)).json()["ticket"]
+        method, path = write.operation.format(month=write.month, **PATH_ARGUMENTS).split()
+
+        async def send_attempt(attempt_number=1, content=None):
+            ticket_header = {TICKET_HEADER: f"{ticket}.{attempt_number}"} if has_ticket else {}
+            content = content or msgspec.json.encode(write.body)
+            return await self.http.request(method, path, headers=headers | ticket_header, content=content)
+
+        return send_attempt
+
+    async def complete_write(self, write, has_ticket=True):
+        (await (await self.prepare_request(write, has_ticket=has_ticket))()).raise_for_status()
+
+    async def delay_attempt(self, send_attempt, link):
+        """Return a function that completes the first attempt."""
+        if link == "api":
+            return send_attempt
+        self.store.is_delaying = True
+        assert (await send_attempt()).status_code == 503
+        self.store.is_delaying = False
+        return self.store.release_writes
+
+    @contextlib.contextmanager
+    def expect_no_write(self):
+        expected = dict(self.ledger.store.values)
+        yield
+        assert self.ledger.store.values == expected
+
+
+async def create_api(write=None, earlier_write=None):
+    async def get_progress(head):
+        return SimpleNamespace(can_be_paused=lambda control: False)
+
+    ledger, assets = MemoryLedger(currency="HUF"), MemoryAssets()
+    vars(ledger.replicas).update(
+        put_asset=assets.put_asset, get_asset=assets.get_asset, get_progress=get_progress
+    )
+    pool = encode_examples(ledger.control.manifest.model, create_upload("pool")["examples"])
+    pool_change = events.ValidationSetReplaced(await assets.put_asset(encode_batch(pool)))
+    await ledger.commit_step({"alder": 1})
+    await ledger.treasury.settle_month(FIRST_MONTH, 100, end_early=True)
+    if write in RESTORE_WRITES:
+        await ledger.restore_from_dump()
+    for change in (pool_change, SPARE_TOKEN, events.TokenIssued("e" * 64, "operator")):
+        await ledger.metadata.append_change(change)
+    store = DelayingStore(ledger.store)
+    metadata = ledger.create_metadata(store)
+    treasury = Treasury(store, metadata, ledger.replicas, quorum_size=2)
+    services = Services(
+        SimpleNamespace(
+            store=store, metadata=metadata, treasury=treasury, replicas=ledger.replicas, max_running_reads=1
+        ),
+        SimpleNamespace(failure_timeout_seconds=60),
+        Authority.create("agents"),
+    )
+    transport = httpx.ASGITransport(create_app(services))
+    api = MemoryApi(ledger, store, httpx.AsyncClient(transport=transport, base_url="https://localhost"))
+    if earlier_write:
+        await api.complete_write(earlier_write)
+    return api
+
+
+def test_every_write_is_covered():
+    writes = {f"{each.method} {each.path}" for each in OPERATIONS if each.method != "GET"}
+    assert {write.operation for write, _ in ALL_PAIRS} == writes - {"POST /v1/tickets"}
+    assert {write.operation for write, _ in OPPOSITE_PAIRS} | {RENEWAL.operation} == set(
+        SUBJECTS_BY_OPERATION
+    )
+
+
+# Each attempt to issue a token has its own secret, which only its response contains.
+@parametrize_pairs([pair for pair in ALL_PAIRS if pair[0] is not TOKEN_ISSUE])
+@pytest.mark.parametrize(("link", "has_ticket"), [("api", True), ("etcd", True), ("etcd", False)])
+@run_async
+async def test_attempt_has_no_effect_after_its_retry(write, opposite, link, has_ticket):
+    api = await create_api(write, opposite)
+    send_attempt = await api.prepare_request(write, has_ticket=has_ticket)
+    complete_attempt = await api.delay_attempt(send_attempt, link)
+    (await send_attempt(2)).raise_for_status()
+    with api.expect_no_write():
+        await complete_attempt()
+
+
+@parametrize_pairs(OPPOSITE_PAIRS)
+@pytest.mark.parametrize(("link", "has_ticket"), [("api", True), ("etcd", True), ("etcd", False)])
+@pytest.mark.parametrize("is_retried", [False, True])
+@run_async
+async def test_attempt_has_no_effect_after_an_opposite_write(write, opposite, link, has_ticket, is_retried):
+    api = await create_api(write, opposite)
+    send_attempt = await api.prepare_request(write, has_ticket=has_ticket)
+    # Issued in advance, because any later control event would by itself invalidate a delayed append.
+    token = await api.issue_token(opposite.role)
+    complete_attempt = await api.delay_attempt(send_attempt, link)
+    if is_retried:
+        (await send_attempt(2)).raise_for_status()
+    (await (await api.prepare_request(opposite, token, has_ticket))()).raise_for_status()
+    with api.expect_no_write():
+        await complete_attempt()
+
+
+@parametrize_pairs(ALL_PAIRS)
+@pytest.mark.parametrize("link", ["api", "etcd"])
+@run_async
+async def test_attempt_has_no_effect_after_its_token_is_revoked(write, opposite, link):
+    api = await create_api(write, opposite)
+    token = await api.issue_token(write.role)
+    complete_attempt = await api.delay_attempt(await api.prepare_request(write, token), link)
+    await api.ledger.metadata.append_change(events.TokenRevoked(hash_token(token)))
+    with api.expect_no_write():
+        await complete_attempt()
+
+
+@parametrize_pairs([pair for pair in ALL_PAIRS if pair[0].body])
+@run_async
+async def test_body_that_follows_the_revocation_of_its_token_gets_401(write, opposite):
+    api = await create_api(write, opposite)
+    token = await api.issue_token(write.role)
+    send_attempt = await api.prepare_request(write, token)
+    with contextlib.ExitStack() as stack:
+
+        async def stream_body():
+            await api.ledger.metadata.append_change(events.TokenRevoked(hash_token(token)))
+            stack.enter_context(api.expect_no_write())
+            yield msgspec.json.encode(write.body)
+
+        assert (await send_attempt(content=stream_body())).status_code == 401
+
+
+@run_async
+async def test_retry_does_not_undo_the_response_to_its_first_attempt():
+    api = await create_api()
+    send_attempt = await api.prepare_request(PAUSES[0])
+    (await send_attempt()).raise_for_status()
+    await api.complete_write(PAUSES[1])
+    with api.expect_no_write():
+        assert (await send_attempt(2)).status_code == 412
+
+
+@run_async
+async def test_delayed_pay_rules_do_not_reach_a_month_that_has_opened():
+    api = await create_api()
+    complete_attempt = await api.delay_attempt(await api.prepare_request(PAY_RULES[0]), "etcd")
+    await api.ledger.treasury.end_month(OPEN_MONTH)
+    with api.expect_no_write():
+        await complete_attempt()
+
+
+@run_async
+async def test_renewals_without_tickets_keep_each_others_certificates():
+    api = await create_api()
+
+    async def renew_certificate(current_serial):
+        write = Write(RENEWAL.operation, "member", RENEWAL.body | {"current_serial": current_serial})
+        await api.complete_write(write, has_ticket=False)
+        return (
+            (await api.ledger.metadata.read_view()).control.members["alder"].nodes["node"].certificate_serials
+        )
+
+    _, saved_serial = await renew_certificate("1")
+    assert (await renew_certificate("1"))[:-1] == ("1", saved_serial)
+    assert (await renew_certificate(saved_serial))[:-1] == (saved_serial,)
+    for _ in range(MAX_SUCCESSOR_COUNT):
+        serials = await renew_certificate(saved_serial)
+    assert (serials[0], len(serials)) == (saved_serial, MAX_SUCCESSOR_COUNT + 1)
+
+
+@run_async
+async def test_concurrent_writes_end_in_the_state_of_the_latest_ticket():
+    api = await create_api()
+    operation = "PUT /v1/members/{member_id}/sample-limit"
+    writes = [Write(operation, "operator", {"max_sample_count": count}) for count in range(1, 11)]
+    senders = [await api.prepare_request(write) for write in writes]
+    responses = await asyncio.gather(*(send_attempt() for send_attempt in senders[::2] + senders[1::2]))
+    assert {response.status_code for response in responses} == {200, 412}
+    assert (await api.ledger.metadata.read_view()).control.members["alder"].max_sample_count == 10
+
+
+@pytest.mark.parametrize(
+    ("header", "expected_status"),
+    [("ticket", 422), (f"0.1.{'a' * 16}", 422), (f"1.1.{'a' * 16}.1", 412), (f"0.999999.{'a' * 16}.1", 412)],
+)
+@run_async
+async def test_ticket_that_this_ledger_cannot_have_issued_is_refused(header, expected_status):
+    api = await create_api()
+    headers = {"Authorization": f"Bearer {await api.issue_token('operator')}", TICKET_HEADER: header}
+    with api.expect_no_write():
+        assert (await api.http.delete("/v1/members/alder", headers=headers)).status_code == expected_status
