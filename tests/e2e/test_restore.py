@@ -37,11 +37,11 @@ def make_changes_after_the_backup(cluster, month, leaked_token, payment_file):
         operator.remove_member(REMOVED_ID)
     with connect_as(cluster, "treasurer") as treasurer:
         treasurer.settle_month(month, 1_250_000)
-        payout = treasurer.mark_paid(month, TRAINING_ID, "Wire 1")
-    payment_file.write_text(
-        f"payout_id,amount_cents,payment_reference\n{payout.payout_id},{payout.amount_cents},Wire 1\n"
-    )
-    return payout
+        amounts = treasurer.get_settlement(month).amounts
+        payouts = [treasurer.mark_paid(month, member_id, "Wire 1") for member_id in amounts]
+    rows = (f"{payout.payout_id},{payout.amount_cents},Wire 1\n" for payout in payouts)
+    payment_file.write_text("".join(["payout_id,amount_cents,payment_reference\n", *rows]))
+    return payouts
 
 
 def test_restore_overrides_no_later_change(tmp_path):
@@ -54,7 +54,7 @@ def test_restore_overrides_no_later_change(tmp_path):
         replacements = {"2027-01": month, "0123456789abcdef": leaked_token.token_sha256[:TOKEN_ID_LENGTH]}
         runner = DocumentRunner("docs/restore.md", tmp_path, replacements)
         runner.run_section("Back up")
-        payout = make_changes_after_the_backup(cluster, month, leaked_token, tmp_path / "paid.csv")
+        payouts = make_changes_after_the_backup(cluster, month, leaked_token, tmp_path / "paid.csv")
 
         runner.run_section("Restore")
         for token in (leaked_token.token, *map(cluster.admin.read_token, cluster.admin.token_files)):
@@ -71,9 +71,11 @@ def test_restore_overrides_no_later_change(tmp_path):
         with pytest.raises(ConflictError, match="reconcile"):
             treasurer.list_payouts(month)
         (tmp_path / "settled.txt").write_text(f"{month} = $12,500.00\r\n\r\n", "utf-16")
+        with pytest.raises(ConflictError, match="may differ from the lost settlement"):
+            treasurer.reconcile_payments({month: 1_250_000}, [])
         runner.run_section("Treasurer: reconcile")
-        assert treasurer.list_payouts(month) == [payout]
-        assert payout.payout_id not in (tmp_path / "payments.csv").read_text()
+        assert treasurer.list_payouts(month) == payouts
+        assert f"payout-{month}" not in (tmp_path / "payments.csv").read_text()
 
         with connect_as(cluster, TRAINING_ID) as member:
             member.confirm_profile(TRAINING_ID, 0)
@@ -128,6 +130,8 @@ def test_training_resumes_after_a_restore_from_before_a_model_change(tmp_path):
             """
         )
         assert result.returncode == 0, result.stderr
+        with connect_as(cluster, "treasurer") as treasurer:
+            treasurer.reconcile_payments({}, [])
         wait_for_applied_entry()
 
         copies = (cluster.directory / "config").glob(f"{TRAINING_ID}-node-0.before-*.toml")

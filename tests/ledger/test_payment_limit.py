@@ -68,7 +68,7 @@ async def test_transfers_above_the_revenue_are_refused_in_one_call_or_several():
 @run_async
 async def test_no_payout_is_marked_before_the_reconciliation():
     ledger = await create_restored_ledger()
-    await ledger.treasury.reconcile_payments(REVENUES, [], False)
+    await ledger.treasury.reconcile_payments(REVENUES, [], True)
     await ledger.restore_from_dump()
     with pytest.raises(ConflictError, match="restore reconcile"):
         await ledger.treasury.mark_paid(FIRST_MONTH, "birch", "wire")

@@ -8,9 +8,35 @@ import heapq
 from collections.abc import Iterable, Mapping
 from fractions import Fraction
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from guildhall.accounting.settlement import Payout, Settlement, create_payout
+from guildhall.errors import ConflictError, InvalidInputError
+
+MAX_REFERENCE_LENGTH = 140
+
+
+def validate_reference(reference: str) -> None:
+    if not (reference.strip() and reference.isprintable() and len(reference) <= MAX_REFERENCE_LENGTH):
+        raise InvalidInputError(
+            f"payment_reference={reference[:MAX_REFERENCE_LENGTH]!r} must have "
+            f"1 to {MAX_REFERENCE_LENGTH} printable characters"
+        )
+
+
+def require_reference(payout: Payout, payment_reference: str | None) -> None:
+    if payout.payment_reference != payment_reference:
+        raise ConflictError(
+            f"payout_id={payout.payout_id} is already paid with "
+            f"payment_reference={payout.payment_reference!r}; received {payment_reference!r}"
+        )
+
+
+def record_transfer(payout: Payout, cents: int, payment_reference: str) -> Payout:
+    validate_reference(payment_reference)
+    transferred_cents = UNSET if cents == payout.amount_cents else cents
+    return replace(payout, payment_reference=payment_reference, transferred_cents=transferred_cents)
 
 
 def sum_transfers(payouts: Iterable[Payout]) -> int:

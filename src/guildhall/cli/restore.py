@@ -111,7 +111,7 @@ def reconcile_payments(
         typer.Option("--payments", help="A payout export with the references of the transfers; repeatable."),
     ] = None,
     accept_differences: Annotated[
-        bool, typer.Option("--accept-differences", help="Allow transfers that differ from the settlement.")
+        bool, typer.Option("--accept-differences", help="Allow amounts that the payments do not confirm.")
     ] = False,
     is_confirmed: YesOption = False,
 ) -> None:

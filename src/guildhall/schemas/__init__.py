@@ -438,7 +438,8 @@ class ProfileConfirmation(RequestBody, frozen=True):
 class ReconciliationRequest(RequestBody, frozen=True):
     """The revenue of each month that was settled after the backup, and each payment that was made.
 
-    accept_differences allows payments whose amount differs from the restored ledger's settlement.
+    accept_differences allows payments whose amount differs from the restored ledger's settlement, and a
+    settlement whose amounts the payments do not all confirm.
     """
 
     revenue_cents_by_month: dict[str, int]

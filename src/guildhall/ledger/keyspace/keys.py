@@ -29,9 +29,9 @@ ADJUSTMENTS = PREFIX + "adjustments/"
 PAYOUTS = PREFIX + "payouts/"
 # By subject: the ticket of the last request that wrote it.
 TICKETS = PREFIX + "tickets/"
-# The keys with the next two prefixes have empty values; transactions compare their revisions.
+# See get_revocation_key. The values are empty; transactions compare the revisions.
 REVOCATIONS = PREFIX + "revocations/"
-# By month. Exists if a reconciliation recomputed the settlement, and is rewritten with each payment.
+# By month, in a restored ledger; see PayoutTable.
 RECONCILED = PREFIX + "reconciled/"
 
 NUMBER_WIDTH = 20

@@ -12,9 +12,13 @@ from msgspec.structs import replace
 from guildhall.accounting.adjustments import Adjustment, validate_adjustment
 from guildhall.accounting.events import TreasuryReconciled
 from guildhall.accounting.months import Month, find_month, get_started_month, has_calendar_month_ended
-from guildhall.accounting.payouts import complete_payouts, sum_transfers
+from guildhall.accounting.payouts import (
+    complete_payouts,
+    record_transfer,
+    require_reference,
+    validate_reference,
+)
 from guildhall.accounting.settlement import (
-    MAX_REVENUE_CENTS,
     Payment,
     Payout,
     Settlement,
@@ -23,7 +27,7 @@ from guildhall.accounting.settlement import (
     validate_revenue,
     verify_total,
 )
-from guildhall.errors import ConflictError, InvalidInputError, NotFoundError, RateLimitError, UnavailableError
+from guildhall.errors import ConflictError, NotFoundError, RateLimitError, UnavailableError
 from guildhall.ledger.control.metadata import LedgerView, MetadataStore
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.keyspace.transactions import (
@@ -39,13 +43,18 @@ from guildhall.ledger.months.adjustment_log import AdjustmentLog, append_adjustm
 from guildhall.ledger.months.calendar import replace_calendar, start_month_end
 from guildhall.ledger.months.month_history import load_month_history
 from guildhall.ledger.months.pay_schedule import adopt_due_pay_rules
+from guildhall.ledger.months.payout_table import (
+    create_difference_permission,
+    get_payout_key,
+    read_payouts,
+    store_payments,
+)
+from guildhall.ledger.months.reconciliation import MonthReconciliation, create_paid_payouts
 from guildhall.ledger.replication.replica_client import ReplicaClient
 
 logger = logging.getLogger(__name__)
 
 CALENDAR_INTERVAL_SECONDS = 2.0
-MAX_REFERENCE_LENGTH = 140
-CONCURRENT_PAYMENT_COUNT = 32
 
 
 class Treasury:
@@ -154,32 +163,25 @@ class Treasury:
 
         A month that lost steps settles to other amounts than were paid. Those payments require
         accept_differences, and are returned. They can lower what is due to the unpaid members.
+        A lost settlement also requires accept_differences unless the payments confirm all its amounts.
         All arguments are validated before the first write.
         """
-        view = await self._metadata.read_view()
-        if view.control.restore.step is None and (revenue_cents_by_month or payments):
-            raise ConflictError("the ledger was not restored from a backup, so it has lost no payment")
-        settlements = {
-            month: await self._prepare_settlement(view, month, revenue_cents_by_month.get(month))
-            for month in sorted({*revenue_cents_by_month, *(payment.month for payment in payments)})
-        }
-        payouts = await self._prepare_payouts(view, settlements, payments)
-        differences = [payout for payout in payouts if payout.transferred_cents is not msgspec.UNSET]
-        if differences and not accept_differences:
-            first = differences[0]
-            raise ConflictError(
-                f"{len(differences)} payments differ from their settlement: payout_id={first.payout_id} has "
-                f"amount_cents={first.amount_cents} and transferred_cents={first.transferred_cents}; check "
-                "the revenue, and set accept_differences if the restore lost steps of that month"
-            )
-        for month, revenue_cents in revenue_cents_by_month.items():
-            await self._settle_ended_month(month, revenue_cents)
-        for start in range(0, len(payouts), CONCURRENT_PAYMENT_COUNT):
-            await asyncio.gather(*map(self._store_payment, payouts[start : start + CONCURRENT_PAYMENT_COUNT]))
+        while True:
+            view = await self._metadata.read_view()
+            if view.control.restore.step is None and (revenue_cents_by_month or payments):
+                raise ConflictError("the ledger was not restored from a backup, so it has lost no payment")
+            reconciliations = [
+                await self._prepare_reconciliation(view, month, revenue_cents_by_month.get(month), payments)
+                for month in sorted({*revenue_cents_by_month, *(payment.month for payment in payments)})
+            ]
+            for reconciliation in reconciliations:
+                reconciliation.validate_amounts(accept_differences)
+            if await self._store_reconciliations(reconciliations):
+                break
         # Last, so that an interrupted reconciliation releases nothing.
         if view.control.restore.needs_reconciliation:
             await self._metadata.append_change(TreasuryReconciled(), guard=self._guard)
-        return differences
+        return [payout for each in reconciliations for payout in each.differences]
 
     async def get_settlement(self, month: str) -> Settlement:
         """Raises NotFoundError unless month is settled."""
@@ -192,15 +194,27 @@ class Treasury:
 
         Raises ConflictError unless month is settled, and for a restored ledger before reconcile_payments.
         """
-        payout, due_cents = await self._create_payout(month, member_id)
-        await self._store_payout(payout, RevisionCondition(_get_payout_key(payout), 0))
-        return replace(payout, amount_cents=due_cents)
+        settlement, is_restored = await self._read_payable_settlement(month, member_id)
+        payout = create_payout(settlement, member_id)
+        await self._store_payout(payout, RevisionCondition(get_payout_key(payout), 0))
+        # Only a restore makes a transfer differ, so other ledgers skip the read of all payouts.
+        if not is_restored:
+            return payout
+        return replace(
+            payout, amount_cents=_get_due_cents(settlement, await self.list_payouts(month), payout)
+        )
 
     async def mark_paid(self, month: str, member_id: str, payment_reference: str) -> Payout:
         """Record the transfer of a payout, requested or not. Raises ConflictError for a second reference."""
-        _validate_reference(payment_reference)
-        payout, due_cents = await self._create_payout(month, member_id)
-        return await self._store_payment(_record_transfer(payout, due_cents, payment_reference))
+        validate_reference(payment_reference)
+        settlement, is_restored = await self._read_payable_settlement(month, member_id)
+        unpaid = create_payout(settlement, member_id)
+        if is_restored:
+            stored = await self._store_due_payment(settlement, unpaid, payment_reference)
+        else:
+            stored = await self._store_payment(unpaid, payment_reference)
+        require_reference(stored, payment_reference)
+        return stored
 
     async def list_due_payouts(self, month: str, include_unrequested: bool) -> list[Payout]:
         """Like list_payouts, but amount_cents of an unpaid payout is what is due; see complete_payouts.
@@ -217,49 +231,50 @@ class Treasury:
 
     async def list_payouts(self, month: str) -> list[Payout]:
         """Return the requested or paid payouts of month as stored, ordered by member_id."""
-        result = await self._store.run_transaction([], [keys.create_prefix_read(f"{keys.PAYOUTS}{month}/")])
-        return [msgspec.json.decode(result.values[key].value, type=Payout) for key in sorted(result.values)]
+        return (await read_payouts(self._store, month)).payouts
 
-    async def _prepare_settlement(
-        self, view: LedgerView, month: str, revenue_cents: int | None
-    ) -> Settlement:
-        """Return the stored settlement of month, or the one that _settle_ended_month would store."""
-        current = get_started_month(view.months, month)
+    async def _prepare_reconciliation(
+        self, view: LedgerView, month: str, revenue_cents: int | None, payments: Sequence[Payment]
+    ) -> MonthReconciliation:
+        current, restore = get_started_month(view.months, month), view.control.restore
+        restored_step = restore.step or 0
+        table, log = await read_payouts(self._store, month), None
         if current.is_settled:
             settlement = await self._read_settlement(month)
-            return settlement if revenue_cents is None else _require_revenue(settlement, revenue_cents)
-        if current.state == "open":
+            if revenue_cents is not None:
+                _require_revenue(settlement, revenue_cents)
+        elif current.start_step > restored_step and not restore.needs_reconciliation:
+            raise ConflictError(f"month={month} began after the restore, so it has lost no settlement")
+        elif current.end_step is None:
             raise ConflictError(f"month={month} is open; end it with `guildhall month end` first")
-        if revenue_cents is None:
+        elif revenue_cents is None:
             raise ConflictError(f"month={month} has payments but no settlement; state its revenue")
-        return await self._preview_settlement(view, current, revenue_cents)
-
-    async def _prepare_payouts(
-        self, view: LedgerView, settlements: Mapping[str, Settlement], payments: Sequence[Payment]
-    ) -> list[Payout]:
-        """Return the paid payout of each distinct payment.
-
-        Raises ConflictError for a second transfer, and for transfers above a month's revenue.
-        """
-        stored = [payout for month in settlements for payout in await self.list_payouts(month)]
-        paid = {payout.payout_id: payout for payout in stored if payout.is_paid}
-        payouts = {}
+        else:
+            log = await read_adjustments(self._store, month)
+            settlement = await self._compute_settlement(view, current, revenue_cents, log.adjustments)
+            table = table._replace(allows_differences=current.end_step >= restored_step)
+        payments = [payment for payment in payments if payment.month == month]
         for payment in payments:
             view.control.get_member(payment.member_id)
-            payout = _create_paid_payout(settlements[payment.month], payment)
-            earlier = paid.setdefault(payout.payout_id, payout)
-            _require_reference(earlier, payout.payment_reference)
-            if earlier != payout:
-                raise ConflictError(
-                    f"payout_id={payout.payout_id} is already paid with another amount than "
-                    f"amount_cents={payment.amount_cents}"
-                )
-            payouts[payout.payout_id] = payout
-        for month in sorted({payment.month for payment in payments}):
-            _require_within_revenue(
-                settlements[month], [each for each in paid.values() if each.month == month]
-            )
-        return list(payouts.values())
+        return MonthReconciliation(
+            settlement, log, table, create_paid_payouts(settlement, table.payouts, payments)
+        )
+
+    async def _store_reconciliations(self, reconciliations: Sequence[MonthReconciliation]) -> bool:
+        """Return False as soon as a write finds that something has changed since the validation."""
+        for each in reconciliations:
+            if each.adjustment_log:
+                view, month = await self._metadata.read_view(), each.settlement.month
+                writes = [create_difference_permission(month)] if each.table.allows_differences else []
+                if not _is_settled(view, month):
+                    await self._store_settlement(view, each.adjustment_log, each.settlement, *writes)
+        # The payments are validated again, against the stored settlements.
+        if any(each.adjustment_log for each in reconciliations):
+            return False
+        for each in reconciliations:
+            if not await store_payments(self._store, each.table, each.new_payouts):
+                return False
+        return True
 
     async def _settle_ended_month(self, month: str, revenue_cents: int) -> Settlement:
         view = await self._metadata.read_view()
@@ -288,7 +303,9 @@ class Treasury:
         history = await load_month_history(self._replicas, view, month, rule)
         return settle_totals(history.totals, revenue_cents, rule, history.max_rate_percent, adjustments)
 
-    async def _store_settlement(self, view: LedgerView, log: AdjustmentLog, settlement: Settlement) -> None:
+    async def _store_settlement(
+        self, view: LedgerView, log: AdjustmentLog, settlement: Settlement, *writes: Put
+    ) -> None:
         """Write settlement and mark its month as settled, unless the calendar of view or log is outdated."""
         months = tuple(
             replace(month, is_settled=True) if month.month == settlement.month else month
@@ -300,6 +317,7 @@ class Treasury:
             keys.Calendar(view.months),
             keys.Calendar(months),
             write,
+            *writes,
             conditions=[log.is_unchanged],
         )
 
@@ -310,33 +328,41 @@ class Treasury:
         verify_total(settlement)
         return settlement
 
-    async def _create_payout(self, month: str, member_id: str) -> tuple[Payout, int]:
-        """Return the unpaid payout of the settled amount, and the cents that are due or were transferred."""
+    async def _read_payable_settlement(self, month: str, member_id: str) -> tuple[Settlement, bool]:
+        """Return the settlement of month, and whether the ledger was ever restored."""
         view = await self._metadata.read_view()
         view.control.restore.require_reconciliation()
         view.control.get_member(member_id)
         if not _is_settled(view, month):
             raise ConflictError(f"month={month} is not settled, so it has no payouts yet")
-        settlement = await self._read_settlement(month)
-        payout = create_payout(settlement, member_id)
-        # Only a restore makes a transfer differ, so other ledgers skip the read of all payouts.
-        if view.control.restore.step is None:
-            return payout, payout.amount_cents
-        payouts = complete_payouts(settlement, await self.list_payouts(month))
-        return payout, payouts.get(member_id, payout).payment_cents
+        return await self._read_settlement(month), view.control.restore.step is not None
 
-    async def _store_payment(self, payout: Payout) -> Payout:
-        unpaid = replace(payout, payment_reference=None, transferred_cents=msgspec.UNSET)
-        key = _get_payout_key(payout)
+    async def _store_payment(self, unpaid: Payout, payment_reference: str) -> Payout:
+        """Record the transfer of the settled amount, and return it or an earlier payment."""
+        payout, key = replace(unpaid, payment_reference=payment_reference), get_payout_key(unpaid)
         stored = await self._store_payout(payout, RevisionCondition(key, 0))
         if not stored.is_paid:
             stored = await self._store_payout(payout, ValueCondition(key, keys.encode_value(unpaid)))
-        _require_reference(stored, payout.payment_reference)
         return stored
+
+    async def _store_due_payment(
+        self, settlement: Settlement, unpaid: Payout, payment_reference: str
+    ) -> Payout:
+        """Like _store_payment, for the amount that the month's other payments leave."""
+        while True:
+            table = await read_payouts(self._store, settlement.month)
+            for stored in table.payouts:
+                if stored.member_id == unpaid.member_id and stored.is_paid:
+                    return stored
+            payout = record_transfer(
+                unpaid, _get_due_cents(settlement, table.payouts, unpaid), payment_reference
+            )
+            if await store_payments(self._store, table, [payout]):
+                return payout
 
     async def _store_payout(self, payout: Payout, condition: Condition) -> Payout:
         """Write payout if condition holds, and return the stored payout in either case."""
-        key = _get_payout_key(payout)
+        key = get_payout_key(payout)
         write = Put(key, keys.encode_value(payout))
         result = await self._store.run_transaction([condition], [write, Get(key)], [Get(key)])
         return msgspec.json.decode(result.values[key].value, type=Payout)
@@ -347,8 +373,9 @@ def _is_settled(view: LedgerView, month: str) -> bool:
     return found is not None and found.is_settled
 
 
-def _get_payout_key(payout: Payout) -> str:
-    return f"{keys.PAYOUTS}{payout.month}/{payout.member_id}"
+def _get_due_cents(settlement: Settlement, stored: Sequence[Payout], unpaid: Payout) -> int:
+    """Return the cents that are due for unpaid, or that were transferred for it."""
+    return complete_payouts(settlement, stored).get(unpaid.member_id, unpaid).payment_cents
 
 
 def _require_revenue(settlement: Settlement, revenue_cents: int) -> Settlement:
@@ -358,40 +385,3 @@ def _require_revenue(settlement: Settlement, revenue_cents: int) -> Settlement:
             f"received revenue_cents={revenue_cents}"
         )
     return settlement
-
-
-def _require_within_revenue(settlement: Settlement, payouts: Sequence[Payout]) -> None:
-    if (transferred_cents := sum_transfers(payouts)) > settlement.revenue_cents:
-        raise ConflictError(
-            f"the payments of month={settlement.month} total {transferred_cents=}, which exceeds "
-            f"revenue_cents={settlement.revenue_cents}; check the revenue and the payment files"
-        )
-
-
-def _require_reference(payout: Payout, payment_reference: str | None) -> None:
-    if payout.payment_reference != payment_reference:
-        raise ConflictError(
-            f"payout_id={payout.payout_id} is already paid with "
-            f"payment_reference={payout.payment_reference!r}; received {payment_reference!r}"
-        )
-
-
-def _create_paid_payout(settlement: Settlement, payment: Payment) -> Payout:
-    _validate_reference(payment.payment_reference)
-    if not 0 <= payment.amount_cents <= MAX_REVENUE_CENTS:
-        raise InvalidInputError(f"amount_cents={payment.amount_cents} must be from 0 to {MAX_REVENUE_CENTS}")
-    payout = create_payout(settlement, payment.member_id)
-    return _record_transfer(payout, payment.amount_cents, payment.payment_reference)
-
-
-def _record_transfer(payout: Payout, cents: int, payment_reference: str) -> Payout:
-    transferred_cents = msgspec.UNSET if cents == payout.amount_cents else cents
-    return replace(payout, payment_reference=payment_reference, transferred_cents=transferred_cents)
-
-
-def _validate_reference(reference: str) -> None:
-    if not (reference.strip() and reference.isprintable() and len(reference) <= MAX_REFERENCE_LENGTH):
-        raise InvalidInputError(
-            f"payment_reference={reference[:MAX_REFERENCE_LENGTH]!r} must have "
-            f"1 to {MAX_REFERENCE_LENGTH} printable characters"
-        )
