@@ -1,13 +1,15 @@
 """The frames of segment, snapshot and backup manifest files.
 
 A frame is a magic number that ends in the format version, the body length, the body's CRC-32 and the body.
+No checksum covers the magic number, so a later version must also change the checksum or the layout.
+Bodies contain members' bytes, which can have the form of a frame.
 """
 
 import os
 import re
 import struct
 import zlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import BinaryIO
 
 from guildhall.formats.versions import FRAME_FORMAT
@@ -31,21 +33,43 @@ def read_frames(file: BinaryIO) -> list[bytes]:
     file.seek(0)
     while len(header := file.read(FRAME_HEADER.size)) == FRAME_HEADER.size:
         magic, body_size, _ = FRAME_HEADER.unpack(header)
-        if magic != FRAME_MAGIC:
-            # No checksum covers the magic number. It is damaged if frames of this version follow it.
-            if (match := _ANY_MAGIC.fullmatch(magic)) and not find_intact_frames(file.read()):
-                FRAME_FORMAT.check_version(int(match[1]))
-            break
-        if not (body := decode_frame(header + file.read(min(body_size, file_size)), 0)):
+        frame = FRAME_MAGIC + header[len(FRAME_MAGIC) :] + file.read(min(body_size, file_size))
+        body = decode_frame(frame, 0)
+        if body is None and (match := _ANY_MAGIC.fullmatch(magic)):
+            FRAME_FORMAT.check_version(int(match[1]))
+        if body is None or magic != FRAME_MAGIC:
             break
         bodies.append(body)
     return bodies
 
 
 def find_intact_frames(data: bytes) -> list[bytes]:
-    """Return the body of every frame with a valid checksum, including those after a damaged one."""
-    bodies = (decode_frame(data, match.start()) for match in re.finditer(FRAME_MAGIC, data))
-    return list(filter(None, bodies))
+    """Return the body of every frame with a valid checksum, including those after a damaged one.
+
+    Select among them by hash, because one may be a part of a damaged frame's body.
+    """
+    return [body for _, _, body in _scan_frames(data) if body]
+
+
+def find_final_frame(data: bytes) -> bytes | None:
+    """Return the body of the intact frame that ends data, unless it may be a part of a damaged frame."""
+    damaged_end = 0
+    for start, end, body in _scan_frames(data):
+        if body is None:
+            damaged_end = max(damaged_end, end)
+        elif start >= damaged_end and end == len(data):
+            return body
+    return None
+
+
+def _scan_frames(data: bytes) -> Iterator[tuple[int, int, bytes | None]]:
+    """Yield the start offset, declared end offset and intact body of each frame outside an intact one."""
+    start = data.find(FRAME_MAGIC)
+    while 0 <= start <= len(data) - FRAME_HEADER.size:
+        end = start + FRAME_HEADER.size + FRAME_HEADER.unpack_from(data, start)[1]
+        body = decode_frame(data, start) if end <= len(data) else None
+        yield start, end, body
+        start = data.find(FRAME_MAGIC, end if body else start + 1)
 
 
 def decode_frame(data: bytes, offset: int) -> bytes | None:

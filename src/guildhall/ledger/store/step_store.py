@@ -16,7 +16,13 @@ import numpy as np
 
 from guildhall.accounting.records import RecordHeader, StepRecord, compute_sha256
 from guildhall.errors import IntegrityError, InvalidInputError, UnsupportedFormatError
-from guildhall.formats.frames import FRAME_HEADER, encode_frames, find_intact_frames, read_frames
+from guildhall.formats.frames import (
+    FRAME_HEADER,
+    encode_frames,
+    find_final_frame,
+    find_intact_frames,
+    read_frames,
+)
 from guildhall.formats.records import check_record_format
 from guildhall.ledger.store.files import FileTree, evict_cached_pages, list_names, parse_file, read_file
 from guildhall.ledger.store.layout import (
@@ -216,9 +222,9 @@ class StepStore:
 
     def _check_segment_formats(self, segment_index: int) -> None:
         self.read_snapshot_summary(segment_index)
-        # read_segment checks the version of the frames, but stops at the first damaged one.
-        self.read_segment(segment_index)
-        for record in self.read_intact_frames(segment_index):
+        # After damage, the frame boundaries are unknown. A later release would have written the final record.
+        final_record = find_final_frame(read_file(self._get_directory(segment_index) / RECORDS_FILE))
+        for record in filter(None, [*self.read_segment(segment_index), final_record]):
             check_record_format(record, StepRecord)
 
     def _scan_blobs(self, segment_index: int) -> Iterator[tuple[int, BlobKind, bool]]:
