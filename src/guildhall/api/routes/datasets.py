@@ -75,6 +75,7 @@ async def register_skill(context: RequestContext, name: str, body: schemas.Skill
     except ConflictError:
         if (await context.refresh_view()).control.skills.get(name) != skill:
             raise
+        await _store_samples_again(context, probe)
     return _describe_skill(skill, is_outdated=False)
 
 
@@ -119,6 +120,8 @@ async def replace_validation_set(
     sha256 = compute_sha256(encode_batch(validation_set))
     if sha256 != context.view.control.validation_set:
         await _append_disjoint_samples(context, ValidationSetReplaced(sha256), validation_set, body.examples)
+    else:
+        await _store_samples_again(context, validation_set)
     return schemas.ValidationSet(sha256, len(validation_set))
 
 
@@ -166,6 +169,8 @@ async def replace_held_out_set(
     sha256 = compute_sha256(encode_batch(held_out_set))
     if sha256 != context.view.control.held_out_set:
         await _append_disjoint_samples(context, HeldOutSetReplaced(sha256), held_out_set, body.examples)
+    else:
+        await _store_samples_again(context, held_out_set)
     return schemas.ValidationSet(sha256, len(held_out_set))
 
 
@@ -212,6 +217,11 @@ async def _store_asset(context: RequestContext, data: bytes) -> None:
     if context.caller.member_id is not None:
         await context.ledger.metadata.record_budget.charge_asset(context.caller.member_id, len(data))
     await context.ledger.replicas.put_asset(data)
+
+
+async def _store_samples_again(context: RequestContext, samples: Batch) -> None:
+    """Restore an asset that the ledger already names, in case it is lost. It adds nothing to a budget."""
+    await context.ledger.replicas.put_asset(encode_batch(samples))
 
 
 def _list_counterparts(control: ControlState, change: SampleChange) -> dict[str, str]:
