@@ -4,11 +4,17 @@ import pytest
 from msgspec.structs import replace
 
 from guildhall.accounting.records import compute_sha256
-from guildhall.errors import FencedError, NotFoundError, UnavailableError
+from guildhall.errors import (
+    FencedError,
+    NotFoundError,
+    NotRestoredError,
+    UnavailableError,
+    UnsupportedFormatError,
+)
 from guildhall.ledger.replica.server import ReplicaServer
 from guildhall.ledger.replication import replica_group, replica_transfer
 from guildhall.ledger.replication.replica_client import ReplicaClient
-from guildhall.ledger.replication.replica_messages import GetBalances
+from guildhall.ledger.replication.replica_messages import GetBalances, GetBlob
 from guildhall.transport import connection
 from tests.support.replica_chain import Chain
 from tests.support.replica_set import REPLICA_NAMES, run_with_replicas
@@ -47,6 +53,28 @@ def test_asset_is_absent_only_if_every_replica_says_so(tmp_path):
         with pytest.raises(NotFoundError):
             await replicas.client.get_asset(compute_sha256(b"unknown"))
 
+    run_with_replicas(tmp_path, run_scenario)
+
+
+@pytest.mark.parametrize("error_type", [NotRestoredError, UnsupportedFormatError])
+def test_model_that_only_one_replica_can_read_is_served_and_never_expired(tmp_path, monkeypatch, error_type):
+    holder_names = []
+    handle_request = ReplicaServer._handle_request
+
+    async def fail_on_other_replicas(server, request, peer):
+        if isinstance(request, GetBlob) and server._config.name != holder_names[-1]:
+            raise error_type("the file is unusable")
+        return await handle_request(server, request, peer)
+
+    async def run_scenario(replicas):
+        for name in REPLICA_NAMES:
+            holder_names.append(name)
+            assert await replicas.client.get_weights(replicas.head, 0) == replicas.chain.payloads[0].weights
+        await replicas.stop_replicas(holder_names[-1])
+        with pytest.raises(UnavailableError):
+            await replicas.client.get_weights(replicas.head, 0)
+
+    monkeypatch.setattr(ReplicaServer, "_handle_request", fail_on_other_replicas)
     run_with_replicas(tmp_path, run_scenario)
 
 

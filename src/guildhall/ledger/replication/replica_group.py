@@ -11,7 +11,14 @@ import msgspec
 
 from guildhall.accounting.records import CHECKPOINT_INTERVAL
 from guildhall.config import TlsConfig, Topology
-from guildhall.errors import ExpiredError, GuildhallError, NotFoundError, NotRestoredError, UnavailableError
+from guildhall.errors import (
+    ExpiredError,
+    GuildhallError,
+    NotFoundError,
+    NotRestoredError,
+    UnavailableError,
+    UnsupportedFormatError,
+)
 from guildhall.formats.wire.protocols import REPLICA_PROTOCOL
 from guildhall.ledger.replication.replica_messages import (
     REPLICA_ROLE,
@@ -145,9 +152,9 @@ class ReplicaGroup:
                 return msgspec.msgpack.decode(response, type=response_type)
         if errors and all(isinstance(error, NotFoundError) for error in errors.values()):
             raise errors.popitem()[1]
-        absences = [error for error in errors.values() if isinstance(error, NotRestoredError)]
-        if len(absences) >= self._topology.quorum_size:
-            raise ExpiredError(f"{absences[0]}, because the backup of an earlier restore lacked it")
+        # A majority is not enough: it may still be copying the file from the replica that did not answer.
+        if errors and all(isinstance(error, NotRestoredError) for error in errors.values()):
+            raise ExpiredError(f"{errors.popitem()[1]}, because the backup of an earlier restore lacked it")
         raise _combine_errors(f"no replica answered {type(request).__name__}", errors)
 
     async def _request_first_fragment(
@@ -157,7 +164,7 @@ class ReplicaGroup:
         encoded = msgspec.msgpack.encode(request)
         # No head covers an asset, so another replica may hold one that this replica lacks.
         retryable = (UnavailableError, NotFoundError if isinstance(request, GetAsset) else NotRestoredError)
-        read: HedgedRequest[str, Fragment] = HedgedRequest(*retryable)
+        read: HedgedRequest[str, Fragment] = HedgedRequest(UnsupportedFormatError, *retryable)
         answer = None
         try:
             for name in [name for name in self._read_order if name not in errors]:
