@@ -6,16 +6,17 @@ from unittest.mock import Mock
 
 import pytest
 
-from guildhall.accounting.events import RetentionChanged
+from guildhall.accounting.events import RetentionChanged, SkillRegistered
 from guildhall.accounting.manifest import RetentionPolicy
 from guildhall.errors import ConflictError, ExpiredError, UnavailableError
 from guildhall.ledger.months.treasury import Treasury
+from guildhall.ledger.replica.capacity import CapacityMonitor
 from guildhall.ledger.replica.sweeper import Sweeper
 from guildhall.ledger.store.layout import STEPS_PER_SEGMENT, get_segment_index
 from guildhall.ledger.store.retention import Retention, RetentionPeriod
 from guildhall.ledger.training.training_state import load_training_state
 from tests.support.replica_chain import Chain
-from tests.support.replica_set import REPLICA_NAMES, run_with_replicas
+from tests.support.replica_set import REPLICA_NAMES, read_store_files, run_with_replicas
 from tests.support.waiting import wait_until_async
 
 
@@ -136,6 +137,43 @@ def test_sweeper_returns_to_the_segment_of_a_replaced_best_version():
     sweeper.delete_expired_blobs(retention)
 
     store.delete_expired_blobs.assert_called_once_with(get_segment_index(3), retention)
+
+
+def test_sweeper_follows_a_policy_that_keeps_more_recent_versions_but_fewer_old_ones():
+    store = Mock()
+    sweeper = Sweeper(store)
+    past_period = RetentionPeriod(RetentionPolicy(keep_latest=8, keep_every=10), 1000)
+    for head_version in (1000, 1100):
+        store.reset_mock()
+        retention = Retention((past_period, RetentionPeriod(RetentionPolicy(keep_latest=1000), head_version)))
+        sweeper.delete_expired_blobs(retention)
+
+    assert not retention.is_retained(50)
+    store.delete_expired_blobs.assert_any_call(get_segment_index(50), retention)
+
+
+def test_replica_at_its_storage_limit_copies_nothing_until_the_limit_is_lifted(tmp_path, monkeypatch):
+    def get_limit_reason(monitor):
+        return "ledger-2 is full" if monitor._name == "ledger-2" else None
+
+    async def run_scenario(replicas):
+        async def has_noticed_missing_data():
+            status = (await replicas.client.get_statuses())["ledger-2"]
+            return status and status.pending_repair_count == 2
+
+        await replicas.commit_steps(2)
+        initial_files = await replicas.wait_until_identical()
+        with monkeypatch.context() as patch:
+            patch.setattr(CapacityMonitor, "get_limit_reason", get_limit_reason)
+            await replicas.commit_steps(STEPS_PER_SEGMENT)
+            for name in ("first", "second"):
+                probe = await replicas.client.put_asset(name.encode())
+                await replicas.metadata.append_change(SkillRegistered(name, probe, 1))
+            await wait_until_async(has_noticed_missing_data, 30)
+            assert read_store_files(tmp_path / "ledger-2") == initial_files
+        await replicas.wait_until_identical()
+
+    run_with_replicas(tmp_path, run_scenario)
 
 
 def test_deleted_versions_stay_expired_after_the_policy_is_lifted(tmp_path):
