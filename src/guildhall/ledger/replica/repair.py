@@ -176,6 +176,8 @@ class Repairer:
 
     async def _copy_blob(self, model_version: int, kind: BlobKind) -> None:
         record = decode_record(await asyncio.to_thread(self._history.get_record, model_version))
-        with contextlib.suppress(ExpiredError):
+        try:
             await self._writer.copy_blob(self._get_head(), record, kind)
+        except ExpiredError:
+            self._history.mark_blob_lost(model_version, kind)
         self._queue.damaged_blobs.discard((model_version, kind))

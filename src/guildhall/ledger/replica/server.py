@@ -13,7 +13,7 @@ from prometheus_client import Gauge, Histogram
 
 from guildhall.accounting.records import Head
 from guildhall.config import LedgerConfig
-from guildhall.errors import GuildhallError, NotFoundError, UnavailableError
+from guildhall.errors import GuildhallError, NotFoundError, NotRestoredError, UnavailableError
 from guildhall.formats.wire.protocols import REPLICA_PROTOCOL
 from guildhall.ledger.control.metadata import MetadataStore
 from guildhall.ledger.replica.capacity import CapacityMonitor
@@ -28,6 +28,7 @@ from guildhall.ledger.replica.sweeper import Sweeper
 from guildhall.ledger.replica.writer import Writer
 from guildhall.ledger.replication import replica_messages as messages
 from guildhall.ledger.replication.replica_client import ReplicaClient
+from guildhall.ledger.replication.replica_group import create_lost_blob_error
 from guildhall.ledger.replication.replica_transfer import TransferMessage, TransferServer
 from guildhall.ledger.store.step_store import StepStore
 from guildhall.transport.rpc import serve_rpc
@@ -150,7 +151,20 @@ class ReplicaServer:
             case _:
                 self._observe_head(request.head)
                 cost = classify_query(self._history, request)
-                return await run_read(lambda: answer_query(self._history, request), cost)
+                return await run_read(lambda: self._answer_query(request, peer), cost)
+
+    def _answer_query(self, request: messages.ReadRequest, peer: PeerIdentity) -> object:
+        try:
+            return answer_query(self._history, request)
+        except NotRestoredError as error:
+            # A replica goes on to ask the others, in case the operator has put the file back on one of them.
+            if (
+                isinstance(request, messages.GetBlob)
+                and peer.role != messages.REPLICA_ROLE
+                and (request.model_version, request.kind) in self._history.lost_blobs
+            ):
+                raise create_lost_blob_error(error) from None
+            raise
 
     async def _admit_request(self, request: messages.ReplicaRequest) -> None:
         """Raise UnavailableError while the disk may hold another history."""

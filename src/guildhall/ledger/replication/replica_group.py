@@ -154,7 +154,7 @@ class ReplicaGroup:
             raise errors.popitem()[1]
         # A majority is not enough: it may still be copying the file from the replica that did not answer.
         if errors and all(isinstance(error, NotRestoredError) for error in errors.values()):
-            raise ExpiredError(f"{errors.popitem()[1]}, because the backup of an earlier restore lacked it")
+            raise create_lost_blob_error(errors.popitem()[1])
         raise _combine_errors(f"no replica answered {type(request).__name__}", errors)
 
     async def _request_first_fragment(
@@ -222,6 +222,10 @@ class ReplicaGroup:
         ]
         if len(backlog) > MAX_BACKLOG_LENGTH:
             backlog.pop(1).cancel()
+
+
+def create_lost_blob_error(absence: Exception) -> ExpiredError:
+    return ExpiredError(f"{absence}, because the backup of an earlier restore lacked it")
 
 
 def _has_large_response(request: ReplicaRequest) -> bool:
