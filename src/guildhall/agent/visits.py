@@ -61,6 +61,7 @@ class VisitRunner:
             model.reference_output,
             region=region,
             can_run_trunk=can_run_trunk(model),
+            precise_output=model.precise_output,
         )
         self._model = model
         self._has_masked_task = model.spec.has_masked_task

@@ -140,6 +140,7 @@ async def _check_workers(config: AgentConfig, model: FlatModel | None) -> list[C
     """Without a model, only the connection and the worker's certificate are checked."""
     digest, output = (model.digest, model.reference_output) if model else ("", ())
     hello = Hello(digest, sample_count=0, dataset_digest="", reference_output=output, is_preflight=True)
+    hello = replace(hello, precise_output=model.precise_output if model else ())
     return await asyncio.gather(*(_check_worker(worker, config.tls, hello) for worker in config.workers))
 
 

@@ -19,6 +19,7 @@ from guildhall.accounting.manifest import ModelSpec, ReferenceOutput
 from guildhall.data.batch import Batch, IntArray, count_labels, validate_targets
 from guildhall.data.synthetic import create_validation_set
 from guildhall.formats.weights import Vector
+from guildhall.models.dropout import DropoutCounter
 from guildhall.models.precision import Float64Mode
 from guildhall.models.split import SplitModel
 from guildhall.models.tensors import compute_model_digest, list_trainable_parameters
@@ -61,6 +62,12 @@ class FlatModel:
         activations = self.run_encoder(torch.tensor(self.initial_weights), create_validation_set(spec, 0, 2))
         self.cut_shape = tuple(activations.shape[1:])
         self.reference_output = _compute_reference_output(self)
+        self.precise_output = _compute_precise_output(self)
+        self.release_float64_copy()
+
+    def release_float64_copy(self) -> None:
+        """Free the float64 copy of module, which most agents never need again. It is rebuilt on demand."""
+        vars(self).pop("_float64_parts", None)
 
     def split_weights(self, weights: Tensor) -> list[Tensor]:
         """Return a view of each parameter in weights, which is the flat vector or its encoder prefix."""
@@ -165,17 +172,62 @@ def _create_parts(
     return _Part(module, module.encoder, create_mode), _Part(module, module.trunk, create_mode)
 
 
+def create_reference_weights(model: FlatModel, random: np.random.RandomState) -> Tensor:
+    """Return float32 weights for checks, because initial weights may be zero or depend on the CPU type."""
+    # NumPy keeps the stream of RandomState constant.
+    tensors = [random.normal(0, math.prod(s[1:]) ** -0.5, s).ravel() for s in model.parameter_shapes.values()]
+    return torch.tensor(np.concatenate(tensors), dtype=torch.float32)
+
+
+def _create_reference_batch(spec: ModelSpec, random: np.random.RandomState) -> Batch:
+    length, zeros = spec.sequence_length, np.zeros(2, np.int32)
+    tokens = random.randint(spec.vocabulary_size, size=(2, length)).astype(np.int32)
+    return Batch(tokens, np.array([length, (length + 1) // 2], np.int32), tasks=zeros, labels=zeros)
+
+
 def _compute_reference_output(model: FlatModel) -> ReferenceOutput:
     """Return random projections of both parts' normalized outputs, for fixed weights and a fixed batch."""
-    # NumPy keeps the stream of RandomState constant. Initial weights may be zero or depend on the CPU type.
     random = np.random.RandomState(0)
-    tensors = [random.normal(0, math.prod(s[1:]) ** -0.5, s).ravel() for s in model.parameter_shapes.values()]
-    weights, length = torch.tensor(np.concatenate(tensors), dtype=torch.float32), model.spec.sequence_length
-    tokens = random.randint(model.spec.vocabulary_size, size=(2, length)).astype(np.int32)
-    zeros = np.zeros(2, np.int32)
-    batch = Batch(tokens, np.array([length, (length + 1) // 2], np.int32), tasks=zeros, labels=zeros)
+    weights, batch = create_reference_weights(model, random), _create_reference_batch(model.spec, random)
     activations = model.run_encoder(weights, batch)
     logits = model.select_task_logits(model.run_trunk(weights, activations.clone(), batch.tasks), 0)
     outputs = [functional.normalize(output.flatten(), dim=0).numpy() for output in (activations, logits)]
     values = [random.randn(_REFERENCE_VALUES_PER_PART, len(output)) @ output for output in outputs]
     return tuple(np.nan_to_num(np.concatenate(values)).tolist())
+
+
+def _compute_precise_output(model: FlatModel) -> ReferenceOutput:
+    """Return a summary of all tasks' float64 logits, of their gradient, and of the dropout in visits."""
+    random = np.random.RandomState(1)
+    weights, batch = create_reference_weights(model, random), _create_reference_batch(model.spec, random)
+    outputs = _differentiate_logits(model, weights, batch, random)
+    if not all(output.isfinite().all() for output in outputs):
+        # The model may take the root or the logarithm of a parameter.
+        outputs = _differentiate_logits(model, weights.abs(), batch, random)
+    with torch.random.fork_rng(devices=[]), DropoutCounter() as counter:
+        model.run_trunk(weights, model.run_encoder(weights, batch, 0), batch.tasks, 0)
+    values = [value for output in outputs for value in _summarize_vector(output, random)]
+    return (*values, math.log1p(counter.dropped_value_count))
+
+
+@torch.enable_grad()
+def _differentiate_logits(
+    model: FlatModel, weights: Tensor, batch: Batch, random: np.random.RandomState
+) -> tuple[Tensor, Tensor]:
+    """Return the float64 logits with and without a mask, and the gradient of a random sum of them."""
+    weights = weights.double().requires_grad_()
+    parameters = model.split_weights(weights)
+    parts = [model.compute_logits(parameters, *create_inputs(each)) for each in (batch, batch[:1])]
+    logits = torch.cat(parts).flatten()
+    (gradient,) = torch.autograd.grad(logits @ torch.from_numpy(random.randn(len(logits))), weights)
+    return logits.detach(), gradient
+
+
+def _summarize_vector(vector: Tensor, random: np.random.RandomState) -> list[float]:
+    """Return values that change by about the relative change of vector: a count sketch, and its log norm."""
+    norm = vector.norm()
+    buckets = random.randint(_REFERENCE_VALUES_PER_PART, size=len(vector))
+    terms = random.randn(len(vector)) * (vector / norm).numpy()
+    sketch = np.bincount(buckets, terms, _REFERENCE_VALUES_PER_PART)
+    values: list[float] = np.nan_to_num([*sketch, float(norm.log())], posinf=0, neginf=0).tolist()
+    return values

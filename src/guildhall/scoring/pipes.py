@@ -9,12 +9,15 @@ import hashlib
 import os
 import struct
 from collections.abc import Callable
+from importlib.metadata import version
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from guildhall.backends.selection import get_backend
 from guildhall.dataplane.descriptors import get_sharing_domain
 from guildhall.formats.wire.peer_messages import Handle, SharedDescriptor
 from guildhall.formats.wire.protocols import PEER_PROTOCOL
+from guildhall.models.flat import FlatModel
 
 # The fields of the Handle of a Job. Records have one size, so that a read never returns part of one.
 JOB_RECORD = struct.Struct("=IIQQQI")
@@ -45,6 +48,16 @@ class Reply(NamedTuple):
     token: int
     result: Any
     error: Exception | None
+
+
+def describe_scorer_identity(model: FlatModel) -> str:
+    """Return a value that is equal only for processes that compute the same results as this one.
+
+    Scorers are forks of their worker, so a worker that the ledger refuses shares no pipe with one that it
+    admits. The outputs are compared exactly: pipes never span machines, and a difference only ends sharing.
+    """
+    backend = get_backend(model).description
+    return f"{version('guildhall')}/{model.digest}/{model.reference_output}/{model.precise_output}/{backend}"
 
 
 def open_job_pipes(directory: Path, model_identity: str) -> dict[Priority, int]:

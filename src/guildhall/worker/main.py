@@ -14,7 +14,7 @@ from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
 from guildhall.scoring.assets import create_asset_loader
-from guildhall.scoring.pipes import open_job_pipes
+from guildhall.scoring.pipes import describe_scorer_identity, open_job_pipes
 from guildhall.scoring.queue import ScoringQueue
 from guildhall.scoring.service import ScoringService
 from guildhall.scoring.supervisor import supervise_scorers
@@ -37,7 +37,7 @@ def run_worker(config: WorkerConfig) -> None:
 
 async def _serve_worker(config: WorkerConfig, model: FlatModel) -> None:
     backend = get_backend(model).description
-    job_pipes = open_job_pipes(config.cache_directory, f"{model.digest}/{backend}")
+    job_pipes = open_job_pipes(config.cache_directory, describe_scorer_identity(model))
     arena = Arena()
     queue = ScoringQueue(arena, job_pipes)
     passes = VisitPasses(model, arena, np.random.default_rng())

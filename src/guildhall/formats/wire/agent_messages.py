@@ -51,6 +51,8 @@ class Hello(Message, frozen=True):
     discloses_to_members: bool = False
     # Whether the node answers ShareRequest. It then answers no ForwardRequest.
     sends_shares: bool = False
+    # Empty before release 0.4.0.
+    precise_output: ReferenceOutput = ()
 
 
 class SignedRenewal(Struct, frozen=True):

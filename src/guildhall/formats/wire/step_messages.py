@@ -160,6 +160,8 @@ class WorkerStatus(Message, frozen=True):
     share_member_ids: frozenset[str] = frozenset()
     # Of the custodian processes that it can use, in order of preference.
     session_keys: tuple[SessionKey, ...] = ()
+    # See Manifest.precise_output.
+    precise_output: tuple[float, ...] = ()
 
 
 class ShardUpdate(Message, frozen=True):

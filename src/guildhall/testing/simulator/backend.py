@@ -37,7 +37,7 @@ class _Layer(nn.Module):
 def get_flat_model() -> FlatModel:
     model = FlatModel(SplitModel(_Layer(FEATURE_COUNT), _Layer(len(_IS_SECOND_LABEL))), SPEC)
     model.digest = MODEL_DIGEST
-    model.reference_output = ()
+    model.reference_output = model.precise_output = ()
     return model
 
 
