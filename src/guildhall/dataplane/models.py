@@ -53,5 +53,8 @@ class ModelStore:
             state = ModelState(model.value.weights.copy(), model.value.second_moment.copy())
             model.verify()
             return state
-        weights, checkpoint = await load_training_state(self._replicas, head, head.model_version)
+        # Retention keeps all that the head needs, so weights can be absent only after a restore.
+        weights, checkpoint = await load_training_state(
+            self._replicas, head, head.model_version, permits_lost_weights=True
+        )
         return ModelState(weights, checkpoint.second_moment)

@@ -1,15 +1,18 @@
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from guildhall.accounting.events import RetentionChanged, SkillRegistered
 from guildhall.accounting.export_format import StepFrame, read_export
 from guildhall.accounting.manifest import RetentionPolicy
+from guildhall.dataplane.models import ModelKey, ModelStore
 from guildhall.errors import ConflictError, ExpiredError, IntegrityError, InvalidInputError
 from guildhall.ledger.export import stream_export
 from guildhall.ledger.maintenance.backup import create_backup
 from guildhall.ledger.maintenance.restore import restore_replica
 from guildhall.ledger.store.layout import STEPS_PER_SEGMENT
+from guildhall.ledger.training.training_state import load_training_state
 from tests.support.replica_chain import Chain
 from tests.support.replica_set import REPLICA_NAMES, corrupt_file, read_store_files, run_with_replicas
 from tests.support.waiting import wait_until_async
@@ -101,7 +104,7 @@ def test_backup_of_another_history_is_not_overwritten(tmp_path, backup_directory
 
 
 @pytest.mark.parametrize(
-    "pattern", ["manifest", "00000001/records", "weights-9.*", "checkpoint-8.*", "assets/*"]
+    "pattern", ["manifest", "00000001/records", "weights-10.*", "checkpoint-8.*", "assets/*"]
 )
 def test_damaged_backup_is_refused_and_leaves_no_data(tmp_path, backup_directory, pattern):
     corrupt_file(next(backup_directory.rglob(pattern)))
@@ -178,3 +181,28 @@ def test_restored_ledger_omits_only_the_versions_that_no_replica_has(tmp_path, b
             await replicas.client.get_weights(replicas.head, 3)
 
     run_with_replicas(tmp_path / "restored", run_restored)
+
+
+@pytest.mark.parametrize("version", [8, 9])
+def test_training_resumes_without_a_damaged_model_since_the_last_checkpoint(tmp_path, version):
+    chain = Chain()
+
+    async def run_original(replicas):
+        await replicas.commit_steps(12)
+        await create_backup(replicas.metadata, replicas.client, tmp_path / "backup")
+
+    async def run_restored(replicas):
+        await assert_exports_and_backs_up(replicas, tmp_path, sorted(set(range(13)) - {version}))
+        model = await ModelStore(replicas.client).load_committed_model(ModelKey(1, 12), replicas.head)
+        assert np.array_equal(model.weights, chain.weights[12])
+        assert model.second_moment == pytest.approx(chain.checkpoints[12].second_moment, rel=0.3)
+        # Members receive only an exact optimizer state.
+        with pytest.raises(ExpiredError):
+            await load_training_state(replicas.client, replicas.head, 12)
+        await replicas.commit_steps(8)
+
+    run_with_replicas(tmp_path / "original", run_original, chain)
+    corrupt_file(next((tmp_path / "backup").rglob(f"weights-{version}.*")))
+    assert restore_replica(tmp_path / "backup", tmp_path / "spare")[:2] == (chain.head, [version])
+    restore_replicas(tmp_path / "backup", tmp_path / "restored")
+    run_with_replicas(tmp_path / "restored", run_restored, chain)

@@ -80,8 +80,8 @@ def pin_stale_profiles(monkeypatch):
 def reset_optimizer_on_failover(monkeypatch):
     load_training_state = models.load_training_state
 
-    async def load_changed_state(*arguments):
-        weights, checkpoint = await load_training_state(*arguments)
+    async def load_changed_state(*arguments, **options):
+        weights, checkpoint = await load_training_state(*arguments, **options)
         return weights, dataclasses.replace(checkpoint, second_moment=np.full_like(weights, 0.1))
 
     monkeypatch.setattr(models, "load_training_state", load_changed_state)

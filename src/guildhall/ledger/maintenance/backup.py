@@ -1,37 +1,45 @@
 """Backup of a running ledger.
 
-A backup is a step store plus a manifest with the etcd keys at one revision. The manifest is replaced last
-and the store only grows, so an interrupted update leaves the previous backup intact.
+A backup is a step store plus a manifest with the etcd keys at one revision. The manifest is replaced last,
+once every file that it needs is verified. The store only grows, so an interrupted update leaves the previous
+backup intact.
 """
 
 import contextlib
+import itertools
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from guildhall.accounting.events import list_event_assets
-from guildhall.accounting.records import Head, decode_record
+from guildhall.accounting.records import Head, StepRecord, decode_record
 from guildhall.errors import ConflictError, ExpiredError, IntegrityError, InvalidInputError
 from guildhall.formats.documents import decode_document
 from guildhall.formats.frames import encode_frames, read_frames
 from guildhall.formats.versions import BACKUP_FORMAT
-from guildhall.ledger.control.metadata import MetadataStore
+from guildhall.ledger.control.metadata import LedgerView, MetadataStore
 from guildhall.ledger.data_directory import lock_data_directory
 from guildhall.ledger.keyspace import keys
+from guildhall.ledger.maintenance.backup_history import find_lost_fact
+from guildhall.ledger.maintenance.backup_records import read_backup_segments
 from guildhall.ledger.replica.core import ReplicaCore
 from guildhall.ledger.replica.history import History
 from guildhall.ledger.replica.repair import Repairer
 from guildhall.ledger.replica.writer import Writer
 from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.ledger.store.layout import (
-    get_segment_index,
     list_blob_kinds,
 )
+from guildhall.ledger.store.ledger_retention import create_retention
 from guildhall.ledger.store.retention import Retention, get_checkpoint_version
+from guildhall.ledger.store.state import LedgerState
 from guildhall.ledger.store.step_store import StepStore
 from guildhall.system.durable_files import PRIVATE_FILE_MODE, write_file_atomically
 
 MANIFEST_FILE = "manifest"
+# An attempt fails if the replicas delete a model version that it needs.
+MAX_ATTEMPTS = 3
 
 
 class BackupManifest(msgspec.Struct, frozen=True, kw_only=True):
@@ -50,33 +58,11 @@ class BackupManifest(msgspec.Struct, frozen=True, kw_only=True):
 async def create_backup(metadata: MetadataStore, replicas: ReplicaClient, backup_directory: Path) -> Head:
     """Copy the committed ledger to backup_directory, or update the backup there. Returns its head."""
     with lock_data_directory(backup_directory):
-        # Refuse a backup of a later release before recover_from_storage writes to it.
-        has_manifest = (backup_directory / MANIFEST_FILE).exists()
-        previous_head = read_manifest(backup_directory).head if has_manifest else None
-        store = StepStore(backup_directory)
-        store.check_formats()
-        key_values = keys.create_restored_keys(await metadata.dump_keys())
-        head = keys.decode_head(key_values[keys.HEAD])
-        history = History(ReplicaCore(store), store)
-        with contextlib.closing(Writer(history, replicas)) as writer:
-            await writer.recover_from_storage()
-            await _check_same_chain(backup_directory, previous_head, history, replicas, head)
-            await writer.catch_up(head)
-            # A later view names every asset of the events that head does not embed yet.
-            view = await metadata.read_view()
-            later_state = await replicas.get_state(view.head, view.head.model_version)
-            assets = later_state.assets.union(list_event_assets(view.pending_events))
-            history.repairs.unverified_assets |= assets
-            history.update_retention(msgspec.structs.replace(view, head=head))
-            await _copy_missing_files(history, writer, replicas, head)
-        # The replicas went on deleting during the copy.
-        history.update_retention(await metadata.read_view())
-        retention = history.retention or Retention()
-        _write_manifest(
-            backup_directory,
-            BackupManifest(key_values=key_values, assets=sorted(assets), retention=retention),
-        )
-    return head
+        for _ in range(MAX_ATTEMPTS - 1):
+            # The next attempt has a later head, and less to copy.
+            with contextlib.suppress(ExpiredError):
+                return await _update_backup(metadata, replicas, backup_directory)
+        return await _update_backup(metadata, replicas, backup_directory)
 
 
 def read_manifest(backup_directory: Path) -> BackupManifest:
@@ -97,41 +83,109 @@ def _write_manifest(backup_directory: Path, manifest: BackupManifest) -> None:
     write_file_atomically(backup_directory / MANIFEST_FILE, data, PRIVATE_FILE_MODE)
 
 
-async def _check_same_chain(
-    backup_directory: Path, previous_head: Head | None, history: History, replicas: ReplicaClient, head: Head
-) -> None:
-    """Raise ConflictError unless head extends what a completed or an interrupted backup has left."""
-    old_heads = [state.head] if (state := history.get_committed_state()) else []
-    if previous_head:
-        old_heads.append(previous_head)
-    for old_head in old_heads:
-        version = old_head.model_version
-        if not await replicas.contains_head(head, old_head):
-            raise ConflictError(
-                f"{backup_directory} holds model_version={version} of another history; choose a new directory"
-            )
+async def _update_backup(metadata: MetadataStore, replicas: ReplicaClient, backup_directory: Path) -> Head:
+    # Refuse a backup of a later release or of another history before recover_from_storage writes to it.
+    previous = read_manifest(backup_directory) if (backup_directory / MANIFEST_FILE).exists() else None
+    store = StepStore(backup_directory)
+    store.check_formats()
+    key_values = keys.create_restored_keys(await metadata.dump_keys())
+    head = keys.decode_head(key_values[keys.HEAD])
+    if previous and (loss := await find_lost_fact(previous.key_values, key_values, replicas)):
+        raise _create_history_error(backup_directory, loss)
+    history = History(ReplicaCore(store), store)
+    with contextlib.closing(Writer(history, replicas)) as writer:
+        await writer.recover_from_storage()
+        # An interrupted backup has left steps that no manifest describes.
+        if (state := history.get_committed_state()) and not await replicas.contains_head(head, state.head):
+            loss = f"the ledger lacks its model_version={state.model_version}"
+            raise _create_history_error(backup_directory, loss)
+        await writer.catch_up(head)
+        # A later view names every asset of the events that head does not embed yet.
+        view, later_state = await _read_latest_state(metadata, replicas)
+        assets = later_state.assets.union(list_event_assets(view.pending_events))
+        history.repairs.unverified_assets |= assets
+        history.update_retention(replace(view, head=head))
+        await _copy_missing_files(history, writer, replicas, head)
+        missing_versions = await _verify_stored_files(history, writer, head)
+    state = history.get_state(head.model_version)
+    retention = await _explain_missing_versions(metadata, replicas, state, missing_versions)
+    _write_manifest(
+        backup_directory, BackupManifest(key_values=key_values, assets=sorted(assets), retention=retention)
+    )
+    return head
+
+
+def _create_history_error(backup_directory: Path, loss: str) -> ConflictError:
+    return ConflictError(
+        f"{backup_directory} holds a backup of another history: {loss}; choose a new directory"
+    )
+
+
+async def _read_latest_state(
+    metadata: MetadataStore, replicas: ReplicaClient
+) -> tuple[LedgerView, LedgerState]:
+    view = await metadata.read_view()
+    return view, await replicas.get_state(view.head, view.head.model_version)
 
 
 async def _copy_missing_files(history: History, writer: Writer, replicas: ReplicaClient, head: Head) -> None:
-    # First what a restore cannot do without, before the retention policy deletes it on the replicas.
-    for version in range(get_checkpoint_version(head.model_version), head.model_version + 1):
-        for kind in list_blob_kinds(version):
-            try:
-                await writer.copy_blob(head, history.get_state(version).record, kind)
-            except ExpiredError as error:
-                raise ExpiredError(
-                    f"{error} during the backup; raise keep_latest or pause training"
-                ) from None
-    # Then the best version, which expires as soon as training finds a better one.
-    if best := history.get_state(head.model_version).progress.best:
-        record = decode_record((await replicas.get_records(head, best.version - 1, best.version))[0])
-        with contextlib.suppress(ExpiredError):
-            await writer.copy_blob(head, record, "weights")
+    # First what the replicas may delete soon. The best version expires when training finds a better one.
+    for version in _list_essential_versions(history.get_state(head.model_version)):
+        record = decode_record((await replicas.get_records(head, version - 1, version))[0])
+        await _copy_blobs(writer, head, record)
     await writer.write_due_snapshots()
     repairer = Repairer(history, writer, replicas)
     await repairer.repair_assets()
-    history.repairs.damaged_segments.update(
-        filter(history.is_missing_sealed_files, range(get_segment_index(head.model_version) + 1))
-    )
     await repairer.repair_segments()
     await repairer.repair_blobs()
+
+
+async def _verify_stored_files(history: History, writer: Writer, head: Head) -> set[int]:
+    """Read each record and blob that a restore reads, and copy damaged blobs again.
+
+    Returns the model versions that have a blob which neither the backup nor the replicas hold.
+    """
+    records = itertools.chain.from_iterable(read_backup_segments(history.store, head))
+    return {
+        version
+        for version, record in enumerate(records)
+        if not history.is_expired(version) and not await _copy_blobs(writer, head, decode_record(record))
+    }
+
+
+async def _copy_blobs(writer: Writer, head: Head, record: StepRecord) -> bool:
+    """Copy each blob of record that is missing or damaged. Returns False if the replicas have deleted one."""
+    is_complete = True
+    for kind in list_blob_kinds(record.model_version):
+        try:
+            await writer.copy_blob(head, record, kind)
+        except ExpiredError:
+            is_complete = False
+    return is_complete
+
+
+def _list_essential_versions(state: LedgerState) -> list[int]:
+    """Return the model versions from which training resumes, followed by the best ones."""
+    recent_versions = range(get_checkpoint_version(state.model_version), state.model_version + 1)
+    return [*recent_versions, *sorted(state.progress.retained_versions, reverse=True)]
+
+
+async def _explain_missing_versions(
+    metadata: MetadataStore, replicas: ReplicaClient, state: LedgerState, missing_versions: set[int]
+) -> Retention:
+    """Return the retention of a backup of state. Raises ExpiredError if it needs one of missing_versions."""
+    # The replicas went on deleting during the copy.
+    view, latest_state = await _read_latest_state(metadata, replicas)
+    retention = create_retention(view, latest_state)
+    for version in sorted(missing_versions):
+        if retention.is_retained(version):
+            # The ledger itself lacks the versions that the backup of its last restore lacked.
+            is_needed = version >= (view.control.restore.step or 0)
+        else:
+            is_needed = version in _list_essential_versions(state)
+        if is_needed:
+            raise ExpiredError(
+                f"the retention policy removed model_version={version} during the backup; "
+                "raise keep_latest or pause training"
+            )
+    return replace(retention, best_versions=state.progress.retained_versions)

@@ -5,6 +5,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.events import LedgerRestored
 from guildhall.accounting.records import Head, StepRecord
@@ -13,8 +15,9 @@ from guildhall.ledger.control.control_log import add_initial_changes
 from guildhall.ledger.data_directory import check_no_ledger_data, lock_data_directory
 from guildhall.ledger.etcd.bootstrap import write_bootstrap
 from guildhall.ledger.maintenance.backup import BackupManifest, read_manifest
-from guildhall.ledger.store.layout import get_segment_index, get_segment_versions, list_blob_kinds
-from guildhall.ledger.store.retention import get_checkpoint_version
+from guildhall.ledger.maintenance.backup_records import read_backup_segments
+from guildhall.ledger.store.layout import get_segment_versions, list_blob_kinds
+from guildhall.ledger.store.retention import Retention, RetentionPeriod, get_checkpoint_version
 from guildhall.ledger.store.state import LedgerState, advance_state
 from guildhall.ledger.store.step_store import StepStore
 
@@ -53,21 +56,13 @@ def restore_replica(backup_directory: Path, data_directory: Path) -> RestoredLed
 def _copy_records(source: StepStore, destination: StepStore, head: Head) -> Iterator[LedgerState]:
     """Copy the chain up to head, rebuild its snapshots, and yield the state after each record."""
     state = None
-    for segment_index in range(get_segment_index(head.model_version) + 1):
-        versions = get_segment_versions(segment_index)
-        record_count = min(len(versions), head.model_version + 1 - versions.start)
-        records = source.read_segment(segment_index)[:record_count]
-        if len(records) < record_count:
-            step = versions[len(records)] - 1
-            raise IntegrityError(f"the backup's record of step={step} is missing or damaged")
+    for segment_index, records in enumerate(read_backup_segments(source, head)):
         destination.replace_segment(segment_index, records)
         for record in records:
             state = advance_state(state, record)
-            if state.model_version == versions[-1]:
+            if state.model_version == get_segment_versions(segment_index)[-1]:
                 destination.write_snapshot(state)
             yield state
-    if state is None or state.head != head:
-        raise IntegrityError(f"the backup's records do not end in its head hash={head.hash}")
 
 
 def _copy_blobs(
@@ -75,18 +70,26 @@ def _copy_blobs(
 ) -> bool:
     """Copy the blobs of record unless they have expired. Returns False if one is lost."""
     version = record.model_version
-    is_required = version >= get_checkpoint_version(manifest.head.model_version)
-    if not is_required and not manifest.retention.is_retained(version):
+    is_latest = version == manifest.head.model_version
+    checkpoint_version = get_checkpoint_version(manifest.head.model_version)
+    if not _get_retention_at_head(manifest).is_retained(version):
         return True
     is_complete = True
     for kind in list_blob_kinds(version):
         if data := source.read_blob(record, kind):
             destination.write_blob(record, kind, data)
-        elif is_required:
+        elif is_latest or (version, kind) == (checkpoint_version, "checkpoint"):
             raise IntegrityError(f"the backup's {kind} file of model_version={version} is missing or damaged")
         else:
             is_complete = False
-    return is_complete
+    return is_complete or not manifest.retention.is_retained(version)
+
+
+def _get_retention_at_head(manifest: BackupManifest) -> Retention:
+    """manifest.retention is as of the backup's end, by which the ledger had expired further versions."""
+    version, retention = manifest.head.model_version, manifest.retention
+    periods = (RetentionPeriod(each.policy, min(each.head_version, version)) for each in retention.periods)
+    return replace(retention, periods=tuple(periods))
 
 
 def _copy_assets(source: StepStore, destination: StepStore, manifest: BackupManifest) -> None:
