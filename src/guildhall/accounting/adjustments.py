@@ -4,6 +4,7 @@ from collections.abc import Iterable
 
 from msgspec import Struct
 
+from guildhall.accounting.stored_text import validate_stored_text
 from guildhall.errors import InvalidInputError
 
 MAX_REASON_LENGTH = 500
@@ -27,11 +28,7 @@ class Adjustment(Struct, frozen=True, kw_only=True):
 def validate_adjustment(adjustment: Adjustment) -> None:
     if not 0 <= adjustment.discount_percent <= 100:
         raise InvalidInputError(f"discount_percent={adjustment.discount_percent} must be from 0 to 100")
-    reason = adjustment.reason
-    if not (reason.strip() and reason.isprintable() and len(reason) <= MAX_REASON_LENGTH):
-        raise InvalidInputError(
-            f"reason={reason[:MAX_REASON_LENGTH]!r} must have 1 to {MAX_REASON_LENGTH} printable characters"
-        )
+    validate_stored_text("reason", adjustment.reason, MAX_REASON_LENGTH)
 
 
 def select_effective_adjustments(adjustments: Iterable[Adjustment]) -> dict[str, Adjustment]:

@@ -12,17 +12,14 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from guildhall.accounting.settlement import Payout, Settlement, create_payout
-from guildhall.errors import ConflictError, InvalidInputError
+from guildhall.accounting.stored_text import validate_stored_text
+from guildhall.errors import ConflictError
 
 MAX_REFERENCE_LENGTH = 140
 
 
 def validate_reference(reference: str) -> None:
-    if not (reference.strip() and reference.isprintable() and len(reference) <= MAX_REFERENCE_LENGTH):
-        raise InvalidInputError(
-            f"payment_reference={reference[:MAX_REFERENCE_LENGTH]!r} must have "
-            f"1 to {MAX_REFERENCE_LENGTH} printable characters"
-        )
+    validate_stored_text("payment_reference", reference, MAX_REFERENCE_LENGTH)
 
 
 def require_reference(payout: Payout, payment_reference: str | None) -> None:
