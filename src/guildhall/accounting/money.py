@@ -51,8 +51,12 @@ def parse_amount(text: str, currency: Currency) -> int:
     digit_count = currency.require_decimal_count()
     whole, fraction = _split_number(text, currency)
     cents = Fraction(int(whole + fraction), 10 ** len(fraction)) * 10**digit_count
-    # In a currency with fewer decimal places, 1234,000 is probably a mistyped group of thousands.
-    if cents.denominator != 1 or len(fraction) == _DIGITS_PER_GROUP > digit_count:
+    # Further decimals are probably mistyped groups of thousands, as in 1234,000 or 1,250000. The exceptions
+    # are a spreadsheet's 1200.00 in a currency without decimals, and 1.2340 for the ambiguous 1.234.
+    can_be_ambiguous = len(whole) <= _DIGITS_PER_GROUP == digit_count
+    if cents.denominator != 1 or len(fraction) > (
+        digit_count + 1 if can_be_ambiguous else max(digit_count, 2)
+    ):
         raise InvalidInputError(
             f"amount={text!r} has {len(fraction)} decimal places; currency={currency.code} has {digit_count}"
         )
