@@ -86,6 +86,8 @@ class ClusterShape:
     max_latency_seconds: float = 0.004
     max_scoring_seconds: float = 0.2
     scorer_failure_probability: float = 0.0
+    # After the other faults, a replica fails at a segment boundary and misses several segments.
+    has_long_absence: bool = False
 
     def list_identities(self) -> Iterator[PeerIdentity]:
         counts = {

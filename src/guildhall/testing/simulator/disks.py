@@ -4,7 +4,7 @@ import random
 import shutil
 from pathlib import Path
 
-from guildhall.accounting.records import StepPayload, compute_sha256, decode_record
+from guildhall.accounting.records import Head, StepPayload, compute_sha256, decode_record
 from guildhall.ledger.store.layout import get_segment_index, get_segment_versions, list_blob_kinds
 from guildhall.ledger.store.step_store import StepStore
 from guildhall.testing.faults.disks import list_files
@@ -33,6 +33,13 @@ class Disk:
             if all(blobs.values())
             else None
         )
+
+    def has_records(self, segment_index: int) -> bool:
+        return bool(self._store.read_segment(segment_index))
+
+    def read_sealed_head(self, segment_index: int) -> Head | None:
+        summary = self._store.read_snapshot_summary(segment_index)
+        return summary.head if summary else None
 
     def save_backup(self) -> None:
         self._backup = {path: path.read_bytes() for path in list_files(self.directory)}

@@ -5,6 +5,7 @@ import random
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
+from guildhall.testing.simulator.absences import inject_long_absence
 from guildhall.testing.simulator.cluster import ClusterShape, SimulatedCluster, simulate_cluster
 from guildhall.testing.simulator.faults import (
     MAX_ROUND_TRIP_SECONDS,
@@ -22,6 +23,7 @@ from guildhall.testing.simulator.occurrences import Occurrences
 ROUND_COUNT = 6
 MAX_ROUND_SECONDS = 3.0
 DEGRADED_PROBABILITY = 0.3
+LONG_ABSENCE_PROBABILITY = 0.15
 # Some rounds first wait for steps to commit, so that faults meet a full pipeline, and members with periods.
 WARM_UP_PROBABILITY = 0.3
 WARM_UP_STEP_COUNT = 8
@@ -106,6 +108,7 @@ def draw_shape(seed: int) -> ClusterShape:
         max_scoring_seconds=generator.choice((0.05, 0.4, 1.2)),
         scorer_failure_probability=generator.choice((0.0, 0.005)),
         settlement_rule=generator.choice(("monthly", "smoothed")),
+        has_long_absence=generator.random() < LONG_ABSENCE_PROBABILITY,
     )
 
 
@@ -120,6 +123,8 @@ def _inject_faults(cluster: SimulatedCluster, injector: FaultInjector) -> None:
         injector.arm_faults()
         scheduler.advance_time(scheduler.random.uniform(0, MAX_ROUND_SECONDS))
     injector.wait_for_heal()
+    if cluster.shape.has_long_absence:
+        inject_long_absence(cluster)
 
 
 def _warm_up_pipeline(cluster: SimulatedCluster) -> None:
