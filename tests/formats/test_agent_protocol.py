@@ -28,10 +28,6 @@ def test_recorded_frame_decodes_and_its_current_encoding_suits_a_released_agent(
     released_frame = bytes.fromhex(release.expected["agent_frames"][name]["frame"])
     released_fields = msgspec.msgpack.decode(released_frame[5:])
 
-    if "visit" in released_fields:
-        # The fourth element of a visit's identity described lags. Every release reads its absence as 0.
-        del released_fields["visit"][0][3:]
-
     message_type = MessageFromAgent | MessageToAgent | RenewCertificate | CertificateRenewed
     message = msgspec.msgpack.decode(released_frame[5:], type=message_type)
     frame = encode_frame(message, AGENT_PROTOCOL)
@@ -42,3 +38,32 @@ def test_recorded_frame_decodes_and_its_current_encoding_suits_a_released_agent(
     assert frame[:5] == released_frame[:1] + (len(frame) - 5).to_bytes(4, "big")
     # A released agent refuses unknown fields in the endpoints of a Route.
     assert (fields if name == "Route" else remove_additions(fields, released_fields)) == released_fields
+
+
+HELLO = {"type": "Hello", "model_digest": "ab", "sample_count": 1, "dataset_digest": "ab:cd"}
+VISIT_FAILED = {"type": "VisitFailed", "visit": [[1, 2, ""], 0]}
+SHARE_REPLY = VISIT_FAILED | {"type": "ShareReply", "row_count": 1}
+PONG = {"type": "Pong", "send_time": 1.0}
+
+
+@pytest.mark.parametrize(
+    ("fields", "name", "value"),
+    [
+        (HELLO, "dataset_digest", "GHL1\x04\0\0\0"),
+        (HELLO, "dataset_digest", "ab\n"),
+        (HELLO, "dataset_digest", "a" * 129),
+        (HELLO, "model_digest", "\x1b[2J"),
+        (HELLO, "region", "a" * 64),
+        (HELLO, "reference_output", [0.0] * 257),
+        (VISIT_FAILED, "visit", [[1, 2, "a" * 129], 0]),
+        (SHARE_REPLY, "busy_seconds", float("inf")),
+        (SHARE_REPLY, "skill_gains", [0] * 1000),
+        (PONG, "send_time", float("-inf")),
+        (PONG, "send_time", float("nan")),
+    ],
+)
+def test_invalid_field_of_an_agent_is_refused(fields, name, value):
+    decoder = msgspec.msgpack.Decoder(MessageFromAgent)
+    decoder.decode(msgspec.msgpack.encode(fields))
+    with pytest.raises(msgspec.ValidationError, match=name):
+        decoder.decode(msgspec.msgpack.encode(fields | {name: value}))

@@ -15,7 +15,9 @@ from guildhall.formats.wire.step_messages import Message, SessionKey
 
 # Long, because thousands of connections carry heartbeats and visit timers detect failures sooner.
 AGENT_IDLE_TIMEOUT_SECONDS = 40.0
-Digest = Annotated[str, Meta(max_length=128)]
+Digest = Annotated[str, Meta(max_length=128, pattern=r"^[0-9A-Za-z:._-]*\Z")]
+# A finite duration or monotonic time.
+Seconds = Annotated[float, Meta(ge=0, le=1e12)]
 Pem = Annotated[str, Meta(max_length=4096)]
 SealedSeed = Annotated[bytes, Meta(max_length=128)]
 # The ranges of the entry columns measurement and skill_gains.
@@ -27,7 +29,9 @@ class VisitIdentity(Struct, frozen=True, array_like=True):
     epoch: int
     step: int
     # Always empty. Agents of earlier releases require it.
-    serial: str
+    serial: Annotated[str, Meta(max_length=128)]
+    # Always 0. A worker of release 0.2.0 sets it, and ignores a reply that does not echo it.
+    max_overlap: int = 0
 
 
 class VisitKey(Struct, frozen=True, array_like=True):
@@ -85,7 +89,7 @@ class ForwardReply(Message, frozen=True):
     # The rest of the gradient. Set if a sample is unlabelled, because the worker then cannot compute it.
     trunk_gradient: memoryview | None = None
     # From the request's arrival on the host until this reply. The worker takes the rest for distance.
-    busy_seconds: Annotated[float, Meta(ge=0)] = 0.0
+    busy_seconds: Seconds = 0.0
 
 
 class BackwardReply(Message, frozen=True):
@@ -108,7 +112,7 @@ class ShareReply(Message, frozen=True):
     # Only the custodian process with the request's session_key can open it.
     sealed_seed: SealedSeed = b""
     # See ForwardReply.
-    busy_seconds: Annotated[float, Meta(ge=0)] = 0.0
+    busy_seconds: Seconds = 0.0
 
 
 class VisitFailed(Message, frozen=True):
@@ -118,7 +122,7 @@ class VisitFailed(Message, frozen=True):
 
 
 class Pong(Message, frozen=True):
-    send_time: float
+    send_time: Seconds
 
 
 class Route(Message, frozen=True):
