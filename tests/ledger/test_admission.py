@@ -2,12 +2,14 @@ import pytest
 from msgspec.structs import replace
 
 from guildhall.accounting import events
-from guildhall.accounting.profiles import DenyAll, MaxSkillGain
+from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxSkillGain
 from guildhall.accounting.tokens import create_token_change
 from guildhall.errors import InvalidInputError, RateLimitError
 from guildhall.ledger.control.admission import (
     MAX_PENDING_EVENTS,
     MAX_PENDING_EVENTS_PER_MEMBER,
+    RESERVE_EVENTS,
+    RESERVE_EVENTS_PER_MEMBER,
     ChangeAdmission,
 )
 from tests.support.memory_ledger import MemoryLedger
@@ -55,11 +57,48 @@ def test_full_log_admits_one_resumption_after_convergence():
         admission.admit_change(events.PauseChanged(False))
 
 
-def test_full_log_admits_an_operator_token_only_while_all_are_expired(full_admission):
-    full_admission.admit_change(create_token_change("expired", "operator", validity_days=-1))
-    full_admission.admit_change(create_token_change("recovered", "operator"))
+def test_full_log_admits_an_operator_token_only_as_a_recovery(full_admission):
+    full_admission.admit_change(create_token_change("lost", "operator"), is_recovery=True)
+    full_admission.admit_change(create_token_change("recovered", "operator"), is_recovery=True)
     with pytest.raises(RateLimitError, match="pending_event_count"):
         full_admission.admit_change(create_token_change("additional", "operator"))
+
+
+def test_full_log_admits_a_rule_beside_deny_all(full_admission):
+    full_admission.admit_change(events.ProfileEdited("alder", 2, (DenyAll(),)))
+    full_admission.admit_change(events.ProfileEdited("alder", 3, (DenyAll(), ExcludeTask("task"))))
+    with pytest.raises(RateLimitError):
+        full_admission.admit_change(events.ProfileEdited("alder", 4, (DenyAll(),)))
+
+
+def test_full_log_of_a_backup_admits_one_reconciliation(full_admission):
+    full_admission.admit_change(events.LedgerRestored(), is_recovery=True)
+    full_admission.admit_change(events.TreasuryReconciled())
+    with pytest.raises(RateLimitError):
+        full_admission.admit_change(events.TreasuryReconciled())
+
+
+def test_each_resumption_admits_a_bounded_number_of_further_changes(full_admission):
+    def count_admissions(create_change):
+        for count in range(2 * RESERVE_EVENTS):
+            try:
+                full_admission.admit_change(create_change(count))
+            except RateLimitError:
+                return count
+        return None
+
+    for version in (2, 3):
+        assert full_admission.needs_resumption
+        full_admission.admit_change(events.PauseChanged(False))
+        assert not full_admission.needs_resumption
+        counts = [
+            count_admissions(
+                lambda count, version=version: events.ProfileEdited("alder", version + count, ())
+            ),
+            count_admissions(lambda count: events.NodeEnrolled("birch", "new", (str(count),))),
+            count_admissions(lambda count: events.PauseChanged(True)),
+        ]
+        assert (counts[:2], sum(counts)) == ([1, RESERVE_EVENTS_PER_MEMBER], RESERVE_EVENTS)
 
 
 def test_profile_edits_of_one_member_do_not_fill_the_log():

@@ -86,13 +86,14 @@ async def test_exempt_edits_cannot_repeat_without_end():
     await exhaust_budget(lambda index: edit_profile(metadata, [MaxUpdateNorm(1 / (index + 1))]))
     generator = random.Random(0)
     accepted_count = 0
-    for index in range(400):
+    for index in range(800):
         rules = (await metadata.read_view()).control.members["alder"].profile.rules
         rule = DenyAll() if index > 200 and generator.random() < 0.5 else MaxUpdateNorm(generator.random())
         with contextlib.suppress(RateLimitError):
             await edit_profile(metadata, generator.choice([[rule], [rule, *rules][:MAX_RULE_COUNT], rules]))
             accepted_count += 1
-    assert accepted_count == MAX_RULE_COUNT
+    # The profile grows to its limit, is replaced by deny_all, and grows to its limit again.
+    assert accepted_count == 2 * MAX_RULE_COUNT - 1
 
 
 @run_async

@@ -123,7 +123,7 @@ def recover_operator_token(
 
     async def append_token() -> None:
         async with LedgerClient(config.topology, config.tls) as ledger:
-            await ledger.metadata.append_change(create_token_change(token, "operator"))
+            await ledger.metadata.append_change(create_token_change(token, "operator"), is_recovery=True)
 
     with create_token_file(output) as file:
         asyncio.run(append_token())

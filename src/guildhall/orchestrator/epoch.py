@@ -7,10 +7,12 @@ import random
 import time
 from dataclasses import dataclass
 
+import numpy as np
+
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.events import NodeDataChanged
 from guildhall.accounting.progress import describe_convergence
-from guildhall.errors import ConflictError, GuildhallError, IntegrityError, UnavailableError
+from guildhall.errors import ConflictError, GuildhallError, IntegrityError, RateLimitError, UnavailableError
 from guildhall.formats.wire.step_messages import StoreResult, WorkerMessage
 from guildhall.ledger.control.metadata import MetadataStore
 from guildhall.ledger.training.leadership import Leadership
@@ -59,6 +61,8 @@ class EpochRunner:
         self._get_time = asyncio.get_running_loop().time
         self._may_begin = asyncio.Event()
         self._may_commit = asyncio.Event()
+        # By node: the model version at which its data change last exceeded the limits on pending events.
+        self._recovery_versions: dict[tuple[str, str], int] = {}
 
     async def run_steps(self) -> None:
         """Train until steps are aborted and the earlier ones are committed."""
@@ -198,11 +202,31 @@ class EpochRunner:
                     # A worker reports a change until it receives the event, so compare with the log itself.
                     control = (await metadata.read_view()).control
                     new_changes = (change for change in changes.values() if not _is_recorded(change, control))
-                    await asyncio.gather(*map(self._append_data_change, new_changes))
+                    is_step_due = self._is_step_due(control, {member_id for member_id, _ in changes})
+                    await asyncio.gather(
+                        *(self._append_data_change(each, is_step_due) for each in new_changes)
+                    )
 
-    async def _append_data_change(self, change: NodeDataChanged) -> None:
+    def _is_step_due(self, control: ControlState, changed_member_ids: set[str]) -> bool:
+        """Return whether no pause would remain once the data of changed_member_ids is recorded."""
+        statuses = self._connections.pool.statuses.values()
+        connected_ids = changed_member_ids.union(*(status.ready_member_ids for status in statuses))
+        is_connected = np.array([member_id in connected_ids for member_id in control.members], bool)
+        progress = self._pipeline.committed.progress
+        return not (control.pause_reason or describe_convergence(progress, control, is_connected))
+
+    async def _append_data_change(self, change: NodeDataChanged, is_step_due: bool) -> None:
+        """Only a step makes room for further events, and it needs nodes whose data is recorded."""
+        node_key, version = (change.member_id, change.node_id), self._pipeline.committed.head.model_version
+        metadata = self._components.metadata
         try:
-            await self._components.metadata.append_change(change)
+            try:
+                await metadata.append_change(change)
+            except RateLimitError:
+                if not is_step_due or self._recovery_versions.get(node_key) == version:
+                    raise
+                await metadata.append_change(change, is_recovery=True)
+                self._recovery_versions[node_key] = version
         except GuildhallError as error:
             logger.warning("cannot record the data of node_id=%s yet: %s", change.node_id, error)
 

@@ -7,6 +7,7 @@ from guildhall.api.access import ALL_ROLES, READERS
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup
 from guildhall.api.tickets import Ticket
+from guildhall.ledger.control.admission import ChangeAdmission
 from guildhall.ledger.replication.replica_messages import ReplicaStatus
 
 group = OperationGroup("cluster")
@@ -83,10 +84,10 @@ async def create_ticket(context: RequestContext) -> schemas.WriteTicket:
 async def set_paused(context: RequestContext, body: schemas.PauseState) -> schemas.PauseState:
     """Pause or resume training. Steps that are in flight still commit.
 
-    Resuming also ends a pause on convergence.
+    Resuming also ends a pause on convergence, and admits further changes if too many are waiting.
     """
     if body.is_paused != context.view.control.is_paused or (
-        not body.is_paused and await _can_be_paused(context)
+        not body.is_paused and await _needs_resumption(context)
     ):
         await context.append_change(events.PauseChanged(body.is_paused))
     return body
@@ -110,7 +111,9 @@ async def set_retention(context: RequestContext, body: RetentionPolicy) -> Reten
     return body
 
 
-async def _can_be_paused(context: RequestContext) -> bool:
+async def _needs_resumption(context: RequestContext) -> bool:
+    if ChangeAdmission(context.view.control, context.view.pending_events).needs_resumption:
+        return True
     progress = await context.ledger.replicas.get_progress(context.view.head)
     return progress.can_be_paused(context.view.control)
 

@@ -39,6 +39,7 @@ class _Append(Struct, frozen=True):
     preconditions: Sequence[Precondition]
     has_read_view: bool
     guard: WriteGuard
+    is_recovery: bool
 
 
 class LedgerView(Struct, frozen=True):
@@ -140,21 +141,23 @@ class MetadataStore:
         has_read_view: bool = False,
         is_by_staff: bool = False,
         guard: WriteGuard | None = None,
+        is_recovery: bool = False,
     ) -> Event:
         """Validate and acknowledge change, atomically with preconditions and guard.
 
         After UnavailableError the change may still take effect, at most once; any other error is a refusal.
         has_read_view saves a transaction if the caller's request has already called read_view.
         Unless is_by_staff, change counts toward the record budget of the member that it names.
+        See ChangeAdmission.admit_change for is_recovery.
         """
         change = normalize_change(change)
         member_id = get_member_id(change)
-        guard = guard or WriteGuard()
+        append = _Append(change, preconditions, has_read_view, guard or WriteGuard(), is_recovery)
         if is_by_staff or member_id is None:
-            return await self._appends.submit_request(_Append(change, preconditions, has_read_view, guard))
+            return await self._appends.submit_request(append)
         async with self.record_budget.charge_bytes(member_id, measure_change(change)) as used_bytes:
             preconditions += (functools.partial(check_budget, member_id, used_bytes, change),)
-            return await self._appends.submit_request(_Append(change, preconditions, has_read_view, guard))
+            return await self._appends.submit_request(replace(append, preconditions=preconditions))
 
     async def read_head(self) -> tuple[int, Head]:
         """Return the current epoch and head without contacting a replica."""
@@ -283,7 +286,7 @@ def _find_refusals(
             for condition in append.guard.conditions:
                 if condition.key in written_keys:
                     raise StaleReadError(condition.key)
-            admission.admit_change(append.change, *append.preconditions)
+            admission.admit_change(append.change, *append.preconditions, is_recovery=append.is_recovery)
             written_keys.update(write.key for write in append.guard.writes)
         except GuildhallError as error:
             refusals[index] = error

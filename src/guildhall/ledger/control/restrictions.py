@@ -17,7 +17,7 @@ def is_finite_restriction(control: ControlState, change: events.Change) -> bool:
             return node is not None and set(certificate_serials) < set(node.certificate_serials)
         case events.ProfileEdited(member_id, _, rules):
             current_rules = control.get_member(member_id).profile.rules
-            return DenyAll() not in current_rules and (DenyAll() in rules or set(current_rules) < set(rules))
+            return set(current_rules) < set(rules) or DenyAll() in set(rules) - set(current_rules)
     return False
 
 
