@@ -27,6 +27,7 @@ from guildhall.config import (
     SyntheticSource,
 )
 from guildhall.data.synthetic import SYNTHETIC_TASKS
+from guildhall.ledger.control.admission import MAX_MEMBER_COUNT
 
 DataSource = SyntheticSource | FileSource
 
@@ -108,6 +109,8 @@ class CooperativeSpec(Settings, frozen=True, kw_only=True):
 
     def __post_init__(self) -> None:
         self.policy.validate_task_names(self.model)
+        if len(self.members) > MAX_MEMBER_COUNT:
+            raise ValueError(f"members has {len(self.members)} entries; the limit is {MAX_MEMBER_COUNT}")
 
 
 class ClusterSpec(CooperativeSpec, frozen=True, kw_only=True):

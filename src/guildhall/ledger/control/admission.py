@@ -11,6 +11,8 @@ from guildhall.errors import InvalidInputError, RateLimitError
 from guildhall.ledger.control.restrictions import is_finite_restriction
 
 MAX_CHANGE_BYTES = 8192
+# A settlement lists every member, departed ones included, and must fit into one etcd request.
+MAX_MEMBER_COUNT = 3000
 # An event is pending until a committed step embeds it, so pending events accumulate while training pauses.
 MAX_PENDING_EVENTS = 16384
 MAX_PENDING_PROFILE_EDITS = 2048
@@ -92,6 +94,11 @@ class ChangeAdmission:
         for check_precondition in preconditions:
             check_precondition(self._control)
         control = apply_events(self._control, [events.Event(self._control.sequence + 1, change)])
+        if len(control.members) > max(len(self._control.members), MAX_MEMBER_COUNT):
+            raise InvalidInputError(
+                f"the ledger has member_count={len(self._control.members)}, departed ones included; "
+                f"the limit is {MAX_MEMBER_COUNT}, because a settlement must list them all"
+            )
         is_full = self._is_full(get_member_id(change), isinstance(change, events.ProfileEdited))
         if change == _RESUMPTION:
             # It renews the reserve, so the reserve cannot limit it.
