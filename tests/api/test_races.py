@@ -1,6 +1,7 @@
 """Requests that were authenticated at one view, and whose changes are appended one after the other."""
 
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -9,10 +10,10 @@ from guildhall.accounting.events import TokenIssued, TokenRevoked, ValidationSet
 from guildhall.accounting.records import compute_sha256
 from guildhall.accounting.tokens import create_token, hash_token
 from guildhall.api.context import RequestContext
-from guildhall.api.routes import datasets, members, tokens
+from guildhall.api.routes import datasets, members, pay, tokens
 from guildhall.data.batch import encode_batch
 from guildhall.data.examples import Example, encode_examples, encode_truncated_examples
-from guildhall.errors import ConflictError, InvalidInputError
+from guildhall.errors import ConflictError, ExpiredError, InvalidInputError, UnavailableError
 from guildhall.schemas.problems import AuthenticationError
 from guildhall.transport.certificates import Authority, create_key_and_request
 from tests.support.coroutines import run_async
@@ -62,6 +63,14 @@ async def test_concurrent_requests_cannot_exceed_the_token_limit(monkeypatch):
     await tokens.issue_token(first, schemas.TokenRequest("member", "alder"))
     with pytest.raises(ConflictError, match="the limit"):
         await tokens.issue_token(second, schemas.TokenRequest("member", "alder"))
+
+
+@run_async
+async def test_read_whose_head_has_expired_can_be_retried(monkeypatch):
+    monkeypatch.setattr(pay, "load_planner_state", AsyncMock(side_effect=ExpiredError))
+    context, _ = await create_contexts("auditor")
+    with pytest.raises(UnavailableError, match="was delayed"):
+        await pay.list_standings(context)
 
 
 @run_async

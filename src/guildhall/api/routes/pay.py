@@ -13,7 +13,7 @@ from guildhall.api.explanations import explain_earnings
 from guildhall.api.operations import OperationGroup
 from guildhall.api.routes.credit import get_entries
 from guildhall.api.standings import describe_standings
-from guildhall.errors import ConflictError, InvalidInputError
+from guildhall.errors import ConflictError, ExpiredError, InvalidInputError, UnavailableError
 from guildhall.ledger.months.pay_schedule import schedule_next_pay_rules
 from guildhall.ledger.training.training_state import load_planner_state
 from guildhall.schemas.pay_schemas import Breakdown, Explanation, PayRulesInfo, Standing
@@ -47,7 +47,12 @@ async def schedule_pay_rules(context: RequestContext, body: PayRules) -> PayRule
 async def list_standings(context: RequestContext) -> list[Standing]:
     """Report each enrolled member's quota, discount and duplicate samples. A member receives only its own."""
     view = context.view
-    checkpoint = await load_planner_state(context.ledger.replicas, view.head)
+    try:
+        checkpoint = await load_planner_state(context.ledger.replicas, view.head)
+    except ExpiredError as error:
+        raise UnavailableError(
+            f"model_version={view.head.model_version} expired while this request was delayed"
+        ) from error
     standings = await asyncio.to_thread(describe_standings, view.control, checkpoint.standings)
     if (member_id := context.caller.member_id) is None:
         return standings
