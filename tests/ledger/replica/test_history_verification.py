@@ -87,6 +87,24 @@ def test_weights_of_aborted_steps_are_replaced_although_their_records_are_lost(t
     run_with_replicas(tmp_path, run_scenario)
 
 
+def test_replica_that_restarts_before_it_has_copied_the_latest_weights_copies_them(tmp_path):
+    async def run_scenario(replicas):
+        await replicas.commit_steps(5)
+        expected = await replicas.wait_until_identical()
+        await replicas.stop_replicas("ledger-0")
+        (tmp_path / "ledger-0/store/segments/00000001/weights-3.safetensors").unlink()
+        await replicas.start_replicas("ledger-0")
+
+        async def is_complete():
+            status = (await replicas.client.get_statuses())["ledger-0"]
+            return status and status.pending_repair_count == 0
+
+        await wait_until_async(is_complete)
+        assert read_store_files(tmp_path / "ledger-0") == expected
+
+    run_with_replicas(tmp_path, run_scenario)
+
+
 @pytest.mark.parametrize(("wrong_count", "max_linked_count"), [(1, 64), (2, 64), (1, 1)])
 def test_wrongly_sealed_segments_are_never_served_and_are_repaired(
     tmp_path, monkeypatch, wrong_count, max_linked_count

@@ -152,27 +152,41 @@ def test_sweeper_follows_a_policy_that_keeps_more_recent_versions_but_fewer_old_
     store.delete_expired_blobs.assert_any_call(get_segment_index(50), retention)
 
 
-def test_replica_at_its_storage_limit_copies_nothing_until_the_limit_is_lifted(tmp_path, monkeypatch):
+def test_replica_at_its_storage_limit_copies_nothing_until_the_limit_is_lifted(tmp_path, monkeypatch, caplog):
+    full_names = set()
+
     def get_limit_reason(monitor):
-        return "ledger-2 is full" if monitor._name == "ledger-2" else None
+        return "the store is full" if monitor._name in full_names else None
 
     async def run_scenario(replicas):
-        async def has_noticed_missing_data():
-            status = (await replicas.client.get_statuses())["ledger-2"]
-            return status and status.pending_repair_count == 2
+        async def wait_for_refusals(*action_names):
+            messages = {f"{name} failed and will be retried: the store is full" for name in action_names}
+            await wait_until_async(lambda: messages <= set(caplog.messages), 30)
 
         await replicas.commit_steps(2)
         initial_files = await replicas.wait_until_identical()
-        with monkeypatch.context() as patch:
-            patch.setattr(CapacityMonitor, "get_limit_reason", get_limit_reason)
-            await replicas.commit_steps(STEPS_PER_SEGMENT)
-            for name in ("first", "second"):
-                probe = await replicas.client.put_asset(name.encode())
-                await replicas.metadata.append_change(SkillRegistered(name, probe, 1))
-            await wait_until_async(has_noticed_missing_data, 30)
-            assert read_store_files(tmp_path / "ledger-2") == initial_files
+        full_names.add("ledger-2")
+        await replicas.commit_steps(STEPS_PER_SEGMENT)
+        probe = await replicas.client.put_asset(b"probe")
+        await replicas.metadata.append_change(SkillRegistered("skill", probe, 1))
+        await wait_for_refusals("repair_assets")
+        assert read_store_files(tmp_path / "ledger-2") == initial_files
+        full_names.clear()
+        await replicas.commit_steps(1)
         await replicas.wait_until_identical()
 
+        await replicas.stop_replicas("ledger-2")
+        for name in ("00000001/records", "00000002/weights-257.safetensors"):
+            (tmp_path / "ledger-2/store/segments" / name).unlink()
+        remaining_files = read_store_files(tmp_path / "ledger-2")
+        full_names.add("ledger-2")
+        await replicas.start_replicas("ledger-2")
+        await wait_for_refusals("repair_segments", "repair_blobs")
+        assert read_store_files(tmp_path / "ledger-2") == remaining_files
+        full_names.clear()
+        await replicas.wait_until_identical()
+
+    monkeypatch.setattr(CapacityMonitor, "get_limit_reason", get_limit_reason)
     run_with_replicas(tmp_path, run_scenario)
 
 

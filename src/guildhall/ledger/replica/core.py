@@ -86,6 +86,10 @@ class ReplicaCore:
     def is_snapshot_due(self) -> bool:
         return self._get_open_segment_index() * STEPS_PER_SEGMENT <= self.committed_version
 
+    @property
+    def last_stored_version(self) -> int:
+        return self._states[-1].model_version if self._states else -1
+
     def recover_from_storage(self) -> None:
         """Load the latest snapshot and the records after it, up to the first damaged or unlinked one."""
         if snapshot := self._storage.read_latest_snapshot():

@@ -27,7 +27,7 @@ logger = logging.getLogger(__name__)
 class Repairer:
     """Each repair method makes one pass over its queue, requeues what fails and raises the first error.
 
-    While get_limit_reason returns a storage limit, no absent records or assets are copied.
+    While get_limit_reason returns a storage limit, no absent file is copied.
     """
 
     def __init__(
@@ -175,6 +175,7 @@ class Repairer:
         ]
 
     async def _copy_blob(self, model_version: int, kind: BlobKind) -> None:
+        self._check_capacity(await asyncio.to_thread(self._store.has_blob_file, model_version, kind))
         record = decode_record(await asyncio.to_thread(self._history.get_record, model_version))
         try:
             await self._writer.copy_blob(self._get_head(), record, kind)

@@ -76,9 +76,9 @@ class ReplicaServer:
         self._reads = ReadScheduler()
         self._history = History(self._core, self._store, self._reads.yield_to_writer)
         self._writer = Writer(self._history, peers)
-        self._repairer = Repairer(self._history, self._writer, peers)
         self._sweeper = Sweeper(self._store)
         self._capacity = CapacityMonitor(config.name, config.max_storage_bytes, config.min_free_bytes)
+        self._repairer = Repairer(self._history, self._writer, peers, self._capacity.get_limit_reason)
         # Read from etcd by this process. The head of a request may be one that a restore has abandoned.
         self._latest_head: Head | None = None
         self._has_unknown_request_head = False
@@ -104,7 +104,7 @@ class ReplicaServer:
                 for action, interval_seconds in (
                     (self._repairer.repair_assets, REPAIR_INTERVAL_SECONDS),
                     (self._repairer.repair_segments, REPAIR_INTERVAL_SECONDS),
-                    (self._repair_blobs, REPAIR_INTERVAL_SECONDS),
+                    (self._repairer.repair_blobs, REPAIR_INTERVAL_SECONDS),
                     (self._index_next_segment, POLL_INTERVAL_SECONDS),
                     (self._apply_retention, POLL_INTERVAL_SECONDS),
                     (self._writer.repair_open_segments, SCRUB_INTERVAL_SECONDS),
@@ -261,10 +261,6 @@ class ReplicaServer:
         self._catch_up_failure = None
         await self._writer.write_due_snapshots()
 
-    async def _repair_blobs(self) -> None:
-        if self._capacity.get_limit_reason() is None:
-            await self._repairer.repair_blobs()
-
     async def _index_next_segment(self) -> None:
         segment_index = find_unindexed_segment(self._history)
         if segment_index is not None and self._capacity.get_limit_reason() is None:
@@ -276,12 +272,12 @@ class ReplicaServer:
         await scrub_store(self._history)
 
     async def _apply_retention(self) -> None:
-        # Deleting by the previous view leaves readers that hold a slightly old head one interval to finish.
-        if retention := self._history.retention:
-            await asyncio.to_thread(self._sweeper.delete_expired_blobs, retention)
         try:
+            # Deleting by the previous view leaves readers with a slightly old head one interval to finish.
+            if retention := self._history.retention:
+                await asyncio.to_thread(self._sweeper.delete_expired_blobs, retention)
             view = await self._metadata.read_view()
-        except GuildhallError:
+        except (GuildhallError, OSError):
             self._is_view_current = False
             raise
         self._adopt_etcd_head(view.head)

@@ -167,7 +167,7 @@ class Writer:
     def _queue_unverified_versions(self, first_version: int) -> None:
         """Schedule a check of all files from first_version on. Existing records may be of aborted steps."""
         repairs, core = self._history.repairs, self._core
-        repairs.add_versions(first_version, core.committed_version)
+        repairs.add_versions(first_version, core.last_stored_version)
         last_index = core.snapshot_version // STEPS_PER_SEGMENT
         repairs.damaged_segments.update(range(get_segment_index(first_version), last_index + 1))
 
