@@ -11,7 +11,7 @@ from guildhall.errors import ExpiredError, FencedError, GuildhallError, Unavaila
 from guildhall.ledger.control.metadata import MetadataStore
 from guildhall.ledger.keyspace.transactions import TransactionStore
 from guildhall.ledger.replication.replica_client import ReplicaClient
-from guildhall.ledger.training.leadership import Leadership, LeaderStatus
+from guildhall.ledger.training.leadership import EarlierReleaseError, Leadership, LeaderStatus
 from guildhall.orchestrator.connections import WorkerConnections
 from guildhall.orchestrator.election import Election, IsolatedError, OutageTimer
 from guildhall.orchestrator.epoch import Components, EpochRunner
@@ -40,7 +40,7 @@ class Orchestrator:
         self._topology = config.topology
         self._timeout_seconds = config.topology.failure_timeout_seconds
         self._election = Election(config.name, self._timeout_seconds)
-        self._leadership = Leadership(store, config.name)
+        self._leadership = Leadership(store, config.name, replicas)
         self._components = Components(
             leadership=self._leadership,
             metadata=metadata,
@@ -70,7 +70,7 @@ class Orchestrator:
         prefetch = asyncio.create_task(self._prefetch_snapshots())
         try:
             while True:
-                with contextlib.suppress(UnavailableError, FencedError):
+                try:
                     request_time = loop.time()
                     leader = await self._leadership.read_leader()
                     has_workers = bool(self._pool.connected_names)
@@ -78,6 +78,11 @@ class Orchestrator:
                         leader, request_time, loop.time(), has_workers=has_workers
                     ):
                         return await self._leadership.acquire_epoch(leader)
+                except EarlierReleaseError as error:
+                    logger.warning("%s", error)
+                    await asyncio.sleep(self._timeout_seconds)
+                except (UnavailableError, FencedError):
+                    pass
                 await asyncio.sleep(self._timeout_seconds / LEADER_READS_PER_TIMEOUT)
         finally:
             prefetch.cancel()

@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from guildhall.accounting.events import Event
 from guildhall.accounting.records import Head
-from guildhall.errors import ConflictError, FencedError
+from guildhall.errors import ConflictError, FencedError, UnavailableError
 from guildhall.formats.heads import encode_stored_head
 from guildhall.ledger.control import control_log
 from guildhall.ledger.keyspace import keys
@@ -19,7 +19,12 @@ from guildhall.ledger.keyspace.transactions import (
     TransactionStore,
     ValueCondition,
 )
+from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.schemas import WarmUp
+
+
+class EarlierReleaseError(UnavailableError):
+    """The head cannot be upgraded until a majority of the replicas runs this release."""
 
 
 class LeaderStatus(Struct, frozen=True):
@@ -59,9 +64,13 @@ def decode_leader(result: TransactionResult) -> Leader:
 
 
 class Leadership:
-    """Every method raises UnavailableError for an unknown outcome and may then be called again."""
+    """Every method raises UnavailableError for an unknown outcome and may then be called again.
 
-    def __init__(self, store: TransactionStore, name: str) -> None:
+    Without replicas, it cannot lead a ledger whose head has an earlier format.
+    """
+
+    def __init__(self, store: TransactionStore, name: str, replicas: ReplicaClient | None = None) -> None:
+        self._replicas = replicas
         self._store = store
         self._name = name
         self._heartbeat_count = 0
@@ -88,6 +97,7 @@ class Leadership:
             ]
             stored_head = result.values[keys.HEAD].value
             if stored_head != encode_stored_head(head):
+                await self._check_replica_release()
                 # Upgrades the format, since commit_steps compares encodings.
                 writes.append(Put(keys.HEAD, encode_stored_head(head)))
             conditions = [_create_fence(observed.epoch), ValueCondition(keys.HEAD, stored_head)]
@@ -171,6 +181,16 @@ class Leadership:
         if added_event_count and keys.decode_number(result, keys.SEQUENCE) != last_sequence:
             raise ConflictError(f"another change was acknowledged after sequence={last_sequence}")
         raise ConflictError(f"a replica restarted after acknowledging with incarnations={dict(incarnations)}")
+
+    async def _check_replica_release(self) -> None:
+        """An earlier release cannot read an upgraded head, and its replicas do not answer this one."""
+        statuses = await self._replicas.get_statuses() if self._replicas else {}
+        silent_names = [name for name, status in statuses.items() if status is None]
+        if 2 * len(silent_names) >= len(statuses):
+            raise EarlierReleaseError(
+                f"the ledger has the format of an earlier release, and replicas={silent_names} do not answer "
+                "as this release; install one release on all hosts"
+            )
 
 
 def _create_fence(epoch: int) -> ValueCondition:

@@ -61,7 +61,7 @@ async def commit_model_change(ledger: LedgerClient, build_next_model: ModelBuild
 
     After UnavailableError the change may have committed. Any other error leaves the model as it was.
     """
-    leadership = Leadership(ledger.store, LEADER_NAME)
+    leadership = Leadership(ledger.store, LEADER_NAME, ledger.replicas)
     for _ in range(MAX_ATTEMPT_COUNT - 1):
         # An orchestrator took over, a replica restarted, or an event was acknowledged during the store.
         with contextlib.suppress(FencedError, ConflictError):
