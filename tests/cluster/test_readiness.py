@@ -1,13 +1,19 @@
 import asyncio
+import math
 import shutil
 
+import psutil
 import pytest
 
+from guildhall.cli import host
 from guildhall.cluster import local
-from guildhall.cluster.readiness import wait_for_replicas
+from guildhall.cluster.readiness import fetch_readiness, wait_for_replicas
 from guildhall.errors import UnavailableError
+from guildhall.ledger.data_directory import lock_data_directory
+from tests.support import blocked_repair
 from tests.support.cluster import create_test_spec, run_cluster, wait_for_steps
 from tests.support.commands import run_guildhall
+from tests.support.waiting import wait_until
 
 
 def test_replica_may_stop_as_soon_as_up_has_restarted_another_with_an_empty_disk(tmp_path):
@@ -25,7 +31,64 @@ def test_replica_may_stop_as_soon_as_up_has_restarted_another_with_an_empty_disk
 
 def test_replica_that_does_not_rejoin_is_reported(tmp_path):
     config = local.LocalCluster.create(tmp_path, create_test_spec(1, 1)).admin_config
-    assert asyncio.run(wait_for_replicas(config, ["ledger-1", "api-0"], timeout_seconds=0.1)) == ["ledger-1"]
+    problems = asyncio.run(wait_for_replicas(config, ["ledger-1", "api-0"], timeout_seconds=0.1))
+    assert problems == {"ledger-1": "unreachable"}
+
+
+def fetch_problems(cluster):
+    states = asyncio.run(fetch_readiness(cluster.admin_config.topology, cluster.admin_config.tls))
+    return [state.problem for state in states.values()]
+
+
+def test_replica_with_pending_repairs_is_not_ready_for_any_command(tmp_path, monkeypatch, capsys):
+    blocking_file = tmp_path / "block-repairs"
+    monkeypatch.setenv(blocked_repair.FILE_VARIABLE, str(blocking_file))
+    spec = create_test_spec(1, 1, orchestrator_count=1, worker_count=1, api_count=1)
+    with run_cluster(tmp_path / "cluster", spec) as cluster:
+        version = wait_for_steps(cluster, 3)
+        cluster.stop(["orchestrator-0", "ledger-0"])
+        shutil.rmtree(cluster.get_data_directory("ledger-0"))
+        blocking_file.touch()
+        cluster.start(["ledger-0"], main_module=blocked_repair.__name__)
+        wait_until(lambda: fetch_problems(cluster) == ["repairing", None, None])
+        option = ("--config", cluster.get_config_path("ledger-1"))
+        assert "repairing" in run_guildhall("ledger", "status", *option).stdout
+        monkeypatch.setattr(host, "REJOIN_TIMEOUT_SECONDS", 0)
+        host.wait_for_processes(cluster, ["ledger-0"])
+        assert "ledger-0 is not ready yet" in capsys.readouterr().err
+        refusal = run_guildhall("host", "down", cluster.directory, "--name=ledger-1", expected_exit_code=1)
+        assert "ledger-0 (repairing)" in refusal.stderr
+        cluster.stop(["ledger-1"])
+        wait_until(lambda: fetch_problems(cluster) == ["repairing", "unreachable", None])
+        run_guildhall("ledger", "status", *option, expected_exit_code=1)
+        assert "only copy" in run_guildhall("ledger", "replace", *option, expected_exit_code=1).stderr
+
+        blocking_file.unlink()
+        wait_until(lambda: fetch_problems(cluster) == [None, "unreachable", None])
+        run_guildhall("ledger", "replace", *option)
+        assert not run_guildhall("host", "up", cluster.directory, "--name=ledger-1").stderr
+        assert len(list(cluster.get_data_directory("ledger-1").glob("store/**/*weights*"))) > version
+
+
+def test_status_fails_while_two_etcd_members_hang(tmp_path):
+    with local.LocalCluster.create(tmp_path, create_test_spec(1, 1)) as cluster:
+        cluster.start_processes(cluster.list_names("ledger"))
+        wait_until(lambda: fetch_problems(cluster) == [None] * 3)
+        for name in ("ledger-1", "ledger-2"):
+            (etcd_process,) = psutil.Process(cluster.get_pid(name)).children()
+            etcd_process.suspend()
+        option = ("--config", cluster.get_config_path("ledger-0"))
+        result = run_guildhall("ledger", "status", "--json", *option, expected_exit_code=1)
+        assert "the etcd member of ledger-1 is not serving" in result.stdout
+
+
+def test_host_up_fails_if_its_replica_exits_and_does_not_wait_for_other_hosts(tmp_path):
+    with local.LocalCluster.create(tmp_path, create_test_spec(1, 1)) as cluster:
+        with lock_data_directory(cluster.get_data_directory("ledger-0")):
+            result = run_guildhall("host", "up", tmp_path, "--name=ledger-0", expected_exit_code=1)
+        assert "ledger-0 exited" in result.stderr
+        assert "ledger-0 is not ready yet" in run_guildhall("host", "up", tmp_path, "--name=ledger-0").stderr
+        assert asyncio.run(wait_for_replicas(cluster.admin_config, ["ledger-0"], timeout_seconds=math.inf))
 
 
 def test_start_logs_why_the_api_does_not_answer(tmp_path, monkeypatch, caplog):

@@ -1,6 +1,5 @@
 """guildhall cluster"""
 
-import asyncio
 import shlex
 from pathlib import Path
 from typing import Annotated
@@ -8,7 +7,7 @@ from typing import Annotated
 import typer
 
 from guildhall.accounting.control import MAX_NODES_PER_MEMBER
-from guildhall.cli.host import NamesOption, print_processes, stop_processes, wait_for_workers
+from guildhall.cli.host import NamesOption, print_processes, stop_processes, wait_for_processes
 from guildhall.cli.options import JsonOption, print_json
 from guildhall.cli.retention import RetentionOption, choose_retention
 from guildhall.cluster.local import LocalCluster
@@ -19,7 +18,6 @@ from guildhall.errors import InvalidInputError
 DEFAULT_MEMBER_COUNT = 8
 DEFAULT_NODES_PER_MEMBER = 2
 MAX_AGENT_COUNT = 20_000
-REJOIN_TIMEOUT_SECONDS = 30.0
 
 app = typer.Typer(help="Run a whole cluster on this machine.", add_completion=False, no_args_is_help=True)
 DirectoryArgument = Annotated[Path, typer.Argument(help="The cluster's directory.")]
@@ -68,18 +66,9 @@ def initialize_cluster(
 
 @app.command("up")
 def start_cluster(directory: DirectoryArgument, names: NamesOption = None) -> None:
-    """Start each process that is not running, and return when the API answers and replicas have rejoined."""
-    # Imported here, so that the other commands do not load the ledger's clients.
-    from guildhall.cluster.readiness import wait_for_replicas
-
+    """Start each process that is not running, and return when the API answers and replicas are ready."""
     cluster = LocalCluster(directory)
-    started_names = cluster.start(names)
-    wait_for_workers(cluster, started_names)
-    for name in asyncio.run(wait_for_replicas(cluster.admin_config, started_names, REJOIN_TIMEOUT_SECONDS)):
-        typer.echo(
-            f"Warning: {name} has not caught up; check `guildhall status` before stopping another replica.",
-            err=True,
-        )
+    wait_for_processes(cluster, cluster.start(names))
     typer.echo(f"The API and the dashboard answer at {', '.join(cluster.admin.api_urls)}")
     quoted_directory = shlex.quote(str(directory))
     typer.echo("By default, training runs until it no longer improves, or until the disk is nearly full.")

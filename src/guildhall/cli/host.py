@@ -10,11 +10,13 @@ import typer
 from guildhall.cli.options import JsonOption, print_json
 from guildhall.cluster.admin import ADMIN_DIRECTORY
 from guildhall.cluster.host import Host, ProcessStatus
+from guildhall.cluster.readiness import wait_for_replicas
 from guildhall.cluster.seeding import seed_replicas
 from guildhall.cluster.stop_check import check_replicas_may_stop
 from guildhall.config import LedgerConfig, load_config
 
 WORKER_START_TIMEOUT_SECONDS = 120.0
+REJOIN_TIMEOUT_SECONDS = 30.0
 
 app = typer.Typer(help="Run one host's part of a deployment.", add_completion=False, no_args_is_help=True)
 DirectoryArgument = Annotated[Path, typer.Argument(help="The generated directory.")]
@@ -30,23 +32,30 @@ def initialize_host(directory: DirectoryArgument) -> None:
 
 @app.command("up")
 def start_processes(directory: DirectoryArgument, names: NamesOption = None) -> None:
-    """Start each process that is not running, in the background."""
+    """Start each process that is not running, in the background, and wait until a replica is ready."""
     host = Host(directory)
     started_names = host.start_processes(names)
-    wait_for_workers(host, started_names)
+    wait_for_processes(host, started_names)
     typer.echo(f"Started {len(started_names)} processes.")
 
 
-def wait_for_workers(host: Host, started_names: Sequence[str]) -> None:
+def wait_for_processes(host: Host, started_names: Sequence[str]) -> None:
+    """Raises UnavailableError if one of started_names exits meanwhile."""
     for name in host.wait_for_workers(started_names, WORKER_START_TIMEOUT_SECONDS):
         typer.echo(f"Warning: {name} is still starting; see {host.get_log_path(name)}.", err=True)
+    if names := [name for name in started_names if host.get_role(name) == "ledger"]:
+        config = load_config(host.get_config_path(names[0]), LedgerConfig)
+        problems = asyncio.run(wait_for_replicas(config, names, REJOIN_TIMEOUT_SECONDS, host.check_running))
+        for name, problem in problems.items():
+            typer.echo(f"Warning: {name} is not ready yet: {problem}.", err=True)
+    host.check_running(started_names)
 
 
 @app.command("down")
 def stop_processes(
     directory: DirectoryArgument,
     names: NamesOption = None,
-    is_forced: Annotated[bool, typer.Option("--force", help="Stop even if the ledger then pauses.")] = False,
+    is_forced: Annotated[bool, typer.Option("--force", help="Even if no majority is then ready.")] = False,
 ) -> None:
     """Stop the directory's processes and their children, paused ones included. Data is kept."""
     host = Host(directory)

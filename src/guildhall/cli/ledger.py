@@ -17,14 +17,13 @@ from guildhall.cli.options import JsonOption, print_json
 from guildhall.cli.roles import create_role_app
 from guildhall.cluster.host import Host
 from guildhall.cluster.layout import HOST_FILE
-from guildhall.cluster.stop_check import check_replicas_may_stop
+from guildhall.cluster.readiness import Readiness, fetch_readiness
+from guildhall.cluster.stop_check import check_replica_may_be_replaced, check_replicas_may_stop
 from guildhall.config import LedgerConfig, TlsConfig, Topology, load_config
 from guildhall.ledger.client import LedgerClient
 from guildhall.ledger.data_directory import archive_ledger_data
 from guildhall.ledger.maintenance.backup import create_backup
 from guildhall.ledger.maintenance.restore import restore_replica
-from guildhall.ledger.replication.replica_client import ReplicaClient
-from guildhall.ledger.replication.replica_messages import ReplicaStatus
 
 app = create_role_app("ledger", LedgerConfig, "Run and maintain the ledger's replicas.")
 
@@ -43,32 +42,38 @@ class AccessConfig(msgspec.Struct, frozen=True):
 
 @app.command("status")
 def show_status(config_file: AccessConfigOption, as_json: JsonOption = False) -> None:
-    """Show each replica's version, storage and repairs. Exits with 1 unless a majority can store steps."""
+    """Show each replica's version, storage and repairs. Exits with 1 unless a majority is ready."""
     config = load_config(config_file, AccessConfig)
-    statuses = asyncio.run(_fetch_statuses(config))
+    states = asyncio.run(fetch_readiness(config.topology, config.tls))
     if as_json:
-        print_json(statuses)
+        print_json({name: state.status for name, state in states.items()})
     else:
-        _print_statuses(statuses)
-    ready_count = sum(status is not None and not status.pause_reason for status in statuses.values())
-    if ready_count < config.topology.quorum_size:
+        _print_statuses(states)
+    if sum(state.problem is None for state in states.values()) < config.topology.quorum_size:
         raise typer.Exit(1)
 
 
 @app.command("check-stop")
 def check_stop(config_file: ReplicaConfigOption) -> None:
-    """Exit with 1 if stopping this replica would pause the ledger. Run it before a supervisor stops one."""
+    """Exit with 1 if a ready majority needs this replica. Run it before a supervisor stops one."""
     config = load_config(config_file, LedgerConfig)
     asyncio.run(check_replicas_may_stop(config, [config.name]))
     typer.echo(f"{config.name} may stop.")
 
 
 @app.command("replace")
-def replace_replica(config_file: ReplicaConfigOption) -> None:
+def replace_replica(
+    config_file: ReplicaConfigOption,
+    is_forced: Annotated[
+        bool, typer.Option("--force", help="Even if the other replicas are not ready.")
+    ] = False,
+) -> None:
     """Move a stopped replica's data aside, so that its next start copies everything from the others."""
     config = load_config(config_file, LedgerConfig)
+    if not is_forced:
+        asyncio.run(check_replica_may_be_replaced(config))
     if destination := archive_ledger_data(config.data_directory):
-        typer.echo(f"Moved the old data to {destination}. Delete it once the replica has caught up.")
+        typer.echo(f"Moved the old data to {destination}. Keep it until `ledger status` shows all as ready.")
     typer.echo(f"{config.name} is empty. Start it with: guildhall ledger run --config {config_file}")
 
 
@@ -102,21 +107,16 @@ def restore_from_backup(
         revert_lost_model_change(Host(host_directory), control)
 
 
-async def _fetch_statuses(config: AccessConfig) -> dict[str, ReplicaStatus | None]:
-    async with ReplicaClient(config.topology, config.tls) as replicas:
-        return await replicas.get_statuses()
-
-
 async def _create_backup(config: AccessConfig, backup_directory: Path) -> Head:
     async with LedgerClient(config.topology, config.tls) as ledger:
         return await create_backup(ledger.metadata, ledger.replicas, backup_directory)
 
 
-def _print_statuses(statuses: dict[str, ReplicaStatus | None]) -> None:
+def _print_statuses(states: dict[str, Readiness]) -> None:
     table = Table("Replica", "Model version", "Storage", "Full in", "Pending repairs", "State")
-    for name, status in statuses.items():
-        if status is None:
-            table.add_row(name, "", "", "", "", "unreachable")
+    for name, state in states.items():
+        if (status := state.status) is None:
+            table.add_row(name, "", "", "", "", state.problem)
             continue
         seconds = status.seconds_until_full
         table.add_row(
@@ -125,6 +125,6 @@ def _print_statuses(statuses: dict[str, ReplicaStatus | None]) -> None:
             decimal(status.storage_bytes),
             "not growing" if seconds is None else str(timedelta(seconds=round(min(seconds, 1e12)))),
             str(status.pending_repair_count),
-            status.pause_reason or "ready",
+            state.problem or "ready",
         )
     Console(markup=False).print(table)
