@@ -1,4 +1,5 @@
 import os
+import shutil
 import signal
 import subprocess
 
@@ -47,3 +48,12 @@ def test_termination_ends_a_paused_group_that_ignores_sigterm(tmp_path, parent, 
     terminate_process_groups([parent.pid])
     assert read_running_pid(tmp_path / "parent") is None
     assert read_running_pid(tmp_path / "child") is None
+
+
+def test_pid_file_follows_a_renamed_directory_but_not_a_copy(tmp_path):
+    (tmp_path / "original").mkdir()
+    write_pid_file(tmp_path / "original/process", os.getpid())
+    shutil.copytree(tmp_path / "original", tmp_path / "copy")
+    (tmp_path / "original").rename(tmp_path / "renamed")
+    assert read_running_pid(tmp_path / "copy/process") is None
+    assert read_running_pid(tmp_path / "renamed/process") == os.getpid()

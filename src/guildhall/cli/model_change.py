@@ -11,10 +11,11 @@ from guildhall.accounting.manifest import Manifest, ModelSpec
 from guildhall.cli.options import YesOption
 from guildhall.cluster.admin import ADMIN_DIRECTORY, AdminDirectory
 from guildhall.cluster.host import Host
-from guildhall.cluster.layout import HOST_FILE
+from guildhall.cluster.layout import HOST_FILE, check_all_hosts_updated
 from guildhall.cluster.spec import ClusterSpec
 from guildhall.config import ServiceConfig, load_config
 from guildhall.config.model_config import read_model, replace_model
+from guildhall.errors import ConflictError
 
 if TYPE_CHECKING:
     from guildhall.cluster.model_change import ChangePlan
@@ -34,16 +35,25 @@ def change_model(
     """
     spec = load_config(cooperative, ClusterSpec)
     config = AdminDirectory(directory / ADMIN_DIRECTORY).load_operator_config()
-    control = asyncio.run(_change_ledger(config, spec, reset_weights, is_confirmed))
+    control, is_reset_refused = asyncio.run(_change_ledger(config, spec, reset_weights, is_confirmed))
     print(f"The ledger has this model from version {control.first_model_version} on.")
-    for host_file in (*directory.glob(HOST_FILE), *sorted(directory.glob(f"hosts/*/{HOST_FILE}"))):
-        _update_host(Host(host_file.parent), control)
+    host_files = (*directory.glob(HOST_FILE), *sorted(directory.glob(f"hosts/*/{HOST_FILE}")))
+    hosts = [Host(path.parent) for path in host_files]
+    for host in hosts:
+        _update_host(host, control)
     print("Members update each of their own nodes with: guildhall node update-model --config FILE")
+    check_all_hosts_updated(hosts, [worker.name for worker in config.topology.workers])
+    # Reported last, because the hosts of an interrupted command need their update in any case.
+    if is_reset_refused:
+        raise ConflictError(
+            "--reset-weights had no effect: it needs another model, so the trained weights remain"
+        )
 
 
 async def _change_ledger(
     config: ServiceConfig, spec: ClusterSpec, reset_weights: bool, is_confirmed: bool
-) -> ControlState:
+) -> tuple[ControlState, bool]:
+    """Return the state with the model of spec, and whether trained weights remain despite reset_weights."""
     # Imported here, so that other commands do not load PyTorch.
     from guildhall.cluster.model_change import ModelChange
     from guildhall.ledger.client import LedgerClient
@@ -53,16 +63,18 @@ async def _change_ledger(
         change = await asyncio.to_thread(
             ModelChange, spec, view.control.manifest, reset_weights=reset_weights
         )
-        if change.is_committed:
-            print("The ledger needs no change.")
-            return view.control
         view = await ledger.metadata.read_view()
+        if change.is_committed:
+            if reset_weights and not await change.has_initial_weights(ledger.replicas, view.head):
+                return view.control, True
+            print("The ledger needs no change.")
+            return view.control, False
         _print_plan(await change.create_plan(ledger.replicas, view.head, view.control))
     # The prompt blocks the event loop, so no connection may be open.
     if not is_confirmed:
         typer.confirm("Workers and nodes stop training until they have the new model. Continue?", abort=True)
     async with LedgerClient(config.topology, config.tls) as ledger:
-        return await change.commit_change(ledger)
+        return await change.commit_change(ledger), False
 
 
 def _print_plan(plan: "ChangePlan") -> None:
@@ -103,9 +115,7 @@ def _update_host(host: Host, control: ControlState) -> None:
     names = _list_model_users(host)
     for name in names:
         replace_model(host.get_config_path(name), control.manifest.model, control.first_model_version)
-    if running_names := [name for name in names if host.get_pid(name)]:
-        host.stop(running_names)
-        host.start_processes(running_names)
-        print(f"Restarted {len(running_names)} workers and agents of {host.directory}.")
+    if restarted_names := host.restart_processes(names):
+        print(f"Restarted {len(restarted_names)} workers and agents of {host.directory}.")
     elif names:
         print(f"Updated {host.directory}. Start its workers and agents with the new files of config/.")

@@ -35,6 +35,8 @@ def renew_deployment_certificates(directory: Path) -> list[Path]:
         ca_files += (host.directory / layout.CREDENTIALS_DIRECTORY).glob("*-ca.crt")
     for ca_file in ca_files:
         _replace_authorities(ca_file, [authority, agent_authority])
+    topology = operator.load_operator_config().topology
+    layout.check_all_hosts_updated(hosts, [each.name for each in (*topology.replicas, *topology.workers)])
     return [host.directory for host in hosts]
 
 

@@ -20,6 +20,8 @@ from guildhall.errors import NotFoundError, UnavailableError
 from guildhall.system.runtime import SINGLE_THREAD_ENVIRONMENT
 
 DEFAULT_AGENT_ENTRY_POINT = "guildhall.agent.main:run_agent"
+# A file with this suffix, beside a pid file, marks a process that is stopped only for a restart.
+RESTART_SUFFIX = ".restart"
 LOG_TAIL_BYTES = 2000
 WORKER_POLL_INTERVAL_SECONDS = 0.5
 
@@ -98,7 +100,23 @@ class Host(HostLayout):
                 pid_paths = list(self.run_directory.glob("*.pid"))
             else:
                 pid_paths = [self.get_pid_path(name) for name in self._select_names(names)]
+            for path in pid_paths:
+                path.with_suffix(RESTART_SUFFIX).unlink(missing_ok=True)
             terminate_process_groups(filter(None, map(read_running_pid, pid_paths)))
+
+    def restart_processes(self, names: Sequence[str]) -> list[str]:
+        """Restart those of names that run, or that an interrupted call has stopped. Return their names."""
+        marker_paths = {name: self.get_pid_path(name).with_suffix(RESTART_SUFFIX) for name in names}
+        if pids := {name: pid for name in names if (pid := self.get_pid(name))}:
+            with self._lock_directory():
+                for name in pids:
+                    marker_paths[name].touch()
+                terminate_process_groups(pids.values())
+        if marked_names := [name for name in names if marker_paths[name].exists()]:
+            self.start_processes(marked_names)
+        for name in marked_names:
+            marker_paths[name].unlink(missing_ok=True)
+        return marked_names
 
     def kill_process(self, name: str) -> None:
         """Crash the running process and its children with SIGKILL, and wait until they have exited."""

@@ -1,5 +1,6 @@
 """The files of a host directory. Paths inside it are relative, so it can be copied or moved."""
 
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal
 
@@ -56,3 +57,12 @@ class HostLayout:
 
     def get_pid_path(self, name: str) -> Path:
         return self.run_directory / f"{name}.pid"
+
+
+def check_all_hosts_updated(hosts: Iterable[HostLayout], expected_names: Iterable[str]) -> None:
+    """Raise NotFoundError unless hosts, which a command has updated, have all processes in expected_names."""
+    if missing_names := set(expected_names).difference(*(host.list_names() for host in hosts)):
+        raise NotFoundError(
+            f"the files of {', '.join(sorted(missing_names))} were not updated, because hosts/ lacks their "
+            "directories; copy those back and try again, or run `guildhall deploy generate --previous`"
+        )

@@ -4,6 +4,7 @@ import asyncio
 import functools
 from dataclasses import dataclass
 
+import numpy as np
 import safetensors.numpy
 from msgspec.structs import replace
 
@@ -18,7 +19,7 @@ from guildhall.cluster.spec import CooperativeSpec
 from guildhall.data.batch import Batch, decode_batch, encode_batch
 from guildhall.data.tokenizer import load_tokenizer, pin_revision
 from guildhall.errors import ConflictError, InvalidInputError
-from guildhall.formats.weights import Vector
+from guildhall.formats.weights import Vector, decode_weights
 from guildhall.learning.carry_over import carry_samples, carry_weights
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.update import create_second_moment
@@ -60,6 +61,11 @@ class ModelChange:
                 f"tokenizer={self._spec.model.tokenizer!r} at this revision has the files of the ledger's "
                 f"tokenizer={manifest.model.tokenizer!r}, and no other setting differs"
             )
+
+    async def has_initial_weights(self, replicas: ReplicaClient, head: Head) -> bool:
+        """Return whether the weights at head are the model's initial ones."""
+        weights = decode_weights(await replicas.get_weights(head, head.model_version))
+        return np.array_equal(weights, self._model.initial_weights)
 
     async def create_plan(self, replicas: ReplicaClient, head: Head, control: ControlState) -> ChangePlan:
         if control.manifest != self._previous:

@@ -18,14 +18,20 @@ POLL_INTERVAL_SECONDS = 0.05
 
 
 def write_pid_file(path: Path, pid: int) -> None:
-    path.write_text(f"{pid}\n{_read_identity(pid)}\n")
+    path.write_text(f"{pid}\n{_read_identity(pid)}@{_read_directory_identity(path)}\n")
 
 
 def read_running_pid(path: Path) -> int | None:
-    """Return the pid in path, or None if that process has exited or another process has reused the pid."""
+    """Return the pid in path, or None if that process has exited or another process has reused the pid.
+
+    A file that was copied from another directory names no process.
+    """
     try:
         pid, identity = path.read_text().split()
-        return int(pid) if _read_identity(int(pid)) == identity else None
+        # A release before 0.4.0 did not store the directory.
+        identity, _, directory_identity = identity.partition("@")
+        is_original = directory_identity in ("", _read_directory_identity(path))
+        return int(pid) if is_original and _read_identity(int(pid)) == identity else None
     except (FileNotFoundError, ValueError):
         return None
 
@@ -65,6 +71,12 @@ def _select_running_groups(group_ids: set[int]) -> set[int]:
             if (group_id := os.getpgid(pid)) in group_ids and _read_identity(pid):
                 running_ids.add(group_id)
     return running_ids
+
+
+def _read_directory_identity(path: Path) -> str:
+    """Return the device and inode of the parent of path, which a rename keeps and a copy does not."""
+    status = path.parent.stat()
+    return f"{status.st_dev}/{status.st_ino}"
 
 
 def _read_identity(pid: int) -> str | None:
