@@ -4,13 +4,14 @@ import pytest
 from msgspec.structs import replace
 
 from guildhall.accounting.profiles import MaxSkillGain
+from guildhall.cluster.certificate_renewal import renew_deployment_certificates
 from guildhall.cluster.generation import generate_deployment, regenerate_deployment
 from guildhall.cluster.host import Host
 from guildhall.cluster.inventory import Inventory
 from guildhall.cluster.seeding import seed_replicas
 from guildhall.cluster.spec import CooperativeSpec, MemberSpec, SkillSpec
 from guildhall.config import FileSource, LedgerConfig, OrchestratorConfig, WorkerConfig, load_config
-from guildhall.errors import ConflictError, GuildhallError, InvalidInputError
+from guildhall.errors import ConflictError, GuildhallError, InvalidInputError, NotFoundError
 from tests.support.docs import REPOSITORY_DIRECTORY
 from tests.support.pretrained import PRETRAINED_MODEL, require_pretrained_model
 
@@ -125,6 +126,23 @@ def test_regeneration_creates_no_ledger_and_refuses_moved_replicas(tmp_path):
         regenerate_deployment(
             tmp_path / "third", SPEC, replace(INVENTORY, base_port=8000), tmp_path / "first"
         )
+
+
+def test_regeneration_moves_no_process_name_to_another_host(tmp_path):
+    first = generate_deployment(tmp_path / "first", SPEC, INVENTORY)
+    added_roles = {"compute-a": ("worker",), "core-a": ("orchestrator",)}
+    hosts = [replace(host, roles=host.roles + added_roles.get(host.name, ())) for host in INVENTORY.hosts]
+    inventory = replace(INVENTORY, hosts=tuple(hosts))
+    second = regenerate_deployment(tmp_path / "second", SPEC, inventory, tmp_path / "first")
+    assert all(set(Host(first[name]).list_names()) <= set(Host(second[name]).list_names()) for name in first)
+    names = {name for directory in second.values() for name in Host(directory).list_names()}
+    assert len(names) == sum(role != "agent" for host in hosts for role in host.roles)
+
+
+def test_certificate_renewal_fails_for_a_host_directory_that_was_moved_away(tmp_path):
+    generate_deployment(tmp_path / "output", SPEC, INVENTORY)["compute-b"].rename(tmp_path / "moved")
+    with pytest.raises(NotFoundError, match="worker-2, worker-3 were not updated"):
+        renew_deployment_certificates(tmp_path / "output")
 
 
 def test_regeneration_refuses_a_changed_model_and_leaves_no_files(tmp_path):

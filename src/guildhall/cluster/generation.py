@@ -17,7 +17,7 @@ from guildhall.cluster.genesis import create_genesis
 from guildhall.cluster.host_writer import HostWriter
 from guildhall.cluster.inventory import Inventory
 from guildhall.cluster.layout import HOST_FILE, HostLayout, Role
-from guildhall.cluster.placement import Placement, place_processes
+from guildhall.cluster.placement import Placement, PreviousService, place_processes
 from guildhall.cluster.seeding import Genesis
 from guildhall.cluster.spec import CooperativeSpec
 from guildhall.config import ServiceConfig, TlsConfig, WorkerConfig, load_config, write_config
@@ -46,7 +46,7 @@ def regenerate_deployment(
 ) -> dict[str, Path]:
     """Like generate_deployment, for the ledger, authorities and tokens of previous_directory."""
     previous = admin.AdminDirectory(previous_directory / admin.ADMIN_DIRECTORY)
-    placement = place_processes(spec, inventory)
+    placement = place_processes(spec, inventory, previous=_load_previous_services(previous.directory))
     replicas = previous.load_operator_config().topology.replicas
     if placement.topology.replicas != replicas:
         addresses = ", ".join(f"{replica.name} at {replica.host}:{replica.port}" for replica in replicas)
@@ -99,6 +99,17 @@ def complete_existing_model(model: ModelSpec, previous: ModelSpec) -> ModelSpec:
     """Return model with the options, revision and default task that were added when previous was created."""
     model = complete_options(carry_default_task(model, previous), previous.options)
     return pin_revision(model) if model.revision else replace(model, revision=previous.revision)
+
+
+def _load_previous_services(admin_directory: Path) -> list[PreviousService]:
+    """The file of metrics targets is the only one in admin_directory that lists every process."""
+    services = []
+    for group in json.loads((admin_directory / admin.PROMETHEUS_TARGETS_FILE).read_bytes()):
+        address, _, port = group["targets"][0].rpartition(":")
+        services.append(
+            PreviousService(group["labels"]["process"], group["labels"]["role"], address, int(port))
+        )
+    return services
 
 
 def _load_previous_model(previous_directory: Path) -> ModelSpec:

@@ -1,8 +1,8 @@
 """Assigns each process a name, a host and ports. No I/O."""
 
 import itertools
-from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, replace
 
 from guildhall.cluster.inventory import HostSpec, Inventory
 from guildhall.cluster.layout import Role
@@ -31,6 +31,16 @@ class ServicePlacement:
 
 
 @dataclass(frozen=True)
+class PreviousService:
+    """A process of the deployment that a placement continues."""
+
+    name: str
+    role: Role
+    address: str
+    metrics_port: int
+
+
+@dataclass(frozen=True)
 class AgentPlacement:
     name: str
     member_id: str
@@ -52,10 +62,13 @@ def count_ports(roles: Iterable[Role]) -> int:
 
 
 def place_processes(
-    spec: CooperativeSpec, inventory: Inventory, ports: Iterable[int] | None = None
+    spec: CooperativeSpec,
+    inventory: Inventory,
+    ports: Iterable[int] | None = None,
+    previous: Sequence[PreviousService] = (),
 ) -> Placement:
     """Place the processes of spec. ports, if given, replaces the consecutive ports of every host."""
-    services = _place_services(inventory, ports)
+    services = _keep_previous_names(_place_services(inventory, ports), previous)
     topology = Topology(
         replicas=tuple(
             ReplicaEndpoint(
@@ -95,6 +108,32 @@ def _place_services(inventory: Inventory, ports: Iterable[int] | None) -> list[S
                 services.append(ServicePlacement(name, role, host, role_ports, next(host_ports)))
     _check_port_conflicts(services)
     return services
+
+
+def _keep_previous_names(
+    services: Sequence[ServicePlacement], previous: Sequence[PreviousService]
+) -> list[ServicePlacement]:
+    """Hosts are updated one at a time, so a name that moved to another host would denote two processes.
+
+    Replicas keep the names of their order, which must not change.
+    """
+    unmatched = [each for each in previous if each.role != "ledger"]
+    used_names = {each.name for each in unmatched}
+    names: dict[str, str] = {}
+    for requires_same_port, service in itertools.product((True, False), services):
+        for other in unmatched:
+            is_match = (other.role, other.address) == (service.role, service.host.address) and (
+                other.metrics_port == service.metrics_port or not requires_same_port
+            )
+            if is_match and service.name not in names:
+                names[service.name] = other.name
+                unmatched.remove(other)
+                break
+    for service in services:
+        candidates = (f"{service.role}-{index}" for index in itertools.count())
+        unused_name = next(name for name in candidates if name not in used_names)
+        used_names.add(names.setdefault(service.name, unused_name))
+    return [replace(service, name=names[service.name]) for service in services]
 
 
 def _check_port_conflicts(services: Iterable[ServicePlacement]) -> None:

@@ -110,6 +110,8 @@ class PeerNetwork:
                 self._record_failure(name, error)
 
     async def _open_connection(self, name: str) -> Connection:
+        if name not in self._endpoints:
+            raise ConnectionClosedError(f"{name} is not in the topology of {self.name}")
         timeout_seconds = CONNECT_TIMEOUT_FACTOR * self.channel.idle_timeout_seconds
         return await open_connection(
             self._endpoints[name], self._context, "worker", self.channel, timeout_seconds

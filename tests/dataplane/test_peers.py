@@ -1,0 +1,19 @@
+import asyncio
+
+from guildhall.config import Topology
+from guildhall.dataplane.peers import PeerNetwork
+
+
+def test_message_to_a_worker_outside_the_topology_fails_the_link():
+    async def send_message():
+        changes = asyncio.Queue()
+        topology = Topology(replicas=(), workers=())
+        peers = PeerNetwork("worker-0", topology, None, lambda *change: changes.put_nowait(change))
+        peers.send_message(["added"], "message")
+        assert await asyncio.wait_for(changes.get(), 30) == (
+            "added",
+            "added is not in the topology of worker-0",
+        )
+        assert peers.unreachable_names == {"added"}
+
+    asyncio.run(send_message())
