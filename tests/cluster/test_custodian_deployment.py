@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import subprocess
 import tomllib
+from datetime import timedelta
 
 import pytest
 from msgspec.structs import replace
@@ -11,11 +12,12 @@ from guildhall.cluster.host import Host
 from guildhall.cluster.inventory import Inventory
 from guildhall.cluster.ports import allocate_ports
 from guildhall.cluster.spec import CooperativeSpec
-from guildhall.config import CustodianConfig, WorkerConfig, load_config, write_config
+from guildhall.config import CustodianConfig, Endpoint, WorkerConfig, load_config, write_config
 from guildhall.errors import InvalidInputError
+from guildhall.protection.credentials import create_custodian_directory, read_custodian_key
 from guildhall.protection.links import CustodianLinks
 from guildhall.protection.sealing import verify_session_key
-from guildhall.transport.certificates import Authority
+from guildhall.transport.certificates import Authority, load_key_pair, read_certificates
 from tests.support.commands import GUILDHALL_COMMAND, run_guildhall
 from tests.support.docs import REPOSITORY_DIRECTORY
 
@@ -93,3 +95,18 @@ def test_malformed_address_is_refused(tmp_path):
         tmp_path / "absent",
     )
     assert "is not HOST:PORT" in run_guildhall(*arguments, expected_exit_code=1).stderr
+
+
+def test_renewal_extends_a_custodian_certificate_under_the_same_keys(tmp_path, monkeypatch):
+    (service_ca_file := tmp_path / "service-ca.crt").write_text(Authority.create("service").certificate_pem)
+    monkeypatch.setattr("guildhall.transport.certificates.SERVICE_VALIDITY", timedelta(days=-1))
+    endpoint = Endpoint(name="custodian-0", host="127.0.0.1", port=7500)
+    authority_file = create_custodian_directory(tmp_path / "custodian", service_ca_file, [endpoint])
+    config_file = tmp_path / "custodian/custodian-0/custodian.toml"
+    config = load_config(config_file, CustodianConfig)
+    [expired] = read_certificates(config.tls.certificate_file)
+    run_guildhall("custodian", "renew", "--config", config_file)
+    renewed, _ = load_key_pair(config.tls.certificate_file, config.tls.key_file)
+    assert renewed.not_valid_after_utc - expired.not_valid_after_utc > timedelta(days=3650)
+    renewed.verify_directly_issued_by(read_certificates(authority_file)[0])
+    assert read_custodian_key(config.authority_file) == read_custodian_key(authority_file)

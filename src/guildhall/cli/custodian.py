@@ -8,9 +8,14 @@ import typer
 
 from guildhall.cli.roles import create_role_app
 from guildhall.cluster.inventory import Address
-from guildhall.config import CustodianConfig, Endpoint, Port
+from guildhall.config import CustodianConfig, Endpoint, Port, load_config
 from guildhall.errors import InvalidInputError
-from guildhall.protection.credentials import CONFIG_FILE, create_custodian_directory, read_custodian_key
+from guildhall.protection.credentials import (
+    CONFIG_FILE,
+    create_custodian_directory,
+    read_custodian_key,
+    renew_custodian_certificates,
+)
 
 app = create_role_app(
     "custodian", CustodianConfig, "The custodian: holds one share of each protected member's update."
@@ -37,6 +42,16 @@ def initialize_custodian(
     typer.echo(f"\nGive the operator only {authority_file}, and this table for the cooperative file:")
     table = {"custodian": {"ca_file": authority_file.name, "endpoints": endpoints}}
     typer.echo(msgspec.toml.encode(table).decode().rstrip())
+
+
+@app.command("renew")
+def renew_certificates(
+    config_file: Annotated[Path, typer.Option("--config", help="The process's configuration file.")],
+) -> None:
+    """Renew the certificates of one process and of its authority. The keys stay the same."""
+    config = load_config(config_file, CustodianConfig)
+    renew_custodian_certificates(config)
+    typer.echo(f"Renewed. Restart {config.name}, and give the operator {config.authority_file}.")
 
 
 def _parse_endpoint(index: int, address: str) -> Endpoint:

@@ -8,8 +8,9 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from guildhall.config import CustodianConfig, Endpoint, TlsConfig, write_config
 from guildhall.errors import InvalidInputError
 from guildhall.protection.sealing import format_custodian_key
+from guildhall.system.durable_files import PUBLIC_FILE_MODE, write_file_atomically
 from guildhall.system.output_directory import create_output_directory
-from guildhall.transport.certificates import Authority, encode_pem, read_certificates
+from guildhall.transport.certificates import Authority, encode_pem, load_key_pair, read_certificates
 
 AUTHORITY_NAME = "guildhall custodian authority"
 AUTHORITY_FILE = "custodian-authority.crt"
@@ -46,6 +47,15 @@ def create_custodian_directory(
             )
             write_config(directory / CONFIG_FILE, config)
     return output_directory / AUTHORITY_FILE
+
+
+def renew_custodian_certificates(config: CustodianConfig) -> None:
+    """Keep both keys, so that nodes' pins and earlier copies of the authority's certificate stay valid."""
+    authority = Authority.load(config.authority_file, config.authority_key_file).extend_validity()
+    certificate, _ = load_key_pair(config.tls.certificate_file, config.tls.key_file)
+    certificate_pem = authority.extend_service_certificate(certificate)
+    write_file_atomically(config.tls.certificate_file, certificate_pem.encode(), PUBLIC_FILE_MODE)
+    write_file_atomically(config.authority_file, authority.certificate_pem.encode(), PUBLIC_FILE_MODE)
 
 
 def read_custodian_key(authority_file: Path) -> str:
