@@ -12,6 +12,7 @@ from guildhall.cluster.seeding import seed_replicas
 from guildhall.cluster.spec import CooperativeSpec, MemberSpec, SkillSpec
 from guildhall.config import FileSource, LedgerConfig, OrchestratorConfig, WorkerConfig, load_config
 from guildhall.errors import ConflictError, GuildhallError, InvalidInputError, NotFoundError
+from guildhall.transport.certificates import Authority, read_certificates
 from tests.support.docs import REPOSITORY_DIRECTORY
 from tests.support.pretrained import PRETRAINED_MODEL, require_pretrained_model
 
@@ -137,6 +138,18 @@ def test_regeneration_moves_no_process_name_to_another_host(tmp_path):
     assert all(set(Host(first[name]).list_names()) <= set(Host(second[name]).list_names()) for name in first)
     names = {name for directory in second.values() for name in Host(directory).list_names()}
     assert len(names) == sum(role != "agent" for host in hosts for role in host.roles)
+
+
+def test_new_authorities_leave_no_earlier_key_or_certificate(tmp_path):
+    def read_credentials(directory):
+        return {path.read_bytes() for path in directory.rglob("*") if path.suffix in (".key", ".crt", ".pem")}
+
+    generate_deployment(first := tmp_path / "first", SPEC, INVENTORY)
+    regenerate_deployment(second := tmp_path / "second", SPEC, INVENTORY, first, new_authorities=True)
+    assert read_credentials(first).isdisjoint(read_credentials(second))
+    authority = Authority.load(second / "admin/service-ca.crt", second / "admin/service-ca.key")
+    for path in (second / "admin/operator.crt", second / "hosts/core-a/credentials/ledger-0.crt"):
+        read_certificates(path)[0].verify_directly_issued_by(authority.certificate)
 
 
 def test_certificate_renewal_fails_for_a_host_directory_that_was_moved_away(tmp_path):

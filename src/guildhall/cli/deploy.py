@@ -29,6 +29,9 @@ def generate_directories(
         Path | None, typer.Option(help="An earlier output directory whose ledger and credentials continue.")
     ] = None,
     retention: RetentionOption = None,
+    new_authorities: Annotated[
+        bool, typer.Option("--new-authorities", help="With --previous: replace both CA keys, after a leak.")
+    ] = False,
 ) -> None:
     """Write one directory per host, with only that host's configuration and credentials."""
     hosts, spec = load_config(inventory, Inventory), load_config(cooperative, CooperativeSpec)
@@ -43,10 +46,17 @@ def generate_directories(
     elif retention:
         raise InvalidInputError("--previous excludes --retention; use `guildhall training retention`")
     else:
-        directories = regenerate_deployment(output_directory, spec, hosts, previous)
+        directories = regenerate_deployment(
+            output_directory, spec, hosts, previous, new_authorities=new_authorities
+        )
+        procedure = (
+            "Run `guildhall host down --force` on every host. Then copy the files in, and run `host up`."
+            if new_authorities
+            else "One host at a time: run `guildhall host down`, copy its files in, and run `host up`."
+        )
         instruction = (
             "Of the cooperative file, only overrides and custodian apply; the ledger holds the rest.\n"
-            "One host at a time: run `guildhall host down`, copy its files in, and run `host up`."
+            + procedure
         )
     for name, directory in directories.items():
         typer.echo(f"{name}: {directory}")

@@ -9,6 +9,9 @@ from guildhall.cluster.spec import CooperativeSpec
 from guildhall.errors import InvalidInputError
 from guildhall.transport.certificates import Authority, Credentials
 
+SERVICE_AUTHORITY_NAME = "guildhall service authority"
+AGENT_AUTHORITY_NAME = "guildhall agent authority"
+
 
 @dataclass(frozen=True)
 class DeploymentCredentials:
@@ -27,9 +30,9 @@ def create_credentials(spec: CooperativeSpec) -> DeploymentCredentials:
         if role in member_ids:
             raise InvalidInputError(f"member_id={role!r} is reserved for the role of that name")
     tokens = {name: create_token() for name in (*STAFF_ROLES, *member_ids)}
-    agent_authority = Authority.create("guildhall agent authority")
+    agent_authority = Authority.create(AGENT_AUTHORITY_NAME)
     return DeploymentCredentials(
-        service_authority=Authority.create("guildhall service authority"),
+        service_authority=Authority.create(SERVICE_AUTHORITY_NAME),
         agent_authority=agent_authority,
         agents={
             node_id: agent_authority.issue_agent_certificate(member.member_id, node_id)

@@ -1,6 +1,7 @@
 """Generates a deployment: one directory per host and the operator's directory."""
 
 import asyncio
+import dataclasses
 import json
 import shutil
 from collections.abc import Mapping
@@ -12,7 +13,12 @@ from msgspec.structs import replace
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.accounting.model_changes import carry_default_task
 from guildhall.cluster import admin
-from guildhall.cluster.credentials import DeploymentCredentials, create_credentials
+from guildhall.cluster.credentials import (
+    AGENT_AUTHORITY_NAME,
+    SERVICE_AUTHORITY_NAME,
+    DeploymentCredentials,
+    create_credentials,
+)
 from guildhall.cluster.genesis import create_genesis
 from guildhall.cluster.host_writer import HostWriter
 from guildhall.cluster.inventory import Inventory
@@ -42,9 +48,17 @@ def generate_deployment(
 
 
 def regenerate_deployment(
-    output_directory: Path, spec: CooperativeSpec, inventory: Inventory, previous_directory: Path
+    output_directory: Path,
+    spec: CooperativeSpec,
+    inventory: Inventory,
+    previous_directory: Path,
+    *,
+    new_authorities: bool = False,
 ) -> dict[str, Path]:
-    """Like generate_deployment, for the ledger, authorities and tokens of previous_directory."""
+    """Like generate_deployment, for the ledger, authorities and tokens of previous_directory.
+
+    With new_authorities, both authorities have new keys, so no earlier certificate is accepted.
+    """
     previous = admin.AdminDirectory(previous_directory / admin.ADMIN_DIRECTORY)
     placement = place_processes(spec, inventory, previous=_load_previous_services(previous.directory))
     replicas = previous.load_operator_config().topology.replicas
@@ -69,6 +83,13 @@ def regenerate_deployment(
     host_directories = _get_host_directories(output_directory, inventory)
     with create_output_directory(output_directory):
         admin_directory = shutil.copytree(previous.directory, output_directory / admin.ADMIN_DIRECTORY)
+        if new_authorities:
+            credentials = dataclasses.replace(
+                credentials,
+                service_authority=Authority.create(SERVICE_AUTHORITY_NAME),
+                agent_authority=Authority.create(AGENT_AUTHORITY_NAME),
+            )
+            _write_secrets(admin_directory, credentials)
         _write_addresses(admin_directory, placement, credentials, previous.member_ids)
         _write_hosts(host_directories, spec, placement, credentials, genesis=None)
         _check_same_model(previous_model, previous_directory, output_directory)
@@ -172,7 +193,7 @@ def _write_hosts(
 
 
 def _write_secrets(directory: Path, credentials: DeploymentCredentials) -> None:
-    directory.mkdir(mode=0o700)
+    directory.mkdir(mode=0o700, exist_ok=True)
     credentials.service_authority.save(
         directory / admin.SERVICE_CA_FILE, directory / admin.SERVICE_CA_KEY_FILE
     )
