@@ -1,7 +1,7 @@
 import csv
 import io
 from fractions import Fraction
-from types import SimpleNamespace
+from itertools import pairwise
 
 import pytest
 from hypothesis import given
@@ -11,9 +11,11 @@ from msgspec.structs import replace
 from guildhall.accounting.currencies import Currency, resolve_currency
 from guildhall.accounting.payouts import complete_payouts
 from guildhall.accounting.reports import (
+    STATEMENT_COLUMNS,
+    SUMMARY_COLUMNS,
+    StatementLine,
     format_payments,
     format_statement,
-    format_summary,
     list_range_boundaries,
 )
 from guildhall.accounting.settlement import compute_settlement, create_payout
@@ -26,11 +28,15 @@ def read_rows(data):
     return list(csv.DictReader(io.StringIO(data.decode("utf-8-sig"))))
 
 
-def create_statement_entries(scores):
-    return [
-        SimpleNamespace(step=step, status="applied", reason=None, profile_version=0, score=score)
+def format_scores(settlement, scores):
+    lines = [
+        StatementLine((step, "applied", None, 0), max(score, 0), max(-score, 0), 1)
         for step, score in enumerate(scores)
     ]
+    cents_by_month = {settlement.month: settlement.amounts["alder"]}
+    return format_statement(
+        settlement, "alder", cents_by_month, STATEMENT_COLUMNS, {settlement.month: lines}, "UTC"
+    )
 
 
 @pytest.mark.parametrize(
@@ -59,7 +65,7 @@ def test_statement_shares_are_proportional_and_sum_to_the_amount(scores, revenue
     weight = max(0, sum(scores))
     settlement = compute_settlement("2027-01", 0, len(scores), revenue_cents, {"alder": weight, "birch": 77})
     amount_cents = settlement.amounts["alder"]
-    *rows, total = read_rows(format_statement(settlement, "alder", create_statement_entries(scores), "UTC"))
+    *rows, total = read_rows(format_scores(settlement, scores))
     shares = [Fraction(row["share_cents"]) for row in rows]
     assert sum(shares) == int(total["share_cents"]) == amount_cents
     for share, score in zip(shares, scores, strict=True):
@@ -68,13 +74,17 @@ def test_statement_shares_are_proportional_and_sum_to_the_amount(scores, revenue
 
 def test_statement_with_a_missing_entry_is_refused():
     with pytest.raises(IntegrityError, match="net_score=20000"):
-        format_statement(SETTLEMENT, "alder", create_statement_entries([15000]), "UTC")
+        format_scores(SETTLEMENT, [15000])
 
 
 def test_summary_of_millions_of_steps_covers_the_month_and_sums_to_the_amount():
     settlement = compute_settlement("2027-02", 7, 6_000_010, 100001, {"alder": 2 * 6_000_003, "birch": 5})
-    totals = {version: (3 * version, version) for version in list_range_boundaries(settlement)}
-    *rows, total = read_rows(format_summary(settlement, "alder", totals, "Europe/Oslo"))
+    lines = [
+        StatementLine((start, end), 3 * (end - start), end - start, 1)
+        for start, end in pairwise(list_range_boundaries(range(7, 6_000_010)))
+    ]
+    arguments = {"2027-02": settlement.amounts["alder"]}, SUMMARY_COLUMNS, {"2027-02": lines}
+    *rows, total = read_rows(format_statement(settlement, "alder", *arguments, "Europe/Oslo"))
     assert {(row["month"], row["time_zone"]) for row in (*rows, total)} == {("2027-02", "Europe/Oslo")}
     assert (len(rows), rows[0]["start_step"], rows[-1]["end_step"]) == (100, "7", "6000010")
     share_total = sum(Fraction(row["share_cents"]) for row in rows)

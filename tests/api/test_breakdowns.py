@@ -162,6 +162,7 @@ async def test_paused_month_is_explained_by_the_months_that_it_counts():
     expected = await ledger.create_breakdown()
     ledger.months += (Month("2027-02", STEP_COUNT, STEP_COUNT),)
     assert await ledger.create_breakdown() == replace(expected, month="2027-02")
+    assert expected.cents_by_month == {FIRST_MONTH: expected.amount_cents}
 
 
 @pytest.mark.parametrize(("step_count", "first_counted_index"), [(1, 0), (13, 1), (18, 2)])
@@ -231,6 +232,14 @@ async def test_exclusion_costs_the_whole_amount_and_shows_the_reason():
 
 
 @run_async
+async def test_month_of_several_pages_is_exact(monkeypatch):
+    ledger = create_lossy_ledger()
+    expected = await ledger.create_breakdown()
+    monkeypatch.setattr(breakdowns, "MAX_PAGE_SIZE", 100)
+    assert await ledger.create_breakdown() == expected
+
+
+@run_async
 async def test_long_month_is_estimated_from_a_bounded_sample(monkeypatch):
     for name, value in {"MAX_ENTRY_COUNT": 100, "PAGE_COUNT": 16, "PAGE_SIZE": 4}.items():
         monkeypatch.setattr(breakdowns, name, value)
@@ -239,6 +248,32 @@ async def test_long_month_is_estimated_from_a_bounded_sample(monkeypatch):
     assert (breakdown.is_sampled, ledger.read_count) == (True, 64)
     monkeypatch.undo()
     assert breakdown.lines == (await ledger.create_breakdown()).lines
+
+
+@pytest.mark.parametrize(
+    ("vetoed_steps", "expected_codes"),
+    [(slice(8, 60), {"unsampled"}), (slice(0, 8), {"deny_all", "unsampled"})],
+)
+@run_async
+async def test_sampling_error_is_not_attributed_to_a_cause(monkeypatch, vetoed_steps, expected_codes):
+    for name, value in {"MAX_ENTRY_COUNT": 100, "PAGE_COUNT": 16, "PAGE_SIZE": 4}.items():
+        monkeypatch.setattr(breakdowns, name, value)
+    ledger = TableLedger()
+    ledger.set_columns(vetoed_steps, **VETOED, reason=Reason.DENY_ALL, sample_count=0)
+    breakdown = await ledger.create_breakdown()
+    assert {line.code for line in breakdown.lines} == expected_codes
+    assert ("in about" in format_breakdown(breakdown, Currency("EUR", 2))) == ("deny_all" in expected_codes)
+
+
+@pytest.mark.parametrize("rule", ["monthly", "smoothed"])
+@run_async
+async def test_month_without_sample_totals_has_an_average_and_its_causes(rule):
+    ledger = TableLedger(rule)
+    ledger.entries["is_migrated"] = 1
+    ledger.set_columns(slice(0, STEP_COUNT // 2), **SKIPPED, reason=Reason.ABSENT)
+    breakdown = await ledger.create_breakdown()
+    assert breakdown.reference_cents == pytest.approx(100_000, rel=0.15)
+    assert breakdown.lines[0].code == "absent"
 
 
 @pytest.mark.parametrize("reason", [reason for reason in Reason if reason != Reason.NONE])

@@ -213,10 +213,13 @@ def test_statements_of_all_members_equal_individual_statements(clients, monkeypa
     status = treasurer.get_status()
     wait_until(lambda: treasurer.get_status().model_version > status.model_version + 1, timeout_seconds=60)
     settlement = treasurer.settle_month(status.open_month, 1000, end_early=True)
-    expected = [next(statements.create_statements(clients[name], settlement, [name])) for name in member_ids]
-    assert list(statements.create_statements(treasurer, settlement, member_ids)) == expected
+    breakdowns = [treasurer.get_breakdown(settlement.month, member_id) for member_id in member_ids]
+    expected = [
+        next(statements.create_statements(clients[each.member_id], settlement, [each])) for each in breakdowns
+    ]
+    assert list(statements.create_statements(treasurer, settlement, breakdowns)) == expected
     with pytest.raises(PermissionDeniedError):
-        next(statements.create_statements(clients["member-000"], settlement, member_ids))
+        next(statements.create_statements(clients["member-000"], settlement, breakdowns))
 
 
 def test_files_with_members_data_are_private(cluster, clients, run_command, tmp_path):

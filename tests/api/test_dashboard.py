@@ -273,6 +273,7 @@ def test_veto_names_the_rule_of_the_version_that_decided(cluster, clients, page)
     submit_token(page, cluster.admin.read_token("member-002"))
     expect(page.locator("#profile")).to_contain_text("together may improve crop-advice by at most 500")
     expect(page.locator("#explanation")).to_contain_text("No update may improve insurance-risk by more than")
+    expect(page.locator("#explanation")).to_contain_text("The profile no longer has this rule")
     select_step(page, entry.step)
 
     cause = page.locator("#step .cause")
@@ -477,7 +478,7 @@ def test_member_previews_an_ended_month_and_sees_the_operators_reason(cluster, c
     page.goto(f"{page.url}#month={month}")
     submit_token(page, cluster.admin.read_token("member-000"))
     expect(page.locator("#settlement .metric-value")).to_have_text(REVENUE_TEXT)
-    for text in "12,500", "1.234,50", "1.2345", "-5":
+    for text in "12,500", "1.23,50", "1.2345", "1,250000", "-5":
         submit_revenue(page, text)
         assert "such as 12500.000" in page.locator("#revenue-error").inner_text()
         assert "revenue" not in page.evaluate("location.hash")
@@ -506,6 +507,42 @@ def test_preview_needs_a_revenue_before_the_first_settlement(cluster, page):
     submit_revenue(page, "900")
     expect(get_row(page, "settlement", "Total")).to_contain_text("900.000 KWD")
     expect(page.locator("#breakdown")).to_contain_text("assumes a revenue of 900.000 KWD")
+
+
+@at_phone_width
+def test_preview_and_breakdown_show_one_amount_that_preview_refreshes(cluster, clients, page):
+    def assert_equal_amounts(member_id):
+        expect(page.locator("#breakdown dt")).to_contain_text(member_id)
+        row = get_row(page, "settlement", member_id).locator(".number")
+        texts = row.evaluate(
+            "cell => [cell, document.querySelector('#breakdown .metric-value')].map(each => each.textContent)"
+        )
+        assert texts[0] == texts[1]
+
+    month = clients["treasurer"].get_status().open_month
+    page.goto(f"{page.url}#month={month}&member=member-000&revenue={REVENUE_CENTS}")
+    submit_token(page, cluster.admin.read_token("treasurer"))
+    assert_equal_amounts("member-000")
+    clients["operator"].adjust_member(month, "member-000", 30, "First decision")
+    select_member(page, "member-003")
+    assert_equal_amounts("member-003")
+    clients["operator"].adjust_member(month, "member-000", 0, "Second decision")
+    with page.expect_request("**/breakdowns/member-003?*", timeout=20_000):
+        page.get_by_role("button", name="Preview").click()
+    expect(page.locator("#settlement")).not_to_contain_text("First decision")
+    assert_equal_amounts("member-003")
+
+
+@at_phone_width
+def test_revenue_field_accepts_grouping_and_follows_the_history(cluster, clients, page):
+    page.goto(f"{page.url}#month={clients['treasurer'].get_status().open_month}")
+    submit_token(page, cluster.admin.read_token("treasurer"))
+    for text, expected in (("1.2340", "1.234"), ("12,500.000", "12,500.000"), ("2.000,5", "2,000.500")):
+        submit_revenue(page, text)
+        expect(page.locator("#settlement .metric-value")).to_have_text(f"{expected} KWD")
+    for expected in ("12500.000", "1.2340", ""):
+        page.go_back()
+        expect(page.locator("#revenue")).to_have_value(expected)
 
 
 def test_search_finds_part_of_a_long_name(cluster, page):

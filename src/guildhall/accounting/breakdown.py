@@ -11,8 +11,9 @@ from guildhall.accounting.sample_losses import (
     MemberEntries,
     attribute_losses,
     compute_average_quota,
+    estimate_applied_count,
 )
-from guildhall.accounting.settlement import Settlement
+from guildhall.accounting.settlement import Settlement, allocate_revenue
 from guildhall.accounting.valuation import MonthValues, compute_weight
 from guildhall.formats.entries import DISCOUNT_SCALE
 
@@ -48,20 +49,26 @@ def compute_costs(
     for month in months:
         totals, control = month.totals, controls[month.totals.month]
         average_count = DISCOUNT_SCALE * compute_average_quota(control)
+        sample_value = month.median_value
+        if not totals.applied_count and (total_count := average_count * sum(totals.entry_counts.values())):
+            # Release 0.1.0 recorded no totals of samples, so the mean rate stands in for the median.
+            sample_value = sum(month.values.values()) / total_count
         entry_count = totals.entry_counts.get(member_id, 0)
         if month is months[0]:
             step_counts[NOT_ENROLLED] += totals.end_step - totals.start_step - entry_count
-            weights[NOT_ENROLLED] = month.median_value * average_count * step_counts[NOT_ENROLLED]
+            weights[NOT_ENROLLED] = sample_value * average_count * step_counts[NOT_ENROLLED]
         if not (entry_count and (factor := month.factors[member_id])):
             continue
         applied_count = totals.sample_counts[member_id].applied
+        if not totals.applied_count:
+            applied_count = estimate_applied_count(samples[totals.month], entry_count)
         missing_count = average_count * entry_count - applied_count
         losses = attribute_losses(control, member_id, samples[totals.month], entry_count, missing_count)
         for cause, loss in losses.items():
-            weights[cause] += factor * month.median_value * loss.sample_count
+            weights[cause] += factor * sample_value * loss.sample_count
             step_counts[cause] += loss.step_count
         value = month.values.get(member_id, 0)
-        weights[SCORE] += factor * (month.median_value * applied_count - value)
+        weights[SCORE] += factor * (sample_value * applied_count - value)
         weights[RATE_LIMIT] += factor * (value - month.limited_values.get(member_id, 0))
     weights[ADJUSTMENT] += compute_weight(months, member_id) - settlement.weights.get(member_id, 0)
     price = _compute_price(settlement, member_id, sum(weights.values(), Fraction(0)))
@@ -69,6 +76,12 @@ def compute_costs(
         Cost(cause, round(price * weight), round(step_counts[cause])) for cause, weight in weights.items()
     )
     return sorted((cost for cost in costs if cost.cents or cost.step_count), key=lambda cost: -cost.cents)
+
+
+def divide_amount(settlement: Settlement, member_id: str, months: Sequence[MonthValues]) -> dict[str, int]:
+    """Return, by counted month in calendar order, the part of the member's amount that pays for it."""
+    weights = {each.totals.month: compute_weight([each], member_id) for each in reversed(months)}
+    return allocate_revenue(settlement.amounts.get(member_id, 0), weights)
 
 
 def _compute_price(settlement: Settlement, member_id: str, lost_weight: Fraction) -> Fraction:

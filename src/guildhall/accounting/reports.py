@@ -2,12 +2,13 @@
 
 import csv
 import io
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from itertools import pairwise
-from typing import Protocol
+from collections.abc import Iterable, Mapping, Sequence
+from itertools import accumulate, pairwise
+from typing import NamedTuple
 
 from guildhall.accounting.currencies import Currency
 from guildhall.accounting.money import format_decimal
+from guildhall.accounting.pay_rules import SettlementRule
 from guildhall.accounting.settlement import Payout, Settlement
 from guildhall.errors import IntegrityError
 
@@ -19,21 +20,16 @@ PERIOD_COLUMNS = ("month", "time_zone")
 SUMMARY_ROW_COUNT = 100
 _SHARE_DIGITS = 6
 
-# The leading cells of a statement's row, its credit and its penalty.
-_Line = tuple[Sequence[object], int, int]
 
+class StatementLine(NamedTuple):
+    """One entry, or the entries of a range of steps."""
 
-class StatementEntry(Protocol):
-    @property
-    def step(self) -> int: ...
-    @property
-    def status(self) -> str: ...
-    @property
-    def reason(self) -> str | None: ...
-    @property
-    def profile_version(self) -> int: ...
-    @property
-    def score(self) -> int: ...
+    # The cells that precede credit.
+    labels: tuple[int | str | None, ...]
+    credit: int
+    penalty: int
+    # Of the applied updates, in the units of SampleCounts.
+    sample_count: int
 
 
 def format_payments(payments: Iterable[Payout], currency: Currency) -> bytes:
@@ -53,78 +49,80 @@ def format_payments(payments: Iterable[Payout], currency: Currency) -> bytes:
 
 
 def format_statement(
-    settlement: Settlement, member_id: str, entries: Iterable[StatementEntry], time_zone: str
+    settlement: Settlement,
+    member_id: str,
+    cents_by_month: Mapping[str, int],
+    columns: Sequence[str],
+    lines_by_month: Mapping[str, Sequence[StatementLine]],
+    time_zone: str,
 ) -> bytes:
-    """Return one row for each of the member's entries in the month, then a row of totals.
+    """Return one row for each line, then a row of totals. columns is STATEMENT_COLUMNS or SUMMARY_COLUMNS.
 
-    The shares sum exactly to the member's amount. Raises IntegrityError unless entries give its net score.
+    The shares of each month sum exactly to its part of the member's amount, which cents_by_month gives.
+    Raises IntegrityError unless the lines give the member's net score and account for its whole amount.
     """
-    lines = (
-        (
-            (entry.step, entry.status, entry.reason, entry.profile_version),
-            max(entry.score, 0),
-            max(-entry.score, 0),
-        )
-        for entry in entries
-    )
-    rows = _generate_statement_rows(settlement, member_id, lines, ("total", "", "", ""))
-    return _format_period_csv(STATEMENT_COLUMNS, rows, settlement.month, time_zone)
-
-
-def list_range_boundaries(settlement: Settlement) -> list[int]:
-    """Return the model versions that divide the month into at most SUMMARY_ROW_COUNT step ranges."""
-    start_step, step_count = settlement.start_step, settlement.end_step - settlement.start_step
-    return sorted(
-        {start_step + step_count * row // SUMMARY_ROW_COUNT for row in range(SUMMARY_ROW_COUNT + 1)}
-    )
-
-
-def format_summary(
-    settlement: Settlement, member_id: str, totals: Mapping[int, tuple[int, int]], time_zone: str
-) -> bytes:
-    """Like format_statement, with one row per step range. totals has (credit, penalty) at each boundary."""
-    lines = (
-        ((start, end), totals[end][0] - totals[start][0], totals[end][1] - totals[start][1])
-        for start, end in pairwise(totals)
-    )
-    rows = _generate_statement_rows(settlement, member_id, lines, ("total", ""))
-    return _format_period_csv(SUMMARY_COLUMNS, rows, settlement.month, time_zone)
-
-
-def _generate_statement_rows(
-    settlement: Settlement, member_id: str, lines: Iterable[_Line], total_labels: Sequence[str]
-) -> Iterator[Sequence[object]]:
-    amount_cents = settlement.amounts.get(member_id, 0)
-    net_score = settlement.get_positive_net_score(member_id)
-    # Under the smoothed rule, a month without a positive net score can still have an amount.
-    scored_cents = amount_cents if net_score else 0
-    total_credit = total_penalty = total_share = 0
-    for labels, credit, penalty in lines:
-        total_credit += credit
-        total_penalty += penalty
-        # Rounding the running total, not each share, keeps rounding errors from accumulating.
-        running_share = scored_cents * 10**_SHARE_DIGITS * (total_credit - total_penalty) // max(net_score, 1)
-        share, total_share = format_decimal(running_share - total_share, _SHARE_DIGITS), running_share
-        yield *labels, credit, penalty, share
-    if max(0, total_credit - total_penalty) != net_score:
+    net_score = _sum_net_scores(lines_by_month[settlement.month])
+    if max(0, net_score) != (expected_score := settlement.get_positive_net_score(member_id)):
         raise IntegrityError(
-            f"the entries of member_id={member_id!r} sum to credit={total_credit} and "
-            f"penalty={total_penalty}; the settlement of month={settlement.month} has net_score={net_score}"
+            f"the entries of member_id={member_id!r} sum to {net_score}; "
+            f"the settlement of month={settlement.month} has net_score={expected_score}"
         )
-    if amount_cents != scored_cents:
-        yield "samples", *total_labels[1:], 0, 0, amount_cents
-    yield *total_labels, total_credit, total_penalty, amount_cents
+    rows: list[Sequence[object]] = []
+    total_credit = total_penalty = total_share = 0
+    for month, lines in lines_by_month.items():
+        shares = _divide_cents(cents_by_month.get(month, 0), lines, settlement.settlement_rule)
+        for line, share in zip(lines, shares, strict=True):
+            total_credit += line.credit
+            total_penalty += line.penalty
+            total_share += share
+            rows.append(
+                (
+                    *line.labels,
+                    line.credit,
+                    line.penalty,
+                    format_decimal(share, _SHARE_DIGITS),
+                    month,
+                    time_zone,
+                )
+            )
+    amount_cents = settlement.amounts.get(member_id, 0)
+    if total_share != amount_cents * 10**_SHARE_DIGITS:
+        raise IntegrityError(
+            f"the applied updates of member_id={member_id!r} do not account for {amount_cents=}"
+        )
+    empty_cells = [""] * (columns.index("credit") - 1)
+    rows.append(
+        ("total", *empty_cells, total_credit, total_penalty, amount_cents, settlement.month, time_zone)
+    )
+    return _format_csv((*columns, *PERIOD_COLUMNS), rows)
+
+
+def list_range_boundaries(steps: range) -> list[int]:
+    """Return the model versions that divide steps into at most SUMMARY_ROW_COUNT ranges."""
+    return sorted(
+        {steps.start + len(steps) * row // SUMMARY_ROW_COUNT for row in range(SUMMARY_ROW_COUNT + 1)}
+    )
+
+
+def _sum_net_scores(lines: Iterable[StatementLine]) -> int:
+    return sum(line.credit - line.penalty for line in lines)
+
+
+def _divide_cents(cents: int, lines: Sequence[StatementLine], rule: SettlementRule) -> list[int]:
+    """Return each line's share, with _SHARE_DIGITS decimals, in proportion to what rule pays for."""
+    weights = [line.sample_count for line in lines]
+    # The balances have no sample counts for the steps of release 0.1.0.
+    if rule == "monthly" or not any(weights):
+        weights = [line.credit - line.penalty for line in lines]
+    total_weight = max(1, sum(weights))
+    # Rounding the running total, not each share, keeps rounding errors from accumulating.
+    totals = (cents * 10**_SHARE_DIGITS * weight // total_weight for weight in accumulate(weights, initial=0))
+    return [end - start for start, end in pairwise(totals)]
 
 
 def _escape_formula(text: str) -> str:
     """Keep a spreadsheet from evaluating text. Identifiers cannot start with any of these characters."""
     return f"'{text}" if text.lstrip().startswith(("=", "+", "-", "@")) else text
-
-
-def _format_period_csv(
-    columns: Sequence[str], rows: Iterable[Sequence[object]], month: str, time_zone: str
-) -> bytes:
-    return _format_csv((*columns, *PERIOD_COLUMNS), ((*row, month, time_zone) for row in rows))
 
 
 def _format_csv(columns: Sequence[str], rows: Iterable[Sequence[object]]) -> bytes:

@@ -34,6 +34,10 @@ class LossCause(NamedTuple):
     subject: str | None = None
 
 
+# The error of the estimates from a part of the entries, including the causes that this part lacks.
+UNSAMPLED = LossCause("unsampled", "unsampled")
+
+
 @dataclass
 class Loss:
     # In the units of SampleCounts; negative for a quota above the average.
@@ -49,6 +53,12 @@ class MemberEntries:
     entries: Entries
     # By profile version. A loss under another version has no subject.
     rules: Mapping[int, Rules]
+
+
+def estimate_applied_count(sample: MemberEntries, entry_count: int) -> int:
+    """Return what SampleCounts.applied would be for entries of release 0.1.0, which add nothing to it."""
+    applied = sample.entries[sample.entries["status"] == Status.APPLIED]
+    return DISCOUNT_SCALE * int(count_used_samples(applied).sum()) * entry_count // len(sample.entries)
 
 
 def compute_average_quota(control: ControlState) -> Fraction:
@@ -84,6 +94,9 @@ def attribute_losses(
             Fraction(DISCOUNT_SCALE * withheld_quota * entry_count)
         )
     remainder = missing_count - sum(loss.sample_count for loss in losses.values())
+    if len(entries) < entry_count:
+        quota_loss = DISCOUNT_SCALE * (compute_average_quota(control) - quota - withheld_quota) * entry_count
+        losses[UNSAMPLED], remainder = Loss(remainder - quota_loss), quota_loss
     code = "duplicate_dataset" if _has_duplicate_dataset(control, member_id) else "data_size"
     return dict(losses) | {LossCause("quota", code): Loss(remainder)}
 

@@ -1,13 +1,14 @@
 """Reads what a member's breakdown needs. The reads are bounded, whatever the month's step count."""
 
 import asyncio
+import functools
 from collections import Counter
 from dataclasses import dataclass
 
 import numpy as np
 
 from guildhall.accounting.adjustments import select_effective_adjustments
-from guildhall.accounting.breakdown import ADJUSTMENT, Cost, compute_costs
+from guildhall.accounting.breakdown import ADJUSTMENT, Cost, compute_costs, divide_amount
 from guildhall.accounting.control import Member
 from guildhall.accounting.entries import Entries, Status
 from guildhall.accounting.epochs import get_generation
@@ -25,11 +26,13 @@ from guildhall.ledger.months.month_history import MonthHistory, load_month_histo
 from guildhall.schemas.pay_schemas import Breakdown
 
 # A member with more entries in a month is sampled in PAGE_COUNT evenly spaced pages.
-MAX_ENTRY_COUNT = 10_000
+MAX_ENTRY_COUNT = 30_000
 PAGE_COUNT = 64
 # The longest period, so that every page has a due step of a distant member.
 PAGE_SIZE = 128
 MAX_PROFILE_COUNT = 32
+# A replica returns at most this many entries at once.
+MAX_PAGE_SIZE = 10_000
 
 
 @dataclass(frozen=True)
@@ -79,14 +82,17 @@ class BreakdownReader:
     async def _read_entries(
         self, view: LedgerView, member: Member, totals: MonthTotals, names_subjects: bool
     ) -> MemberEntries:
-        limit, start_steps = totals.entry_counts[member.member_id], [totals.start_step]
-        if limit > MAX_ENTRY_COUNT:
+        read_page = functools.partial(self._ledger.replicas.get_member_entries, view.head, member.index)
+        if (entry_count := totals.entry_counts[member.member_id]) > MAX_ENTRY_COUNT:
             spacing = (totals.end_step - totals.start_step) // PAGE_COUNT
-            limit, start_steps = PAGE_SIZE, [totals.start_step + page * spacing for page in range(PAGE_COUNT)]
-        pages = [
-            await self._ledger.replicas.get_member_entries(view.head, member.index, start_step, limit)
-            for start_step in start_steps
-        ]
+            pages = [
+                await read_page(totals.start_step + page * spacing, PAGE_SIZE) for page in range(PAGE_COUNT)
+            ]
+        else:
+            pages, start_step = [], totals.start_step
+            for offset in range(0, entry_count, MAX_PAGE_SIZE):
+                pages.append(await read_page(start_step, min(MAX_PAGE_SIZE, entry_count - offset)))
+                start_step = pages[-1][0][-1] + 1
         # A page that starts while the member is not enrolled continues at its next entry.
         steps, rows = np.unique([step for page in pages for step in page[0]], return_index=True)
         is_in_month = steps < totals.end_step
@@ -123,5 +129,6 @@ def _describe_costs(
         unallocated_cents=settlement.unallocated_cents,
         reference_cents=amount_cents + sum(cost.cents for cost in costs),
         amount_cents=amount_cents,
+        cents_by_month=divide_amount(settlement, member_id, months),
         lines=[describe_cost(cost, adjustment) for cost in costs],
     )

@@ -5,12 +5,15 @@ from guildhall.accounting.breakdown import Cost
 from guildhall.api.explanations import SKIP_CAUSES
 from guildhall.schemas.pay_schemas import BreakdownLine
 
-_RELAX_RULE = "The rule worked as you set it. To earn more, raise its limit or remove it from your profile."
+_RELAX_RULE = "The rule worked as you set it. If you still have it, relaxing it can raise your pay."
 _ASK_OPERATOR = "If you think that this is a mistake, ask the operator."
 
 # By code: the label, in which {subject} stands for a quoted name after a space, and the advice.
 _WORDING = {
-    "deny_all": ("Your rule that refuses all training", "Remove deny_all from your profile to earn again."),
+    "deny_all": (
+        "Your rule that refuses all training",
+        "You earn nothing in steps in which your profile has deny_all.",
+    ),
     "exclude_task": ("Vetoes by your rule that excludes the task{subject}", _RELAX_RULE),
     "max_skill_gain": ("Vetoes by your rule against improving the skill{subject}", _RELAX_RULE),
     "max_skill_loss": ("Vetoes by your rule against weakening the skill{subject}", _RELAX_RULE),
@@ -21,7 +24,7 @@ _WORDING = {
     "max_update_norm": ("Vetoes by your limit on the size of a change to the model", _RELAX_RULE),
     "excluded_tasks": (
         "Rows left out because your profile excludes their task{subject}",
-        "Remove these rows from your files, so that your other rows fill your quota, or allow the task.",
+        "While you exclude a task, remove its rows from your files, so that other rows fill your quota.",
     ),
     "absent": ("None of your machines was connected", "Keep the Guildhall agent running and online."),
     "not_enrolled": ("You were not a member", "Only the training during your membership is paid."),
@@ -58,7 +61,11 @@ _WORDING = {
     ),
     "rate_limit": (
         "The limit on pay per sample",
-        "Your data helped more per sample than the cooperative pays for. Only more data raises this limit.",
+        "Pay per sample is limited, whatever score is measured. A discounted sample counts only in part.",
+    ),
+    "unsampled": (
+        "Not attributed, because only a sample of the steps was read",
+        "The causes above can be larger than estimated, and rare ones can be missing.",
     ),
 }
 

@@ -75,17 +75,18 @@ def write_statements(
     ],
     member_ids: MembersOption = None,
 ) -> None:
-    """Write each member's breakdown as text, and a CSV file that traces its amount to the month's steps."""
+    """Write each member's breakdown as text, and a CSV file that traces its amount to applied updates."""
     settlement = client.get_settlement(month)
     selected_ids = _validate_member_ids(client, member_ids) if member_ids else list(settlement.amounts)
     output_directory.mkdir(parents=True, exist_ok=True)
     currency = get_currency(client)
-    statements = create_statements(client, settlement, selected_ids)
-    for member_id, statement in zip(selected_ids, statements, strict=True):
-        path = output_directory / f"{month}-{member_id}.csv"
+    breakdowns = [client.get_breakdown(month, member_id) for member_id in selected_ids]
+    for breakdown, statement in zip(
+        breakdowns, create_statements(client, settlement, breakdowns), strict=True
+    ):
+        path = output_directory / f"{month}-{breakdown.member_id}.csv"
         write_file_atomically(path, statement)
-        breakdown = format_breakdown(client.get_breakdown(month, member_id), currency)
-        write_file_atomically(path.with_suffix(".txt"), breakdown.encode())
+        write_file_atomically(path.with_suffix(".txt"), format_breakdown(breakdown, currency).encode())
         print(path)
 
 

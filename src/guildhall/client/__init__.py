@@ -143,12 +143,24 @@ class Client:
 
     # Credit
 
-    def get_balance(self, member_id: str, model_version: int | None = None) -> schemas.Balance:
+    def get_balance(
+        self, member_id: str, model_version: int | None = None, include_samples: bool = False
+    ) -> schemas.Balance:
         path = f"{_get_member_path(member_id)}/balance"
-        return self._call("GET", path, schemas.Balance, model_version=model_version)
+        return self._call(
+            "GET", path, schemas.Balance, model_version=model_version, include_samples=include_samples or None
+        )
 
-    def get_balances(self, model_version: int | None = None) -> schemas.BalanceTable:
-        return self._call("GET", "/balances", schemas.BalanceTable, model_version=model_version)
+    def get_balances(
+        self, model_version: int | None = None, include_samples: bool = False
+    ) -> schemas.BalanceTable:
+        return self._call(
+            "GET",
+            "/balances",
+            schemas.BalanceTable,
+            model_version=model_version,
+            include_samples=include_samples or None,
+        )
 
     def get_entries(self, member_id: str, start_step: int = 0, limit: int | None = None) -> schemas.EntryPage:
         path = f"{_get_member_path(member_id)}/entries"

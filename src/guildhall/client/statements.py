@@ -2,51 +2,52 @@
 
 import textwrap
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import pairwise
 
 import msgspec
 
 from guildhall.accounting.currencies import Currency
 from guildhall.accounting.money import format_amount
 from guildhall.accounting.reports import (
-    StatementEntry,
+    STATEMENT_COLUMNS,
+    SUMMARY_COLUMNS,
+    StatementLine,
     format_statement,
-    format_summary,
     list_range_boundaries,
 )
 from guildhall.accounting.settlement import Settlement
 from guildhall.client import Client
+from guildhall.formats.entries import DISCOUNT_SCALE
+from guildhall.schemas import Entry, Totals
 from guildhall.schemas.pay_schemas import Breakdown
 
-# A longer month is summarized by step ranges. Itemizing buffers about 35 bytes per member and step.
+# More steps are summarized by ranges. Itemizing buffers about 45 bytes per member and step.
 MAX_ITEMIZED_STEPS = 10_000
 # From this many members on, reading every step once is faster than listing each member's entries.
 MIN_MEMBERS_FOR_STEP_READS = 32
 TEXT_WIDTH = 100
 
 
-class _BufferedEntry(msgspec.Struct, frozen=True, array_like=True):
-    step: int
-    status: str
-    reason: str | None
-    profile_version: int
-    score: int
-
-
-def create_statements(client: Client, settlement: Settlement, member_ids: Sequence[str]) -> Iterator[bytes]:
-    """Yield the CSV statement of each of member_ids."""
+def create_statements(
+    client: Client, settlement: Settlement, breakdowns: Sequence[Breakdown]
+) -> Iterator[bytes]:
+    """Yield the CSV statement for each of breakdowns. It also covers the earlier months that are paid."""
     time_zone = client.get_cooperative().manifest.time_zone
-    if settlement.end_step - settlement.start_step <= MAX_ITEMIZED_STEPS:
-        entries = _read_entries(client, range(settlement.start_step, settlement.end_step), member_ids)
-        for member_id in member_ids:
-            yield format_statement(settlement, member_id, entries[member_id], time_zone)
-        return
-    tables = {
-        version: _read_totals(client, version, member_ids) for version in list_range_boundaries(settlement)
+    month_names = {settlement.month}.union(*(breakdown.counted_months for breakdown in breakdowns))
+    steps_by_month = {
+        each.month: range(each.start_step, each.end_step or 0)
+        for each in client.list_months()
+        if each.month in month_names
     }
-    for member_id in member_ids:
-        yield format_summary(
-            settlement, member_id, {version: tables[version][member_id] for version in tables}, time_zone
-        )
+    is_itemized = sum(map(len, steps_by_month.values())) <= MAX_ITEMIZED_STEPS
+    read_lines, columns = (
+        (_read_entries, STATEMENT_COLUMNS) if is_itemized else (_read_ranges, SUMMARY_COLUMNS)
+    )
+    member_ids = [breakdown.member_id for breakdown in breakdowns]
+    tables = {month: read_lines(client, steps, member_ids) for month, steps in steps_by_month.items()}
+    for each in breakdowns:
+        lines = {month: list(table[each.member_id]) for month, table in tables.items()}
+        yield format_statement(settlement, each.member_id, each.cents_by_month, columns, lines, time_zone)
 
 
 def format_breakdown(breakdown: Breakdown, currency: Currency) -> str:
@@ -57,9 +58,8 @@ def format_breakdown(breakdown: Breakdown, currency: Currency) -> str:
     for line in breakdown.lines:
         sign = "+" if line.cost_cents < 0 else "-" if line.cost_cents else ""
         change = sign + format_amount(abs(line.cost_cents), currency)
-        steps = (
-            f", in {line.step_count:,} of {breakdown.counted_step_count:,} steps" if line.step_count else ""
-        )
+        count = f"about {line.step_count:,}" if breakdown.is_sampled else f"{line.step_count:,}"
+        steps = f", in {count} of {breakdown.counted_step_count:,} steps" if line.step_count else ""
         rows.append((change, line.label + steps, line.advice if line.cost_cents >= 0 else ""))
     rows.append((amount, "Your amount", ""))
     width = max(len(cents) for cents, _, _ in rows)
@@ -96,10 +96,11 @@ def _list_introduction(breakdown: Breakdown, currency: Currency) -> Iterator[str
 
 def _read_entries(
     client: Client, steps: range, member_ids: Sequence[str]
-) -> Mapping[str, Iterable[StatementEntry]]:
+) -> Mapping[str, Iterable[StatementLine]]:
     if len(member_ids) < MIN_MEMBERS_FOR_STEP_READS:
         return {
-            member_id: client.iterate_entries(member_id, steps.start, steps.stop) for member_id in member_ids
+            member_id: map(_create_entry_line, client.iterate_entries(member_id, steps.start, steps.stop))
+            for member_id in member_ids
         }
     # A step omits the entries that the token may not read, whereas this request is refused.
     client.get_balances()
@@ -107,19 +108,42 @@ def _read_entries(
     for step in steps:
         for entry in client.get_step(step).entries:
             if entry.member_id in buffers:
-                row = _BufferedEntry(step, entry.status, entry.reason, entry.profile_version, entry.score)
-                buffers[entry.member_id] += msgspec.json.encode(row) + b"\n"
+                buffers[entry.member_id] += msgspec.json.encode(_create_entry_line(entry)) + b"\n"
     return {member_id: _decode_buffer(buffer) for member_id, buffer in buffers.items()}
 
 
-def _decode_buffer(buffer: bytearray) -> Iterator[_BufferedEntry]:
-    yield from msgspec.json.Decoder(_BufferedEntry).decode_lines(buffer)
+def _create_entry_line(entry: Entry) -> StatementLine:
+    used_count = sum(visit.sample_count - visit.excluded_count for visit in entry.path)
+    return StatementLine(
+        (entry.step, entry.status, entry.reason, entry.profile_version),
+        max(entry.score, 0),
+        max(-entry.score, 0),
+        used_count * (DISCOUNT_SCALE - entry.discount) if entry.status == "applied" else 0,
+    )
 
 
-def _read_totals(client: Client, model_version: int, member_ids: Sequence[str]) -> dict[str, tuple[int, int]]:
-    """Return (credit, penalty) by member_id. A member's token may read only its own balance."""
+def _decode_buffer(buffer: bytearray) -> Iterator[StatementLine]:
+    yield from msgspec.json.Decoder(StatementLine).decode_lines(buffer)
+
+
+def _read_ranges(
+    client: Client, steps: range, member_ids: Sequence[str]
+) -> Mapping[str, Iterable[StatementLine]]:
+    tables = {version: _read_totals(client, version, member_ids) for version in list_range_boundaries(steps)}
+
+    def generate_lines(member_id: str) -> Iterator[StatementLine]:
+        for versions in pairwise(tables):
+            start, end = (tables[version][member_id] for version in versions)
+            sample_count = (end.applied_sample_thousandths or 0) - (start.applied_sample_thousandths or 0)
+            yield StatementLine(
+                versions, end.credit - start.credit, end.penalty - start.penalty, sample_count
+            )
+
+    return {member_id: generate_lines(member_id) for member_id in member_ids}
+
+
+def _read_totals(client: Client, model_version: int, member_ids: Sequence[str]) -> Mapping[str, Totals]:
+    """Return the totals by member_id. A member's token may read only its own balance."""
     if len(member_ids) == 1:
-        balance = client.get_balance(member_ids[0], model_version)
-        return {member_ids[0]: (balance.credit, balance.penalty)}
-    balances = client.get_balances(model_version).balances
-    return {member_id: (totals.credit, totals.penalty) for member_id, totals in balances.items()}
+        return {member_ids[0]: client.get_balance(member_ids[0], model_version, include_samples=True)}
+    return client.get_balances(model_version, include_samples=True).balances

@@ -4,7 +4,7 @@ from datetime import UTC, datetime
 from typing import Annotated, Literal
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from guildhall.accounting.currencies import Currency
 from guildhall.accounting.events import SampleLimit, TokenRole
@@ -298,7 +298,11 @@ class Step(Struct, frozen=True, kw_only=True):
     entries: list[Entry]
 
 
-class Totals(Struct, frozen=True):
+class _SampleTotal(Struct, frozen=True, kw_only=True):
+    applied_sample_thousandths: int | UnsetType = UNSET
+
+
+class Totals(_SampleTotal, frozen=True):
     credit: int
     penalty: int
 

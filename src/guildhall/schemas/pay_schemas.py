@@ -76,9 +76,10 @@ class Explanation(Struct, frozen=True, kw_only=True):
 class BreakdownLine(Struct, frozen=True, kw_only=True):
     """What one cause cost the member. A negative cost_cents is a gain.
 
-    kind is veto, absence, excluded_tasks, quota, discount, score, rate_limit or adjustment. code is the rule
-    type, the reason of a skip, or the cause of the quota or discount. subject is a rule's skill or tasks, and
-    is null for a treasurer. step_count is the number of affected steps, or 0 if the cause has no entries.
+    kind is veto, absence, excluded_tasks, quota, discount, score, rate_limit, adjustment or unsampled. code
+    is the rule type, the reason of a skip, or the cause of the quota or discount. subject is a rule's skill
+    or tasks, and is null for a treasurer. step_count is the number of affected steps, or 0 if the cause has
+    no entries.
     """
 
     kind: str
@@ -95,6 +96,7 @@ class Breakdown(Struct, frozen=True, kw_only=True):
 
     reference_cents estimates the amount with the average quota, the median rate and no other cost.
     The lines cover the steps of counted_months. With is_sampled, they are estimated from a part of the steps.
+    cents_by_month divides amount_cents among counted_months.
     """
 
     month: str
@@ -109,6 +111,7 @@ class Breakdown(Struct, frozen=True, kw_only=True):
     reference_cents: int
     amount_cents: int
     lines: list[BreakdownLine]
+    cents_by_month: dict[str, int] = {}
 
 
 def describe_findings(standing: Standing) -> dict[str, str]:

@@ -2,9 +2,11 @@
 
 from typing import Annotated
 
-from msgspec import Meta
+from msgspec import UNSET, Meta, UnsetType
 
 from guildhall import schemas
+from guildhall.accounting.balances import Balances
+from guildhall.accounting.control import Member
 from guildhall.accounting.months import get_month_of_step
 from guildhall.api.access import READERS, STAFF
 from guildhall.api.context import RequestContext
@@ -17,24 +19,36 @@ group = OperationGroup("credit")
 
 @group.add_operation("GET", "/v1/members/{member_id}/balance", READERS)
 async def get_balance(
-    context: RequestContext, member_id: str, model_version: UrlNumber | None = None
+    context: RequestContext,
+    member_id: str,
+    model_version: UrlNumber | None = None,
+    include_samples: bool = False,
 ) -> schemas.Balance:
-    """Return the member's credit and penalty over all committed steps, or over those below model_version."""
+    """Return the member's credit and penalty over all committed steps, or over those below model_version.
+
+    include_samples adds the samples of its applied updates, after discounts.
+    """
     member = context.view.control.get_member(member_id)
     version = context.view.head.model_version if model_version is None else model_version
     balances = await context.services.reader.get_balances(context.view, version)
-    return schemas.Balance(*balances.get_totals(member.index), version)
+    sample_total = _get_sample_total(balances, member, include_samples)
+    return schemas.Balance(
+        *balances.get_totals(member.index), version, applied_sample_thousandths=sample_total
+    )
 
 
 @group.add_operation("GET", "/v1/balances", STAFF)
 async def get_balances(
-    context: RequestContext, model_version: UrlNumber | None = None
+    context: RequestContext, model_version: UrlNumber | None = None, include_samples: bool = False
 ) -> schemas.BalanceTable:
     """Return every member's credit and penalty at model_version, by default the latest."""
     version = context.view.head.model_version if model_version is None else model_version
     balances = await context.services.reader.get_balances(context.view, version)
     totals = {
-        member_id: schemas.Totals(*balances.get_totals(member.index))
+        member_id: schemas.Totals(
+            *balances.get_totals(member.index),
+            applied_sample_thousandths=_get_sample_total(balances, member, include_samples),
+        )
         for member_id, member in context.view.control.members.items()
     }
     return schemas.BalanceTable(version, totals)
@@ -86,6 +100,10 @@ async def get_step(context: RequestContext, step: UrlNumber) -> schemas.Step:
         backends=record.backends,
         entries=await _list_visible_entries(context, committed),
     )
+
+
+def _get_sample_total(balances: Balances, member: Member, is_included: bool) -> int | UnsetType:
+    return int(balances.get_sample_counts(member.index)[0]) if is_included else UNSET
 
 
 async def _list_visible_entries(context: RequestContext, committed: CommittedStep) -> list[schemas.Entry]:

@@ -10,7 +10,7 @@ from guildhall.accounting.pay_rules import PayRules
 from guildhall.api.access import PROFILE_READERS, READERS
 from guildhall.api.context import RequestContext
 from guildhall.api.explanations import explain_earnings
-from guildhall.api.operations import OperationGroup
+from guildhall.api.operations import OperationGroup, UrlNumber
 from guildhall.api.routes.credit import get_entries
 from guildhall.api.standings import describe_standings
 from guildhall.errors import ConflictError, ExpiredError, InvalidInputError, UnavailableError
@@ -73,15 +73,26 @@ async def get_explanation(context: RequestContext, member_id: str) -> Explanatio
 
 @group.add_operation("GET", "/v1/months/{month}/breakdowns/{member_id}", READERS)
 async def get_breakdown(
-    context: RequestContext, month: str, member_id: str, revenue_cents: int | None = None
+    context: RequestContext,
+    month: str,
+    member_id: str,
+    revenue_cents: int | None = None,
+    end_step: UrlNumber | None = None,
 ) -> Breakdown:
     """Explain the member's amount in money. An open month covers the steps committed so far.
 
     revenue_cents defaults to that of the month's settlement, or else of the latest settled month.
-    For a settled month, another revenue gets 409.
+    For a settled month, another revenue gets 409. With end_step, such as that of a preview, an open month
+    covers only the steps below it.
     """
     view = context.view
     started_month, member = get_started_month(view.months, month), view.control.get_member(member_id)
+    if end_step is not None and started_month.end_step is None:
+        if not started_month.start_step <= end_step <= view.head.model_version:
+            raise InvalidInputError(
+                f"{end_step=} must be from {started_month.start_step} to {view.head.model_version}"
+            )
+        started_month = replace(started_month, end_step=end_step)
     revenue_cents = await _resolve_revenue(context, started_month, revenue_cents)
     return await context.services.breakdowns.create_breakdown(
         view, started_month, member, revenue_cents, names_subjects=context.caller.role in PROFILE_READERS

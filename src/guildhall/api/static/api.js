@@ -38,14 +38,15 @@ export async function fetchJson(path) {
 // For values that are expensive or that rarely change. A failure is not cached.
 export function loadCachedValue(key, loadValue) {
   if (!cachedValues.has(key)) {
-    const evictValue = () => cachedValues.delete(key);
     const value = loadValue();
+    const evictValue = () => cachedValues.get(key) === value && cachedValues.delete(key);
     cachedValues.set(key, value);
     value.then(() => setTimeout(evictValue, CACHE_LIFETIME_MS), evictValue);
   }
   return cachedValues.get(key);
 }
 
+export const clearCache = () => cachedValues.clear();
 export const fetchCachedJson = (path) => loadCachedValue(path, () => fetchJson(path));
 
 // Cents and totals can exceed 2^53, where a Number loses digits.

@@ -3,6 +3,7 @@
 import { fetchCachedJson } from "./api.js";
 import { createElement, createMetric, createNote, createTable, formatCommands } from "./elements.js";
 import { formatAmount, formatInteger } from "./format.js";
+import { loadExplainedPreview } from "./preview.js";
 import { loadPreviewRevenue } from "./revenue.js";
 
 const COLUMNS = { "How the amount arises": "name", Amount: "number" };
@@ -10,13 +11,14 @@ const COLUMNS = { "How the amount arises": "name", Amount: "number" };
 export async function loadBreakdown({ cooperative, months, selection }) {
   const month = months.find((each) => each.month === selection.month);
   if (month === undefined) return [];
-  let path = `/months/${month.month}/breakdowns/${selection.member}`;
-  if (!month.is_settled) {
+  let breakdown;
+  if (month.is_settled) {
+    breakdown = await fetchCachedJson(`/months/${month.month}/breakdowns/${selection.member}`);
+  } else {
     const revenueCents = await loadPreviewRevenue({ months, selection });
     if (revenueCents === null) return createNote("Enter an expected revenue under Settlement to see the amount.");
-    path += `?revenue_cents=${revenueCents}`;
+    ({ breakdown } = await loadExplainedPreview(selection, revenueCents));
   }
-  const breakdown = await fetchCachedJson(path);
   const amount = formatAmount(breakdown.amount_cents, cooperative);
   const verb = breakdown.is_settled ? "receives" : "would receive";
   const label = `For ${breakdown.month}, ${breakdown.member_id} ${verb}`;
@@ -50,7 +52,8 @@ function createCells(line, breakdown, cooperative) {
   const costCents = BigInt(line.cost_cents);
   const isGain = costCents < 0n;
   const counts = [line.step_count, breakdown.counted_step_count].map(formatInteger);
-  const label = line.step_count ? `${line.label}, in ${counts.join(" of ")} steps` : line.label;
+  const prefix = breakdown.is_sampled ? "about " : "";
+  const label = line.step_count ? `${line.label}, in ${prefix}${counts.join(" of ")} steps` : line.label;
   // The advice of an adjustment contains the operator's text, in which a backtick is not markup.
   const advice = line.kind === "adjustment" ? line.advice : isGain ? "" : formatCommands(line.advice);
   const sign = isGain ? "+" : costCents > 0n ? "−" : "";

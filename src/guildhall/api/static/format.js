@@ -22,9 +22,13 @@ export function formatTime(date, cooperative) {
 export function formatAmount(cents, cooperative) {
   const decimalCount = cooperative.currency_decimal_count;
   if (decimalCount === null) return `${formatInteger(BigInt(cents))} minor units of ${cooperative.manifest.currency}`;
+  return `${formatDecimal(cents, decimalCount)} ${cooperative.manifest.currency}`;
+}
+
+export function formatDecimal(cents, decimalCount) {
   const unit = 10n ** BigInt(decimalCount);
   const fraction = decimalCount ? `.${String(BigInt(cents) % unit).padStart(decimalCount, "0")}` : "";
-  return `${formatInteger(BigInt(cents) / unit)}${fraction} ${cooperative.manifest.currency}`;
+  return `${formatInteger(BigInt(cents) / unit)}${fraction}`;
 }
 
 export function formatBytes(byteCount) {

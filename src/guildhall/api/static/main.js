@@ -1,11 +1,11 @@
 // Sign-in, the controls, and the periodic refresh of all panels.
 
-import { fetchJson, getToken, removeToken, storeToken } from "./api.js";
+import { clearCache, fetchJson, getToken, removeToken, storeToken } from "./api.js";
 import { createBadge, getElement, setContent } from "./elements.js";
 import { REFUSAL_TEXTS, describeOutage } from "./errors.js";
 import { createTrainingBadge } from "./overview.js";
 import { PANELS, getPanel } from "./panels.js";
-import { parseAmount } from "./revenue.js";
+import { formatRevenue, parseAmount } from "./revenue.js";
 import { createFragment, getSelection, updateLinks } from "./selection.js";
 import { showSettlementControls } from "./settlement.js";
 
@@ -16,6 +16,8 @@ let refreshController = new AbortController();
 let refreshTimer;
 // The currency's decimal places. With 0, the user enters minor units.
 let decimalCount = 0;
+// The selected revenue when the field was last set or submitted. A refresh must not replace what the user types.
+let shownRevenue = null;
 
 async function refreshDashboard() {
   clearTimeout(refreshTimer);
@@ -79,8 +81,17 @@ function showHeaders({ identity, cooperative, health, months }) {
   setContent("identity", `Signed in as ${identity.member_id ?? identity.role}`);
   showSettlementControls({ identity, cooperative, months, selection: getSelection() });
   decimalCount = cooperative.currency_decimal_count ?? 0;
+  showRevenue();
   getElement("members-card").hidden = identity.member_id !== null;
   getElement("dashboard").hidden = false;
+}
+
+function showRevenue() {
+  const { revenue } = getSelection();
+  if (revenue === shownRevenue) return;
+  shownRevenue = revenue;
+  getElement("revenue").value = revenue === null ? "" : formatRevenue(revenue, decimalCount);
+  setContent("revenue-error", "");
 }
 
 function showOutage() {
@@ -148,7 +159,11 @@ getElement("revenue-form").addEventListener("submit", (event) => {
   const isValid = cents !== null || text === "";
   const example = (12500).toFixed(decimalCount);
   setContent("revenue-error", isValid ? "" : `Write the amount without thousands separators, such as ${example}.`);
-  if (isValid) changeSelection({ revenue: cents });
+  if (!isValid) return;
+  shownRevenue = cents?.toString() ?? null;
+  clearCache();
+  changeSelection({ revenue: cents });
+  refreshDashboard();
 });
 getElement("dashboard").addEventListener("click", ({ target }) => {
   if (target.dataset.target === undefined) return;

@@ -4,6 +4,7 @@ import { fetchCachedJson, fetchJson } from "./api.js";
 import { createBadge, createHeading, createList, createMetric, createNote, formatCommands } from "./elements.js";
 import { formatCount, formatInteger, formatPercent, formatRange } from "./format.js";
 import { createStatusBadges, getNetCredit } from "./members.js";
+import { getPreviewPath } from "./preview.js";
 import { canReadProfiles, fetchProfile } from "./profile.js";
 import { describeRule, listReductions } from "./wording.js";
 
@@ -38,8 +39,7 @@ export async function loadBalance({ health, selection }) {
 
 export async function loadExpectedShare({ health, selection }) {
   const month = health.status.open_month;
-  const path = `/months/${month}/settlement/preview?revenue_cents=${PREVIEW_REVENUE_CENTS}`;
-  const preview = await fetchCachedJson(path);
+  const preview = await fetchCachedJson(getPreviewPath(month, PREVIEW_REVENUE_CENTS));
   const cents = new Map(Object.entries(preview.amounts)).get(selection.member) ?? 0;
   const details = [
     `If the month ended now (steps: ${formatRange(preview.start_step, preview.end_step)}).`,
@@ -56,7 +56,8 @@ export async function loadExplanation({ identity, selection }) {
   const notDueCount = explanation.causes.find((cause) => cause.code === "not_due")?.entry_count;
   if (notDueCount) summary.push(`Another ${formatInteger(notDueCount)} lay between visits, which costs nothing.`);
   const causes = explanation.causes.filter((cause) => !OMITTED_CAUSE_CODES.includes(cause.code));
-  const items = await Promise.all(causes.map((cause) => loadCause(cause, identity, selection.member)));
+  const profile = canReadProfiles(identity) ? await fetchJson(`/members/${selection.member}/profile`) : null;
+  const items = await Promise.all(causes.map((cause) => loadCause(cause, profile?.rules, selection.member)));
   return [
     createHeading("What limits earnings now"),
     createNote(summary.join(" ")),
@@ -64,9 +65,12 @@ export async function loadExplanation({ identity, selection }) {
   ];
 }
 
-async function loadCause({ message }, identity, memberId) {
+// currentRules is undefined for a token that cannot read profiles.
+async function loadCause({ message }, currentRules, memberId) {
   const [, ruleIndex, version] = message.match(VETO_PATTERN) ?? [];
-  if (version === undefined || !canReadProfiles(identity)) return formatCommands(message);
-  const { rules } = await fetchProfile(memberId, version);
-  return [message, createNote(`The rule: ${describeRule(rules[ruleIndex])}`)];
+  if (version === undefined || currentRules === undefined) return formatCommands(message);
+  const rule = (await fetchProfile(memberId, version)).rules[ruleIndex];
+  const isCurrent = currentRules.some((each) => JSON.stringify(each) === JSON.stringify(rule));
+  const label = isCurrent ? "The rule" : "The profile no longer has this rule";
+  return [message, createNote(`${label}: ${describeRule(rule)}`)];
 }

@@ -1,16 +1,29 @@
 // The revenue for which the amounts of a month that is not settled are previewed.
 
 import { fetchCachedJson } from "./api.js";
+import { formatDecimal } from "./format.js";
 
-const AMOUNT_PATTERN = /^(\d{1,24})(?:[.,](\d+))?$/;
+// One pattern per decimal separator; the other character may group thousands.
+const AMOUNT_PATTERNS = [
+  /^(\d{1,24}|[1-9]\d{0,2}(?:,\d{3}){1,7})(?:\.(\d+))?$/,
+  /^(\d{1,24}|[1-9]\d{0,2}(?:\.\d{3}){1,7})(?:,(\d+))?$/,
+];
 // The separator may group thousands or start the decimals.
 const AMBIGUOUS_PATTERN = /^[1-9]\d{0,2}[.,]\d{3}$/;
 
-// Returns the minor units, or null unless text is an unambiguous amount without thousands separators.
+// Returns the minor units, or null unless text is an unambiguous amount. 1.2340 stands for the ambiguous 1.234.
 export function parseAmount(text, decimalCount) {
-  const [, whole, fraction = ""] = text.match(AMOUNT_PATTERN) ?? [];
-  if (whole === undefined || fraction.length > decimalCount || AMBIGUOUS_PATTERN.test(text)) return null;
-  return BigInt(whole + fraction.padEnd(decimalCount, "0"));
+  if (AMBIGUOUS_PATTERN.test(text)) return null;
+  const number = text.endsWith("0") && AMBIGUOUS_PATTERN.test(text.slice(0, -1)) ? text.slice(0, -1) : text;
+  const [, whole, fraction = ""] = AMOUNT_PATTERNS.map((pattern) => number.match(pattern)).find(Boolean) ?? [];
+  if (whole === undefined || fraction.length > decimalCount) return null;
+  return BigInt(whole.replace(/\D/g, "") + fraction.padEnd(decimalCount, "0"));
+}
+
+// Returns a text that parseAmount reads as cents.
+export function formatRevenue(cents, decimalCount) {
+  const text = formatDecimal(cents, decimalCount).replaceAll(",", "");
+  return AMBIGUOUS_PATTERN.test(text) ? `${text}0` : text;
 }
 
 // Returns the revenue that the user entered, or else that of the latest settled month, or else null.

@@ -4,6 +4,7 @@ import { fetchCachedJson, fetchJson } from "./api.js";
 import { createBadge, createElement, createMetric, createNote, createTable, getElement, setContent } from "./elements.js";
 import { formatAmount, formatCount, formatRange } from "./format.js";
 import { createMemberLink, matchesSearch } from "./members.js";
+import { getPreviewPath, loadExplainedPreview } from "./preview.js";
 import { loadPreviewRevenue } from "./revenue.js";
 import { listReductions } from "./wording.js";
 
@@ -45,7 +46,9 @@ async function loadPreview({ identity, cooperative, months, selection }) {
   const revenueCents = await loadPreviewRevenue({ months, selection });
   const state = `The treasurer has not settled ${selection.month} yet.`;
   if (revenueCents === null) return createNote(`${state} Enter an expected revenue to preview the amounts.`);
-  const preview = await fetchCachedJson(`/months/${selection.month}/settlement/preview?revenue_cents=${revenueCents}`);
+  // The breakdown's own panel reports its failure, such as for an unknown member.
+  const explained = selection.member && (await loadExplainedPreview(selection, revenueCents).catch(() => null));
+  const preview = explained?.preview ?? (await fetchCachedJson(getPreviewPath(selection.month, revenueCents)));
   const source = selection.revenue === null ? " This preview assumes the latest settled revenue." : "";
   return () => [
     createSummary(`Preview of ${preview.month} for a revenue of`, preview, cooperative),
