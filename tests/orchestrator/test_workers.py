@@ -101,5 +101,8 @@ def test_one_end_of_a_broken_link_is_left_out_with_its_machine(reports, expected
     assert pool.get_readiness(1000).keys() == expected_names
 
 
-def test_agent_with_two_connections_counts_once():
-    assert [create_pool(*names).count_agents() for names in ("", "a", "ab", "abcd")] == [0, 6, 6, 12]
+def test_agent_with_several_connections_counts_once():
+    pool = create_pool(*"abcd")
+    for index, name in enumerate(pool.statuses):
+        pool.statuses[name] = replace(STATUS, node_indexes=frozenset({index, 8, 9}))
+    assert (create_pool().count_agents(), pool.count_agents()) == (0, 6)

@@ -134,9 +134,7 @@ class WorkerPool:
         return self.failure_reasons[-1] if len(self.failure_reasons) > 1 else None
 
     def count_agents(self) -> int:
-        """Estimate the number of connected agents, each of which keeps a connection to two workers."""
-        counts = [status.agent_count for status in self.statuses.values()]
-        return max([math.ceil(sum(counts) / 2), *counts])
+        return len(frozenset[int]().union(*(status.node_indexes for status in self.statuses.values())))
 
     def _exclude_broken_links(self, names: list[str]) -> list[str]:
         """Remove workers from names until none reports another as unreachable.

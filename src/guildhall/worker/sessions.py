@@ -122,8 +122,11 @@ class SessionRegistry:
         self.is_status_stale = False
         ready_member_ids, data_changes, regions = set(), [], dict[str, str]()
         consenting_member_ids, share_member_ids = set(), set()
+        node_indexes = set()
         for session in self.by_link.values():
             node, member_id, hello = session.find_node(control), session.peer.member_id, session.hello
+            if node:
+                node_indexes.add(node.index)
             if hello.region:
                 # The minimum makes workers agree on a member whose nodes name different regions.
                 regions[member_id] = min(hello.region, regions.get(member_id, hello.region))
@@ -142,6 +145,7 @@ class SessionRegistry:
             frozenset(ready_member_ids),
             tuple(data_changes),
             member_regions=regions,
+            node_indexes=frozenset(node_indexes),
             protected_member_ids=frozenset(ready_member_ids - consenting_member_ids),
             share_member_ids=frozenset(share_member_ids),
         )

@@ -162,6 +162,8 @@ class WorkerStatus(Message, frozen=True):
     session_keys: tuple[SessionKey, ...] = ()
     # See Manifest.precise_output.
     precise_output: tuple[float, ...] = ()
+    # Of the connected agents, each of which connects to several workers.
+    node_indexes: frozenset[int] = frozenset()
 
 
 class ShardUpdate(Message, frozen=True):
