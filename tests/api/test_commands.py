@@ -5,6 +5,7 @@ import json
 import os
 import re
 from datetime import UTC, datetime, timedelta
+from fractions import Fraction
 from unittest import mock
 
 import pytest
@@ -19,6 +20,7 @@ from guildhall.cli.main import main
 from guildhall.client import Client, statements
 from guildhall.errors import PermissionDeniedError
 from guildhall.ledger.client import LedgerClient
+from tests.accounting.test_reports import read_rows
 from tests.support.api import assert_problem, create_examples, send_request
 from tests.support.docs import REPOSITORY_DIRECTORY, DocumentRunner, extract_code_blocks
 from tests.support.waiting import wait_until
@@ -277,12 +279,9 @@ def test_member_sees_an_adjustment_and_a_paused_month_in_money(cluster, clients,
     assert "The operator's reason: Copied [rows]" in output
     run_command("payout", "statements", month, tmp_path, *member_options, "--member", "member-000")
     assert (tmp_path / f"{month}-member-000.txt").read_text() == output
-    assert (
-        (tmp_path / f"{month}-member-000.csv")
-        .read_text()
-        .splitlines()[1]
-        .startswith(f"samples,,,,0,0,{breakdown.amount_cents},")
-    )
+    *rows, _ = read_rows((tmp_path / f"{month}-member-000.csv").read_bytes())
+    applied_rows = [row for row in rows if row["status"] == "applied" and row["month"] < month]
+    assert sum(Fraction(row["share_cents"]) for row in applied_rows) == breakdown.amount_cents
     assert "is settled with" in run_command(
         "explain", "--month", month, "--revenue", "5", *member_options, expected_exit_code=1
     )
