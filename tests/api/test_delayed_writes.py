@@ -12,6 +12,7 @@ import pytest
 
 from guildhall.accounting import events
 from guildhall.accounting.pay_rules import PayRules
+from guildhall.accounting.profiles import DenyAll
 from guildhall.accounting.tokens import create_token, hash_token
 from guildhall.api.app import OPERATIONS, create_app
 from guildhall.api.context import Services
@@ -85,13 +86,14 @@ RESTORE_WRITES = [
     Write("POST /v1/restore/reconciliation", "treasurer", {"revenue_cents_by_month": {}, "payments": []}),
 ]
 TOKEN_ISSUE = Write("POST /v1/tokens", "operator", {"role": "auditor"})
+VETO = Write("PUT /v1/members/{member_id}/profile", "member", {"base_version": 0, "rules": [DenyAll()]})
 OTHER_WRITES = [
     *RESTORE_WRITES,
     RENEWAL,
     SETTLEMENT,
     TOKEN_ISSUE,
     Write("DELETE /v1/tokens/{token_sha256}", "operator"),
-    Write("PUT /v1/members/{member_id}/profile", "member", {"base_version": 0, "rules": []}),
+    VETO,
     Write("PUT /v1/skills/{name}", "operator", create_upload("probe") | {"allow_small_probe": True}),
     Write("PUT /v1/currency", "treasurer", {"decimal_count": 2}),
     Write("POST /v1/months/{month}/end", "treasurer"),
@@ -212,7 +214,7 @@ async def create_api(write=None, earlier_write=None):
 def test_every_write_is_covered():
     writes = {f"{each.method} {each.path}" for each in OPERATIONS if each.method != "GET"}
     assert {write.operation for write, _ in ALL_PAIRS} == writes - {"POST /v1/tickets"}
-    assert {write.operation for write, _ in OPPOSITE_PAIRS} | {RENEWAL.operation} == set(
+    assert {write.operation for write, _ in OPPOSITE_PAIRS} | {RENEWAL.operation, VETO.operation} == set(
         SUBJECTS_BY_OPERATION
     )
 
@@ -283,6 +285,18 @@ async def test_retry_does_not_undo_the_response_to_its_first_attempt():
     await api.complete_write(PAUSES[1])
     with api.expect_no_write():
         assert (await send_attempt(2)).status_code == 412
+
+
+@pytest.mark.parametrize("link", ["api", "etcd"])
+@run_async
+async def test_repeating_the_current_profile_cancels_a_delayed_relaxation(link):
+    api = await create_api(earlier_write=VETO)
+    token = await api.issue_token("member")
+    relaxation = Write(VETO.operation, "member", {"base_version": 1, "rules": []})
+    complete_attempt = await api.delay_attempt(await api.prepare_request(relaxation, token), link)
+    assert (await (await api.prepare_request(VETO, token))()).json()["version"] == 1
+    with api.expect_no_write():
+        await complete_attempt()
 
 
 @run_async

@@ -128,8 +128,10 @@ class Exchange:
             data = await read_body(self._request, operation.max_body_bytes)
             add_cost(BODY_COST_SECONDS_PER_BYTE * len(data))
             parameters["body"] = decode_body(data, operation.body_type)
-        # An edit needs no guard: it names its base version, and its append checks the token.
-        if operation.method == "GET" or operation.kind == "edit":
+        # An edit names its base version, and its append checks the token, so its guard is optional.
+        if operation.method == "GET" or (
+            operation.kind == "edit" and TICKET_HEADER not in self._request.headers
+        ):
             response = encode_result(await operation.handler(context, **parameters))
         else:
             response = encode_result(await self._run_write(context, parameters))

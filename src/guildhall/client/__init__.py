@@ -183,11 +183,16 @@ class Client:
         return self._call("GET", f"{_get_member_path(member_id)}/profile", Profile, version=version)
 
     def edit_profile(
-        self, member_id: str, base_version: int, rules: Sequence[Rule]
+        self, member_id: str, base_version: int, rules: Sequence[Rule], uses_ticket: bool = False
     ) -> schemas.ProfileReceipt:
-        """Create version base_version + 1. Raises ConflictError if it exists with other rules."""
+        """Create version base_version + 1. Raises ConflictError if it exists with other rules.
+
+        With uses_ticket, a later edit with a ticket supersedes this one even if it only repeats a version.
+        """
         body = schemas.ProfileEdit(base_version, tuple(rules))
-        return self._call("PUT", f"{_get_member_path(member_id)}/profile", schemas.ProfileReceipt, body)
+        return self._call(
+            "PUT", f"{_get_member_path(member_id)}/profile", schemas.ProfileReceipt, body, uses_ticket
+        )
 
     def list_skills(self) -> list[schemas.Skill]:
         return self._call("GET", "/skills", list[schemas.Skill])
@@ -376,10 +381,12 @@ class Client:
         path: str,
         response_type: type[T],
         body: msgspec.Struct | None = None,
+        allows_ticket: bool = True,
+        /,
         **query: QueryValue,
     ) -> T:
         content = None if body is None else msgspec.json.encode(body)
-        data = self._send_request(method, path, httpx.Response.read, query, content)
+        data = self._send_request(method, path, httpx.Response.read, query, content, allows_ticket)
         try:
             return msgspec.json.decode(data, type=response_type)
         except msgspec.DecodeError as error:
@@ -398,6 +405,7 @@ class Client:
         read_response: Callable[[httpx.Response], T],
         query: Mapping[str, QueryValue],
         content: bytes | None = None,
+        allows_ticket: bool = True,
     ) -> T:
         path = f"/v1{path}"
         timeout_seconds = BULK_TIMEOUT_SECONDS if is_bulk_request(method, path) else REQUEST_TIMEOUT_SECONDS
@@ -410,7 +418,9 @@ class Client:
             timeout_seconds=timeout_seconds,
             content=content,
         )
-        return self._send_with_ticket(send_request) if is_ordered_write(method, path) else send_request()
+        if allows_ticket and is_ordered_write(method, path):
+            return self._send_with_ticket(send_request)
+        return send_request()
 
     def _send_with_ticket(self, send_request: Callable[..., T], ticket_count: int = 1) -> T:
         try:

@@ -13,6 +13,7 @@ SUBJECTS_BY_OPERATION = {
     "POST /v1/members/{member_id}/nodes/{node_id}/certificates": "renewal/{member_id}/{node_id}",
     "DELETE /v1/members/{member_id}/nodes/{node_id}/certificates": "node/{member_id}/{node_id}",
     "POST /v1/members/{member_id}/nodes/{node_id}/enrollment": "node/{member_id}/{node_id}",
+    "PUT /v1/members/{member_id}/profile": "profile/{member_id}",
     "PUT /v1/members/{member_id}/sample-limit": "sample-limit/{member_id}",
     "PUT /v1/months/{month}/adjustments/{member_id}": "adjustment/{month}/{member_id}",
     "PUT /v1/pay-rules": "pay-rules",
