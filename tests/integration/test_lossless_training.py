@@ -1,13 +1,16 @@
-"""Without vetoes and clipping, training over sockets is centralized training on the same batches."""
+"""Without vetoes, clipping and discounts, training over sockets is centralized training on its batches."""
 
 import pytest
 
 from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.pay_rules import PayRules
 from tests.support.centralized import compute_relative_error
 from tests.support.cluster import run_cluster, wait_for_steps
 from tests.support.models import create_small_spec
 from tests.support.replay import STEP_TOLERANCE, RecordedRun, list_applied_entries
 from tests.support.training import create_training_spec, wait_for_entry
+
+UNLIMITED_PAY_RULES = PayRules(max_norm_percent=10**9, min_novelty_percent=0, min_agreement_percent=0)
 
 
 def wait_for_nodes(cluster):
@@ -24,13 +27,16 @@ def wait_for_nodes(cluster):
 @pytest.mark.parametrize("cut", ["pooled", "token"])
 def test_each_of_fifty_steps_follows_an_independent_centralized_run(tmp_path, cut):
     policy = TrainingPolicy(target_batch_size=64, clip_factor=1e12, learning_rate=0.0005, decay_start_step=30)
-    spec = create_training_spec(4, nodes_per_member=2, model=create_small_spec(cut=cut), policy=policy)
+    spec = create_training_spec(
+        4, nodes_per_member=2, model=create_small_spec(cut=cut), policy=policy, pay_rules=UNLIMITED_PAY_RULES
+    )
     spec.overrides["agent"] = {"allow_token_activations": cut == "token"}
     with run_cluster(tmp_path, spec) as cluster:
         wait_for_nodes(cluster)
         wait_for_steps(cluster, 60)
         run = RecordedRun(cluster, spec)
 
+    assert [entry for entry in run.list_entries() if entry.discount] == []
     # The reference starts from version 0 and never sees another committed model.
     weights, optimizer, full_step_count = run.weights[0], run.create_optimizer(), 0
     for step in filter(list_applied_entries, run.steps):
