@@ -50,12 +50,12 @@ from guildhall.member.node_data import find_recorded_dataset
 from guildhall.member.profile_file import read_draft
 from guildhall.models.prediction import Predictor
 from guildhall.testing.memory_store import MemoryStore
-from tests.support.released import RELEASE_0_1, RELEASE_0_2, RELEASES, assert_released_values
+from tests.support.released import RELEASE_0_1, RELEASE_0_2, RELEASE_0_3, RELEASES, assert_released_values
 
-EVENT_TYPE_COUNTS = {RELEASE_0_1: 14, RELEASE_0_2: 23}
-ASSET_COUNTS = {RELEASE_0_1: 4, RELEASE_0_2: 10}
+EVENT_TYPE_COUNTS = {RELEASE_0_1: 14, RELEASE_0_2: 23, RELEASE_0_3: 24}
+ASSET_COUNTS = {RELEASE_0_1: 4, RELEASE_0_2: 10, RELEASE_0_3: 10}
 # The step of a model change has no fingerprints.
-MODEL_CHANGE_COUNTS = {RELEASE_0_1: 0, RELEASE_0_2: 1}
+MODEL_CHANGE_COUNTS = {RELEASE_0_1: 0, RELEASE_0_2: 1, RELEASE_0_3: 1}
 
 # A direct parameter would replace the release fixture without finalizing it, so that directory and records
 # could keep the files of the other release.
@@ -95,6 +95,7 @@ def test_replica_store_replays_to_its_snapshots_and_has_every_file(release, dire
             snapshot = store.read_snapshot(segment_index)
             assert (snapshot.head, snapshot.control) == (state.head, state.control)
             assert snapshot.balances == state.balances
+            assert release.format_version < 3 or snapshot.progress == state.progress
 
     assert state.model_version == release.model_version
     for member_id, totals in release.expected["balances"]["balances"].items():

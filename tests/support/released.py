@@ -60,7 +60,8 @@ class Release:
 
 RELEASE_0_1 = Release("0.1.0", format_version=1)
 RELEASE_0_2 = Release("0.2.0", format_version=2)
-RELEASES = (RELEASE_0_1, RELEASE_0_2)
+RELEASE_0_3 = Release("0.3.0", format_version=3)
+RELEASES = (RELEASE_0_1, RELEASE_0_2, RELEASE_0_3)
 
 
 def list_cases(name):
