@@ -6,7 +6,7 @@ from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
 from guildhall.accounting import events
-from guildhall.accounting.currencies import Currency, resolve_currency
+from guildhall.accounting.currencies import Currency, get_default_decimal_count, resolve_currency
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.manifest import Manifest, RetentionPolicy, TrainingPolicy
 from guildhall.accounting.model_changes import EarlierModel, can_carry_rules, require_same_cooperative
@@ -127,6 +127,9 @@ class ControlState(Struct, frozen=True, kw_only=True):
         """Why no step should begin, whichever workers and agents are connected."""
         if self.is_paused:
             return "the operator has paused training"
+        if self.restore.needs_reconciliation:
+            # The open month may have been settled after the backup, and must then gain no step.
+            return "the treasurer has not reconciled since the restore; see `guildhall restore reconcile`"
         enrolled_members = (member for member in self.members.values() if member.is_enrolled)
         if not all(member.withholding_reason for member in enrolled_members):
             return None
@@ -296,7 +299,11 @@ def _apply_change(state: ControlState, event: events.Event) -> ControlState:
         case events.PayRulesAdopted(first_month):
             return _adopt_pay_rules(state, first_month)
         case events.CurrencyDecimalsRecorded(decimal_count):
-            if (currency := state.currency).decimal_count not in (None, decimal_count):
+            currency = state.currency
+            # A new ledger's count can differ from that of an older ledger which recorded none.
+            is_default = decimal_count == get_default_decimal_count(currency.code)
+            is_initial = is_default and state.currency_decimal_count is None
+            if not is_initial and currency.decimal_count not in (None, decimal_count):
                 raise ConflictError(
                     f"currency={currency.code} has decimal_count={currency.decimal_count} permanently; "
                     f"received {decimal_count=}"

@@ -13,6 +13,7 @@ import msgspec
 from msgspec import Struct
 
 from guildhall.accounting.control import ControlState
+from guildhall.accounting.events import Event
 from guildhall.accounting.months import Month
 from guildhall.accounting.records import Head
 from guildhall.accounting.settlement import Payout, Settlement
@@ -23,6 +24,8 @@ from guildhall.formats.exports import ExportWriter, read_export_bodies
 class HeaderFrame(Struct, frozen=True, tag="header"):
     head: Head
     months: tuple[Month, ...]
+    # The acknowledged events that no record embeds yet. None in a credit export, and before format version 4.
+    pending_events: tuple[Event, ...] | None = None
 
 
 class StepFrame(Struct, frozen=True, tag="step"):

@@ -20,10 +20,13 @@ MAX_PERIOD = 1024
 # Unlike a digest, FlatModel.reference_output differs between CPU types by float32 rounding.
 ReferenceOutput = Annotated[tuple[float, ...], Meta(max_length=256)]
 REFERENCE_OUTPUT_TOLERANCE = 1e-3
+PRECISE_OUTPUT_TOLERANCE = 1e-6
 
 
-def is_same_output(first: ReferenceOutput, second: ReferenceOutput) -> bool:
-    return len(first) == len(second) and np.allclose(first, second, rtol=0, atol=REFERENCE_OUTPUT_TOLERANCE)
+def is_same_output(
+    first: ReferenceOutput, second: ReferenceOutput, tolerance: float = REFERENCE_OUTPUT_TOLERANCE
+) -> bool:
+    return len(first) == len(second) and np.allclose(first, second, rtol=0, atol=tolerance)
 
 
 class Task(Struct, frozen=True, forbid_unknown_fields=True):
@@ -95,6 +98,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     model_digest: str
     # Covers the model's code.
     reference_output: ReferenceOutput = ()
+    # Covers the model's code in float64, with its gradient and dropout rates. UNSET before release 0.4.0.
+    precise_output: ReferenceOutput | UnsetType = UNSET
     # Trainable parameters. The flat vector concatenates them in sorted name order.
     parameter_shapes: dict[str, tuple[int, ...]]
     # Keys the sample permutations, dropout masks and fingerprint projections.

@@ -19,9 +19,11 @@ from guildhall.formats.versions import INDEX_FORMAT
 CATALOG_FILE = "catalog"
 BLOCKS_FILE = "blocks"
 GENERATION_BYTES = 16
-# Increment this when more rows or files become valid. A segment counts only the rows that were valid when it
+# Increment this when other rows or files become valid. A segment counts only the rows that were valid when it
 # was indexed, so its blocks must be parsed by the same rules. Version 2 compares numeric names by value.
-READER_VERSION = 2
+# Version 3 refuses rows with NUL bytes, and changes where some quoted CSV fields end.
+READER_VERSION = 3
+TAIL_BYTES = 1 << 20
 # Both ends are exclusive and relative to the segment. checksum is the CRC-32 of the block's bytes.
 BLOCK_DTYPE = np.dtype([("byte_end", "<u4"), ("passage_end", "<u4"), ("checksum", "<u4")])
 
@@ -88,6 +90,8 @@ class FileState(msgspec.Struct, frozen=True, array_like=True):
     problem: str = ""
     # The READER_VERSION that found problem.
     reader_version: int = 1
+    # The CRC-32 of the last TAIL_BYTES of the range of checksum. None before format version 4.
+    tail_checksum: int | None = None
 
 
 class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -158,9 +162,14 @@ def decode_table(data: bytes, block_count: int) -> tuple[NDArray[np.void], NDArr
     return blocks, np.frombuffer(zlib.decompress(data[blocks.nbytes :]), "<u4")
 
 
-def mark_index_directory(directory: Path) -> None:
-    """Raises UnsupportedFormatError, without a write, if a later release has used directory."""
+def check_index_version(directory: Path) -> None:
+    """Raises UnsupportedFormatError if a later release has used directory."""
     for marker in directory.glob(f"{_MARKER_PREFIX}*"):
         if (version := marker.name.removeprefix(_MARKER_PREFIX)).isdecimal():
             INDEX_FORMAT.check_version(int(version), directory)
+
+
+def mark_index_directory(directory: Path) -> None:
+    """Make earlier releases refuse directory. Raises like check_index_version, without a write."""
+    check_index_version(directory)
     (directory / f"{_MARKER_PREFIX}{INDEX_FORMAT.version}").touch()

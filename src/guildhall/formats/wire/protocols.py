@@ -12,10 +12,10 @@ class WireProtocol:
 # Members upgrade their agents independently of the service, so this link changes only by optional fields
 # and by messages that the agent has asked for.
 AGENT_PROTOCOL = WireProtocol("agent-worker", 1)
-ORCHESTRATOR_PROTOCOL = WireProtocol("orchestrator-worker", 3)
-PEER_PROTOCOL = WireProtocol("worker-worker", 3)
+ORCHESTRATOR_PROTOCOL = WireProtocol("orchestrator-worker", 4)
+PEER_PROTOCOL = WireProtocol("worker-worker", 4)
 # The custodian upgrades independently too.
 CUSTODIAN_PROTOCOL = WireProtocol("worker-custodian", 1)
 # Increment both with REPLICA_DIRECTORY_FORMAT, so that a replica of an earlier release receives no data.
-REPLICA_PROTOCOL = WireProtocol("replica", 3)
-GUARD_PROTOCOL = WireProtocol("etcd guard", 3)
+REPLICA_PROTOCOL = WireProtocol("replica", 4)
+GUARD_PROTOCOL = WireProtocol("etcd guard", 4)

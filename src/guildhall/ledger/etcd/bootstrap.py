@@ -15,14 +15,29 @@ from guildhall.system.durable_files import create_directory, write_file_atomical
 BOOTSTRAP_FILE_NAME = "bootstrap"
 
 
+class LedgerIdentity(msgspec.Struct, frozen=True):
+    """Distinguishes ledgers that start with the same keys, such as two restores of one backup."""
+
+    # 32 random bits, which the coordinator of the first recovery round chooses.
+    ledger_id: int
+    # The Unix time at which this replica stored ledger_id.
+    timestamp: int
+
+
 class Bootstrap(msgspec.Struct, frozen=True):
     key_values: dict[str, bytes]
     format_version: int = BOOTSTRAP_FORMAT.version
+    identity: LedgerIdentity | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def digest(self) -> int:
+        """32 bits that distinguish different initial keys."""
+        return zlib.crc32(msgspec.msgpack.encode(msgspec.structs.replace(self, identity=msgspec.UNSET)))
 
     @property
     def ledger_id(self) -> int:
-        """A 32-bit digest that distinguishes the data of ledgers with different initial keys."""
-        return zlib.crc32(msgspec.msgpack.encode(self))
+        """A ledger that was started from format version 1 by a release before 0.4.0 has digest as its ID."""
+        return self.digest if self.identity is msgspec.UNSET else self.identity.ledger_id
 
 
 def write_bootstrap(data_directory: Path, key_values: dict[str, bytes]) -> None:
