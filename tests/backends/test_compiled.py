@@ -114,3 +114,16 @@ def test_unknown_backend_is_refused(monkeypatch):
     monkeypatch.setenv(BACKEND_VARIABLE, "gpu")
     with pytest.raises(InvalidInputError, match="GUILDHALL_BACKEND='gpu' is not in"):
         get_backend(create_model(PoolingEncoder))
+
+
+def test_failed_check_disables_compilation_in_the_backends_that_share_its_flag(tmp_path):
+    model = create_model(HiddenThresholdEncoder)
+    first, second, restarted = (compiled.CompiledBackend(model) for _ in range(3))
+    for backend in first, second:
+        backend.share_failure_flag(tmp_path / "failed")
+
+    first.bind_batch(BATCH, np.ones(len(BATCH))).compute_logits(np.float64(model.initial_weights) * 5)
+
+    assert second.description.startswith("eager")
+    restarted.share_failure_flag(tmp_path / "failed")
+    assert (second.has_failed, restarted.has_failed) == (True, False)

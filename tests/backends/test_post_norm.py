@@ -3,6 +3,7 @@ import pytest
 from msgspec.structs import replace
 
 from guildhall.accounting.manifest import Task
+from guildhall.backends.compilation.ir import UnsupportedModelError
 from guildhall.backends.compilation.native import Target
 from guildhall.backends.compilation.verification import perturb_weights
 from guildhall.backends.post_norm import evaluation
@@ -153,3 +154,34 @@ def test_invalid_length_is_refused_before_a_kernel_reads_it(model, batch, length
     batch.lengths[3] = length
     with pytest.raises(InvalidInputError, match="lengths must be positive"):
         run_visit(model, perturb_weights(model), batch)
+
+
+def test_encoder_with_wider_embeddings_never_reaches_a_kernel(tmp_path, batch):
+    model = create_model(tmp_path, "electra", embedding_size=256)
+    with pytest.raises(UnsupportedModelError, match="has shape="):
+        Encoder(model, model.module.encoder.describe_structure(), Target())
+    expected = CentralizedModel(model).sum_gradients(perturb_weights(model), batch)
+    assert compute_relative_error(run_visit(model, perturb_weights(model), batch), expected) < 1e-5
+
+
+@pytest.mark.parametrize("has_dropout", [False, True])
+def test_dropout_without_a_dropout_layer_follows_the_option(tmp_path, batch, has_dropout):
+    options = DEFAULT_OPTIONS | {"pretrained_dropout": has_dropout}
+    model = create_model(tmp_path, "splinter", options, hidden_dropout_prob=0.0)
+    weights = perturb_weights(model)
+    first, second = (CentralizedModel(model).sum_gradients(weights, batch, dropout_seed=x) for x in (1, 2))
+    assert np.array_equal(first, second) != has_dropout
+    assert compute_relative_error(run_visit(model, weights, batch, 1), first) < 1e-5
+
+
+def test_kernels_are_compared_with_eager_execution_on_real_samples(tmp_path, batch, monkeypatch):
+    model = create_model(tmp_path)
+    assert get_backend(model).description.startswith("post-norm")
+    encoder = get_encoder(model, np.float64)
+    run_frozen_layers = encoder.run_frozen_layers
+    monkeypatch.setattr(encoder, "run_frozen_layers", lambda samples: 1.0001 * run_frozen_layers(samples))
+
+    weights = perturb_weights(model)
+    expected = CentralizedModel(model).compute_loss(weights, batch)
+    assert LossEvaluator(model, batch).compute_loss_float64(weights) == pytest.approx(expected, abs=1e-12)
+    assert get_backend(model).description.startswith("eager")

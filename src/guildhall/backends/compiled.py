@@ -4,9 +4,12 @@ The float64 programs are compared with eager execution on real samples and weigh
 cannot hide a wrong program. Callers in turn compare the float32 results with the float64 ones.
 """
 
+import contextlib
 import functools
 import logging
+import os
 from collections.abc import Callable
+from pathlib import Path
 
 import numpy as np
 import torch
@@ -40,6 +43,8 @@ SMALL_PASSES_PER_CHECK = 512
 # Samples times parameters. A worker writes a deferred gradient on its event loop; this takes about 5 ms.
 MAX_DEFERRED_PRODUCT_COUNT = 1 << 27
 
+BatchBinder = Callable[[Batch, FloatArray], BoundBatch]
+
 logger = logging.getLogger(__name__)
 
 
@@ -59,6 +64,16 @@ class CompiledBackend:
         if self._compiles_evaluation() and get_forward_program(self._model, True, np.float32):
             return f"compiled torch-{torch.__version__} {Target().cpu}"
         return self._eager.description
+
+    @property
+    def has_failed(self) -> bool:
+        """Whether a comparison with eager execution has failed, which disables the compiled evaluations."""
+        return self._checks.has_failed
+
+    def share_failure_flag(self, path: Path) -> None:
+        """Make has_failed common to all processes that pass this path, and to their forks, from now on."""
+        path.unlink(missing_ok=True)
+        self._checks.failure_path = path
 
     def prepare_encoder(self) -> None:
         if get_encoder_programs(self._model) is None:
@@ -130,8 +145,15 @@ class CompiledBackend:
 
     def bind_batch(self, batch: Batch, sample_weights: FloatArray) -> BoundBatch:
         if self._compiles_evaluation():
-            return _CompiledBatch(self._model, batch, sample_weights, self._checks)
+            return self._bind_checked_batch(
+                functools.partial(_BoundPrograms, self._model), batch, sample_weights
+            )
         return self._eager.bind_batch(batch, sample_weights)
+
+    def _bind_checked_batch(
+        self, bind_programs: BatchBinder, batch: Batch, sample_weights: FloatArray
+    ) -> BoundBatch:
+        return _CompiledBatch(self._model, batch, sample_weights, self._checks, bind_programs)
 
     def _compiles_evaluation(self) -> bool:
         # Capture records one side of a branch, which training could leave between two checks.
@@ -140,23 +162,43 @@ class CompiledBackend:
 
 
 class _ProgramChecks:
-    """Shared by all batches of a model. After one failure, they all run eagerly until the process exits."""
+    """Shared by all batches of a model. After one failure, they all run eagerly."""
 
     def __init__(self) -> None:
         self.logits = PeriodicCheck(PASSES_PER_CHECK, is_deferrable=True)
         self.small_batch_logits = PeriodicCheck(SMALL_PASSES_PER_CHECK, is_deferrable=True)
         self.gradient = PeriodicCheck(PASSES_PER_CHECK, is_deferrable=True)
-        self.has_failed = False
+        # An empty file, which tells the other processes of a host about a failure.
+        self.failure_path: Path | None = None
+        self._has_failed = False
+
+    @property
+    def has_failed(self) -> bool:
+        if self.failure_path and os.access(self.failure_path, os.F_OK):
+            self._has_failed = True
+        return self._has_failed
+
+    def record_failure(self) -> None:
+        self._has_failed = True
+        if self.failure_path:
+            with contextlib.suppress(OSError):
+                self.failure_path.touch()
 
 
 class _CompiledBatch:
     def __init__(
-        self, model: FlatModel, batch: Batch, sample_weights: FloatArray, checks: _ProgramChecks
+        self,
+        model: FlatModel,
+        batch: Batch,
+        sample_weights: FloatArray,
+        checks: _ProgramChecks,
+        bind_programs: BatchBinder,
     ) -> None:
         self._model = model
         self._batch = batch
         self._checks = checks
-        self._programs = _BoundPrograms(model, batch, sample_weights)
+        self._bind_programs = bind_programs
+        self._programs = bind_programs(batch, sample_weights)
         self._eager = EagerBatch(model, batch, sample_weights)
 
     def compute_logits(self, weights: FloatArray) -> FloatArray:
@@ -180,15 +222,15 @@ class _CompiledBatch:
         # A small batch's samples then run in the same program as the batch.
         sample_count = min(len(self._batch), CHECK_SAMPLE_COUNT)
         samples = self._batch[np.random.default_rng().integers(len(self._batch), size=sample_count)]
-        arguments = self._model, samples, np.ones(len(samples))
-        expected = compute_result(EagerBatch(*arguments))
+        arguments = samples, np.ones(len(samples))
+        expected = compute_result(EagerBatch(self._model, *arguments))
         try:
             # One member's overflowing update must not disable compilation for the others.
             if np.isfinite(expected).all():
-                check_result(compute_result(_BoundPrograms(*arguments)), expected)
+                check_result(compute_result(self._bind_programs(*arguments)), expected)
         except UnsupportedModelError as error:
             logger.warning("the model runs eagerly from now on: on real inputs, %s", error)
-            self._checks.has_failed = True
+            self._checks.record_failure()
         return not self._checks.has_failed
 
 

@@ -6,15 +6,17 @@ from guildhall.models.dispatch import DispatchMode
 
 
 class DropoutCounter(DispatchMode):  # type: ignore[no-untyped-call]
-    """Counts the expected number of dropped values. Unlike the masks, it is equal on all CPU types."""
+    """Disables dropout, and counts the values that it would drop on average, which no CPU type changes."""
 
     def __init__(self) -> None:
         super().__init__()
-        self.dropped_value_count = 0.0
+        self.dropped_value_count: float = 0.0
 
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         # On CPUs, every kind of dropout draws its mask with this operator. A default argument is omitted.
         if func.name() == "aten::bernoulli_.float":
             keep_probability = args[1] if len(args) > 1 else 0.5
             self.dropped_value_count += args[0].numel() * (1 - keep_probability)
+            # Dropout divides the mask by this.
+            return args[0].fill_(keep_probability)
         return func(*args, **(kwargs or {}))

@@ -9,6 +9,7 @@ import torch
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.data.hashing import derive_seed
 from guildhall.errors import IntegrityError, InvalidInputError
+from guildhall.models.conformance import verify_conformance
 from guildhall.models.flat import FlatModel
 from guildhall.models.split import ModelFactory, SplitModel
 from guildhall.models.validation import validate_module
@@ -24,12 +25,17 @@ def build_model(spec: ModelSpec) -> FlatModel:
 
     This imports the module that spec.factory names, so spec must come from a source that the caller trusts.
     """
+    return _require_conformance(build_stored_model(spec))
+
+
+def build_stored_model(spec: ModelSpec) -> FlatModel:
+    """Like build_model, for reading only. Releases before 0.4.0 trained models that build_model refuses."""
     return _build_cached_model(msgspec.json.encode(spec, order="sorted"))
 
 
 def build_exported_model(spec: ModelSpec, model_digest: str) -> FlatModel:
-    """Like build_model, but raises IntegrityError unless the result has model_digest."""
-    model = build_model(spec)
+    """Like build_stored_model, but raises IntegrityError unless the result has model_digest."""
+    model = build_stored_model(spec)
     if model.digest != model_digest:
         raise IntegrityError(
             f"the locally built model has digest={model.digest}, but the export requires "
@@ -50,6 +56,12 @@ def _build_cached_model(encoded_spec: bytes) -> FlatModel:
         )
     validate_module(module, spec)
     return FlatModel(module, spec)
+
+
+@functools.lru_cache(maxsize=4)
+def _require_conformance(model: FlatModel) -> FlatModel:
+    verify_conformance(model.module, model.spec)
+    return model
 
 
 def _import_factory(name: str) -> ModelFactory:

@@ -18,6 +18,7 @@ from torch.nn import functional
 from guildhall.accounting.manifest import ModelSpec, ReferenceOutput
 from guildhall.data.batch import Batch, IntArray, count_labels, validate_targets
 from guildhall.data.synthetic import create_validation_set
+from guildhall.errors import InvalidInputError
 from guildhall.formats.weights import Vector
 from guildhall.models.dropout import DropoutCounter
 from guildhall.models.precision import Float64Mode
@@ -62,7 +63,13 @@ class FlatModel:
         activations = self.run_encoder(torch.tensor(self.initial_weights), create_validation_set(spec, 0, 2))
         self.cut_shape = tuple(activations.shape[1:])
         self.reference_output = _compute_reference_output(self)
-        self.precise_output = _compute_precise_output(self)
+        self.dropped_value_count = _count_dropped_values(self)
+        try:
+            self.precise_output = _compute_precise_output(self)
+        except RuntimeError as error:
+            raise InvalidInputError(
+                f"the model must run in float64, with padding and with a single sample: {error}"
+            ) from error
         self.release_float64_copy()
 
     def release_float64_copy(self) -> None:
@@ -172,7 +179,7 @@ def _create_parts(
     return _Part(module, module.encoder, create_mode), _Part(module, module.trunk, create_mode)
 
 
-def create_reference_weights(model: FlatModel, random: np.random.RandomState) -> Tensor:
+def _create_reference_weights(model: FlatModel, random: np.random.RandomState) -> Tensor:
     """Return float32 weights for checks, because initial weights may be zero or depend on the CPU type."""
     # NumPy keeps the stream of RandomState constant.
     tensors = [random.normal(0, math.prod(s[1:]) ** -0.5, s).ravel() for s in model.parameter_shapes.values()]
@@ -188,7 +195,7 @@ def _create_reference_batch(spec: ModelSpec, random: np.random.RandomState) -> B
 def _compute_reference_output(model: FlatModel) -> ReferenceOutput:
     """Return random projections of both parts' normalized outputs, for fixed weights and a fixed batch."""
     random = np.random.RandomState(0)
-    weights, batch = create_reference_weights(model, random), _create_reference_batch(model.spec, random)
+    weights, batch = _create_reference_weights(model, random), _create_reference_batch(model.spec, random)
     activations = model.run_encoder(weights, batch)
     logits = model.select_task_logits(model.run_trunk(weights, activations.clone(), batch.tasks), 0)
     outputs = [functional.normalize(output.flatten(), dim=0).numpy() for output in (activations, logits)]
@@ -196,18 +203,27 @@ def _compute_reference_output(model: FlatModel) -> ReferenceOutput:
     return tuple(np.nan_to_num(np.concatenate(values)).tolist())
 
 
+def _count_dropped_values(model: FlatModel) -> float:
+    """Return the expected number of values that dropout drops in a visit with a fixed batch."""
+    random = np.random.RandomState(1)
+    weights, batch = _create_reference_weights(model, random), _create_reference_batch(model.spec, random)
+    counter = DropoutCounter()
+    with torch.random.fork_rng(devices=[]), counter:
+        model.run_trunk(weights, model.run_encoder(weights, batch, 0), batch.tasks, 0)
+    model.module.eval()
+    return counter.dropped_value_count
+
+
 def _compute_precise_output(model: FlatModel) -> ReferenceOutput:
     """Return a summary of all tasks' float64 logits, of their gradient, and of the dropout in visits."""
     random = np.random.RandomState(1)
-    weights, batch = create_reference_weights(model, random), _create_reference_batch(model.spec, random)
+    weights, batch = _create_reference_weights(model, random), _create_reference_batch(model.spec, random)
     outputs = _differentiate_logits(model, weights, batch, random)
     if not all(output.isfinite().all() for output in outputs):
         # The model may take the root or the logarithm of a parameter.
         outputs = _differentiate_logits(model, weights.abs(), batch, random)
-    with torch.random.fork_rng(devices=[]), DropoutCounter() as counter:
-        model.run_trunk(weights, model.run_encoder(weights, batch, 0), batch.tasks, 0)
     values = [value for output in outputs for value in _summarize_vector(output, random)]
-    return (*values, math.log1p(counter.dropped_value_count))
+    return (*values, math.log1p(model.dropped_value_count))
 
 
 @torch.enable_grad()

@@ -57,8 +57,10 @@ class PretrainedEncoder(PostNormEncoder):
         self.pooling = pooling
 
     def forward(self, tokens: Tensor, mask: Tensor | None) -> Tensor:
+        # Without a mask, XLM infers one from the tokens, so its output would depend on the batch.
+        attention_mask = torch.ones_like(tokens, dtype=torch.bool) if mask is None else mask
         try:
-            states = self.backbone(input_ids=tokens, attention_mask=mask).last_hidden_state
+            states = self.backbone(input_ids=tokens, attention_mask=attention_mask).last_hidden_state
         except (TypeError, ValueError) as error:
             # validate_module's first pass refuses an architecture such as T5, which needs a decoder's input.
             raise InvalidInputError(
@@ -83,7 +85,6 @@ class PretrainedEncoder(PostNormEncoder):
             [_describe_layer(layer) for layer in layers],
             config.num_attention_heads,
             self.pooling,
-            has_dropout=any(isinstance(module, nn.Dropout) and module.p > 0 for module in self.modules()),
         )
 
 
@@ -136,10 +137,19 @@ def create_lora_model(spec: ModelSpec) -> SplitModel:
 
 
 def _add_adapters(backbone: transformers.PreTrainedModel, options: LoraOptions) -> None:
-    for module in backbone.modules():
-        if isinstance(module, nn.Dropout) and not options.pretrained_dropout:
-            module.p = 0.0
+    if not options.pretrained_dropout:
+        _disable_dropout(backbone)
     peft.inject_adapter_in_model(create_adapter_config(backbone, options), backbone)
+
+
+def _disable_dropout(backbone: transformers.PreTrainedModel) -> None:
+    """Some architectures keep a rate as a float attribute of a layer or of the configuration."""
+    for owner in backbone.config, *backbone.modules():
+        if isinstance(owner, nn.Dropout):
+            owner.p = 0.0
+        for name, value in list(vars(owner).items()):
+            if isinstance(value, float) and "drop" in name:
+                setattr(owner, name, 0.0)
 
 
 def create_adapter_config(backbone: transformers.PreTrainedModel, options: LoraOptions) -> peft.LoraConfig:

@@ -55,8 +55,6 @@ class PostNormStructure(NamedTuple):
     layers: list[PostNormLayer]
     head_count: int
     pooling: TokenPooling
-    # Whether training mode differs from evaluation mode.
-    has_dropout: bool
 
 
 class PostNormEncoder(nn.Module):

@@ -27,14 +27,14 @@ def validate_module(module: SplitModel, spec: ModelSpec) -> None:
     hashes = {name: hash_tensor(tensor) for name, tensor in list_tensors(module).items()}
     for is_training in True, False:
         module.train(is_training)
-        first_outputs, second_outputs = (_run_trial(module, batch) for batch in batches)
+        first_outputs, second_outputs = (run_trial(module, batch) for batch in batches)
         _check_interface(first_outputs, spec)
         _check_sample_independence(module, first_outputs, second_outputs)
     _check_backward_pass(module, batches[0])
     for name, tensor in list_tensors(module).items():
         if hash_tensor(tensor) != hashes.get(name):
             raise InvalidInputError(
-                f"{_describe_layer(module, name.rpartition('.')[0])} modifies tensor={name!r} during the "
+                f"{describe_layer(module, name.rpartition('.')[0])} modifies tensor={name!r} during the "
                 "forward pass; such state would bypass vetoes and the ledger"
             )
 
@@ -87,13 +87,13 @@ def _check_backward_pass(module: SplitModel, batch: Batch) -> None:
     module.zero_grad()
     if recomputed_outputs:
         raise InvalidInputError(
-            f"{_describe_layer(module, next(iter(recomputed_outputs)))} runs again during the backward pass; "
+            f"{describe_layer(module, next(iter(recomputed_outputs)))} runs again during the backward pass; "
             "disable activation checkpointing"
         )
 
 
-def _run_trial(module: SplitModel, batch: Batch) -> dict[str, Tensor]:
-    torch.default_generator.manual_seed(0)
+def run_trial(module: SplitModel, batch: Batch, seed: int = 0) -> dict[str, Tensor]:
+    torch.default_generator.manual_seed(seed)
     with torch.no_grad(), _record_outputs(module, len(batch)) as outputs:
         module(*create_inputs(batch))
     return outputs
@@ -117,10 +117,10 @@ def _record_outputs(module: SplitModel, sample_count: int) -> Iterator[dict[str,
 
 def _create_mixing_error(module: SplitModel, name: str) -> InvalidInputError:
     return InvalidInputError(
-        f"{_describe_layer(module, name)} mixes the samples of a batch, so members' gradients would not be "
+        f"{describe_layer(module, name)} mixes the samples of a batch, so members' gradients would not be "
         "separable; use a per-sample layer such as LayerNorm or GroupNorm"
     )
 
 
-def _describe_layer(module: SplitModel, name: str) -> str:
+def describe_layer(module: SplitModel, name: str) -> str:
     return f"layer={name!r} ({type(module.get_submodule(name)).__name__})"

@@ -60,14 +60,19 @@ def describe_scorer_identity(model: FlatModel) -> str:
     return f"{version('guildhall')}/{model.digest}/{model.reference_output}/{model.precise_output}/{backend}"
 
 
+def get_path_prefix(directory: Path, model_identity: str) -> Path:
+    """Return the path, without a suffix, of the files of processes that can run each other's jobs."""
+    identity = f"{PEER_PROTOCOL.version}/{get_sharing_domain()}/{model_identity}"
+    return directory / hashlib.sha256(identity.encode()).hexdigest()[:16]
+
+
 def open_job_pipes(directory: Path, model_identity: str) -> dict[Priority, int]:
     """Return nonblocking descriptors. Only processes that can run each other's jobs get the same pipes."""
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    identity = f"{PEER_PROTOCOL.version}/{get_sharing_domain()}/{model_identity}"
-    prefix = hashlib.sha256(identity.encode()).hexdigest()[:16]
+    prefix = get_path_prefix(directory, model_identity)
     descriptors = {}
     for priority in Priority:
-        path = directory / f"{prefix}.{priority.value}"
+        path = prefix.with_suffix(f".{priority.value}")
         with contextlib.suppress(FileExistsError):
             os.mkfifo(path, 0o600)
         descriptors[priority] = os.open(path, os.O_RDWR | os.O_NONBLOCK)

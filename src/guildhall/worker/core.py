@@ -32,7 +32,7 @@ class WorkerCore:
         self._session_keys: tuple[SessionKey, ...] = ()
         self._sessions = sessions
         self._admission = admission
-        self._backend = backend
+        self.backend = backend
         self._sharing_domain = sharing_domain
         self._sent_status: WorkerStatus | None = None
         self._has_leaving_members = False
@@ -90,7 +90,7 @@ class WorkerCore:
             return []
         status = replace(
             self._sessions.build_status(self.epoch, self.control),
-            backend=self._backend,
+            backend=self.backend,
             sharing_domain=self._sharing_domain,
             trained_epoch=self._earlier_trained_epoch,
             is_loading=self._is_loading,

@@ -123,6 +123,12 @@ class WorkerServer:
             self._components.custodians.run(),
         )
 
+    def replace_backend(self, backend: str) -> None:
+        """Abort the uncommitted steps, which used the failed backend, and report the new one."""
+        self._core.backend = backend
+        if link := self._core.leader_link:
+            cast(Connection, link).close("compiled code differed from eager execution")
+
     async def _run_ticks(self) -> None:
         while True:
             await asyncio.sleep(TICK_SECONDS)

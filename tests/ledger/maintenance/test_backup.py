@@ -176,6 +176,7 @@ def test_restored_ledger_omits_only_the_versions_that_no_replica_has(tmp_path, b
 
     async def run_restored(replicas):
         await assert_exports_and_backs_up(replicas, tmp_path, sorted(set(range(11)) - {3}))
+        await replicas.wait_until_identical()
         await replicas.stop_replicas(REPLICA_NAMES[0])
         with pytest.raises(ExpiredError, match="backup of an earlier restore lacked it"):
             await replicas.client.get_weights(replicas.head, 3)

@@ -116,13 +116,20 @@ def compile_assembly(assembly: str, target: Target, has_variables: bool = False)
     engine = llvm.create_mcjit_compiler(module, machine)
     if directory := os.environ.get(CODE_CACHE_VARIABLE):
         key = repr((llvm.llvm_version_info, target.cpu, target.features, has_variables, assembly))
-        path = Path(directory) / f"{hashlib.sha256(key.encode()).hexdigest()}.o"
+        path = Path(directory) / f"{hashlib.sha256(key.encode()).hexdigest()}.code"
         engine.set_object_cache(
-            lambda _, code: write_file_atomically(path, code),
-            lambda _: path.read_bytes() if path.exists() else None,
+            lambda _, code: write_file_atomically(path, hashlib.sha256(code).digest() + code),
+            lambda _: _read_cached_code(path),
         )
     engine.finalize_object()
     return engine
+
+
+def _read_cached_code(path: Path) -> bytes | None:
+    """The file holds a SHA-256 and the code. After None, LLVM compiles the code and replaces the file."""
+    data, digest_size = path.read_bytes() if path.exists() else b"", hashlib.sha256().digest_size
+    code = data[digest_size:]
+    return code if hashlib.sha256(code).digest() == data[:digest_size] else None
 
 
 def allocate_aligned(size: int, dtype: FloatType) -> FloatArray:

@@ -71,10 +71,13 @@ class PostNormBackend(CompiledBackend):
         float32, float64 = get_encoder(self._model, np.float32), get_encoder(self._model, np.float64)
         if not (float32 and float64):
             return super().bind_batch(batch, sample_weights)
-        return EncoderBatch(self._model, [float32, float64], self._cache, batch, sample_weights)
+        bind_kernels = functools.partial(EncoderBatch, self._model, [float32, float64], self._cache)
+        return self._bind_checked_batch(bind_kernels, batch, sample_weights)
 
     def _runs_evaluation(self) -> bool:
-        return all(get_encoder(self._model, dtype) for dtype in (np.float32, np.float64))
+        return not self.has_failed and all(
+            get_encoder(self._model, dtype) for dtype in (np.float32, np.float64)
+        )
 
     def _get_visit_encoder(self) -> Encoder | None:
         """The kernels do not reproduce PyTorch's dropout masks, which a replay of the visit uses."""

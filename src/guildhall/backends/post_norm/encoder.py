@@ -9,6 +9,7 @@ import torch
 from numpy.typing import NDArray
 from torch import nn
 
+from guildhall.backends.compilation.ir import UnsupportedModelError
 from guildhall.backends.compilation.native import Target
 from guildhall.backends.interface import FloatArray
 from guildhall.backends.post_norm.codegen import Dimensions
@@ -29,8 +30,9 @@ class Encoder:
     """Thread-safe. All arrays have the dtype of target. weights is the flat vector or its encoder prefix."""
 
     def __init__(self, model: FlatModel, structure: PostNormStructure, target: Target) -> None:
+        _check_shapes(structure)
         self.dtype = target.dtype
-        self.has_dropout = structure.has_dropout
+        self.has_dropout = model.dropped_value_count > 0
         self._structure = structure
         norm = structure.embeddings.norm
         self._kernels = Kernels(Dimensions(len(norm.weight), structure.head_count, norm.eps), target)
@@ -230,6 +232,30 @@ class _Projection:
 
     def _get_factors(self, vector: FloatArray) -> tuple[FloatArray, FloatArray]:
         return vector[self._down].reshape(self._rank, -1), vector[self._up].reshape(-1, self._rank)
+
+
+def _check_shapes(structure: PostNormStructure) -> None:
+    """The kernels receive raw pointers, so another shape would corrupt memory instead of raising."""
+    embeddings = structure.embeddings
+    width = len(embeddings.norm.weight)
+    if width % structure.head_count:
+        raise UnsupportedModelError(f"{width=} is not a multiple of head_count={structure.head_count}")
+    tables = filter(None, (embeddings.words, embeddings.positions, embeddings.token_types))
+    shapes: list[tuple[torch.Tensor, tuple[int, ...]]] = [(x.weight, (len(x.weight), width)) for x in tables]
+    norms = [embeddings.norm]
+    for layer in structure.layers:
+        inner_width = len(layer.expansion.frozen.weight)
+        for projection, shape in [
+            *((part, (width, width)) for part in (layer.query, layer.key, layer.value, layer.output)),
+            (layer.expansion, (inner_width, width)),
+            (layer.contraction, (width, inner_width)),
+        ]:
+            shapes += (projection.frozen.weight, shape), (projection.frozen.bias, shape[:1])
+        norms += layer.attention_norm, layer.output_norm
+    shapes += [(tensor, (width,)) for norm in norms for tensor in (norm.weight, norm.bias)]
+    for tensor, expected in shapes:
+        if tensor.shape != expected:
+            raise UnsupportedModelError(f"a tensor has shape={tuple(tensor.shape)}; expected {expected}")
 
 
 def _convert_norm(norm: nn.LayerNorm, dtype: np.dtype[np.floating]) -> tuple[FloatArray, FloatArray]:

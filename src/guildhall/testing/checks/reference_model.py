@@ -29,6 +29,10 @@ class ReferenceModel:
         """module replaces the one that spec's factory builds."""
         self._spec = spec
         self._module = copy.deepcopy(build_model(spec).module if module is None else module).double()
+        for layer in self._module.modules():
+            # The default is the epsilon of the input's dtype, and the model is defined in float32.
+            if isinstance(layer, torch.nn.RMSNorm) and layer.eps is None:
+                layer.eps = torch.finfo(torch.float32).eps
         named_parameters = dict(self._module.named_parameters())
         self._parameters = [
             named_parameters[name]
