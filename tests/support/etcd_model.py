@@ -5,13 +5,13 @@ from dataclasses import dataclass, field
 from guildhall.ledger.etcd.generations import LogPosition, derive_member_id, get_first_term, split_cluster_id
 from guildhall.ledger.etcd.membership import AddMember, ClaimRemoval, Membership, RemoveMember
 
-LEDGER_ID = 7
+BOOTSTRAP_DIGEST = 7
 # A log is the tuple of its entries' terms. No term has two entries.
 BOOTSTRAP_LOG = (get_first_term(0),)
 
 
-def get_position(log):
-    return LogPosition(log[-1], len(log), LEDGER_ID) if log else None
+def get_position(log, ledger_id):
+    return LogPosition(log[-1], len(log), ledger_id) if log else None
 
 
 def _is_delivered(node, generator):

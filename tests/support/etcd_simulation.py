@@ -12,7 +12,7 @@ from guildhall.ledger.etcd.generations import derive_member_id, get_first_term, 
 from guildhall.ledger.etcd.guard import Guard, Inspect, Register, RunMember
 from guildhall.ledger.etcd.membership import MAX_STEP_COUNT, AddMember, plan_replacement_step
 from guildhall.ledger.etcd.messages import Phase, Report
-from tests.support.etcd_model import BOOTSTRAP_LOG, ModelCluster, get_position
+from tests.support.etcd_model import BOOTSTRAP_DIGEST, BOOTSTRAP_LOG, ModelCluster, get_position
 
 TICK_SECONDS = 0.1
 REQUEST_TIMEOUT_TICKS = 10
@@ -40,6 +40,7 @@ def create_topology(replica_count):
 class Disk:
     log: tuple[int, ...] = ()
     promised_generation: int = 0
+    ledger_id: int = BOOTSTRAP_DIGEST
 
 
 class Node:
@@ -63,7 +64,7 @@ class Node:
     def store_log(self, log):
         self.member_log = log
         self.old_disks.append(self.disk)
-        self.disk = replace(self.disk, log=log)
+        self.disk = replace(self.disk, log=log, ledger_id=split_cluster_id(self.member.cluster_id)[0])
 
     def run_tick(self):
         for poller in self.pollers:
@@ -102,14 +103,27 @@ class Node:
         yield from range(self.simulation.generator.randrange(3))
         if isinstance(task, Inspect):
             error = None if self._promise_generation(task.round_id.generation) else "disk full"
-            self.guard.handle_report(Report(get_position(self.disk.log), error))
+            if task.ledger_id is not None:
+                self._assign_ledger_id(task.ledger_id)
+            position = get_position(self.disk.log, self.disk.ledger_id)
+            digest = BOOTSTRAP_DIGEST if self.disk.log == BOOTSTRAP_LOG else None
+            self.guard.handle_report(Report(position, error, bootstrap_digest=digest))
         elif isinstance(task, Register | RunMember):
-            if self._promise_generation(split_cluster_id(task.cluster_id)[1]):
+            ledger_id, generation = split_cluster_id(task.cluster_id)
+            if isinstance(task, Register) and self.disk.log == BOOTSTRAP_LOG:
+                self._assign_ledger_id(ledger_id)
+            is_same_ledger = not self.disk.log or self.disk.ledger_id == ledger_id
+            if is_same_ledger and self._promise_generation(generation):
                 yield from (
                     self._register_member(task) if isinstance(task, Register) else self._run_member(task)
                 )
             if self.guard.task is task:
                 self.guard.handle_task_failure()
+
+    def _assign_ledger_id(self, ledger_id):
+        assert self.disk.log == BOOTSTRAP_LOG, "a used log was assigned another ledger ID"
+        if not self.is_disk_full:
+            self.disk = replace(self.disk, ledger_id=ledger_id)
 
     def _promise_generation(self, generation):
         if not self.is_disk_full:

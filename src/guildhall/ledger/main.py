@@ -34,7 +34,9 @@ async def _serve_ledger(config: LedgerConfig, port: int) -> None:
     supervisor = EtcdSupervisor(config)
     peers = ReplicaClient(config.topology.exclude_replica(config.name), config.tls)
     async with LedgerClient(config.topology, config.tls) as ledger, peers:
-        server = ReplicaServer(config, ledger.metadata, peers, lambda: supervisor.pause_reason)
+        server = ReplicaServer(
+            config, ledger.metadata, peers, lambda: supervisor.pause_reason, supervisor.is_ledger_confirmed
+        )
         with raise_first_error():
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(server.run(port))

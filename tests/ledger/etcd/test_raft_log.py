@@ -59,9 +59,10 @@ def test_torn_final_write_ends_the_log(tmp_path):
     path = write_segment(tmp_path, create_entry(1, 1), create_entry(1, 2, b"x" * 2000), create_entry(1, 3))
     content = path.read_bytes()
     unwritten_sector = content[:SECTOR_BYTES] + bytes(SECTOR_BYTES) + content[2 * SECTOR_BYTES :]
-    for torn_content in (unwritten_sector, content[:1000]):
+    for torn_content in (unwritten_sector, content[:1024].ljust(len(content), b"\0")):
         path.write_bytes(torn_content)
         assert read_log(tmp_path).position.index == 1
+        assert read_log(tmp_path).is_torn
 
 
 def test_changed_entry_is_corruption(tmp_path):

@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from guildhall.ledger.etcd.generations import LogPosition, get_first_term
 from guildhall.ledger.etcd.guard import Guard, Inspect, RunMember, Wait
@@ -23,6 +24,7 @@ SHORT, LONG, LOST = create_report(5), create_report(9), Report(None)
 LONG_BUT_FULL = create_report(9, storage_error="disk full")
 BOOTSTRAP = create_report(1, generation=0)
 FOREIGN = create_report(99, ledger_id=8)
+TORN = replace(SHORT, is_torn=True)
 
 
 @pytest.mark.parametrize(
@@ -44,6 +46,10 @@ FOREIGN = create_report(99, ledger_id=8)
         (3, [FOREIGN, LONG, SHORT], "b"),
         (3, [BOOTSTRAP, BOOTSTRAP, SHORT], "c"),
         (3, [BOOTSTRAP] * 3, "a"),
+        (3, [create_report(1, generation=0, ledger_id=ledger_id) for ledger_id in (1, 2, 3)], "c"),
+        (3, [TORN] * 3, "a"),
+        (5, [TORN, SHORT, SHORT, LONG], "d"),
+        (5, [TORN, TORN, SHORT, SHORT, LONG], "e"),
         (5, [LOST, SHORT, SHORT, LONG], "d"),
         (5, [LOST, LOST, SHORT, SHORT, LONG], "e"),
     ],
@@ -65,7 +71,10 @@ def test_seed_has_the_latest_usable_log(replica_count, reports, expected_name):
         (3, [SHORT, LONG_BUT_FULL, SHORT], r"working storage on b \(disk full\)"),
         (3, [LONG, LONG_BUT_FULL, LONG_BUT_FULL], "working storage on b .*, c"),
         (3, [BOOTSTRAP, BOOTSTRAP, LOST], "initialize and start c$"),
-        (3, [FOREIGN, BOOTSTRAP, BOOTSTRAP], "initialize and start a$"),
+        (3, [FOREIGN, BOOTSTRAP, BOOTSTRAP], "another, used one is on a: reattach its other disks"),
+        (3, [replace(BOOTSTRAP, bootstrap_digest=1), BOOTSTRAP, BOOTSTRAP], "initialize and start a$"),
+        (3, [BOOTSTRAP, BOOTSTRAP, replace(BOOTSTRAP, storage_error="disk full")], "working storage on c"),
+        (5, [TORN, TORN, SHORT, SHORT], "a, b end in an incomplete record.*start or reconnect e$"),
         (5, [BOOTSTRAP] * 4, "initialize and start e$"),
     ],
 )
@@ -138,3 +147,20 @@ def test_stalled_member_is_replaced_only_if_a_quorum_serves_without_it(serving_n
         guards["a"].handle_response(name, GetStatus(), guard.handle_request(GetStatus()))
     guards["a"].handle_stalled_start()
     assert guards["a"].task == expected_task
+
+
+def test_member_that_does_not_commit_has_a_pause_reason_although_every_guard_answers():
+    guards = {name: Guard(TOPOLOGY, name, "first", promised_generation=1) for name in "abc"}
+    for name, guard in guards.items():
+        guard.handle_registration(cluster_id=1, member_id=5)
+        guard.handle_probe(is_committed=True)
+        guard.handle_probe(is_committed=False)
+        guards["a"].handle_response(name, GetStatus(), guard.handle_request(GetStatus()))
+    guard = guards["a"]
+    guard.advance_time(3 * TOPOLOGY.failure_timeout_seconds)
+    assert guard.pause_reason == "the etcd member of a is not serving"
+    guard.handle_task_failure("address already in use")
+    assert guard.pause_reason == "the etcd member of a is not serving: address already in use"
+    guard.handle_registration(cluster_id=1, member_id=6)
+    guard.handle_probe(is_committed=True)
+    assert guard.pause_reason is None

@@ -19,6 +19,7 @@ from guildhall.ledger.etcd.verification import _read_revision_sums
 from guildhall.ledger.keyspace.transactions import Delete, Get, Put
 from tests.support.etcd import (
     COUNTER_KEY,
+    copy_directory,
     create_replica_endpoint,
     has_exited,
     retry_until_available,
@@ -117,9 +118,19 @@ async def test_disks_from_before_the_first_start_do_not_create_a_second_cluster(
     await cluster.increment_counter()
     await cluster.wait_until_serving(2)
     cluster.kill_replicas(0, 1, 2)
+    copy_directory(cluster.get_data_directory(1), cluster.directory / "current")
     cluster.restore_disk(0)
     cluster.restore_disk(1)
     cluster.start_replicas(0, 1, 2)
+    # A restore that omitted ledger-2 leaves the same disks.
+    await cluster.wait_for_output(0, "another, used one is on ledger-2")
+    with pytest.raises(UnavailableError):
+        await cluster.client.run_transaction([], [Get(COUNTER_KEY)])
+    cluster.kill_replicas(1)
+    cluster.erase_disk(1)
+    (cluster.directory / "current").rename(cluster.get_data_directory(1))
+    await cluster.start_and_wait(1)
+    await cluster.wait_until_serving(0)
     assert await cluster.read_counter() == 1
 
 

@@ -7,6 +7,7 @@ starts a new generation from the longest log.
     Wait, Inspect -> Register     a peer is serving
     Register      -> RunMember    etcd assigned a member ID
     not serving   -> Inspect      JoinRound with the current nonce and a higher generation
+    Inspect       -> Inspect      AssignLedgerId of that round
     Inspect       -> RunMember    StartGeneration of that round
     any           -> Wait         the task failed, or the member is obsolete or unresponsive
 """
@@ -18,6 +19,7 @@ from guildhall.config import ReplicaEndpoint, Topology
 from guildhall.errors import InvalidInputError
 from guildhall.ledger.etcd.generations import derive_member_id, split_cluster_id
 from guildhall.ledger.etcd.messages import (
+    AssignLedgerId,
     GetStatus,
     GuardRequest,
     JoinRound,
@@ -61,6 +63,8 @@ class Inspect:
     """With the member stopped, promise the generation durably, read the disk and call handle_report."""
 
     round_id: RoundId
+    # If set, it is stored in the bootstrap first.
+    ledger_id: int | None = None
 
 
 @dataclass(frozen=True)
@@ -99,7 +103,10 @@ class Guard:
         if name not in self._replicas:
             raise InvalidInputError(f"name={name!r} is not one of topology.replicas={list(self._replicas)}")
         self.replica = self._replicas[name]
-        self.pause_reason: str | None = None
+        self._blocked_reason: str | None = None
+        # The latest failure, and the time, since this replica's member last committed.
+        self._task_error: str | None = None
+        self._unavailable_duration = 0.0
         self._topology = topology
         self._nonces = (f"{incarnation}-{number}" for number in itertools.count())
         self._promised_generation = promised_generation
@@ -113,7 +120,9 @@ class Guard:
     def handle_request(self, request: GuardRequest) -> Status:
         if isinstance(request, JoinRound):
             self._join_round(request)
-        elif isinstance(request, StartGeneration) and self.task == Inspect(request.round_id):
+        elif isinstance(request, AssignLedgerId) and self.task == Inspect(request.round_id):
+            self._begin_task(Inspect(request.round_id, request.ledger_id), Phase.STOPPED)
+        elif isinstance(request, StartGeneration) and self._round_id == request.round_id:
             member_id = derive_member_id(request.cluster_id, self.replica.name)
             seeded_replicas = request.replicas if request.seed_name == self.replica.name else ()
             self._begin_task(RunMember(request.cluster_id, member_id, seeded_replicas), Phase.RUNNING)
@@ -122,7 +131,7 @@ class Guard:
             phase=self.phase,
             cluster_id=self.task.cluster_id if isinstance(self.task, RunMember) else None,
             promised_generation=self._promised_generation,
-            round_id=self.task.round_id if isinstance(self.task, Inspect) else None,
+            round_id=self._round_id,
             report=self._report,
             is_coordinating=self._round is not None,
             replicas=self._topology.replicas,
@@ -154,13 +163,16 @@ class Guard:
         if is_committed:
             self._has_served = True
             self._failure_count = 0
+            self._task_error = None
+            self._unavailable_duration = 0.0
 
     def handle_stalled_start(self) -> None:
         """Replace a member that votes but will not serve for seconds, unless a quorum needs its vote."""
         if len(self._get_serving_clusters()) >= self._topology.quorum_size:
             self._begin_task(Wait(), Phase.STOPPED)
 
-    def handle_task_failure(self) -> None:
+    def handle_task_failure(self, error: str | None = None) -> None:
+        self._task_error = error
         self._failure_count += 1
         self._begin_task(Wait(), Phase.STOPPED)
 
@@ -180,6 +192,18 @@ class Guard:
         self._recoverable_duration = self._recoverable_duration + duration if is_recoverable else 0.0
         if is_recoverable and self._recoverable_duration > self._get_round_delay():
             self._begin_round()
+
+    @property
+    def pause_reason(self) -> str | None:
+        """Why no recovery is possible, or else why this replica's member does not commit."""
+        if self._blocked_reason or self._unavailable_duration < PAUSE_REASON_DELAY:
+            return self._blocked_reason
+        cause = f": {self._task_error}" if self._task_error else ""
+        return f"the etcd member of {self.replica.name} is not serving{cause}"
+
+    @property
+    def _round_id(self) -> RoundId | None:
+        return self.task.round_id if isinstance(self.task, Inspect) else None
 
     @property
     def _backoff_factor(self) -> int:
@@ -258,9 +282,11 @@ class Guard:
         self._round = RecoveryRound(self._topology, RoundId(generation, next(self._nonces)), nonces)
 
     def _update_pause_reason(self, duration: float, *, is_available: bool) -> None:
+        if self.phase is not Phase.SERVING:
+            self._unavailable_duration += duration
         self._outage_duration = 0.0 if is_available else self._outage_duration + duration
         if self._outage_duration < PAUSE_REASON_DELAY:
-            self.pause_reason = None
+            self._blocked_reason = None
             return
         reports = {name: status.report for name, status in self._statuses.items() if status.report}
         try:
@@ -268,6 +294,6 @@ class Guard:
             # While reports are outstanding, the previous reason remains.
             if len(reports) == len(self._statuses):
                 choose_seed(self._topology, reports)
-                self.pause_reason = None
+                self._blocked_reason = None
         except RecoveryBlockedError as error:
-            self.pause_reason = str(error)
+            self._blocked_reason = str(error)

@@ -1,15 +1,19 @@
 """Executes the guard's tasks on the local disk and etcd process."""
 
 import asyncio
+import contextlib
 import logging
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from concurrent.futures import Executor
 from dataclasses import replace
 from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
+import msgspec
+
 from guildhall.config import LedgerConfig, ReplicaEndpoint
 from guildhall.errors import ConflictError, IntegrityError, UnavailableError
+from guildhall.ledger.etcd.bootstrap import DIGEST_KEY
 from guildhall.ledger.etcd.gateway import FIRST_KEY, Gateway, create_session, format_address, get_client_url
 from guildhall.ledger.etcd.generations import split_cluster_id
 from guildhall.ledger.etcd.guard import MAX_BACKOFF_FACTOR, Inspect, Register, RunMember
@@ -20,6 +24,8 @@ from guildhall.ledger.etcd.quota import deactivate_space_alarms
 from guildhall.ledger.etcd.raft_log import RaftLog, create_seed_log, is_publication_in_snapshot
 from guildhall.ledger.etcd.storage import MemberStorage
 from guildhall.ledger.etcd.verification import isolate_log, verify_database
+from guildhall.ledger.etcd.wal_end import WalEndRecorder
+from guildhall.ledger.keyspace.transactions import Get
 from guildhall.transport.tls import create_tls_context
 
 T = TypeVar("T")
@@ -28,6 +34,7 @@ Arguments = TypeVarTuple("Arguments")
 PROBE_INTERVAL_SECONDS = 0.5
 PROBE_RETRY_SECONDS = 0.05
 STALLED_START_SECONDS = 0.3
+WAL_END_INTERVAL_SECONDS = 0.5
 MAINTENANCE_INTERVAL_SECONDS = 10
 MAINTENANCE_TIMEOUT_SECONDS = 60
 
@@ -40,6 +47,7 @@ class MemberRunner:
     def __init__(
         self, config: LedgerConfig, replica: ReplicaEndpoint, binary: Path, disk_executor: Executor
     ) -> None:
+        self.is_ledger_confirmed = asyncio.Event()
         self._config = config
         self._replica = replica
         self._binary = binary
@@ -50,30 +58,32 @@ class MemberRunner:
 
     async def inspect_storage(self, task: Inspect) -> Report:
         log = await self._run_on_disk(self._storage.read_log)
-        position = log.position if log else None
         try:
             await self._run_on_disk(self._storage.prepare_generation, task.round_id.generation)
+            if task.ledger_id is not None:
+                log = await self._assign_ledger_id(task.ledger_id)
             # Until any member can have a snapshot, a seed rebuilds the database from its checksummed log.
             if log and log.position.generation and log.position.index >= SNAPSHOT_ENTRY_COUNT:
                 return await self._inspect_database(log, task.round_id.generation)
         except (OSError, UnavailableError) as error:
-            return Report(position, storage_error=str(error))
-        return Report(position)
+            return msgspec.structs.replace(_create_report(log), storage_error=str(error))
+        return _create_report(log)
 
     async def register_member(self, task: Register) -> int:
         """Return the new member ID. A replica that cannot write fails before it changes the membership."""
         ledger_id, generation = split_cluster_id(task.cluster_id)
         log = await self._run_on_disk(self._storage.read_log)
-        if log and log.position.ledger_id != ledger_id:
-            raise ConflictError(
-                f"data_directory={self._config.data_directory} belongs to another ledger than "
-                f"{task.peer.name} does: correct the path, or run `guildhall ledger replace`"
-            )
-        await self._run_on_disk(self._storage.prepare_generation, generation)
-        # A replaced machine that returns with its old address and data must not evict its replacement.
-        allow_address_change = task.is_address_known or log is None
         async with create_session(create_tls_context(self._config.tls, is_server=False)) as session:
             gateway = Gateway(session, get_client_url(task.peer), task.timeout_seconds)
+            # A disk from before the ledger's first start lacks only the ID.
+            if log and log.bootstrap_digest is not None:
+                stored = (await gateway.run_transaction((), [Get(DIGEST_KEY)])).values.get(DIGEST_KEY)
+                if stored and int(stored.value) == log.bootstrap_digest:
+                    log = await self._assign_ledger_id(ledger_id)
+            self._confirm_ledger(log, ledger_id)
+            await self._run_on_disk(self._storage.prepare_generation, generation)
+            # A replaced machine that returns with its old address and data must not evict its replacement.
+            allow_address_change = task.is_address_known or log is None
             replacement = MemberReplacement(gateway, self._config.topology, self._replica, task.cluster_id)
             return await replacement.register_member(allow_address_change=allow_address_change)
 
@@ -81,13 +91,16 @@ class MemberRunner:
         self, task: RunMember, handle_probe: Callable[[bool], None], handle_stalled_start: Callable[[], None]
     ) -> None:
         """Run etcd until it exits or is found corrupt. handle_probe is told whether each probe committed."""
-        directory = await self._run_on_disk(self._create_directory, task)
+        log = await self._run_on_disk(self._storage.read_log)
+        self._confirm_ledger(log, split_cluster_id(task.cluster_id)[0])
+        directory = await self._run_on_disk(self._create_directory, task, log)
         context = create_tls_context(self._config.tls, is_server=False)
         # The certificate names the advertised host, but the local member is dialed at listen_host.
         context.check_hostname = False
         url = f"https://{format_address(self._config.listen_host, self._replica.etcd_client_port)}"
         options = create_member_options(self._config, self._replica)
         async with (
+            self._record_wal_end(directory),
             run_etcd(self._binary, directory, options) as process,
             create_session(context) as session,
             asyncio.TaskGroup() as tasks,
@@ -104,6 +117,41 @@ class MemberRunner:
                     has_committed.set()
                 await process.monitor_exit(PROBE_INTERVAL_SECONDS if is_committed else PROBE_RETRY_SECONDS)
 
+    async def _assign_ledger_id(self, ledger_id: int) -> RaftLog | None:
+        await self._run_on_disk(self._storage.assign_ledger_id, ledger_id)
+        return await self._run_on_disk(self._storage.read_log)
+
+    def _confirm_ledger(self, log: RaftLog | None, ledger_id: int) -> None:
+        """Raise ConflictError if log is of another ledger, since a new member would replace that log."""
+        if log and log.position.ledger_id != ledger_id:
+            raise ConflictError(
+                f"data_directory={self._config.data_directory} belongs to another ledger than the other "
+                "replicas, or is from before a restore: correct the path, or run `guildhall ledger replace`"
+            )
+        self.is_ledger_confirmed.set()
+
+    @contextlib.asynccontextmanager
+    async def _record_wal_end(self, directory: Path) -> AsyncIterator[None]:
+        """Record the end of the member's log periodically, and once more on exit."""
+        recorder = WalEndRecorder(directory)
+
+        async def record_end() -> None:
+            # After a failure, the previous record is still a valid lower bound.
+            with contextlib.suppress(OSError):
+                await self._run_on_disk(recorder.record_end)
+
+        async def record_periodically() -> None:
+            while True:
+                await record_end()
+                await asyncio.sleep(WAL_END_INTERVAL_SECONDS)
+
+        task = asyncio.create_task(record_periodically())
+        try:
+            yield
+        finally:
+            task.cancel()
+            await record_end()
+
     async def _inspect_database(self, log: RaftLog, generation: int) -> Report:
         directory = await self._run_on_disk(self._storage.create_scratch_directory, isolate_log(log))
         try:
@@ -113,21 +161,22 @@ class MemberRunner:
             await self._run_on_disk(self._storage.prepare_generation, generation)
             logger.error("the etcd database is corrupt: %s", error)
             return Report(None)
-        return Report(log.position, revision_sums=revision_sums, last_indexes=log.get_last_indexes())
+        return msgspec.structs.replace(
+            _create_report(log), revision_sums=revision_sums, last_indexes=log.get_last_indexes()
+        )
 
-    def _create_directory(self, task: RunMember) -> Path:
+    def _create_directory(self, task: RunMember, log: RaftLog | None) -> Path:
         self._storage.prepare_generation(split_cluster_id(task.cluster_id)[1])
         if not task.seeded_replicas:
-            return self._storage.create_member_directory(self._create_joining_log(task))
-        log = self._storage.read_log()
+            return self._storage.create_member_directory(self._create_joining_log(task, log))
         if log is None:
             raise IntegrityError("the log became unreadable after it was reported")
         seed_log = create_seed_log(log, task.cluster_id, task.member_id, task.seeded_replicas)
         return self._storage.create_member_directory(seed_log)
 
-    def _create_joining_log(self, task: RunMember) -> RaftLog:
+    def _create_joining_log(self, task: RunMember, log: RaftLog | None) -> RaftLog:
         """Return an empty log, or the snapshot that a stalled member has just received from this cluster."""
-        if (stalled := self._stalled_task) and (log := self._storage.read_log()):
+        if (stalled := self._stalled_task) and log:
             is_reusable = (log.cluster_id, log.member_id) == (task.cluster_id, stalled.member_id)
             if is_reusable:
                 return replace(log, member_id=task.member_id, entries={})
@@ -176,3 +225,9 @@ class MemberRunner:
 
     async def _run_on_disk(self, function: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._disk_executor, function, *arguments)
+
+
+def _create_report(log: RaftLog | None) -> Report:
+    if log is None:
+        return Report(None)
+    return Report(log.position, is_torn=log.is_torn, bootstrap_digest=log.bootstrap_digest)

@@ -28,6 +28,10 @@ class Report(Struct, frozen=True):
     revision_sums: dict[int, int] = {}
     # The log's last index in each term since its snapshot.
     last_indexes: dict[int, int] = {}
+    # Whether the log ends in an incomplete record. Damage to the last records can have the same form.
+    is_torn: bool = False
+    # Bootstrap.digest if position is of generation 0.
+    bootstrap_digest: int | None = None
 
 
 class Phase(Enum):
@@ -63,6 +67,13 @@ class JoinRound(Struct, frozen=True, tag=True):
     nonce: str
 
 
+class AssignLedgerId(Struct, frozen=True, tag=True):
+    """Store ledger_id in the bootstrap and report again. Sent once all replicas have reported a bootstrap."""
+
+    round_id: RoundId
+    ledger_id: int
+
+
 class ConfirmRound(Struct, frozen=True, tag=True):
     """Has no effect. It is sent only after all reports arrived, so its response is known to be later."""
 
@@ -78,4 +89,4 @@ class StartGeneration(Struct, frozen=True, tag=True):
     replicas: tuple[ReplicaEndpoint, ...]
 
 
-GuardRequest = GetStatus | JoinRound | ConfirmRound | StartGeneration
+GuardRequest = GetStatus | JoinRound | AssignLedgerId | ConfirmRound | StartGeneration

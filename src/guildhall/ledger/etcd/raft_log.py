@@ -24,10 +24,10 @@ from guildhall.ledger.etcd.generations import (
     split_cluster_id,
 )
 from guildhall.ledger.etcd.protobuf import Fields, encode_fields
-from guildhall.ledger.etcd.wal import RecordType, WalReader, write_records
+from guildhall.ledger.etcd.wal import WAL_PATH, RecordType, WalReader, write_records
+from guildhall.ledger.etcd.wal_end import read_wal_end, write_wal_end
 from guildhall.system.durable_files import PRIVATE_FILE_MODE, create_directory, write_file_atomically
 
-WAL_PATH = Path("member/wal")
 SNAPSHOT_PATH = Path("member/snap")
 _NORMAL_ENTRY, _MEMBERSHIP_ENTRY = 0, 1
 _ADD_MEMBER, _REMOVE_MEMBER = 0, 1
@@ -51,6 +51,9 @@ class RaftLog:
     snapshot_files: tuple[Path, ...] = ()
     # By index, in ascending order.
     entries: dict[int, Entry] = field(default_factory=dict)
+    # Both describe the file that the log was read from; see Report.
+    is_torn: bool = field(default=False, compare=False)
+    bootstrap_digest: int | None = field(default=None, compare=False)
 
     @property
     def position(self) -> LogPosition:
@@ -80,11 +83,13 @@ class RaftLog:
 def create_bootstrap_log(bootstrap: Bootstrap) -> RaftLog:
     """Return a log of generation 0 that has no members and writes the initial keys."""
     entries = {}
-    for index, (key, value) in enumerate(bootstrap.key_values.items(), start=1):
+    for index, (key, value) in enumerate(bootstrap.create_key_values().items(), start=1):
         put = encode_fields({1: key.encode(), 2: append_checksum(key, value)})  # PutRequest
         request = encode_fields({4: put, 100: encode_fields({1: index})})  # InternalRaftRequest
         entries[index] = Entry(_NORMAL_ENTRY, get_first_term(0), request)
-    return RaftLog(create_cluster_id(bootstrap.ledger_id, 0), entries=entries)
+    return RaftLog(
+        create_cluster_id(bootstrap.ledger_id, 0), entries=entries, bootstrap_digest=bootstrap.digest
+    )
 
 
 def create_seed_log(
@@ -127,7 +132,7 @@ def write_log(member_directory: Path, log: RaftLog) -> None:
         write_file_atomically(
             member_directory / SNAPSHOT_PATH / path.name, path.read_bytes(), PRIVATE_FILE_MODE
         )
-    write_records(member_directory / WAL_PATH, _encode_records(log))
+    write_wal_end(member_directory, write_records(member_directory / WAL_PATH, _encode_records(log)))
 
 
 def _encode_records(log: RaftLog) -> Iterable[tuple[RecordType, bytes]]:
@@ -140,7 +145,7 @@ def _encode_records(log: RaftLog) -> Iterable[tuple[RecordType, bytes]]:
 
 def read_log(member_directory: Path) -> RaftLog:
     """Read the data directory of a stopped member. Raises IntegrityError if it is corrupt or incomplete."""
-    wal = WalReader(member_directory / WAL_PATH)
+    wal = WalReader(member_directory / WAL_PATH, read_wal_end(member_directory))
     metadata = wal.read_message(RecordType.METADATA)
     log = RaftLog(cluster_id=metadata.get_integer(2), member_id=metadata.get_integer(1))
     for record_type, data in wal.read_records(_find_first_needed_record(wal)):
@@ -148,6 +153,7 @@ def read_log(member_directory: Path) -> RaftLog:
             _append_entry(log, Fields(data))
         elif record_type == RecordType.SNAPSHOT:
             _install_snapshot(log, Fields(data))
+    log.is_torn = wal.is_torn
     expected_indexes = range(log.snapshot_index + 1, log.snapshot_index + 1 + len(log.entries))
     if not log.member_id or list(log.entries) != list(expected_indexes):
         raise IntegrityError(

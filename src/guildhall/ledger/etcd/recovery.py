@@ -1,5 +1,6 @@
 """The coordinator's side of a recovery round, without I/O. docs/ledger.md has the safety argument."""
 
+import zlib
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 
@@ -7,6 +8,7 @@ from guildhall.config import Topology
 from guildhall.errors import UnavailableError
 from guildhall.ledger.etcd.generations import LogPosition, create_cluster_id
 from guildhall.ledger.etcd.messages import (
+    AssignLedgerId,
     ConfirmRound,
     GetStatus,
     GuardRequest,
@@ -48,25 +50,44 @@ def choose_seed(topology: Topology, reports: Mapping[str, Report]) -> tuple[str,
     check_participants(topology, reports)
     positions = _exclude_corrupt_databases(reports, _get_comparable_positions(reports))
     needed_names = _join_names(_get_other_names(topology, positions))
+    # Initializing again would replace a ledger that has been used with an empty one.
+    used_names = [name for name, report in reports.items() if report.position and report.position.generation]
     if len(positions) < topology.quorum_size:
-        # Initializing again would replace a ledger that has been used with an empty one.
-        is_used = any(position.generation for position in positions.values())
-        remedy = "restore a backup on" if is_used else "initialize or restore"
+        remedy = "restore a backup on" if used_names else "initialize or restore"
         raise RecoveryBlockedError(
             f"a safe recovery needs this ledger's data on {topology.quorum_size} replicas, but it is absent "
             f"or corrupt on {needed_names}: reattach their disks, or {remedy} every replica"
         )
+    _check_torn_logs(topology, reports, positions)
     last_position = max(positions.values())
-    if last_position.generation == 0 and needed_names:
+    is_new = last_position.generation == 0
+    if is_new and used_names:
+        raise RecoveryBlockedError(
+            f"a new or restored ledger is on {_join_names(positions)}, and another, used one is on "
+            f"{_join_names(used_names)}: reattach its other disks, or restore a backup on every replica"
+        )
+    if is_new and needed_names:
         raise RecoveryBlockedError(
             f"a new ledger needs every replica, initialized identically: initialize and start {needed_names}"
         )
     errors = {name: report.storage_error for name, report in reports.items() if report.storage_error}
     seed_names = {name for name, position in positions.items() if position == last_position} - errors.keys()
-    if not seed_names or len(reports) - len(errors) < topology.quorum_size:
+    min_working_count = len(topology.replicas) if is_new else topology.quorum_size
+    if not seed_names or len(reports) - len(errors) < min_working_count:
         causes = _join_names(f"{name} ({error})" for name, error in errors.items())
         raise RecoveryBlockedError(f"recovery needs working storage on {causes}")
     return min(seed_names), last_position
+
+
+def _check_torn_logs(topology: Topology, reports: Mapping[str, Report], names: Collection[str]) -> None:
+    """A torn log among names counts as damaged while an absent replica could hold its lost entries."""
+    torn_names = [name for name in names if reports[name].is_torn]
+    absent_names = _get_other_names(topology, reports)
+    if absent_names and len(names) - len(torn_names) < topology.quorum_size:
+        raise RecoveryBlockedError(
+            f"the logs of {_join_names(torn_names)} end in an incomplete record, so a safe recovery needs "
+            f"every replica: start or reconnect {_join_names(absent_names)}"
+        )
 
 
 def _exclude_corrupt_databases(
@@ -101,9 +122,15 @@ def _covers_position(report: Report, position: LogPosition, revision: int) -> bo
 def _get_comparable_positions(reports: Mapping[str, Report]) -> dict[str, LogPosition]:
     """Return the positions in the ledger that most replicas hold. Another ledger's data counts as lost."""
     positions = {name: report.position for name, report in sorted(reports.items()) if report.position}
-    counts = Counter(position.ledger_id for position in positions.values())
-    ledger_id = max(counts, key=counts.__getitem__, default=None)
-    return {name: position for name, position in positions.items() if position.ledger_id == ledger_id}
+    # An interrupted assignment leaves equal bootstraps with different ledger IDs.
+    is_used = any(position.generation for position in positions.values())
+    identifiers = {
+        name: position.ledger_id if is_used else reports[name].bootstrap_digest
+        for name, position in positions.items()
+    }
+    counts = Counter(identifiers.values())
+    identifier = max(counts, key=counts.__getitem__, default=None)
+    return {name: position for name, position in positions.items() if identifiers[name] == identifier}
 
 
 def _get_other_names(topology: Topology, names: Collection[str]) -> list[str]:
@@ -119,6 +146,9 @@ class RecoveryRound:
 
     The confirmation proves that all reporters were stopped at one instant. Members never restart, so no
     earlier generation can commit after it. nonces holds each participant's Status.nonce.
+
+    Before a ledger's first generation, all replicas store a new ledger ID, which is as random as the round's
+    nonce. A replica that misses the start of that generation thus still belongs to the ledger.
     """
 
     def __init__(self, topology: Topology, round_id: RoundId, nonces: Mapping[str, str]) -> None:
@@ -126,6 +156,7 @@ class RecoveryRound:
         self._round_id = round_id
         self._nonces = dict(nonces)
         self._reports: dict[str, Report] = {}
+        self._assignment: AssignLedgerId | None = None
         self._decision: StartGeneration | None = None
         self._unconfirmed_names: set[str] = set()
         self._elapsed_seconds = 0.0
@@ -138,7 +169,7 @@ class RecoveryRound:
         if name not in self._nonces:
             return GetStatus()
         if self._decision is None:
-            return JoinRound(self._round_id, self._nonces[name])
+            return self._assignment or JoinRound(self._round_id, self._nonces[name])
         return ConfirmRound(self._round_id) if self._unconfirmed_names else self._decision
 
     def handle_response(self, name: str, request: GuardRequest, status: Status | None) -> None:
@@ -178,6 +209,10 @@ class RecoveryRound:
         if position.generation >= self._round_id.generation:
             # Promises were lost. Guard.handle_report restores them for the next round.
             self._nonces.clear()
+            return
+        if position.generation == 0 and self._assignment is None:
+            self._assignment = AssignLedgerId(self._round_id, zlib.crc32(self._round_id.nonce.encode()))
+            self._reports.clear()
             return
         cluster_id = create_cluster_id(position.ledger_id, self._round_id.generation)
         self._decision = StartGeneration(self._round_id, cluster_id, seed_name, self._topology.replicas)

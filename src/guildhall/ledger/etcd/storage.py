@@ -3,11 +3,17 @@
 import errno
 import logging
 import shutil
+import time
 from collections.abc import Iterable
 from pathlib import Path
 
 from guildhall.errors import IntegrityError
-from guildhall.ledger.etcd.bootstrap import BOOTSTRAP_FILE_NAME, read_bootstrap
+from guildhall.ledger.etcd.bootstrap import (
+    BOOTSTRAP_FILE_NAME,
+    LedgerIdentity,
+    read_bootstrap,
+    write_identity,
+)
 from guildhall.ledger.etcd.promise import ETCD_DIRECTORY_NAME, read_promise, write_promise
 from guildhall.ledger.etcd.raft_log import SNAPSHOT_PATH, RaftLog, create_bootstrap_log, read_log, write_log
 from guildhall.ledger.etcd.wal import SEGMENT_BYTES
@@ -40,6 +46,10 @@ class MemberStorage:
 
     def read_promise(self) -> int:
         return read_promise(self._data_directory)
+
+    def assign_ledger_id(self, ledger_id: int) -> None:
+        """Durably make the bootstrap part of the ledger with ledger_id."""
+        write_identity(self._directory / BOOTSTRAP_FILE_NAME, LedgerIdentity(ledger_id, int(time.time())))
 
     def prepare_generation(self, generation: int) -> None:
         """Durably promise generation and delete superseded data. Raises OSError if no new member fits."""

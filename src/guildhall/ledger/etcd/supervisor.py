@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import secrets
+import textwrap
 from concurrent.futures import ThreadPoolExecutor
 
 from guildhall.config import Endpoint, LedgerConfig, ReplicaEndpoint
@@ -24,6 +25,8 @@ SERVING_POLL_INTERVAL_SECONDS = 0.5
 # In units of Topology.failure_timeout_seconds. Commits do not depend on it, so it is generous.
 PEER_TIMEOUT_FACTOR = 2
 PEER_ROLE = "ledger"
+# The output of an etcd process that exited can end in a long stack trace.
+MAX_ERROR_LENGTH = 400
 
 logger = logging.getLogger(__name__)
 
@@ -43,8 +46,13 @@ class EtcdSupervisor:
 
     @property
     def pause_reason(self) -> str | None:
-        """Why etcd cannot commit until a named replica returns or the operator acts; otherwise None."""
+        """Why the local etcd member has been unable to commit for some seconds; otherwise None."""
         return self._guard.pause_reason
+
+    @property
+    def is_ledger_confirmed(self) -> asyncio.Event:
+        """Set once the data directory is known not to belong to another ledger than the other replicas."""
+        return self._runner.is_ledger_confirmed
 
     @property
     def _tick_seconds(self) -> float:
@@ -138,4 +146,4 @@ class EtcdSupervisor:
         except* (GuildhallError, OSError) as errors:
             logger.warning("etcd guard task %s failed: %s", type(task).__name__, errors.exceptions[0])
             if self._guard.task is task:
-                self._guard.handle_task_failure()
+                self._guard.handle_task_failure(textwrap.shorten(str(errors.exceptions[0]), MAX_ERROR_LENGTH))
