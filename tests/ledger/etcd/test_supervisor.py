@@ -331,3 +331,15 @@ async def test_replica_returns_from_a_long_pause_as_another_is_paused(cluster):
         cluster.signal_replica(1, signal.SIGSTOP)
     await cluster.increment_counter()
     assert await cluster.read_counter() == 2
+
+
+@with_etcd_cluster()
+async def test_replica_that_cannot_reach_the_peer_ports_changes_no_membership(cluster):
+    expected_ids = {member["ID"] for member in await list_members(cluster, 0)}
+    cluster.kill_replicas(2)
+    *peers, replica = cluster.topology.replicas
+    peers = [replace(peer, etcd_peer_port=create_replica_endpoint(peer.name).port) for peer in peers]
+    cluster.topology = replace(cluster.topology, replicas=(*peers, replica))
+    cluster.start_replicas(2)
+    await cluster.wait_for_output(2, "cannot connect to etcd_peer_port")
+    assert {member["ID"] for member in await list_members(cluster, 0)} == expected_ids

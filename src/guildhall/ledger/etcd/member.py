@@ -82,6 +82,7 @@ class MemberRunner:
                     log = await self._assign_ledger_id(ledger_id)
             self._confirm_ledger(log, ledger_id)
             await self._run_on_disk(self._storage.prepare_generation, generation)
+            await _check_peer_port(task.peer, task.timeout_seconds)
             # A replaced machine that returns with its old address and data must not evict its replacement.
             allow_address_change = task.is_address_known or log is None
             replacement = MemberReplacement(gateway, self._config.topology, self._replica, task.cluster_id)
@@ -225,6 +226,18 @@ class MemberRunner:
 
     async def _run_on_disk(self, function: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._disk_executor, function, *arguments)
+
+
+async def _check_peer_port(peer: ReplicaEndpoint, timeout_seconds: float) -> None:
+    """etcd blocks for seconds while it removes a member whose packets are dropped."""
+    try:
+        async with asyncio.timeout(timeout_seconds):
+            _, writer = await asyncio.open_connection(peer.host, peer.etcd_peer_port)
+    except OSError as error:
+        raise UnavailableError(
+            f"cannot connect to etcd_peer_port={peer.etcd_peer_port} of {peer.name}"
+        ) from error
+    writer.close()
 
 
 def _create_report(log: RaftLog | None) -> Report:

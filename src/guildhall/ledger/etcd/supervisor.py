@@ -11,6 +11,7 @@ from guildhall.config import Endpoint, LedgerConfig, ReplicaEndpoint
 from guildhall.errors import GuildhallError
 from guildhall.formats.wire.protocols import GUARD_PROTOCOL
 from guildhall.ledger.etcd.binary import find_etcd_binary
+from guildhall.ledger.etcd.disk_reserve import DiskReserve
 from guildhall.ledger.etcd.guard import Guard, Inspect, Register, RunMember, Task
 from guildhall.ledger.etcd.member import MemberRunner
 from guildhall.ledger.etcd.messages import GuardRequest, Phase, Status
@@ -64,6 +65,7 @@ class EtcdSupervisor:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._serve_peers())
                 tasks.create_task(self._advance_clock())
+                tasks.create_task(self._maintain_disk_reserve())
                 for replica in self._config.topology.replicas:
                     if replica.name != self._config.name:
                         tasks.create_task(self._poll_peer(replica))
@@ -118,6 +120,14 @@ class EtcdSupervisor:
             if self._guard.pause_reason not in (None, previous_reason):
                 logger.warning("%s", self._guard.pause_reason)
             await asyncio.sleep(self._tick_seconds)
+
+    async def _maintain_disk_reserve(self) -> None:
+        reserve = DiskReserve(self._config.data_directory, self._config.min_free_bytes)
+        with contextlib.closing(reserve):
+            while True:
+                with contextlib.suppress(OSError):
+                    await asyncio.to_thread(reserve.update_size, self._guard.phase is Phase.SERVING)
+                await asyncio.sleep(SERVING_TICK_SECONDS)
 
     async def _execute_task(self, task: Task) -> None:
         """Pass the results of task to the guard, unless the guard has begun another task meanwhile."""
