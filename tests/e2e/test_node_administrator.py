@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from guildhall.client import Client
 from guildhall.cluster.spec import MemberSpec
 from guildhall.config import AgentConfig, ApiConfig, load_config, write_config
+from guildhall.data.sources import open_dataset
 from guildhall.errors import ConflictError, PermissionDeniedError
 from guildhall.formats.wire.protocols import WireProtocol
 from guildhall.member.enrollment import enroll_node
@@ -169,6 +170,7 @@ def test_preflight_with_another_model_fails_and_preserves_the_index(cluster, tmp
         disclosure="members",
     )
     assert get_failures(run_preflight(config)) == {}
+    open_dataset(config.data, config.model, config.data_directory)
     (index_file,) = tmp_path.glob("*/catalog")
 
     failures = get_failures(run_preflight(replace(config, model=replace(config.model, sequence_length=9))))

@@ -2,13 +2,16 @@
 
 import asyncio
 import logging
+import threading
 import time
 from collections.abc import Callable, Coroutine
+from concurrent.futures import Future
 
 from guildhall.agent.indexing import supervise_indexer
 from guildhall.config import AgentConfig, FileSource
-from guildhall.data.file_dataset import DatasetChangedError, FileDataset
+from guildhall.data.file_dataset import FileDataset
 from guildhall.data.index.catalog import Catalog
+from guildhall.data.index.changes import ChangeDetector, DatasetChangedError
 from guildhall.data.sources import Dataset, open_dataset
 
 CATALOG_POLL_SECONDS = 0.25
@@ -29,11 +32,12 @@ async def serve_datasets(config: AgentConfig, serve_dataset: DatasetServer) -> N
         await serve_dataset(open_dataset(config.data, config.model, config.data_directory))
         return
     catalog = Catalog(config.data.paths, config.model, config.data_directory)
+    detector = ChangeDetector()
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(supervise_indexer(config, config.data))
         while True:
             try:
-                await _serve_current_state(catalog, serve_dataset)
+                await _serve_current_state(catalog, detector, serve_dataset)
             except* DatasetChangedError as errors:
                 error: BaseException = errors
                 while isinstance(error, BaseExceptionGroup):
@@ -53,17 +57,48 @@ def is_report_due(catalog: Catalog, dataset: FileDataset, elapsed_seconds: float
     )
 
 
-async def _serve_current_state(catalog: Catalog, serve_dataset: DatasetServer) -> None:
+async def _serve_current_state(
+    catalog: Catalog, detector: ChangeDetector, serve_dataset: DatasetServer
+) -> None:
     # A complete index without samples is served too, so that the ledger shows that the node has no data.
     await _wait_for_catalog(catalog, lambda: catalog.sample_count > 0 or catalog.progress.is_complete)
+    # The index may predate the configuration or an edit, and the indexer may be busy or unable to write.
+    await _require_current_files(catalog, detector)
     dataset = FileDataset(catalog, catalog.sample_count)
     start_time = time.monotonic()
     async with asyncio.TaskGroup() as tasks:
         service = tasks.create_task(serve_dataset(dataset))
+        monitor = tasks.create_task(_monitor_files(catalog, detector))
         await _wait_for_catalog(
             catalog, lambda: is_report_due(catalog, dataset, time.monotonic() - start_time)
         )
         service.cancel()
+        monitor.cancel()
+
+
+async def _monitor_files(catalog: Catalog, detector: ChangeDetector) -> None:
+    while True:
+        await asyncio.sleep(max(CATALOG_POLL_SECONDS, detector.next_check_time - time.monotonic()))
+        await _require_current_files(catalog, detector)
+
+
+async def _require_current_files(catalog: Catalog, detector: ChangeDetector) -> None:
+    if not catalog.sample_count:
+        return
+    files, segments = dict(catalog.files), list(catalog.segments)
+    result: Future[None] = Future()
+    result.set_running_or_notify_cancel()
+
+    def check_files() -> None:
+        try:
+            detector.require_current_files(catalog.paths, files, segments)
+            result.set_result(None)
+        except Exception as error:
+            result.set_exception(error)
+
+    # An executor's thread would delay the exit of the process until it has read a large file.
+    threading.Thread(target=check_files, daemon=True).start()
+    await asyncio.wrap_future(result)
 
 
 async def _wait_for_catalog(catalog: Catalog, predicate: Callable[[], bool]) -> None:

@@ -11,6 +11,7 @@ import time
 
 from guildhall.config import AgentConfig, FileSource
 from guildhall.data.index.catalog import Catalog
+from guildhall.data.index.changes import ChangeDetector, DatasetChangedError
 from guildhall.data.index.indexer import Indexer, choose_process_count
 from guildhall.data.index.report import create_progress_reporter, describe_usage, list_problems
 from guildhall.errors import GuildhallError
@@ -74,14 +75,26 @@ def _run_indexer(config: AgentConfig, source: FileSource, parent_pid: int) -> No
 
 
 def _poll_files(catalog: Catalog) -> None:
-    indexer = Indexer(catalog, choose_process_count(), create_progress_reporter(logger.info))
+    report_progress = create_progress_reporter(logger.info)
+    detector = ChangeDetector()
+
+    def check_progress(catalog: Catalog) -> None:
+        """End a long pass over an index that the agent no longer serves."""
+        report_progress(catalog)
+        if catalog.sample_count and time.monotonic() >= detector.next_check_time:
+            detector.require_current_files(catalog.paths, catalog.files, catalog.segments)
+
+    indexer = Indexer(catalog, choose_process_count(), check_progress)
     schedule = GrowthSchedule()
     logged_version = None
     logged_problems: list[str] = []
     while True:
         generation = catalog.generation
         had_samples = catalog.sample_count > 0
-        indexer.update_index(include_growth=schedule.is_due(time.monotonic()))
+        try:
+            indexer.update_index(include_growth=schedule.is_due(time.monotonic()))
+        except DatasetChangedError:
+            continue
         if catalog.generation != generation or not had_samples:
             # A rewrite may still be in progress, and its remainder must not inherit the delay of appends.
             schedule = GrowthSchedule()

@@ -28,7 +28,7 @@ from guildhall.formats.wire.agent_messages import (
 )
 from guildhall.formats.wire.step_messages import Message
 from guildhall.system.computation_runner import MAX_INLINE_SECONDS, ComputationRunner
-from guildhall.transport.agent_handshake import connect_to_worker, receive_request
+from guildhall.transport.agent_handshake import AGENT_CHANNEL, connect_to_worker, receive_request
 from guildhall.transport.connection import Connection
 
 # Receiving pauses while this many requests are unanswered.
@@ -58,7 +58,7 @@ class AgentService:
         check_consent: Callable[[], None],
         intercept_reply: ReplyInterceptor | None,
     ) -> None:
-        """check_consent precedes each reply. An error from it withholds the reply, and ends run."""
+        """check_consent precedes each message. An error from it withholds the message, and ends run."""
         self._check_consent = check_consent
         self._config = config
         self._runner = runner
@@ -79,7 +79,10 @@ class AgentService:
 
     async def _serve_worker(self, endpoint: Endpoint) -> None:
         hello = replace(self._runner.hello, discloses_to_members=get_disclosure(self._config) == "members")
-        with contextlib.closing(await connect_to_worker(endpoint, self._config.tls, hello)) as connection:
+        connection = await connect_to_worker(
+            endpoint, self._config.tls, hello, AGENT_CHANNEL, self._check_consent
+        )
+        with contextlib.closing(connection):
             connection.offer_messages(functools.partial(self._answer_inline, connection))
             while True:
                 request = await receive_request(connection)

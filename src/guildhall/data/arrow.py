@@ -2,7 +2,6 @@
 
 import contextlib
 from collections.abc import Iterator
-from pathlib import Path
 from typing import Any, BinaryIO
 
 import pyarrow  # type: ignore[import-untyped, unused-ignore]
@@ -16,18 +15,18 @@ BATCH_ROW_COUNT = 256
 
 
 @contextlib.contextmanager
-def open_compressed_file(path: Path, codec: str) -> Iterator[BinaryIO]:
+def open_compressed_file(stream: BinaryIO, codec: str) -> Iterator[BinaryIO]:
     """Reads raise OSError if the file is damaged or truncated."""
-    with path.open("rb") as stream, pyarrow.CompressedInputStream(stream, codec) as decompressed_stream:
+    with pyarrow.CompressedInputStream(stream, codec) as decompressed_stream:
         yield decompressed_stream
 
 
-def read_parquet_rows(path: Path, start_row: int, chunk_bytes: int) -> Iterator[list[Values]]:
+def read_parquet_rows(stream: BinaryIO, start_row: int, chunk_bytes: int) -> Iterator[list[Values]]:
     """Yield the rows from start_row on, in lists of about chunk_bytes."""
     rows: list[Values] = []
     byte_count = 0
     try:
-        for batch in _read_batches(path):
+        for batch in _read_batches(stream):
             remainder = batch.slice(min(start_row, len(batch)))
             start_row = max(0, start_row - len(batch))
             rows += _widen_floats(remainder).to_pylist()
@@ -53,12 +52,11 @@ def _widen_floats(batch: Any) -> Any:
     return batch
 
 
-def _read_batches(path: Path) -> Iterator[Any]:
-    with path.open("rb") as stream:
-        file = pyarrow.parquet.ParquetFile(
-            stream, buffer_size=1 << 20, pre_buffer=False, page_checksum_verification=True
-        )
-        names = file.schema_arrow.names
-        columns = {name: names[index] for name, index in find_columns(tuple(names))}
-        for batch in file.iter_batches(BATCH_ROW_COUNT, columns=columns.values(), use_threads=False):
-            yield batch.select(list(columns.values())).rename_columns(list(columns))
+def _read_batches(stream: BinaryIO) -> Iterator[Any]:
+    file = pyarrow.parquet.ParquetFile(
+        stream, buffer_size=1 << 20, pre_buffer=False, page_checksum_verification=True
+    )
+    names = file.schema_arrow.names
+    columns = {name: names[index] for name, index in find_columns(tuple(names))}
+    for batch in file.iter_batches(BATCH_ROW_COUNT, columns=columns.values(), use_threads=False):
+        yield batch.select(list(columns.values())).rename_columns(list(columns))

@@ -22,16 +22,13 @@ from guildhall.data.index.blocks import (
     parse_block,
 )
 from guildhall.data.index.catalog import Catalog, read_signature
+from guildhall.data.index.changes import DatasetChangedError, compute_checksum
 from guildhall.data.tokenizer import load_tokenizer
-from guildhall.errors import GuildhallError, InvalidInputError
-from guildhall.formats.indexes import BLOCKS_FILE, Segment, decode_table
+from guildhall.errors import InvalidInputError
+from guildhall.formats.indexes import BLOCKS_FILE, TAIL_BYTES, FileState, Segment, Signature, decode_table
 
 # In hexadecimal digits. A Hello has room for 128 characters of a whole digest.
 SET_DIGEST_LENGTH = 32
-
-
-class DatasetChangedError(GuildhallError):
-    """A data file or the index no longer has the content that the dataset was opened with."""
 
 
 class FileDataset:
@@ -48,6 +45,8 @@ class FileDataset:
         self._segments = catalog.segments
         self._blocks_path = catalog.directory / BLOCKS_FILE
         self._get_parser = functools.cache(functools.partial(ExampleParser, catalog.spec))
+        # By a file's path and a range of its bytes, the signature under which that range was last compared.
+        self._verified_ranges: dict[tuple[bytes, int, int], Signature] = {}
         total_hash, set_hash = self._compute_hashes() if sample_count else (0, None)
         self.digest = compute_sha256(b"%b %d %d" % (catalog.encoding, sample_count, total_hash))
         if set_hash is not None:
@@ -112,16 +111,33 @@ class FileDataset:
             return parse_block(
                 self._catalog.spec, self._get_parser(segment.reader_version), state.layout, data
             )
-        try:
-            signature = read_signature(state.path)
-        except OSError as error:
-            raise DatasetChangedError(f"{os.fsdecode(state.path)}: {error.strerror}") from error
-        # Only the indexer can tell whether a compressed file that grew was appended to or replaced.
-        may_be_appended = state.layout and state.layout.codec and signature.size > state.signature.size
-        if signature != state.signature and not may_be_appended:
-            raise DatasetChangedError(f"{os.fsdecode(state.path)}: the file changed after it was indexed")
+        self._require_source(segment, state)
         offset = segment.table_offset + segment.table_bytes + start
         return decode_copied_block(self._read_range(self._blocks_path, offset, end - start, checksum))
+
+    def _require_source(self, segment: Segment, state: FileState) -> None:
+        """Raise DatasetChangedError unless the file still has the content from which segment was copied."""
+        path = Path(os.fsdecode(state.path))
+        try:
+            signature = read_signature(path)
+        except OSError as error:
+            raise DatasetChangedError(f"{path}: {error.strerror}") from error
+        if signature == state.signature:
+            return
+        start, end, expected_checksum = 0, state.signature.size, state.checksum
+        if state.layout and state.layout.is_seekable:
+            start, end, expected_checksum = segment.start, segment.end, segment.checksum
+        elif signature.size > end and state.tail_checksum is not None:
+            # A visit cannot read a whole archive after each append. ChangeDetector compares the rest.
+            start, expected_checksum = max(0, end - TAIL_BYTES), state.tail_checksum
+        if self._verified_ranges.get((state.path, start, end)) == signature:
+            return
+        checksum = compute_checksum(path, start, end) if signature.size >= end else None
+        if checksum is None or checksum != expected_checksum:
+            if checksum is not None:
+                self._catalog.invalidate_generation(self.generation)
+            raise DatasetChangedError(f"{path}: the file changed after it was indexed")
+        self._verified_ranges[state.path, start, end] = signature
 
     def _read_range(self, path: Path | bytes, offset: int, size: int, checksum: int) -> bytes:
         try:

@@ -17,6 +17,7 @@ from typing import BinaryIO, NamedTuple, cast
 from msgspec.structs import replace
 
 from guildhall.data.delimited import DelimitedParser, find_header, find_last_record_end
+from guildhall.data.file_prefix import open_prefix
 from guildhall.data.rows import (
     Row,
     RowPredicate,
@@ -94,7 +95,7 @@ def read_layout(path: Path) -> FileLayout:
     layout = FileLayout(file_format, CODECS.get(path.suffix.lower()), _parse_partition_values(path))
     if file_format == "parquet":
         return layout
-    with _convert_read_errors(layout), _open_stream(path, layout) as stream:
+    with _convert_read_errors(layout), path.open("rb") as file, _open_stream(file, layout) as stream:
         data = stream.read(_MAX_HEADER_BYTES)
     _require_utf8(data)
     if file_format != "delimited":
@@ -107,17 +108,20 @@ def read_layout(path: Path) -> FileLayout:
     return replace(layout, delimiter=delimiter, header=header, start=start, header_line_count=line_count)
 
 
-def read_chunks(path: Path, layout: FileLayout, start: int) -> Iterator[Chunk]:
-    """Yield the file from start on, which is layout.start or the end of an earlier chunk."""
-    with _convert_read_errors(layout):
+def read_chunks(path: Path, layout: FileLayout, start: int, file_size: int | None = None) -> Iterator[Chunk]:
+    """Yield the file from start on, which is layout.start or the end of an earlier chunk.
+
+    Bytes of path beyond file_size are not read.
+    """
+    with _convert_read_errors(layout), open_prefix(path, file_size) as file:
         if layout.format == "parquet":
             from guildhall.data.arrow import read_parquet_rows
 
-            for rows in read_parquet_rows(path, start, CHUNK_BYTES):
+            for rows in read_parquet_rows(file, start, CHUNK_BYTES):
                 yield Chunk(start, rows)
                 start += len(rows)
             return
-        with _open_stream(path, layout) as stream:
+        with _open_stream(file, layout) as stream:
             if layout.is_seekable:
                 stream.seek(start)
             else:
@@ -180,15 +184,15 @@ def _split_stream(stream: BinaryIO, layout: FileLayout, start: int) -> Iterator[
         yield Chunk(start, data, is_terminated=False)
 
 
-def _open_stream(path: Path, layout: FileLayout) -> contextlib.AbstractContextManager[BinaryIO]:
+def _open_stream(file: BinaryIO, layout: FileLayout) -> contextlib.AbstractContextManager[BinaryIO]:
     if layout.codec is None:
-        return path.open("rb")
+        return file
     if layout.codec == "gzip":
         # PyArrow refuses the zero padding that block-oriented writers add.
-        return cast(BinaryIO, gzip.open(path))
+        return cast(BinaryIO, gzip.open(file))
     from guildhall.data.arrow import open_compressed_file
 
-    return open_compressed_file(path, layout.codec)
+    return open_compressed_file(file, layout.codec)
 
 
 @contextlib.contextmanager

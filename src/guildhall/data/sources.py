@@ -6,8 +6,9 @@ from typing import Protocol
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.config import FileSource, SyntheticSource
 from guildhall.data.batch import Batch, Indexes
-from guildhall.data.file_dataset import DatasetChangedError, FileDataset
+from guildhall.data.file_dataset import FileDataset
 from guildhall.data.index.catalog import Catalog
+from guildhall.data.index.changes import DatasetChangedError
 from guildhall.data.index.indexer import Indexer
 from guildhall.data.index.report import require_samples
 from guildhall.data.synthetic import SyntheticDataset

@@ -17,7 +17,7 @@ from guildhall.accounting.manifest import ModelSpec
 from guildhall.accounting.records import compute_sha256
 from guildhall.data.batch import Batch, Indexes
 from guildhall.data.examples import Document, create_batch, stream_documents
-from guildhall.data.file_dataset import DatasetChangedError
+from guildhall.data.index.changes import DatasetChangedError
 from guildhall.data.tokenizer import load_tokenizer
 
 _DIGEST_BYTES = 32

@@ -1,23 +1,29 @@
-"""Access to a node's dataset from a process other than its agent."""
+"""Access to a node's dataset from a process other than its agent. Nothing here writes to its index."""
 
+import contextlib
 import functools
 import os
+import shutil
 import sys
 import tempfile
+import weakref
 from collections.abc import Iterator
 from pathlib import Path
 
 from guildhall.accounting.quotas import DIGEST_SEPARATOR
 from guildhall.config import AgentConfig, FileSource
 from guildhall.data.examples import Document, stream_documents
-from guildhall.data.file_dataset import DatasetChangedError, FileDataset
-from guildhall.data.index.catalog import Catalog
+from guildhall.data.file_dataset import FileDataset
+from guildhall.data.index.catalog import INDEX_PREFIX, TEMPORARY_INDEX_PREFIX, Catalog
+from guildhall.data.index.changes import DatasetChangedError
 from guildhall.data.index.indexer import Indexer
+from guildhall.data.index.relocation import relocate_files
 from guildhall.data.index.report import create_progress_reporter
 from guildhall.data.paths import list_data_files
 from guildhall.data.sources import Dataset, open_dataset
 from guildhall.data.version_1_index import Version1Dataset, write_version_1_indexes
 from guildhall.errors import InvalidInputError, PermissionDeniedError
+from guildhall.formats.indexes import CATALOG_FILE
 
 
 def open_catalog(config: AgentConfig) -> Catalog:
@@ -26,13 +32,40 @@ def open_catalog(config: AgentConfig) -> Catalog:
     if directory.exists() and (owner_id := directory.stat().st_uid) != os.geteuid():
         raise PermissionDeniedError(
             f"data_directory={directory} belongs to uid={owner_id}; run this command as that user, "
-            "so that the agent can read the index"
+            "so that it has the same access as the agent"
         )
-    return Catalog(_get_paths(config), config.model, directory)
+    return Catalog(_get_paths(config), config.model, directory, is_read_only=True)
+
+
+def index_current_files(config: AgentConfig, process_count: int = 1) -> Catalog:
+    """Return what the agent's index will hold once it is up to date. Its samples cannot be read.
+
+    Only rows that the agent has not indexed are parsed.
+    """
+    source, catalog = open_catalog(config), _create_temporary_catalog(config)
+    # If the agent replaces a file meanwhile, the copy is not intact, and is rebuilt.
+    with contextlib.suppress(FileNotFoundError):
+        for name in CATALOG_FILE, *source.hash_files:
+            if source.generation:
+                shutil.copyfile(source.directory / name, catalog.directory / name)
+    update_catalog(catalog, process_count)
+    return catalog
+
+
+def _create_temporary_catalog(config: AgentConfig) -> Catalog:
+    """Return an empty index in data_directory, which is deleted with the returned object."""
+    try:
+        config.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        directory = Path(tempfile.mkdtemp(prefix=TEMPORARY_INDEX_PREFIX, dir=config.data_directory))
+    except OSError as error:
+        raise InvalidInputError(f"data_directory={config.data_directory}: {error.strerror}") from error
+    catalog = Catalog(_get_paths(config), config.model, config.data_directory, name=directory.name)
+    weakref.finalize(catalog, shutil.rmtree, directory, ignore_errors=True)
+    return catalog
 
 
 def update_catalog(catalog: Catalog, process_count: int = 1) -> None:
-    """Index what is new, or wait for the agent that does. Progress goes to standard error."""
+    """Index what is new. Progress goes to standard error."""
     report_progress = create_progress_reporter(functools.partial(print, file=sys.stderr))
     Indexer(catalog, process_count, report_progress).update_index()
 
@@ -49,36 +82,48 @@ def stream_left_out_rows(config: AgentConfig) -> Iterator[str]:
 
 def find_recorded_dataset(config: AgentConfig, sample_count: int, digest: str) -> Dataset | None:
     """Return the node's data as it was when the ledger recorded digest, or None if that data is gone."""
+    return next(
+        (each for each in _list_candidates(config, sample_count, digest) if _has_digest(each, digest)), None
+    )
+
+
+def _has_digest(dataset: Dataset, digest: str) -> bool:
     # An index of an earlier release has only the first part, which alone identifies the samples in order.
-    ordered_digest = digest.partition(DIGEST_SEPARATOR)[0]
-    candidates = _list_candidates(config, sample_count)
-    try:
-        return next(
-            (each for each in candidates if each.digest.partition(DIGEST_SEPARATOR)[0] == ordered_digest),
-            None,
-        )
-    except DatasetChangedError:
-        return None
+    return dataset.digest.partition(DIGEST_SEPARATOR)[0] == digest.partition(DIGEST_SEPARATOR)[0]
 
 
-def _list_candidates(config: AgentConfig, sample_count: int) -> Iterator[Dataset]:
-    """Yield what the existing indexes hold before anything that requires reading the files."""
+def _list_candidates(config: AgentConfig, sample_count: int, digest: str) -> Iterator[Dataset]:
+    """Yield what the existing indexes hold before anything that requires parsing the files."""
     if not isinstance(config.data, FileSource):
         yield open_dataset(config.data, config.model, config.data_directory)
         return
     paths = config.data.paths
-    catalog = open_catalog(config)
-    if sample_count <= catalog.sample_count:
-        yield FileDataset(catalog, sample_count)
+    for catalog in _list_catalogs(config, sample_count, digest):
+        with contextlib.suppress(DatasetChangedError):
+            relocate_files(catalog, sample_count)
+            yield FileDataset(catalog, sample_count)
     yield Version1Dataset(paths, config.model, config.data_directory, sample_count)
-    update_catalog(catalog)
-    if sample_count <= catalog.sample_count:
-        yield FileDataset(catalog, sample_count)
-    with tempfile.TemporaryDirectory(dir=config.data_directory) as directory:
-        write_version_1_indexes(paths, config.model, Path(directory), sample_count)
-        # Its memory maps outlive the directory.
-        dataset = Version1Dataset(paths, config.model, Path(directory), sample_count)
-    yield dataset
+    catalog = _create_temporary_catalog(config)
+    with contextlib.suppress(DatasetChangedError):
+        update_catalog(catalog)
+        if sample_count <= catalog.sample_count:
+            yield FileDataset(catalog, sample_count)
+    write_version_1_indexes(paths, config.model, catalog.directory, sample_count)
+    # Its memory maps outlive the directory.
+    yield Version1Dataset(paths, config.model, catalog.directory, sample_count)
+
+
+def _list_catalogs(config: AgentConfig, sample_count: int, digest: str) -> Iterator[Catalog]:
+    """Yield the indexes in data_directory that may have digest. A copy has the name of its original."""
+    own = open_catalog(config)
+    if own.segments and sample_count <= own.segments[-1].total_sample_count:
+        yield own
+    for directory in sorted(set(config.data_directory.glob(f"{INDEX_PREFIX}*/")) - {own.directory}):
+        catalog = Catalog(own.paths, own.spec, config.data_directory, name=directory.name, is_read_only=True)
+        # A digest within a segment requires parsing it, but this index may belong to another model.
+        is_segment_end = any(segment.total_sample_count == sample_count for segment in catalog.segments)
+        if is_segment_end and _has_digest(FileDataset(catalog, sample_count), digest):
+            yield catalog
 
 
 def _get_paths(config: AgentConfig) -> tuple[Path, ...]:

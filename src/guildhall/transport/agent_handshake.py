@@ -1,5 +1,7 @@
 """Opens an agent's session with one worker."""
 
+from collections.abc import Callable
+
 import msgspec
 
 from guildhall.config import Endpoint, TlsConfig
@@ -33,12 +35,21 @@ async def connect_to_worker(
     tls: TlsConfig,
     first_message: Hello | RenewCertificate,
     channel: Channel = AGENT_CHANNEL,
+    check_consent: Callable[[], None] = lambda: None,
 ) -> Connection:
-    """Send first_message on a new connection. Reloads the files of tls, so a renewal needs no restart."""
+    """Send first_message on a new connection. Reloads the files of tls, so a renewal needs no restart.
+
+    check_consent runs after the handshake, which can take seconds. An error from it withholds first_message.
+    """
     context = create_tls_context(tls, is_server=False)
     connection = await open_connection(
         endpoint, context, "worker", channel, CONNECT_TIMEOUT_SECONDS, uses_proxy=True
     )
+    try:
+        check_consent()
+    except Exception:
+        connection.close()
+        raise
     connection.send_message(first_message)
     return connection
 

@@ -18,9 +18,13 @@ from guildhall.formats.indexes import (
     Progress,
     Segment,
     Signature,
+    check_index_version,
     decode_commits,
-    mark_index_directory,
 )
+
+INDEX_PREFIX = "index-"
+# Of an index that a command builds for itself.
+TEMPORARY_INDEX_PREFIX = "temporary-index-"
 
 
 class Catalog:
@@ -34,20 +38,28 @@ class Catalog:
     hash_files: list[str]
     progress: Progress
 
-    def __init__(self, paths: Sequence[Path], spec: ModelSpec, data_directory: Path) -> None:
+    def __init__(
+        self,
+        paths: Sequence[Path],
+        spec: ModelSpec,
+        data_directory: Path,
+        *,
+        name: str = "",
+        is_read_only: bool = False,
+    ) -> None:
+        """name selects a subdirectory of data_directory other than the agent's. Opening writes nothing."""
         if not paths:
             raise InvalidInputError("paths is empty; expected one or more files, directories or patterns")
         self.paths = paths
         self.spec = spec
+        self._is_read_only = is_read_only
         encoding = spec.tasks, load_tokenizer(spec).digest, spec.vocabulary_size, spec.sequence_length
         self.encoding = msgspec.json.encode(encoding)
         # The first path separates nodes that share data_directory, and further paths can be added.
-        name = compute_sha256(self.encoding + os.fsencode(paths[0].absolute()))
-        self.directory = data_directory / f"index-{name[:16]}"
+        digest = compute_sha256(self.encoding + os.fsencode(paths[0].absolute()))
+        self.directory = data_directory / (name or INDEX_PREFIX + digest[:16])
         try:
-            # The index reveals the text, so only the owner may read it.
-            self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-            mark_index_directory(self.directory)
+            check_index_version(self.directory)
             self._begin_generation(b"")
             self.read_commits()
         except OSError as error:
@@ -80,8 +92,9 @@ class Catalog:
 
     def invalidate_generation(self, generation: bytes) -> None:
         """Have the next writer rebuild the index, unless generation has already been replaced."""
-        with contextlib.suppress(FileNotFoundError):
-            self._get_invalidation_path(generation).touch()
+        if not self._is_read_only:
+            with contextlib.suppress(OSError):
+                self._get_invalidation_path(generation).touch()
 
     def _get_invalidation_path(self, generation: bytes) -> Path:
         return self.directory / f"invalid-{generation.hex()}"

@@ -1,13 +1,85 @@
 """Distinguishes an append to an indexed file from any other change."""
 
+import collections
+import functools
 import os
+import time
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
 from guildhall.data.formats import CHUNK_BYTES, read_layout
-from guildhall.errors import InvalidInputError
+from guildhall.data.index.catalog import read_signature
+from guildhall.data.paths import FileListing, list_data_files
+from guildhall.errors import GuildhallError, InvalidInputError
 from guildhall.formats.indexes import FileState, Segment, Signature
+
+CHECK_INTERVAL_SECONDS = 2.0
+# The interval grows by this many times the duration of a check, which lists all files and reads some.
+CHECK_INTERVAL_FACTOR = 4
+
+
+class DatasetChangedError(GuildhallError):
+    """A data file or the index no longer has the content that the dataset was opened with."""
+
+
+class ChangeDetector:
+    """Decides whether an index has only rows that a node's current files have."""
+
+    def __init__(self) -> None:
+        # By time.monotonic, when require_current_files is due again.
+        self.next_check_time = 0.0
+        # Under these signatures, files were found to begin with the content of these states.
+        self._verified_files: dict[bytes, tuple[Signature, FileState]] = {}
+
+    def require_current_files(
+        self, paths: Sequence[Path], files: Mapping[int, FileState], segments: Sequence[Segment]
+    ) -> None:
+        """Raise DatasetChangedError unless paths supply every indexed file, with its indexed content."""
+        start_time = time.monotonic()
+        path = self.find_changed_file(read_signatures(list_data_files(paths)), files, segments)
+        now = time.monotonic()
+        self.next_check_time = now + CHECK_INTERVAL_SECONDS + CHECK_INTERVAL_FACTOR * (now - start_time)
+        if path:
+            raise DatasetChangedError(f"{path}: the file was edited or removed after it was indexed")
+
+    def find_changed_file(
+        self,
+        signatures: Mapping[bytes, Signature],
+        files: Mapping[int, FileState],
+        segments: Sequence[Segment],
+    ) -> Path | None:
+        """Return a file with segments that is not in signatures, or has changed other than by appends."""
+        get_segments = functools.cache(lambda: group_segments(segments))
+        for file_index, state in files.items():
+            signature = signatures.get(state.path)
+            is_verified = self._verified_files.get(state.path) == (signature, state)
+            if not state.end or signature == state.signature or is_verified:
+                continue
+            path = Path(os.fsdecode(state.path))
+            if not signature or not has_indexed_content(path, signature, state, get_segments()[file_index]):
+                return path
+            self._verified_files[state.path] = signature, state
+        return None
+
+
+def read_signatures(listing: FileListing) -> dict[bytes, Signature]:
+    """Return the signature of each listed file. One that cannot be read is added to listing.problems."""
+    signatures = {}
+    for path in listing.files:
+        try:
+            signatures[bytes(path)] = read_signature(path)
+        except OSError as error:
+            listing.problems.append(f"{path}: {error.strerror}")
+    return signatures
+
+
+def group_segments(segments: Iterable[Segment]) -> dict[int, list[Segment]]:
+    """Return the segments by file_index."""
+    groups = collections.defaultdict(list)
+    for segment in segments:
+        groups[segment.file_index].append(segment)
+    return groups
 
 
 def has_indexed_content(

@@ -16,7 +16,7 @@ from guildhall.data.index.catalog import read_signature
 from guildhall.data.index.changes import compute_checksum, has_copied_content
 from guildhall.data.index.writer import IndexWriter
 from guildhall.errors import InvalidInputError
-from guildhall.formats.indexes import READER_VERSION, FileLayout, FileState, Signature
+from guildhall.formats.indexes import READER_VERSION, TAIL_BYTES, FileLayout, FileState, Signature
 
 # An unterminated last row is used once its file has not been modified for this long.
 NEW_FILE_IDLE_SECONDS = 6.0
@@ -42,6 +42,7 @@ class FileScan:
             signature=signature,
             is_complete=False,
             checksum=None,
+            tail_checksum=None,
             problem="",
             reader_version=READER_VERSION,
         )
@@ -57,17 +58,14 @@ class FileScan:
 
     def submit_chunks(self, spec: ModelSpec, executor: Executor) -> Iterator[Callable[[], None]]:
         """Yield callbacks that pass results to the writer. Call each once, in order, at any later time."""
-        signature = self._state.signature
-        checksum = None
         problem = ""
         is_complete = True
         try:
             # read_layout fails on a small compressed file while a stream is being appended to it.
             known_layout = self._state.layout if self._state.row_counts.valid else None
             layout = known_layout or read_layout(self._path)
-            if not layout.is_seekable:
-                signature, checksum = self._identify_content()
-            for chunk in read_chunks(self._path, layout, self._state.end or layout.start):
+            file_size = None if layout.is_seekable else self._identify_content()
+            for chunk in read_chunks(self._path, layout, self._state.end or layout.start, file_size):
                 if len(self._withheld_chunks) >= MAX_WITHHELD_CHUNK_COUNT:
                     break
                 if not chunk.is_terminated and not self._wait_for_last_row(layout, chunk):
@@ -80,20 +78,25 @@ class FileScan:
             problem = str(error)
             # An error of the operating system may end without a change of the file.
             is_complete = getattr(error.__cause__ or error, "errno", None) is None
-        yield functools.partial(self._finish_file, signature, checksum, problem, is_complete)
+        yield functools.partial(self._finish_file, problem, is_complete)
 
-    def _identify_content(self) -> tuple[Signature, int | None]:
-        """Return the current signature and checksum of a file that is not seekable.
+    def _identify_content(self) -> int:
+        """Record the current signature and checksums of a file that is not seekable, and return its size.
 
-        Call this before reading rows. Beside the checksum of a later rewrite, outdated rows would pass
-        every check, and the rewrite would count as an append.
+        Call this before reading rows, and read no further than that size. A row that the checksum does not
+        cover would pass every check after a rewrite, which would count as an append.
         """
         signature = read_signature(self._path)
         checksum = compute_checksum(self._path, 0, signature.size)
-        is_verified = self._is_new or signature == self._state.signature
+        tail_checksum = compute_checksum(self._path, max(0, signature.size - TAIL_BYTES), signature.size)
+        is_verified = self._is_new or read_signature(self._path) == self._state.signature
         if not is_verified and not has_copied_content(self._path, self._committed_state):
             raise InvalidInputError("was edited while it was being indexed")
-        return signature, checksum
+        self._state = replace(
+            self._state, signature=signature, checksum=checksum, tail_checksum=tail_checksum
+        )
+        self._accepted_state = self._state
+        return signature.size
 
     def _wait_for_last_row(self, layout: FileLayout, chunk: Chunk) -> bool:
         """Return whether the unterminated chunk is a whole row rather than a write in progress."""
@@ -131,9 +134,7 @@ class FileScan:
             self._writer.update_file(self._file_index, self._state, self._withheld_chunks)
             self._withheld_chunks = []
 
-    def _finish_file(
-        self, signature: Signature, checksum: int | None, problem: str, is_complete: bool
-    ) -> None:
+    def _finish_file(self, problem: str, is_complete: bool) -> None:
         if self._withheld_chunks:
             counts = self._state.row_counts
             line_number, cause = self._state.invalid_rows[0]
@@ -142,12 +143,6 @@ class FileScan:
                 f"invalid, such as {describe_location(self._state.layout, line_number)}: {cause}"
             )
             self._withheld_chunks = []
-        state = replace(
-            self._accepted_state,
-            is_complete=is_complete,
-            signature=signature,
-            checksum=checksum,
-            problem=problem,
-        )
+        state = replace(self._accepted_state, is_complete=is_complete, problem=problem)
         self._writer.update_file(self._file_index, state, [])
         self._is_finished = True

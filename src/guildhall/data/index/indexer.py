@@ -13,14 +13,14 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from guildhall.data.index.catalog import Catalog, read_signature
-from guildhall.data.index.changes import has_indexed_content
+from guildhall.data.index.catalog import Catalog
+from guildhall.data.index.changes import ChangeDetector, DatasetChangedError, read_signatures
 from guildhall.data.index.file_scan import FileScan
 from guildhall.data.index.hash_set import HashSet
 from guildhall.data.index.writer import IndexWriter, lock_index, reset_index
 from guildhall.data.paths import list_data_files
 from guildhall.errors import InvalidInputError
-from guildhall.formats.indexes import READER_VERSION, FileState, Progress, Segment, Signature
+from guildhall.formats.indexes import READER_VERSION, FileState, Progress, Signature
 from guildhall.system.limits import count_available_cores
 from guildhall.system.runtime import exit_with_parent
 
@@ -49,14 +49,14 @@ class Indexer:
         self._catalog = catalog
         self._process_count = process_count
         self._report_progress = report_progress
-        # Under these signatures, files were found to begin with their indexed content.
-        self._verified_signatures: dict[bytes, Signature] = {}
+        self._detector = ChangeDetector()
 
     def update_index(self, include_growth: bool = True) -> None:
         """Index what is new, or everything if an indexed file was edited or removed.
 
         Without include_growth, a complete index is only checked. Raises InvalidInputError if the index
-        cannot be written; problems of data files are recorded in the catalog instead.
+        cannot be written; problems of data files are recorded in the catalog instead. Raises
+        DatasetChangedError if a reader invalidates the index meanwhile.
         """
         catalog = self._catalog
         try:
@@ -73,12 +73,7 @@ class Indexer:
     def _list_files(self) -> tuple[dict[bytes, Signature], Progress]:
         """Return the signature of each file, and the progress once all of them are indexed."""
         listing = list_data_files(self._catalog.paths)
-        signatures = {}
-        for path in listing.files:
-            try:
-                signatures[bytes(path)] = read_signature(path)
-            except OSError as error:
-                listing.problems.append(f"{path}: {error.strerror}")
+        signatures = read_signatures(listing)
         total_bytes = sum(signature.size for signature in signatures.values())
         return signatures, Progress(
             indexed_bytes=total_bytes,
@@ -90,23 +85,13 @@ class Indexer:
         )
 
     def _has_changed_file(self, signatures: dict[bytes, Signature]) -> bool:
-        segments: dict[int, list[Segment]] = collections.defaultdict(list)
-        for segment in self._catalog.segments:
-            segments[segment.file_index].append(segment)
-        for file_index, file_segments in segments.items():
-            state = self._catalog.files[file_index]
-            signature = signatures.get(state.path)
-            if signature and signature in (state.signature, self._verified_signatures.get(state.path)):
-                continue
-            path = Path(os.fsdecode(state.path))
-            if signature is None or not has_indexed_content(path, signature, state, file_segments):
-                logger.warning("%s was edited or removed, so the index is rebuilt", path)
-                return True
-            self._verified_signatures[state.path] = signature
-        return False
+        path = self._detector.find_changed_file(signatures, self._catalog.files, self._catalog.segments)
+        if path:
+            logger.warning("%s was edited or removed, so the index is rebuilt", path)
+        return path is not None
 
     def _is_usable(self, signatures: dict[bytes, Signature]) -> bool:
-        """FileDataset refuses the copied blocks of a file that has a new signature and the same size."""
+        """Each reader would read the whole of a file that has a new signature and the same size."""
         catalog = self._catalog
         pairs = ((state.signature, signatures.get(state.path)) for state in catalog.files.values())
         has_new_metadata = any(new and new != old and new.size == old.size for old, new in pairs)
@@ -133,7 +118,7 @@ class Indexer:
                     indexed_bytes = progress.total_bytes - remaining_bytes
                     writer.commit_changes(replace(progress, indexed_bytes=indexed_bytes, is_complete=False))
                     if not catalog.generation:
-                        raise InvalidInputError("a data file was edited while it was being indexed")
+                        raise DatasetChangedError("a data file was edited while it was being indexed")
                     self._report_progress(catalog)
                     commit_time = time.monotonic()
         writer.commit_changes(progress)

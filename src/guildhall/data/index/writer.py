@@ -34,7 +34,8 @@ LOCK_RETRY_SECONDS = 0.2
 
 @contextlib.contextmanager
 def lock_index(catalog: Catalog, report_progress: Callable[[Catalog], None]) -> Iterator[None]:
-    """Exclude other writers, such as a preflight check beside an agent, and report their progress."""
+    """Exclude other writers, such as the indexer of a previous configuration, and report their progress."""
+    # The index reveals the text, so only the owner may read it.
     catalog.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     mark_index_directory(catalog.directory)
     with (catalog.directory / "lock").open("wb") as stream:
@@ -52,9 +53,11 @@ def lock_index(catalog: Catalog, report_progress: Callable[[Catalog], None]) -> 
 
 def reset_index(catalog: Catalog) -> None:
     """Begin an empty generation. The caller holds the lock."""
-    write_file_atomically(catalog.directory / CATALOG_FILE, os.urandom(GENERATION_BYTES), PRIVATE_FILE_MODE)
+    # Deleting comes first, because it succeeds on a full disk.
+    (catalog.directory / CATALOG_FILE).unlink(missing_ok=True)
     (catalog.directory / BLOCKS_FILE).write_bytes(b"")
     HashSet(catalog.directory, []).remove_unused_files()
+    write_file_atomically(catalog.directory / CATALOG_FILE, os.urandom(GENERATION_BYTES), PRIVATE_FILE_MODE)
     catalog.read_commits()
 
 
