@@ -1,16 +1,21 @@
-"""Replaces the model in the configuration file of a worker or an agent."""
+"""Edits the configuration file of a worker or an agent as TOML, which keeps comments and relative paths."""
 
+import contextlib
 import itertools
+import os
 import stat
 import statistics
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
 import msgspec
+import tomlkit
+from tomlkit.items import AoT, Table
 
 from guildhall.accounting.manifest import ModelSpec
-from guildhall.config import load_config
-from guildhall.system.durable_files import write_file_atomically
+from guildhall.config import Endpoint, load_config
+from guildhall.system.durable_files import replace_file_atomically
 
 
 class _ModelConfig(msgspec.Struct, frozen=True):
@@ -24,26 +29,74 @@ def read_model(path: Path) -> ModelSpec:
 
 
 def replace_model(path: Path, model: ModelSpec, first_version: int) -> Path | None:
-    """Return the path of a copy of the previous file, or None if path already has model.
-
-    The file is edited as TOML, because loading it would make its relative paths absolute.
-    """
+    """Return the path of a copy of the previous file, or None if path already has model."""
     previous_model = read_model(path)
     if previous_model == model:
         return None
     data = path.read_bytes()
-    fields: dict[str, Any] = msgspec.toml.decode(data.decode("utf-8-sig"))
-    fields["model"] = model
+    fields: dict[str, Any] = tomlkit.parse(data.decode("utf-8-sig"))
+    _update_table(fields["model"], msgspec.to_builtins(previous_model), msgspec.to_builtins(model))
     # A synthetic source has one weight per task.
     if task_weights := fields.get("data", {}).get("task_weights"):
         weights = dict(zip((task.name for task in previous_model.tasks), task_weights, strict=False))
         mean_weight = statistics.fmean(task_weights)
         fields["data"]["task_weights"] = [weights.get(task.name, mean_weight) for task in model.tasks]
-    mode = stat.S_IMODE(path.stat().st_mode)
     copy_path = _choose_copy_path(path, first_version, previous_model)
-    write_file_atomically(copy_path, data, mode)
-    write_file_atomically(path, msgspec.toml.encode(fields), mode)
+    _write_file(copy_path, data, path.stat())
+    _write_file(path, tomlkit.dumps(fields).encode(), path.stat())
     return copy_path
+
+
+def replace_workers(path: Path, workers: Sequence[Endpoint]) -> None:
+    fields = tomlkit.parse(path.read_bytes().decode("utf-8-sig"))
+    _set_value(fields, "workers", msgspec.to_builtins(workers))
+    _write_file(path, tomlkit.dumps(fields).encode(), path.stat())
+
+
+def _set_value(table: Any, key: str, value: Any) -> None:
+    """Edit a section in place, because tomlkit assigns to it the comments that precede the next section."""
+    previous = table.get(key)
+    if isinstance(previous, AoT):
+        # The last section stays the last.
+        del previous[len(value) - 1 : -1]
+        while len(previous) < len(value):
+            previous.insert(len(previous) - 1, tomlkit.table())
+        for section, values in zip(previous, value, strict=True):
+            _update_table(section, section.unwrap(), values)
+    elif isinstance(previous, Table):
+        _update_table(previous, previous.unwrap(), value)
+    else:
+        table[key] = _format_inline(value)
+
+
+def _update_table(table: Any, previous_values: dict[str, Any], values: dict[str, Any]) -> None:
+    for key in previous_values | values:
+        if key not in values:
+            del table[key]
+        elif msgspec.json.encode(values[key]) != msgspec.json.encode(previous_values.get(key)):
+            _set_value(table, key, values[key])
+
+
+def _format_inline(value: Any) -> Any:
+    """Return value in a form that is valid under a header, in an inline table and after a dotted key."""
+    if isinstance(value, dict):
+        table = tomlkit.inline_table()
+        table.update(value)
+        return table
+    if isinstance(value, list | tuple):
+        array = tomlkit.array()
+        array.extend(map(_format_inline, value))
+        return array.multiline(True)
+    return value
+
+
+def _write_file(path: Path, data: bytes, status: os.stat_result) -> None:
+    """Write through a symbolic link, with the mode of status, and with its owner and group if permitted."""
+    with replace_file_atomically(path.resolve(), stat.S_IMODE(status.st_mode)) as file:
+        for owner_id, group_id in (-1, status.st_gid), (status.st_uid, -1):
+            with contextlib.suppress(PermissionError):
+                os.fchown(file.fileno(), owner_id, group_id)
+        file.write(data)
 
 
 def _choose_copy_path(path: Path, first_version: int, model: ModelSpec) -> Path:

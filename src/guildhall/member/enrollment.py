@@ -3,12 +3,14 @@
 from collections.abc import Sequence
 from pathlib import Path
 
-from guildhall.accounting.manifest import ModelSpec
+from msgspec.structs import replace
+
+from guildhall.accounting.manifest import Manifest, ModelSpec
 from guildhall.client import Client
 from guildhall.config import AgentConfig, Disclosure, FileSource, TlsConfig, load_config, write_config
-from guildhall.config.model_config import replace_model
+from guildhall.config.model_config import replace_model, replace_workers
 from guildhall.data.paths import require_data_files
-from guildhall.errors import InvalidInputError, PermissionDeniedError
+from guildhall.errors import GuildhallError, InvalidInputError, PermissionDeniedError
 from guildhall.system.durable_files import PRIVATE_FILE_MODE, PUBLIC_FILE_MODE, write_file_atomically
 from guildhall.system.output_directory import create_output_directory
 from guildhall.transport.certificates import create_key_and_request
@@ -102,13 +104,30 @@ def update_node_model(client: Client, config_path: Path, model_factory: str | No
     """Write the cooperative's current model to an agent configuration. Return replace_model's result.
 
     model_factory must repeat a custom factory that the configuration does not name yet. An enrollment token
-    suffices, and is not consumed.
+    suffices, and is not consumed. If a configured worker no longer exists, the workers are replaced too.
     """
     cooperative = client.get_cooperative()
-    model = cooperative.manifest.model
-    if load_config(config_path, AgentConfig).model.factory != model.factory:
-        _require_trusted_factory(model, model_factory)
+    config = load_config(config_path, AgentConfig)
+    if config.model.factory != cooperative.manifest.model.factory:
+        _require_trusted_factory(cooperative.manifest.model, model_factory)
+    model = _keep_local_tokenizer(cooperative.manifest, config.model)
+    if not set(config.workers) <= set(cooperative.workers):
+        replace_workers(config_path, cooperative.workers)
     return replace_model(config_path, model, cooperative.first_model_version)
+
+
+def _keep_local_tokenizer(manifest: Manifest, local_spec: ModelSpec) -> ModelSpec:
+    """Return manifest.model, with the node's own tokenizer directory if that gives the same model."""
+    if local_spec.tokenizer == manifest.model.tokenizer or not Path(local_spec.tokenizer).is_dir():
+        return manifest.model
+    # Imported here, so that other commands do not load PyTorch.
+    from guildhall.models.factory import build_model
+
+    spec = replace(manifest.model, tokenizer=local_spec.tokenizer, revision=local_spec.revision)
+    try:
+        return spec if build_model(spec).digest == manifest.model_digest else manifest.model
+    except GuildhallError:
+        return manifest.model
 
 
 def _require_trusted_factory(spec: ModelSpec, model_factory: str | None) -> None:
