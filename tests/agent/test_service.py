@@ -1,5 +1,6 @@
 import asyncio
 import time
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -47,7 +48,9 @@ async def serve_request(monkeypatch, estimated_seconds, run_request, check_conse
 
     monkeypatch.setattr(service, "connect_to_worker", connect_to_worker)
     monkeypatch.setattr(service, "get_disclosure", Mock())
-    config = Mock(workers=[Endpoint(name="worker-0", host="localhost", port=1)])
+    config = Mock(
+        workers=(Endpoint(name="worker-0", host="localhost", port=1),), data_directory=Path("absent")
+    )
     runner = SimpleNamespace(
         hello=Hello("", 1, ""), estimate_seconds=lambda _: estimated_seconds, run_request=run_request
     )

@@ -4,6 +4,8 @@ from unittest.mock import Mock
 import pytest
 
 from guildhall.accounting.manifest import RetentionPolicy
+from guildhall.errors import NotFoundError
+from guildhall.member import month_sample
 from guildhall.member.month_sample import draw_retained_steps
 
 MONTH = SimpleNamespace(month="2027-01", start_step=16, end_step=1000)
@@ -37,3 +39,12 @@ def test_exactly_the_retained_steps_are_drawn(policy_fields, expected_steps):
 def test_latest_steps_do_not_displace_the_sample():
     steps = draw_steps(10, keep_latest=900, keep_sample_every=5000)
     assert [step in SAMPLE_STEPS for step in steps] == [True, False] * 5
+
+
+def test_skipped_entry_does_not_count_as_verified(monkeypatch):
+    monkeypatch.setattr(month_sample, "draw_retained_steps", lambda *_: [16])
+    monkeypatch.setattr(month_sample, "verify_entry", lambda *_: [])
+    client = Mock()
+    client.iterate_entries.return_value = [SimpleNamespace(status="skipped", path=[Mock()])]
+    with pytest.raises(NotFoundError, match="none of 1 steps"):
+        list(month_sample.verify_month(client, "clinic", MONTH.month, [], entry_count=1))

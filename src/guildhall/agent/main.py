@@ -1,7 +1,9 @@
 """Entry point of an agent process."""
 
 import asyncio
+import functools
 import logging
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from guildhall.agent.config_file import ConfigChangedError, ConfigFile
@@ -20,9 +22,12 @@ from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
 from guildhall.protection.shares import describe_row_shortage
 from guildhall.system.computation_runner import ComputationRunner
+from guildhall.system.exception_groups import raise_first_error
 from guildhall.system.runtime import configure_process, run_until_signal
 
 IDLE_WARNING_INTERVAL_SECONDS = 3600.0
+# The cause of an error may be outside the configuration file, such as a volume that is not mounted yet.
+RETRY_INTERVAL_SECONDS = 30.0
 
 logger = logging.getLogger(__name__)
 
@@ -65,24 +70,33 @@ def _create_runner(
 
 async def _follow_config(config_file: ConfigFile, intercept_reply: ReplyInterceptor | None) -> None:
     computations = ComputationRunner()
+    is_initial_config = True
     while True:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(config_file.poll_changes())
-                await _serve_saved_config(config_file, computations, intercept_reply)
+                service = functools.partial(_serve_saved_config, config_file, computations, intercept_reply)
+                await (service() if is_initial_config else _retry_service(service))
         except* ConfigChangedError:
+            is_initial_config = False
             logger.info("the configuration file changed; all sessions are closed, and it is loaded again")
+
+
+async def _retry_service(service: Callable[[], Awaitable[None]]) -> None:
+    while True:
+        try:
+            with raise_first_error():
+                await service()
+        except (GuildhallError, OSError) as error:
+            logger.warning("this node sends nothing until its configuration is corrected: %s", error)
+            await asyncio.sleep(RETRY_INTERVAL_SECONDS)
 
 
 async def _serve_saved_config(
     config_file: ConfigFile, computations: ComputationRunner, intercept_reply: ReplyInterceptor | None
 ) -> None:
-    try:
-        config = config_file.load_config()
-        model = _prepare_model(config)
-    except GuildhallError as error:
-        await _log_periodically(f"this node sends nothing until its configuration is corrected: {error}")
-        return
+    config = config_file.load_config()
+    model = _prepare_model(config)
     if model is None:
         # Open no session: a visit reveals the text, and Hello already identifies the dataset.
         while True:

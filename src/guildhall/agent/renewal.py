@@ -4,12 +4,12 @@ import asyncio
 import contextlib
 import dataclasses
 import logging
-import random
 from collections.abc import Coroutine
 from datetime import UTC, datetime
 
 import msgspec
 
+from guildhall.agent.known_workers import get_known_workers
 from guildhall.config import AgentConfig
 from guildhall.errors import GuildhallError, PermissionDeniedError
 from guildhall.formats.wire.agent_messages import CertificateRenewed, Rejection, RenewCertificate
@@ -73,7 +73,7 @@ async def renew_certificate(config: AgentConfig) -> None:
     """The current certificate stays valid, so the call can be repeated after any failure."""
     require_writable_credentials(config.tls)
     key_pem, renewal = create_signed_renewal(config.tls)
-    worker = random.choice(config.workers)
+    worker = get_known_workers(config).choose_worker()
     connection = await connect_to_worker(worker, config.tls, RenewCertificate(renewal), _RENEWAL_CHANNEL)
     with contextlib.closing(connection):
         reply = await asyncio.wait_for(connection.receive_message(), REPLY_TIMEOUT_SECONDS)

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from guildhall.agent.connector import Connector
+from guildhall.agent.known_workers import get_known_workers
 from guildhall.agent.visits import VisitRunner
 from guildhall.config import AgentConfig, Endpoint
 from guildhall.data.consent import get_disclosure
@@ -64,7 +65,8 @@ class AgentService:
         self._runner = runner
         self._computations = computations
         self._intercept_reply = intercept_reply
-        self._connector = Connector(config.workers, self._serve_worker)
+        self._known_workers = get_known_workers(config)
+        self._connector = Connector(self._known_workers.list_workers(), self._serve_worker)
         self._request_limit = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
         self._tasks = asyncio.TaskGroup()
         self._errors: asyncio.Queue[Exception] = asyncio.Queue()
@@ -87,6 +89,7 @@ class AgentService:
             while True:
                 request = await receive_request(connection)
                 if isinstance(request, Route):
+                    self._known_workers.add_workers(request.workers)
                     self._connector.set_route(endpoint, request.workers)
                 elif isinstance(request, Ping):
                     self._answer_ping(connection, request)

@@ -12,6 +12,7 @@ from guildhall.cli.options import JsonOption, YesOption
 from guildhall.client import Client
 from guildhall.config import AgentConfig, Disclosure, load_config
 from guildhall.data.consent import DISCLOSURE_RISKS, NO_CONSENT_REASON, SHARE_DISCLOSURE
+from guildhall.data.rows import replace_invalid_bytes
 from guildhall.member import enrollment
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, help="Enroll, check, renew and revoke nodes.")
@@ -94,7 +95,7 @@ def show_data(
 
     if list_left_out:
         for line in stream_left_out_rows(config):
-            print(line)
+            print(replace_invalid_bytes(line))
         return
     catalog = open_catalog(config)
     print(
@@ -116,12 +117,20 @@ def renew_node(client: Client, config_file: ConfigOption) -> None:
 @app.command("update-model")
 @pass_client
 def update_model(client: Client, config_file: ConfigOption, model_factory: FactoryOption = None) -> None:
-    """Write the cooperative's changed model to a node's configuration. An enrollment token suffices."""
+    """Write the cooperative's model and workers to a node's configuration. An enrollment token suffices."""
+    previous = load_config(config_file, AgentConfig)
     if copy_path := enrollment.update_node_model(client, config_file, model_factory):
         print(f"Updated {config_file}; a running agent loads it. Keep {copy_path} to verify earlier entries.")
     else:
         print(f"{config_file} already has the cooperative's model.")
-    print(f"Tasks: {', '.join(task.name for task in load_config(config_file, AgentConfig).model.tasks)}")
+    config = load_config(config_file, AgentConfig)
+    print(f"Tasks: {', '.join(task.name for task in config.model.tasks)}")
+    task, previous_task = (each.model.default_task_name or "none" for each in (config, previous))
+    print(f"Default task: {task}" + ("" if task == previous_task else f" (previously {previous_task})"))
+    if config.model.tokenizer != previous.model.tokenizer:
+        print(f"Tokenizer: {config.model.tokenizer}. If that is a directory, set it to your own copy.")
+    if config.workers != previous.workers:
+        print(f"Workers: {', '.join(f'{worker.host}:{worker.port}' for worker in config.workers)}")
 
 
 @app.command("revoke")

@@ -40,6 +40,11 @@ def read_parquet_rows(stream: BinaryIO, start_row: int, chunk_bytes: int) -> Ite
         raise
     except (pyarrow.ArrowException, UnicodeDecodeError) as error:
         raise InvalidInputError(f"is not a valid Parquet file: {error}") from None
+    except (ValueError, OverflowError):
+        # These messages quote the value.
+        raise InvalidInputError(
+            "has a date, time or duration as a text, task or label; expected strings"
+        ) from None
     if rows:
         yield rows
 

@@ -2,12 +2,24 @@
 
 import csv
 import functools
+import itertools
 import re
 import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
-from guildhall.data.rows import Row, RowPredicate, Values, decode_line, find_columns, normalize_column_name
+from guildhall.data.rows import (
+    NUL_RUN,
+    NUL_RUN_PROBLEM,
+    Row,
+    RowPredicate,
+    Values,
+    decode_line,
+    find_columns,
+    normalize_column_name,
+    replace_invalid_bytes,
+)
 from guildhall.errors import InvalidInputError
+from guildhall.formats.indexes import READER_VERSION
 
 # Titles and notes may precede the header.
 MAX_HEADER_LINE_NUMBER = 20
@@ -21,14 +33,14 @@ def find_header(data: bytes, delimiters: str) -> tuple[int, str, tuple[str, ...]
         offset = 0
         for line_number, line in enumerate(lines, 1):
             for delimiter in delimiters:
-                record = next(_compile_record_pattern(delimiter).finditer(data, offset))
+                record = next(_compile_record_pattern(delimiter, reader_version=1).finditer(data, offset))
                 cells = tuple(_split_quoted_cells(decode_line(record[0]), delimiter) or ())
                 if required_names <= set(map(normalize_column_name, cells)):
                     try:
                         find_columns(cells)
                     except InvalidInputError as error:
                         raise InvalidInputError(f"line {line_number}: {error}") from None
-                    return record.end(), delimiter, cells
+                    return record.end(), delimiter, tuple(map(replace_invalid_bytes, cells))
             offset += len(line)
     raise InvalidInputError(
         f"none of the first {MAX_HEADER_LINE_NUMBER} lines is a header with the column 'text'"
@@ -39,12 +51,15 @@ def find_last_record_end(data: bytes, delimiter: str) -> int:
     """Return the end of the last record that more data cannot change. data ends with a line break."""
     if b'"' not in data:
         return len(data)
-    record = _create_fields_pattern(delimiter, is_quote_open_at_end=True) + rb"[\r\n]"
+    record = _create_fields_pattern(delimiter, READER_VERSION, is_quote_open_at_end=True) + rb"[\r\n]"
     return next(re.finditer(rb"(?:%b)*" % record, data)).end()
 
 
 class DelimitedParser:
-    def __init__(self, delimiter: str, header: tuple[str, ...], is_example: RowPredicate) -> None:
+    def __init__(
+        self, delimiter: str, header: tuple[str, ...], is_example: RowPredicate, reader_version: int
+    ) -> None:
+        self._reader_version = reader_version
         self._delimiter = delimiter
         self._header = list(header)
         self._is_example = is_example
@@ -53,14 +68,27 @@ class DelimitedParser:
 
     def parse_rows(self, data: bytes) -> Iterator[Row]:
         line_index = 0
-        for record in _compile_record_pattern(self._delimiter).finditer(data):
+        for record in _compile_record_pattern(self._delimiter, self._reader_version).finditer(data):
             lines = record[0].splitlines()
-            for index, cells in enumerate(self._split_record(lines), line_index):
+            is_damaged = self._reader_version >= 3 and NUL_RUN in record[0]
+            rows = [NUL_RUN_PROBLEM] if is_damaged else self._split_record(lines)
+            for index, cells in enumerate(rows, line_index):
                 if isinstance(cells, str):
                     yield record.end(), index, cells
-                elif cells != self._header and any(map(str.strip, cells)):
+                elif not self._is_header(cells) and any(map(str.strip, cells)):
                     yield record.end(), index, self._check_cells(cells) or self._select_values(cells)
             line_index += len(lines)
+
+    def joins_examples(self, lines: Iterable[bytes]) -> bool:
+        """Return whether more than one of the lines of a record is an example by itself."""
+        rows = (decode_line(line).split(self._delimiter) for line in lines)
+        complete_rows = (self._select_values(row) for row in rows if len(row) >= self._column_count)
+        return len(list(itertools.islice(filter(self._is_example, complete_rows), 2))) > 1
+
+    def _is_header(self, cells: list[str]) -> bool:
+        return len(cells) == len(self._header) and all(
+            replace_invalid_bytes(cell) == name for cell, name in zip(cells, self._header, strict=True)
+        )
 
     def _split_record(self, lines: list[bytes]) -> Sequence[list[str] | str]:
         """Return the cells of each row in record, or the reason why each cannot be parsed."""
@@ -69,7 +97,7 @@ class DelimitedParser:
             return [cells]
         literal_rows = [decode_line(line).split(self._delimiter) for line in lines]
         complete_rows = [row for row in literal_rows if len(row) >= self._column_count]
-        joins_examples = sum(self._is_example(self._select_values(row)) for row in complete_rows) > 1
+        joins_examples = self.joins_examples(lines)
         if self._delimiter == "\t":
             # Plain TSV has no quoting. Unlike commas, tabs in the right number are not part of a text.
             is_plain = joins_examples or len(complete_rows) == len(lines)
@@ -110,15 +138,23 @@ def _split_quoted_cells(record: str, delimiter: str) -> list[str] | None:
 
 
 @functools.cache
-def _compile_record_pattern(delimiter: str) -> re.Pattern[bytes]:
-    return re.compile(_create_fields_pattern(delimiter, is_quote_open_at_end=False) + rb"(?:\r\n?|\n|\Z)")
+def _compile_record_pattern(delimiter: str, reader_version: int) -> re.Pattern[bytes]:
+    return re.compile(
+        _create_fields_pattern(delimiter, reader_version, is_quote_open_at_end=False) + rb"(?:\r\n?|\n|\Z)"
+    )
 
 
-def _create_fields_pattern(delimiter: str, is_quote_open_at_end: bool) -> bytes:
+def _create_fields_pattern(delimiter: str, reader_version: int, is_quote_open_at_end: bool) -> bytes:
     """A field that is not properly quoted ends at the next delimiter or line break."""
     separator = re.escape(delimiter)
     closing_quote = rf'"(?![^{separator}\r\n])' + (r"|\Z" if is_quote_open_at_end else "")
     # Quotes within the content are doubled, or as in Spark's exports preceded by a backslash.
-    content = r'(?>[^"]*(?:""[^"]*)*)|(?>[^"\\]*(?:\\[\s\S][^"\\]*)*)'
+    escaped_content = r'(?>[^"\\]*(?:\\[\s\S][^"\\]*)*)'
+    content = rf'(?>[^"]*(?:""[^"]*)*)|{escaped_content}'
+    if reader_version >= 3:
+        # By RFC 4180, \" before a line break or delimiter ends the field. That reading is dropped if the next
+        # unescaped quote can only close a field, which never occurs in a file that follows the RFC.
+        ambiguous_quote = rf'(?=[^"]*+(?<=\\)"[{separator}\r\n])'
+        content = rf"{ambiguous_quote}{escaped_content}(?:(?<![{separator}\r\n ])|\Z)|{content}"
     field = rf'(?> *"(?:{content})(?:{closing_quote})|[^{separator}\r\n]*)'
     return f"(?>{field}(?:{separator}{field})*)".encode()

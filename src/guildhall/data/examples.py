@@ -1,5 +1,6 @@
 """The one path from a data file, validation file or probe to tokens and label indexes."""
 
+import functools
 import itertools
 import math
 from collections.abc import Iterator, Sequence
@@ -53,6 +54,7 @@ class ExampleParser:
     def __init__(self, spec: ModelSpec, reader_version: int = READER_VERSION) -> None:
         compares_numbers = reader_version >= 2
         self._spec = spec
+        self._reader_version = reader_version
         self._tasks = NameIndex("task", [task.name for task in spec.tasks], compares_numbers)
         self._default_task_name = spec.default_task_name
         self._labels = [
@@ -63,23 +65,23 @@ class ExampleParser:
         self, content: bytes | list[Values], layout: FileLayout
     ) -> Iterator[tuple[int, int, Document | InvalidInputError]]:
         """Yield the end offset and the line index of each Row, with its document or its error."""
+        is_example = functools.partial(self.is_example, layout)
+        for end, line_index, values in parse_rows(content, layout, is_example, self._reader_version):
+            yield end, line_index, self._parse_values(layout, values)
 
-        def parse_values(values: Values | str) -> Document | InvalidInputError:
-            if isinstance(values, str):
-                return InvalidInputError(values)
-            try:
-                document = self.resolve_example(_create_example({**layout.partition_values, **values}))
-                if isinstance(label := values.get("label"), (float, Decimal)):
-                    self._labels[document.task_index].require_unambiguous_number(label)
-                return document
-            except InvalidInputError as error:
-                return error
+    def is_example(self, layout: FileLayout, values: Values) -> bool:
+        return isinstance(self._parse_values(layout, values), Document)
 
-        def is_example(values: Values) -> bool:
-            return isinstance(parse_values(values), Document)
-
-        for end, line_index, values in parse_rows(content, layout, is_example):
-            yield end, line_index, parse_values(values)
+    def _parse_values(self, layout: FileLayout, values: Values | str) -> Document | InvalidInputError:
+        if isinstance(values, str):
+            return InvalidInputError(values)
+        try:
+            document = self.resolve_example(_create_example({**layout.partition_values, **values}))
+            if isinstance(label := values.get("label"), (float, Decimal)):
+                self._labels[document.task_index].require_unambiguous_number(label)
+            return document
+        except InvalidInputError as error:
+            return error
 
     def resolve_example(self, example: Example) -> Document:
         """Raises InvalidInputError."""

@@ -19,6 +19,8 @@ from msgspec.structs import replace
 from guildhall.data.delimited import DelimitedParser, find_header, find_last_record_end
 from guildhall.data.file_prefix import open_prefix
 from guildhall.data.rows import (
+    NUL_RUN,
+    NUL_RUN_PROBLEM,
     Row,
     RowPredicate,
     Values,
@@ -26,9 +28,10 @@ from guildhall.data.rows import (
     decode_line,
     find_columns,
     normalize_column_name,
+    replace_invalid_bytes,
 )
 from guildhall.errors import InvalidInputError
-from guildhall.formats.indexes import FileFormat, FileLayout
+from guildhall.formats.indexes import READER_VERSION, FileFormat, FileLayout
 
 CHUNK_BYTES = 1 << 20
 MAX_ROW_BYTES = 64 << 20
@@ -130,20 +133,46 @@ def read_chunks(path: Path, layout: FileLayout, start: int, file_size: int | Non
             yield from _split_stream(stream, layout, start)
 
 
-def parse_rows(content: bytes | list[Values], layout: FileLayout, is_example: RowPredicate) -> Iterator[Row]:
+def parse_rows(
+    content: bytes | list[Values],
+    layout: FileLayout,
+    is_example: RowPredicate,
+    reader_version: int = READER_VERSION,
+) -> Iterator[Row]:
     """Yield the nonempty rows of a chunk, or of any of its ranges between two end offsets."""
     if not isinstance(content, bytes):
         for index, values in enumerate(content):
             if any(value is not None for value in values.values()):
                 yield index + 1, index, values
     elif layout.format == "delimited":
-        yield from DelimitedParser(layout.delimiter, layout.header, is_example).parse_rows(content)
+        parser = DelimitedParser(layout.delimiter, layout.header, is_example, reader_version)
+        yield from parser.parse_rows(content)
     else:
         end = 0
         for index, line in enumerate(content.splitlines(keepends=True)):
             end += len(line)
-            if text := decode_line(line).strip():
+            if reader_version >= 3 and NUL_RUN in line:
+                yield end, index, NUL_RUN_PROBLEM
+            elif text := decode_line(line).strip():
                 yield end, index, _parse_json_line(text) if layout.format == "json" else {"text": text}
+
+
+def split_open_record(chunk: Chunk, layout: FileLayout, is_example: RowPredicate) -> list[Chunk]:
+    """Terminate the lines of a chunk whose unclosed quote joins examples: they cannot become one row."""
+    data = chunk.content
+    if chunk.is_terminated or layout.format != "delimited" or not isinstance(data, bytes):
+        return [chunk]
+    end = _find_last_line_end(data)
+    parser = DelimitedParser(layout.delimiter, layout.header, is_example, READER_VERSION)
+    if not parser.joins_examples(data[:end].splitlines()):
+        return [chunk]
+    parts = Chunk(chunk.start, data[:end]), Chunk(chunk.start + end, data[end:], is_terminated=False)
+    return [part for part in parts if part.content]
+
+
+def _find_last_line_end(data: bytes) -> int:
+    # A carriage return at the very end may be the first half of a line break.
+    return (data.rfind(b"\n") + 1) or (data.rfind(b"\r", 0, -1) + 1)
 
 
 def _parse_json_line(line: str) -> Values | str:
@@ -167,8 +196,7 @@ def _split_stream(stream: BinaryIO, layout: FileLayout, start: int) -> Iterator[
     # The size doubles within a long row, so that the searches take linear time.
     while addition := stream.read(min(max(CHUNK_BYTES, len(data)), MAX_ROW_BYTES - len(data))):
         data += addition
-        # A carriage return at the very end may be the first half of a line break.
-        end = line_end = (data.rfind(b"\n") + 1) or (data.rfind(b"\r", 0, -1) + 1)
+        end = line_end = _find_last_line_end(data)
         if layout.format == "delimited":
             end = find_last_record_end(data[:line_end], layout.delimiter)
         if not end and len(data) >= MAX_ROW_BYTES:
@@ -227,7 +255,7 @@ def _parse_partition_values(path: Path) -> dict[str, str]:
     """Return the columns that Spark and pandas move into directory names, such as label=billing."""
     values = {}
     for part in path.absolute().parent.parts:
-        key, separator, value = part.partition("=")
+        key, separator, value = replace_invalid_bytes(part).partition("=")
         if separator and (name := normalize_column_name(key)) in ("task", "label"):
             values[name] = "" if value == _NULL_PARTITION else urllib.parse.unquote(value)
     return values

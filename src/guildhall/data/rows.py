@@ -6,6 +6,9 @@ from collections.abc import Callable
 from guildhall.errors import InvalidInputError
 
 COLUMN_NAMES = ("text", "task", "label")
+# A crash or an unfinished copy leaves such runs in place of parts of rows.
+NUL_RUN = b"\0" * 4
+NUL_RUN_PROBLEM = "has a run of NUL bytes, so the file may be damaged"
 
 # The values of those COLUMN_NAMES that are present.
 Values = dict[str, object]
@@ -35,6 +38,11 @@ def normalize_column_name(name: str) -> str:
 def decode_line(line: bytes) -> str:
     """Keep invalid bytes as surrogates, because they matter only in a column that is used."""
     return line.decode(errors="surrogateescape").removeprefix("\ufeff").rstrip("\r\n")
+
+
+def replace_invalid_bytes(text: str) -> str:
+    """Return a result of decode_line or a path in a form that can be stored and printed."""
+    return text.encode(errors="surrogateescape").decode(errors="replace")
 
 
 def count_line_breaks(data: bytes) -> int:

@@ -31,7 +31,9 @@ def verify_month(
     drawn_steps = draw_retained_steps(client, month, MAX_DRAWS_PER_ENTRY * entry_count)
     verified_count = 0
     for step in drawn_steps:
-        if not any(entry.path for entry in client.iterate_entries(member_id, step, step + 1)):
+        entries = client.iterate_entries(member_id, step, step + 1)
+        # A skipped entry can have a path, but it has no update to recompute.
+        if not any(entry.path and entry.status != "skipped" for entry in entries):
             continue
         try:
             checks = verify_entry(client, member_id, step, configs)

@@ -3,18 +3,19 @@
 import functools
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import Executor, Future
+from concurrent.futures import BrokenExecutor, Executor, Future
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from guildhall.accounting.manifest import ModelSpec
-from guildhall.data.examples import describe_location
-from guildhall.data.formats import Chunk, parse_rows, read_chunks, read_layout
+from guildhall.data.examples import ExampleParser, describe_location
+from guildhall.data.formats import Chunk, parse_rows, read_chunks, read_layout, split_open_record
 from guildhall.data.index.blocks import MAX_STORED_INVALID_ROWS, IndexedChunk, index_chunk
 from guildhall.data.index.catalog import read_signature
 from guildhall.data.index.changes import compute_checksum, has_copied_content
 from guildhall.data.index.writer import IndexWriter
+from guildhall.data.rows import replace_invalid_bytes
 from guildhall.errors import InvalidInputError
 from guildhall.formats.indexes import READER_VERSION, TAIL_BYTES, FileLayout, FileState, Signature
 
@@ -48,6 +49,8 @@ class FileScan:
         )
         self._state = self._accepted_state
         self._is_finished = False
+        # Why a chunk could not be indexed. No later chunk is used.
+        self._chunk_problem = ""
 
     @property
     def remaining_bytes(self) -> int:
@@ -56,7 +59,13 @@ class FileScan:
         position = state.end if state.layout and state.layout.is_seekable else 0
         return 0 if self._is_finished else max(0, state.signature.size - position)
 
-    def submit_chunks(self, spec: ModelSpec, executor: Executor) -> Iterator[Callable[[], None]]:
+    @property
+    def _is_refused(self) -> bool:
+        return bool(self._chunk_problem) or len(self._withheld_chunks) >= MAX_WITHHELD_CHUNK_COUNT
+
+    def submit_chunks(
+        self, spec: ModelSpec, parser: ExampleParser, executor: Executor
+    ) -> Iterator[Callable[[], None]]:
         """Yield callbacks that pass results to the writer. Call each once, in order, at any later time."""
         problem = ""
         is_complete = True
@@ -65,8 +74,10 @@ class FileScan:
             known_layout = self._state.layout if self._state.row_counts.valid else None
             layout = known_layout or read_layout(self._path)
             file_size = None if layout.is_seekable else self._identify_content()
-            for chunk in read_chunks(self._path, layout, self._state.end or layout.start, file_size):
-                if len(self._withheld_chunks) >= MAX_WITHHELD_CHUNK_COUNT:
+            chunks = read_chunks(self._path, layout, self._state.end or layout.start, file_size)
+            is_example = functools.partial(parser.is_example, layout)
+            for chunk in (part for each in chunks for part in split_open_record(each, layout, is_example)):
+                if self._is_refused:
                     break
                 if not chunk.is_terminated and not self._wait_for_last_row(layout, chunk):
                     problem = "the last row is incomplete; it is used once a line break ends it"
@@ -78,6 +89,8 @@ class FileScan:
             problem = str(error)
             # An error of the operating system may end without a change of the file.
             is_complete = getattr(error.__cause__ or error, "errno", None) is None
+        except Exception as error:
+            problem = _describe_unexpected_error(error)
         yield functools.partial(self._finish_file, problem, is_complete)
 
     def _identify_content(self) -> int:
@@ -113,9 +126,13 @@ class FileScan:
         return read_signature(self._path) == signature
 
     def _add_chunk(self, layout: FileLayout, result: Future[IndexedChunk]) -> None:
-        if len(self._withheld_chunks) >= MAX_WITHHELD_CHUNK_COUNT:
+        if self._is_refused:
             return
-        chunk = result.result()
+        try:
+            chunk = result.result()
+        except Exception as error:
+            self._chunk_problem = _describe_unexpected_error(error)
+            return
         state = self._state
         line_count = state.line_count or layout.header_line_count
         invalid_rows = tuple((line_count + index + 1, cause) for index, cause in chunk.invalid_rows)
@@ -143,6 +160,15 @@ class FileScan:
                 f"invalid, such as {describe_location(self._state.layout, line_number)}: {cause}"
             )
             self._withheld_chunks = []
+        problem = replace_invalid_bytes(self._chunk_problem or problem)
         state = replace(self._accepted_state, is_complete=is_complete, problem=problem)
         self._writer.update_file(self._file_index, state, [])
         self._is_finished = True
+
+
+def _describe_unexpected_error(error: Exception) -> str:
+    """Raises error if it is a failure of the process, such as a tokenizer that cannot be loaded."""
+    if isinstance(error, MemoryError | BrokenExecutor | ImportError | OSError | InvalidInputError):
+        raise error
+    # The message may quote the file's content.
+    return f"reading it raised {type(error).__name__}"

@@ -13,6 +13,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from guildhall.data.examples import ExampleParser
 from guildhall.data.index.catalog import Catalog
 from guildhall.data.index.changes import ChangeDetector, DatasetChangedError, read_signatures
 from guildhall.data.index.file_scan import FileScan
@@ -106,8 +107,11 @@ class Indexer:
         scans = self._create_scans(signatures, writer)
         remaining_bytes = sum(scan.remaining_bytes for scan in scans)
         commit_time = time.monotonic()
+        parser = ExampleParser(catalog.spec)
         with self._create_executor(remaining_bytes) as executor:
-            jobs = ((scan, job) for scan in scans for job in scan.submit_chunks(catalog.spec, executor))
+            jobs = (
+                (scan, job) for scan in scans for job in scan.submit_chunks(catalog.spec, parser, executor)
+            )
             for scan, collect_result in _prefetch_items(
                 jobs, QUEUED_CHUNKS_PER_PROCESS * self._process_count
             ):
@@ -145,7 +149,13 @@ class Indexer:
             return ThreadPoolExecutor(1)
         # PyArrow and the tokenizers start threads, which makes a fork unsafe.
         context = multiprocessing.get_context("spawn")
-        return ProcessPoolExecutor(self._process_count, context, exit_with_parent, (os.getpid(),))
+        try:
+            return ProcessPoolExecutor(self._process_count, context, exit_with_parent, (os.getpid(),))
+        except OSError as error:
+            logger.warning(
+                "indexing with one process, because /dev/shm has no semaphores: %s", error.strerror
+            )
+            return ThreadPoolExecutor(1)
 
 
 def _prefetch_items(items: Iterable[T], count: int) -> Iterator[T]:

@@ -1,0 +1,118 @@
+"""One file's problem is reported under its name, and affects neither other files nor other rows."""
+
+import csv
+import errno
+import os
+import random
+from unittest.mock import Mock
+
+import pyarrow.parquet
+import pytest
+
+from guildhall.data import formats
+from guildhall.data.examples import Document, Example, read_examples, stream_documents
+from guildhall.data.index import blocks, file_scan, indexer
+from guildhall.data.index.report import list_problems
+from tests.data.test_file_dataset import (
+    EXAMPLES,
+    append_bytes,
+    assert_samples,
+    open_catalog,
+    open_files,
+    write_examples,
+)
+from tests.support.models import TEXT_SPEC
+
+
+@pytest.fixture
+def directory(tmp_path):
+    return write_examples(tmp_path / "data" / "valid.jsonl", EXAMPLES[1:]).parent
+
+
+def test_unused_column_may_have_a_name_in_another_encoding(directory):
+    header = "text;task;label;Priorität\n".encode("cp1252")
+    (directory / "excel.csv").write_bytes(header + b"review 0;stars;1;hoch\n" + header)
+    assert_samples(open_files(directory), EXAMPLES)
+    assert list_problems(open_catalog(directory)) == []
+
+
+def test_partition_name_in_another_encoding_affects_only_its_files(directory):
+    (partition := directory / os.fsdecode(b"label=\xe4")).mkdir()
+    (partition / "part.csv").write_text("text,task\nreview,stars\n")
+    assert_samples(open_files(directory), EXAMPLES[1:])
+    [problem] = list_problems(open_catalog(directory))
+    assert "part.csv: refused: 1 of 1 rows are invalid" in problem
+
+
+@pytest.mark.parametrize(
+    "column_type", [pyarrow.timestamp("ns"), pyarrow.duration("ns"), pyarrow.timestamp("ms")], ids=str
+)
+def test_parquet_label_without_a_python_value_affects_only_its_file(directory, column_type):
+    table = pyarrow.table({"text": ["review"], "label": pyarrow.array([10**18 + 1], column_type)})
+    pyarrow.parquet.write_table(table, directory / "times.parquet")
+    assert_samples(open_files(directory), EXAMPLES[1:])
+    [problem] = list_problems(open_catalog(directory))
+    [error] = stream_documents(directory / "times.parquet", TEXT_SPEC)
+    assert "times.parquet: refused" in problem
+    assert "times.parquet" in str(error)
+
+
+def test_unexpected_error_is_a_problem_of_its_file(directory, monkeypatch):
+    def index_chunk(spec, layout, chunk):
+        if layout.format == "delimited":
+            raise RuntimeError("secret")
+        return blocks.index_chunk(spec, layout, chunk)
+
+    monkeypatch.setattr(file_scan, "index_chunk", index_chunk)
+    path = write_examples(directory / "other.csv", EXAMPLES[:1])
+    assert_samples(open_files(directory), EXAMPLES[1:])
+    assert list_problems(open_catalog(directory)) == [f"{path}: refused: reading it raised RuntimeError"]
+
+
+def test_files_are_indexed_without_shared_memory(directory, monkeypatch):
+    monkeypatch.setattr(indexer, "MIN_PARALLEL_BYTES", 0)
+    error = OSError(errno.EROFS, os.strerror(errno.EROFS))
+    monkeypatch.setattr("multiprocessing.synchronize.SemLock.__init__", Mock(side_effect=error))
+    indexer.Indexer(catalog := open_catalog(directory), process_count=2).update_index()
+    assert catalog.sample_count == 399
+
+
+def test_appended_leading_quote_does_not_hide_later_rows(tmp_path):
+    path = tmp_path / "rows.tsv"
+    path.write_bytes(b"task\tlabel\ttext\nstars\t1\treview 0\n")
+    open_files(path)
+    append_bytes(path, b'stars\t1\t"quoted\nstars\t2\treview 1\nstars\t3\trev')
+    expected = [EXAMPLES[0], Example('"quoted', "stars", "1"), *EXAMPLES[1:3]]
+    assert_samples(open_files(path), expected[:3])
+    append_bytes(path, b"iew 2\n")
+    assert_samples(open_files(path), expected)
+
+
+@pytest.mark.parametrize("name", ["rows.csv", "rows.jsonl"])
+def test_row_with_a_run_of_nul_bytes_is_invalid_except_in_an_older_segment(tmp_path, name):
+    path = write_examples(tmp_path / name, EXAMPLES[:3])
+    path.write_bytes(path.read_bytes().replace(b"review 1", b"re" + b"\0" * 100))
+    first, error, last = stream_documents(path, TEXT_SPEC)
+    assert (first.text, last.text) == ("review 0", "review 2")
+    assert "NUL bytes" in str(error)
+    assert all(isinstance(each, Document) for each in stream_documents(path, TEXT_SPEC, reader_version=2))
+
+
+@pytest.mark.parametrize("chunk_bytes", [7, 1 << 20])
+@pytest.mark.parametrize("text", ['a 5"\nscreen', 'sizes 5",\n6 and 7', 'a "\nquotation"'])
+def test_spark_quote_before_a_line_break_does_not_end_the_text(tmp_path, monkeypatch, chunk_bytes, text):
+    monkeypatch.setattr(formats, "CHUNK_BYTES", chunk_bytes)
+    path = tmp_path / "rows.csv"
+    escaped_text = text.replace('"', '\\"')
+    path.write_text(f'task,label,text\nstars,1,"{escaped_text}"\nstars,1,"next"\n')
+    assert [example.text for example in read_examples(path, TEXT_SPEC)] == [text, "next"]
+
+
+def test_backslashes_in_standard_csv_are_text(tmp_path, monkeypatch):
+    monkeypatch.setattr(formats, "CHUNK_BYTES", 200)
+    generator = random.Random(0)
+    texts = ["".join(generator.choices('a ,\n"\\\\', k=generator.randint(1, 5))) for _ in range(5000)]
+    texts = list(filter(str.strip, texts))
+    with (path := tmp_path / "rows.csv").open("w", newline="") as stream:
+        csv.writer(stream).writerows([("task", "label", "text"), *(("stars", "1", text) for text in texts)])
+    assert [example.text for example in read_examples(path, TEXT_SPEC)] == list(map(str.strip, texts))
