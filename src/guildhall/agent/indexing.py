@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import fcntl
 import logging
 import math
 import os
@@ -12,6 +13,7 @@ import time
 from guildhall.config import AgentConfig, FileSource
 from guildhall.data.index.catalog import Catalog
 from guildhall.data.index.changes import ChangeDetector, DatasetChangedError
+from guildhall.data.index.cleanup import erase_removed_text, lock_directory
 from guildhall.data.index.indexer import Indexer, choose_process_count
 from guildhall.data.index.report import create_progress_reporter, describe_usage, list_problems
 from guildhall.errors import GuildhallError
@@ -22,6 +24,7 @@ POLL_INTERVAL_SECONDS = 2.0
 POLL_SECONDS_PER_FILE = 0.0005
 MAX_GROWTH_INTERVAL_SECONDS = 3600.0
 RESTART_DELAY_SECONDS = 10.0
+CLEANUP_INTERVAL_SECONDS = 3600.0
 NICENESS = 5
 
 logger = logging.getLogger("guildhall.agent.indexing")
@@ -68,8 +71,11 @@ def _run_indexer(config: AgentConfig, source: FileSource, parent_pid: int) -> No
     configure_process(config.name)
     os.nice(NICENESS)
     try:
-        _poll_files(Catalog(source.paths, config.model, config.data_directory))
-    except GuildhallError as error:
+        catalog = Catalog(source.paths, config.model, config.data_directory)
+        catalog.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        with lock_directory(catalog.directory, fcntl.LOCK_SH):
+            _poll_files(catalog)
+    except (GuildhallError, OSError) as error:
         logger.error("%s", error)
         sys.exit(1)
 
@@ -86,6 +92,7 @@ def _poll_files(catalog: Catalog) -> None:
 
     indexer = Indexer(catalog, choose_process_count(), check_progress)
     schedule = GrowthSchedule()
+    cleanup_time = -math.inf
     logged_version = None
     logged_problems: list[str] = []
     while True:
@@ -109,6 +116,9 @@ def _poll_files(catalog: Catalog) -> None:
                     logger.warning("%s", problem)
             logged_version = version
             logged_problems = problems
+        if catalog.generation != generation or time.monotonic() - cleanup_time >= CLEANUP_INTERVAL_SECONDS:
+            erase_removed_text(catalog)
+            cleanup_time = time.monotonic()
         time.sleep(POLL_INTERVAL_SECONDS + POLL_SECONDS_PER_FILE * len(catalog.files))
 
 

@@ -1,5 +1,7 @@
 """Reads a node's sample sequence ahead of its visits."""
 
+from collections.abc import Sequence
+
 from guildhall.data.batch import Batch
 from guildhall.data.file_dataset import FileDataset
 from guildhall.data.sources import Dataset
@@ -14,17 +16,22 @@ class SampleReader:
 
     def __init__(self, dataset: Dataset) -> None:
         self._dataset = dataset
-        self._reads_files = isinstance(dataset, FileDataset)
         # The seed and node_index of the sequence from which _samples were read, and their positions in it.
         self._sequence = (0, 0)
         self._positions = range(0)
 
-    def read_samples(self, seed: int, node_index: int, start: int, count: int) -> Batch:
-        """Return the samples that get_sample_indexes selects. Raises DatasetChangedError."""
+    def read_samples(
+        self, seed: int, node_index: int, start: int, count: int, excluded_tasks: Sequence[int] = ()
+    ) -> Batch:
+        """Return the samples that get_sample_indexes selects. Raises DatasetChangedError.
+
+        excluded_tasks is passed to FileDataset.read_batch. The caller must still apply omit_tasks.
+        """
         size = self._dataset.sample_count
-        if self._reads_files:
+        if isinstance(self._dataset, FileDataset):
             # A buffer would keep using rows that the member has since edited or deleted.
-            return self._dataset.read_batch(get_sample_indexes(seed, node_index, size, start, count))
+            indexes = get_sample_indexes(seed, node_index, size, start, count)
+            return self._dataset.read_batch(indexes, excluded_tasks)
         is_buffered = start in self._positions and start + count - 1 in self._positions
         if not is_buffered or self._sequence != (seed, node_index):
             read_count = max(count, READ_AHEAD_SAMPLE_COUNT // count * count)

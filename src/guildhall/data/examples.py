@@ -44,6 +44,8 @@ class Document(msgspec.Struct, frozen=True, array_like=True, gc=False):
     text: str
     task_index: int
     label_index: int
+    # Whether this is unlabelled text from a row that has a blank label and no task column.
+    lacks_default_label: bool = False
 
 
 class UnlabelledExampleError(InvalidInputError):
@@ -76,7 +78,10 @@ class ExampleParser:
         if isinstance(values, str):
             return InvalidInputError(values)
         try:
-            document = self.resolve_example(_create_example({**layout.partition_values, **values}))
+            columns = {**layout.partition_values, **values}
+            document = self.resolve_example(example := _create_example(columns))
+            if "label" in columns and "task" not in columns and not example.label.strip():
+                return msgspec.structs.replace(document, lacks_default_label=True)
             if isinstance(label := values.get("label"), (float, Decimal)):
                 self._labels[document.task_index].require_unambiguous_number(label)
             return document

@@ -5,6 +5,7 @@ import functools
 import operator
 import os
 import zlib
+from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
@@ -14,6 +15,7 @@ from guildhall.accounting.quotas import DIGEST_SEPARATOR
 from guildhall.accounting.records import compute_sha256
 from guildhall.data.batch import Batch, Indexes
 from guildhall.data.examples import Document, ExampleParser, Sample, create_batch
+from guildhall.data.formats import read_content
 from guildhall.data.index.blocks import (
     decode_copied_block,
     extend_set_hash,
@@ -25,7 +27,15 @@ from guildhall.data.index.catalog import Catalog, read_signature
 from guildhall.data.index.changes import DatasetChangedError, compute_checksum
 from guildhall.data.tokenizer import load_tokenizer
 from guildhall.errors import InvalidInputError
-from guildhall.formats.indexes import BLOCKS_FILE, TAIL_BYTES, FileState, Segment, Signature, decode_table
+from guildhall.formats.indexes import (
+    BLOCKS_FILE,
+    TAIL_BYTES,
+    FileLayout,
+    FileState,
+    Segment,
+    Signature,
+    decode_table,
+)
 
 # In hexadecimal digits. A Hello has room for 128 characters of a whole digest.
 SET_DIGEST_LENGTH = 32
@@ -47,16 +57,30 @@ class FileDataset:
         self._get_parser = functools.cache(functools.partial(ExampleParser, catalog.spec))
         # By a file's path and a range of its bytes, the signature under which that range was last compared.
         self._verified_ranges: dict[tuple[bytes, int, int], Signature] = {}
+        self._is_text_erased = catalog.is_text_erased
+        # At most one segment.
+        self._passages_by_segment: dict[Segment, list[Document]] = {}
         total_hash, set_hash = self._compute_hashes() if sample_count else (0, None)
         self.digest = compute_sha256(b"%b %d %d" % (catalog.encoding, sample_count, total_hash))
         if set_hash is not None:
             set_digest = compute_sha256(b"%b %d set %d" % (catalog.encoding, sample_count, set_hash))
             self.digest += DIGEST_SEPARATOR + set_digest[:SET_DIGEST_LENGTH]
 
-    def read_batch(self, indexes: Indexes) -> Batch:
-        return create_batch(self._catalog.spec, [self._read_sample(int(index)) for index in indexes])
+    def read_batch(self, indexes: Indexes, excluded_tasks: Sequence[int] = ()) -> Batch:
+        """If the default task is in excluded_tasks, omit its rows with a blank label.
 
-    def _read_sample(self, index: int) -> Sample:
+        They are samples of the masked-token task, so omit_tasks cannot recognize them in a Batch.
+        """
+        spec = self._catalog.spec
+        is_default_excluded = any(
+            index in excluded_tasks
+            for index, task in enumerate(spec.tasks)
+            if task.name == spec.default_task_name
+        )
+        samples = (self._read_sample(int(index), is_default_excluded) for index in indexes)
+        return create_batch(spec, list(filter(None, samples)))
+
+    def _read_sample(self, index: int, is_default_excluded: bool) -> Sample | None:
         if not 0 <= index < self.sample_count:
             raise InvalidInputError(f"index={index} is outside [0, sample_count={self.sample_count})")
         segment, previous = self._find_segment(index)
@@ -69,6 +93,8 @@ class FileDataset:
         passage = self._read_block(segment, blocks, block_index)[
             passage_index - int(blocks["passage_end"][block_index])
         ]
+        if is_default_excluded and passage.lacks_default_label:
+            return None
         samples = load_tokenizer(self._catalog.spec).split_text(passage.text)
         tokens = samples[index - previous_count - int(sample_ends[passage_index])]
         return tokens, passage.task_index, passage.label_index
@@ -112,8 +138,25 @@ class FileDataset:
                 self._catalog.spec, self._get_parser(segment.reader_version), state.layout, data
             )
         self._require_source(segment, state)
+        if state.layout and self._is_text_erased:
+            passage_ends = [0, *blocks["passage_end"].tolist()]
+            passages = self._get_segment_passages(segment, state.layout)
+            return passages[passage_ends[block_index] : passage_ends[block_index + 1]]
         offset = segment.table_offset + segment.table_bytes + start
         return decode_copied_block(self._read_range(self._blocks_path, offset, end - start, checksum))
+
+    def _get_segment_passages(self, segment: Segment, layout: FileLayout) -> list[Document]:
+        """Parse a copied segment from its file. A compressed file is read from its start."""
+        if segment not in self._passages_by_segment:
+            state, length = self._files[segment.file_index], segment.end - segment.start
+            content = read_content(
+                Path(os.fsdecode(state.path)), layout, segment.start, length, state.signature.size
+            )
+            passages = parse_block(
+                self._catalog.spec, self._get_parser(segment.reader_version), layout, content
+            )
+            self._passages_by_segment = {segment: passages}
+        return self._passages_by_segment[segment]
 
     def _require_source(self, segment: Segment, state: FileState) -> None:
         """Raise DatasetChangedError unless the file still has the content from which segment was copied."""

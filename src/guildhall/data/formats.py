@@ -12,7 +12,7 @@ import urllib.parse
 import zlib
 from collections.abc import Iterator
 from pathlib import Path
-from typing import BinaryIO, NamedTuple, cast
+from typing import Any, BinaryIO, NamedTuple, cast
 
 from msgspec.structs import replace
 
@@ -131,6 +131,18 @@ def read_chunks(path: Path, layout: FileLayout, start: int, file_size: int | Non
                 for offset in range(0, start, CHUNK_BYTES):
                     stream.read(min(CHUNK_BYTES, start - offset))
             yield from _split_stream(stream, layout, start)
+
+
+def read_content(
+    path: Path, layout: FileLayout, start: int, length: int, file_size: int
+) -> bytes | list[Values]:
+    """Return the content of an earlier chunk. file_size limits a file that is not seekable."""
+    content: Any = [] if layout.format == "parquet" else b""
+    for chunk in read_chunks(path, layout, start, None if layout.is_seekable else file_size):
+        content += chunk.content
+        if len(content) >= length:
+            break
+    return cast(bytes | list[Values], content[:length])
 
 
 def parse_rows(

@@ -14,6 +14,7 @@ from guildhall.data.examples import Document, ExampleParser, UnlabelledExampleEr
 from guildhall.data.formats import Chunk
 from guildhall.data.hashing import UINT64_MASK, hash_counter
 from guildhall.data.index.hash_set import Hashes
+from guildhall.data.rows import Values
 from guildhall.data.tokenizer import load_tokenizer
 from guildhall.formats.indexes import BLOCK_DTYPE, FileLayout, RowCounts
 
@@ -83,7 +84,9 @@ def index_chunk(spec: ModelSpec, layout: FileLayout, chunk: Chunk) -> IndexedChu
     )
 
 
-def parse_block(spec: ModelSpec, parser: ExampleParser, layout: FileLayout, data: bytes) -> list[Document]:
+def parse_block(
+    spec: ModelSpec, parser: ExampleParser, layout: FileLayout, data: bytes | list[Values]
+) -> list[Document]:
     """Return the passages of a block of a data file."""
     results = (result for _, _, result in parser.parse_chunk(data, layout))
     return [part for each in results if isinstance(each, Document) for part in _split_document(each, spec)]
@@ -117,7 +120,7 @@ def extend_set_hash(set_hash: int | None, hashes: Hashes, sample_counts: NDArray
 
 def _split_document(document: Document, spec: ModelSpec) -> list[Document]:
     texts = split_passages(document.text, spec.sequence_length)
-    return [Document(text, document.task_index, document.label_index) for text in texts]
+    return [msgspec.structs.replace(document, text=text) for text in texts]
 
 
 def _divide_data(data: bytes, passage_ends: dict[int, int]) -> Iterator[tuple[bytes, int]]:

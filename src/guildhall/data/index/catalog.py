@@ -25,6 +25,8 @@ from guildhall.formats.indexes import (
 INDEX_PREFIX = "index-"
 # Of an index that a command builds for itself.
 TEMPORARY_INDEX_PREFIX = "temporary-index-"
+# An empty file in an index whose copied blocks were erased. Only verification can use that index.
+ERASED_TEXT_MARKER = "text-erased"
 
 
 class Catalog:
@@ -68,6 +70,14 @@ class Catalog:
     @property
     def sample_count(self) -> int:
         return self.segments[-1].total_sample_count if self.segments and self.progress.has_files else 0
+
+    @property
+    def is_text_erased(self) -> bool:
+        return (self.directory / ERASED_TEXT_MARKER).exists()
+
+    @property
+    def has_copied_text(self) -> bool:
+        return any(segment.is_copied for segment in self.segments) and not self.is_text_erased
 
     def read_commits(self) -> None:
         """Apply what was committed since the last call. A deleted or invalidated index is empty."""

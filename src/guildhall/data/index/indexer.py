@@ -16,12 +16,13 @@ from msgspec.structs import replace
 from guildhall.data.examples import ExampleParser
 from guildhall.data.index.catalog import Catalog
 from guildhall.data.index.changes import ChangeDetector, DatasetChangedError, read_signatures
+from guildhall.data.index.cleanup import archive_index
 from guildhall.data.index.file_scan import FileScan
 from guildhall.data.index.hash_set import HashSet
 from guildhall.data.index.writer import IndexWriter, lock_index, reset_index
 from guildhall.data.paths import list_data_files
 from guildhall.errors import InvalidInputError
-from guildhall.formats.indexes import READER_VERSION, FileState, Progress, Signature
+from guildhall.formats.indexes import CATALOG_FILE, READER_VERSION, FileState, Progress, Signature
 from guildhall.system.limits import count_available_cores
 from guildhall.system.runtime import exit_with_parent
 
@@ -30,6 +31,8 @@ MAX_PROCESS_COUNT = 8
 MIN_PARALLEL_BYTES = 8 << 20
 QUEUED_CHUNKS_PER_PROCESS = 8
 COMMIT_INTERVAL_SECONDS = 2.0
+# When all files have been absent for this long, they count as deleted, and the copy of their text is erased.
+MAX_ABSENCE_SECONDS = 3600.0
 
 T = TypeVar("T")
 logger = logging.getLogger(__name__)
@@ -63,9 +66,7 @@ class Indexer:
         try:
             with lock_index(catalog, self._report_progress):
                 signatures, progress = self._list_files()
-                is_intact = catalog.generation and HashSet(catalog.directory, catalog.hash_files).is_intact()
-                if not is_intact or (signatures and self._has_changed_file(signatures)):
-                    reset_index(catalog)
+                self._reset_outdated_index(signatures)
                 if include_growth or not self._is_usable(signatures):
                     self._index_files(signatures, progress)
         except OSError as error:
@@ -85,11 +86,25 @@ class Indexer:
             has_files=bool(signatures),
         )
 
-    def _has_changed_file(self, signatures: dict[bytes, Signature]) -> bool:
-        path = self._detector.find_changed_file(signatures, self._catalog.files, self._catalog.segments)
-        if path:
+    def _reset_outdated_index(self, signatures: dict[bytes, Signature]) -> None:
+        """The row order is archived if the files may return unchanged, as those of an unmounted volume do."""
+        catalog = self._catalog
+        if catalog.is_text_erased or (not signatures and self._has_expired_text()):
+            archive_index(catalog)
+        elif catalog.generation and HashSet(catalog.directory, catalog.hash_files).is_intact():
+            path = self._detector.find_changed_file(signatures, catalog.files, catalog.segments)
+            if not signatures or not path:
+                return
             logger.warning("%s was edited or removed, so the index is rebuilt", path)
-        return path is not None
+            if not any(path.parent.glob("*")):
+                archive_index(catalog)
+        reset_index(catalog)
+
+    def _has_expired_text(self) -> bool:
+        catalog = self._catalog
+        if catalog.progress.has_files or not catalog.has_copied_text:
+            return False
+        return time.time() - (catalog.directory / CATALOG_FILE).stat().st_mtime >= MAX_ABSENCE_SECONDS
 
     def _is_usable(self, signatures: dict[bytes, Signature]) -> bool:
         """Each reader would read the whole of a file that has a new signature and the same size."""

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.data.index.blocks import IndexedChunk, extend_set_hash, extend_total_hash
-from guildhall.data.index.catalog import Catalog
+from guildhall.data.index.catalog import ERASED_TEXT_MARKER, Catalog
 from guildhall.data.index.hash_set import HashSet
 from guildhall.formats.indexes import (
     BLOCKS_FILE,
@@ -56,6 +56,7 @@ def reset_index(catalog: Catalog) -> None:
     # Deleting comes first, because it succeeds on a full disk.
     (catalog.directory / CATALOG_FILE).unlink(missing_ok=True)
     (catalog.directory / BLOCKS_FILE).write_bytes(b"")
+    (catalog.directory / ERASED_TEXT_MARKER).unlink(missing_ok=True)
     HashSet(catalog.directory, []).remove_unused_files()
     write_file_atomically(catalog.directory / CATALOG_FILE, os.urandom(GENERATION_BYTES), PRIVATE_FILE_MODE)
     catalog.read_commits()
