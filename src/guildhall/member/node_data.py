@@ -48,7 +48,7 @@ def index_current_files(config: AgentConfig, process_count: int = 1) -> Catalog:
         for name in CATALOG_FILE, *source.hash_files:
             if source.generation:
                 shutil.copyfile(source.directory / name, catalog.directory / name)
-    update_catalog(catalog, process_count)
+    _update_catalog(catalog, process_count)
     return catalog
 
 
@@ -64,7 +64,7 @@ def _create_temporary_catalog(config: AgentConfig) -> Catalog:
     return catalog
 
 
-def update_catalog(catalog: Catalog, process_count: int = 1) -> None:
+def _update_catalog(catalog: Catalog, process_count: int = 1) -> None:
     """Index what is new. Progress goes to standard error."""
     report_progress = create_progress_reporter(functools.partial(print, file=sys.stderr))
     Indexer(catalog, process_count, report_progress).update_index()
@@ -105,7 +105,7 @@ def _list_candidates(config: AgentConfig, sample_count: int, digest: str) -> Ite
     yield Version1Dataset(paths, config.model, config.data_directory, sample_count)
     catalog = _create_temporary_catalog(config)
     with contextlib.suppress(DatasetChangedError):
-        update_catalog(catalog)
+        _update_catalog(catalog)
         if sample_count <= catalog.sample_count:
             yield FileDataset(catalog, sample_count)
     write_version_1_indexes(paths, config.model, catalog.directory, sample_count)

@@ -3,10 +3,8 @@
 import asyncio
 import contextlib
 import stat
-import tempfile
 from collections.abc import Callable, Iterator
 from datetime import UTC, datetime, timedelta
-from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -20,7 +18,7 @@ from guildhall.data.tokenizer import load_tokenizer
 from guildhall.errors import GuildhallError, InvalidInputError, PermissionDeniedError, UnavailableError
 from guildhall.formats.wire.agent_messages import Hello
 from guildhall.member.checks import Check
-from guildhall.member.node_data import open_catalog, update_catalog
+from guildhall.member.node_data import index_current_files
 from guildhall.models.disclosure import check_disclosure
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
@@ -51,8 +49,7 @@ def run_preflight(config: AgentConfig) -> Iterator[Check]:
         yield Check("disclosure", "skipped", "requires the model")
         worker_checks = asyncio.run(_check_workers(config, model=None))
     yield from worker_checks
-    is_model_accepted = any(check.status == "ok" for check in worker_checks)
-    yield _run_check("data", _check_data if is_model_accepted else _check_data_without_index, config)
+    yield _run_check("data", _check_data, config)
 
 
 def _run_check(name: str, check: Callable[[AgentConfig], str | Check], config: AgentConfig) -> Check:
@@ -114,8 +111,7 @@ def _check_data(config: AgentConfig) -> Check:
         dataset = open_dataset(config.data, config.model, config.data_directory)
         _require_protected_rows(config, dataset.sample_count)
         return Check("data", "ok", f"{dataset.sample_count:,} samples, digest={dataset.digest}")
-    catalog = open_catalog(config)
-    update_catalog(catalog, choose_process_count())
+    catalog = index_current_files(config, choose_process_count())
     require_samples(catalog)
     _require_protected_rows(config, catalog.sample_count)
     usage = f"{describe_usage(catalog)}; digest={FileDataset(catalog, catalog.sample_count).digest}"
@@ -127,13 +123,6 @@ def _require_protected_rows(config: AgentConfig, row_count: int) -> None:
     sends_shares = get_disclosure(config) == "protected" and config.custodian_key
     if sends_shares and (shortage := describe_row_shortage(config.model, row_count)):
         raise InvalidInputError(shortage)
-
-
-def _check_data_without_index(config: AgentConfig) -> Check:
-    """Keep no index, which no agent would use if the model is wrong."""
-    with tempfile.TemporaryDirectory() as directory:
-        check = _check_data(replace(config, data_directory=Path(directory)))
-    return replace(check, detail=f"{check.detail}\nnot indexed, because no worker confirmed the model")
 
 
 async def _check_workers(config: AgentConfig, model: FlatModel | None) -> list[Check]:
