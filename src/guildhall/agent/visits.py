@@ -84,7 +84,11 @@ class VisitRunner:
 
     def _read_batch(self, request: ForwardRequest) -> Batch:
         batch = self._samples.read_samples(
-            request.permutation_seed, request.node_index, request.sample_start, request.sample_count
+            request.permutation_seed,
+            request.node_index,
+            request.sample_start,
+            request.sample_count,
+            request.excluded_tasks,
         )
         return omit_tasks(batch, request.excluded_tasks)
 

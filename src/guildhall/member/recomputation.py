@@ -9,6 +9,7 @@ from guildhall.accounting.skill_totals import MemberTotals
 from guildhall.client import Client
 from guildhall.config import AgentConfig
 from guildhall.data.batch import Batch, decode_batch
+from guildhall.data.file_dataset import FileDataset
 from guildhall.data.sources import Dataset, DatasetChangedError
 from guildhall.errors import InvalidInputError
 from guildhall.formats.weights import Vector
@@ -60,8 +61,8 @@ class UpdateRecomputer:
             raise MissingNodeError(
                 f"step={entry.step} visited node_id={visit.node_id!r}; give that node's agent configuration"
             )
-        batch = self._read_samples(state.step, visit, state.inputs.member.nodes[visit.node_id])
-        return omit_tasks(batch, list_excluded_tasks(self._model.spec, rules))
+        node = state.inputs.member.nodes[visit.node_id]
+        return self._read_samples(state.step, visit, node, list_excluded_tasks(self._model.spec, rules))
 
     def recompute_update(self, state: StepState, batch: Batch) -> Vector:
         step = state.step
@@ -94,7 +95,9 @@ class UpdateRecomputer:
         context = RuleContext(get_baseline, count_tasks(self._model.spec, batch.tasks), skill_totals)
         return evaluate_rules(update, rules, context)
 
-    def _read_samples(self, step: schemas.Step, visit: schemas.Visit, node: schemas.NodeInfo) -> Batch:
+    def _read_samples(
+        self, step: schemas.Step, visit: schemas.Visit, node: schemas.NodeInfo, excluded_tasks: Sequence[int]
+    ) -> Batch:
         dataset = self._get_dataset(node.node_id, node.sample_count, node.dataset_digest)
         message = f"the data of node_id={node.node_id!r} differs from what step={step.step} used"
         if dataset is None:
@@ -107,7 +110,11 @@ class UpdateRecomputer:
             seed, node.index, dataset.sample_count, visit.sample_start, visit.sample_count
         )
         try:
-            return dataset.read_batch(indexes)
+            batch = omit_tasks(dataset.read_batch(indexes), excluded_tasks)
+            # Agents before release 0.4.0 omitted no further rows.
+            if isinstance(dataset, FileDataset) and visit.excluded_count > len(indexes) - len(batch):
+                return omit_tasks(dataset.read_batch(indexes, excluded_tasks), excluded_tasks)
+            return batch
         except DatasetChangedError as error:
             raise DatasetChangedError(f"{message}: {error}") from error
 

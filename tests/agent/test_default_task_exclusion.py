@@ -1,0 +1,58 @@
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from guildhall.accounting.profiles import ExcludeTask
+from guildhall.agent.visits import VisitRunner
+from guildhall.config import FileSource
+from guildhall.data.sources import open_dataset
+from guildhall.formats.wire.agent_messages import ForwardRequest, VisitIdentity, VisitKey
+from guildhall.member.recomputation import UpdateRecomputer
+from guildhall.models.factory import build_model
+from tests.support.masked_tokens import MASKED_SPEC
+
+SPEC = replace(MASKED_SPEC, tasks=MASKED_SPEC.tasks[:2])
+FILES = {
+    "default.csv": "text,label\nlabelled,positive\nnot yet labelled,\n",
+    "explicit.csv": "text,task,label\nwithout a task,,\n",
+    "prose.txt": "plain text\n",
+}
+
+
+def create_config(directory, names):
+    for name in names:
+        (directory / name).write_text(FILES[name])
+    source = FileSource(paths=tuple(directory / name for name in names))
+    return SimpleNamespace(name="node", model=SPEC, data=source, data_directory=directory / "index")
+
+
+@pytest.mark.parametrize(
+    ("names", "excluded_tasks", "expected_count"),
+    [(FILES, (), 4), (FILES, (0,), 2), (["default.csv"], (0,), 0)],
+)
+def test_excluded_default_task_includes_its_rows_with_a_blank_label(
+    tmp_path, names, excluded_tasks, expected_count
+):
+    config, model = create_config(tmp_path, names), build_model(SPEC)
+    dataset = open_dataset(config.data, SPEC, config.data_directory)
+    encoder, trunk = np.split(model.initial_weights, [model.encoder_parameter_count])
+    key = VisitKey(VisitIdentity(0, 0, ""), 0)
+    request = ForwardRequest(key, 0, 0, 0, 0, dataset.sample_count, encoder.data, excluded_tasks, trunk.data)
+    assert len(VisitRunner(model, dataset, region="").run_request(request).tasks) == expected_count
+
+
+@pytest.mark.parametrize("excluded_count", [1, 2], ids=["earlier agent", "current agent"])
+def test_verification_reads_the_rows_that_the_agent_used(tmp_path, excluded_count):
+    config, model = create_config(tmp_path, FILES), build_model(SPEC)
+    digest = open_dataset(config.data, SPEC, config.data_directory).digest
+    member = Mock(nodes={"node": Mock(node_id="node", index=0, sample_count=4, dataset_digest=digest)})
+    manifest = Mock(model_digest=model.digest, reference_output=model.reference_output, seed=0)
+    recomputer = UpdateRecomputer(
+        Mock(get_member=lambda _: member), "clinic", [config], Mock(manifest=manifest)
+    )
+    entry = Mock(path=[Mock(node_id="node", sample_start=0, sample_count=4, excluded_count=excluded_count)])
+    state = Mock(step=Mock(epoch=0, format_version=3), inputs=Mock(member=member))
+    assert len(recomputer.read_visit(entry, state, [ExcludeTask("sentiment")])) == 4 - excluded_count
