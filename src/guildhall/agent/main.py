@@ -76,7 +76,12 @@ async def _follow_config(config_file: ConfigFile, intercept_reply: ReplyIntercep
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(config_file.poll_changes())
                 service = functools.partial(_serve_saved_config, config_file, computations, intercept_reply)
-                await (service() if is_initial_config else _retry_service(service))
+                if is_initial_config:
+                    # Only an error of the content at the start ends the process.
+                    config_file.require_unchanged()
+                    await service()
+                else:
+                    await _retry_service(service)
         except* ConfigChangedError:
             is_initial_config = False
             logger.info("the configuration file changed; all sessions are closed, and it is loaded again")

@@ -22,7 +22,7 @@ from guildhall.data.index.report import create_progress_reporter
 from guildhall.data.paths import list_data_files
 from guildhall.data.sources import Dataset, open_dataset
 from guildhall.data.version_1_index import Version1Dataset, write_version_1_indexes
-from guildhall.errors import InvalidInputError, PermissionDeniedError
+from guildhall.errors import GuildhallError, InvalidInputError, PermissionDeniedError
 from guildhall.formats.indexes import CATALOG_FILE
 
 
@@ -119,7 +119,11 @@ def _list_catalogs(config: AgentConfig, sample_count: int, digest: str) -> Itera
     if own.segments and sample_count <= own.segments[-1].total_sample_count:
         yield own
     for directory in sorted(set(config.data_directory.glob(f"{INDEX_PREFIX}*/")) - {own.directory}):
-        catalog = Catalog(own.paths, own.spec, config.data_directory, name=directory.name, is_read_only=True)
+        try:
+            catalog = Catalog(own.paths, own.spec, directory.parent, name=directory.name, is_read_only=True)
+        except GuildhallError:
+            # Another node that shares data_directory may run a later release.
+            continue
         # A digest within a segment requires parsing it, but this index may belong to another model.
         is_segment_end = any(segment.total_sample_count == sample_count for segment in catalog.segments)
         if is_segment_end and _has_digest(FileDataset(catalog, sample_count), digest):

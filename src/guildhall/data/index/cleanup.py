@@ -9,7 +9,7 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from guildhall.data.index.catalog import ERASED_TEXT_MARKER, INDEX_PREFIX, Catalog
+from guildhall.data.index.catalog import ERASED_TEXT_MARKER, INDEX_PREFIX, TEMPORARY_INDEX_PREFIX, Catalog
 from guildhall.data.index.changes import ChangeDetector, read_signatures
 from guildhall.data.index.hash_set import HashSet
 from guildhall.data.paths import FileListing
@@ -24,6 +24,8 @@ logger = logging.getLogger(__name__)
 
 def archive_index(catalog: Catalog) -> None:
     """Copy the row order of an index that is about to be reset. The caller holds the lock."""
+    if catalog.directory.name.startswith(TEMPORARY_INDEX_PREFIX):
+        return
     prefix = f"{catalog.directory.name}-before-"
     directory = catalog.directory.with_name(f"{prefix}{time.time_ns()}")
     try:

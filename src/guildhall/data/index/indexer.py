@@ -1,6 +1,7 @@
 """Brings an index up to date with a node's files."""
 
 import collections
+import glob
 import itertools
 import logging
 import multiprocessing
@@ -96,7 +97,7 @@ class Indexer:
             if not signatures or not path:
                 return
             logger.warning("%s was edited or removed, so the index is rebuilt", path)
-            if not any(path.parent.glob("*")):
+            if not any(glob.iglob("*", root_dir=path.parent)):
                 archive_index(catalog)
         reset_index(catalog)
 
