@@ -3,6 +3,8 @@ import asyncio
 from guildhall.agent import connector
 from guildhall.config import Endpoint
 from guildhall.errors import UnavailableError
+from tests.support.coroutines import run_async
+from tests.support.waiting import wait_until_async
 
 SEED, FIRST, SECOND = (
     Endpoint(name=f"worker-{index}", host="127.0.0.1", port=index + 1) for index in range(3)
@@ -41,3 +43,24 @@ def test_agent_follows_its_route_and_returns_to_a_seed_when_the_route_is_lost(mo
 
     agent = connector.Connector([SEED], serve_worker)
     asyncio.run(run_scenario())
+
+
+@run_async
+async def test_agent_leaves_workers_that_do_not_know_its_route(monkeypatch):
+    for name in ("SEARCH_INTERVAL_SECONDS", "DRAIN_SECONDS"):
+        monkeypatch.setattr(connector, name, 0.01, raising=False)
+    choices, connected_workers = iter([SEED, FIRST, SECOND]), set()
+    monkeypatch.setattr(connector.random, "choice", lambda _: next(choices))
+
+    async def serve_worker(endpoint):
+        connected_workers.add(endpoint)
+        agent.set_route(endpoint, (SECOND,) if endpoint == SECOND else ())
+        try:
+            await asyncio.Future()
+        finally:
+            connected_workers.remove(endpoint)
+
+    agent = connector.Connector([SEED, FIRST, SECOND], serve_worker)
+    task = asyncio.create_task(agent.run())
+    await wait_until_async(lambda: connected_workers == {SECOND}, timeout_seconds=30)
+    task.cancel()

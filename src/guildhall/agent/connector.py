@@ -13,6 +13,8 @@ MIN_RETRY_SECONDS = 0.25
 MAX_RETRY_SECONDS = 4.0
 # Visits that a worker started before it left the route have this long to finish.
 DRAIN_SECONDS = 10.0
+# While no connected worker knows the route, another worker is asked this often.
+SEARCH_INTERVAL_SECONDS = 10.0
 
 logger = logging.getLogger(__name__)
 
@@ -33,9 +35,12 @@ class Connector:
         self._retry_seconds = MIN_RETRY_SECONDS
         self._has_changed = asyncio.Event()
         self._last_error = ""
+        # At most one worker, which is dialed only to obtain the route.
+        self._searched_workers: list[Endpoint] = []
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
+            group.create_task(self._search_route())
             while True:
                 self._has_changed.clear()
                 for endpoint in sorted(self._choose_workers() - self._tasks.keys(), key=str):
@@ -54,15 +59,30 @@ class Connector:
         if not route:
             return
         self._route = route
+        self._searched_workers = []
         self._known_workers += [endpoint for endpoint in route if endpoint not in self._known_workers]
         self._has_changed.set()
         if self._drain_timer:
             self._drain_timer.cancel()
         self._drain_timer = asyncio.get_running_loop().call_later(DRAIN_SECONDS, self._leave_other_workers)
 
+    async def _search_route(self) -> None:
+        """A worker that is cut off from the leader sends an empty route, although others may be training."""
+        empty_route_count = 0
+        while True:
+            await asyncio.sleep(SEARCH_INTERVAL_SECONDS)
+            has_empty_route = bool(self._routes_by_sender) and not any(self._routes_by_sender.values())
+            empty_route_count = empty_route_count + 1 if has_empty_route else 0
+            candidates = [each for each in self._known_workers if each not in self._tasks]
+            if empty_route_count > 1 and candidates:
+                for endpoint in self._tasks.keys() & self._searched_workers:
+                    self._tasks[endpoint].cancel()
+                self._searched_workers = [random.choice(candidates)]
+                self._has_changed.set()
+
     def _choose_workers(self) -> set[Endpoint]:
         """Return the route, plus a random worker while none is connected, as the route may be outdated."""
-        workers = set(self._route)
+        workers = {*self._route, *self._searched_workers}
         if not self._routes_by_sender and self._tasks.keys() <= workers:
             workers.add(random.choice(self._known_workers))
         return workers
