@@ -14,6 +14,7 @@ from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.manifest import Manifest, ModelSpec, Task, TrainingPolicy
 from guildhall.accounting.month_totals import Boundary
 from guildhall.accounting.profiles import DenyAll
+from guildhall.accounting.progress import Progress
 from guildhall.accounting.records import Head, StepRecord, compute_sha256, create_head, encode_record
 from guildhall.accounting.validation_draw import create_draw
 from guildhall.errors import ExpiredError, FencedError
@@ -56,7 +57,13 @@ class MemoryReplicas:
         )
         all_entries = (decode_entries(record.entries) for record in self.records[: version + 1])
         boundary = functools.reduce(Boundary.add_entries, all_entries, Boundary.create_empty())
-        return SimpleNamespace(control=control, **boundary._asdict())
+        return SimpleNamespace(
+            model_version=version,
+            control=control,
+            progress=Progress(),
+            past_retention=(),
+            **boundary._asdict(),
+        )
 
     async def get_records(self, head, start_step, end_step):
         return [encode_record(record) for record in self.records[start_step + 1 : end_step + 1][:3]]

@@ -1,19 +1,20 @@
 """Offline verification of an export in one pass. Memory use does not grow with the number of steps."""
 
+import itertools
 from collections import deque
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-from msgspec import Struct
+from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
 from guildhall.accounting.balances import Balances, decode_balances
-from guildhall.accounting.control import apply_events
+from guildhall.accounting.control import ControlState, apply_events
 from guildhall.accounting.credit_audit import CreditAuditor
 from guildhall.accounting.currencies import resolve_currency
 from guildhall.accounting.entries import Entries, Status, decode_entries
 from guildhall.accounting.epochs import get_generation
-from guildhall.accounting.events import has_model_change
+from guildhall.accounting.events import Event, LedgerRestored, has_model_change
 from guildhall.accounting.export_format import (
     AssetFrame,
     BalancesFrame,
@@ -28,6 +29,7 @@ from guildhall.accounting.export_format import (
 from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.months import Month
 from guildhall.accounting.pay_audit import PayAuditor
+from guildhall.accounting.payouts import sum_transfers
 from guildhall.accounting.records import (
     GENESIS_STEP,
     Head,
@@ -38,9 +40,13 @@ from guildhall.accounting.records import (
 )
 from guildhall.accounting.settlement import Payout, Settlement
 from guildhall.accounting.skill_totals import SkillTotals, advance_skill_totals, verify_skill_gains
+from guildhall.accounting.treasury_facts import TreasuryFacts, describe_lost_facts
 from guildhall.accounting.verification import verify_entries, verify_fingerprints, verify_successor
 from guildhall.errors import GuildhallError, IntegrityError
 from guildhall.formats.weights import Vector, decode_weights
+
+# Releases that wrote earlier records let a month pay more than its revenue after a restore.
+FIRST_RECORD_FORMAT_WITH_PAYMENT_LIMIT = 3
 
 
 class AuditReport(Struct, frozen=True, kw_only=True):
@@ -58,7 +64,7 @@ class AuditReport(Struct, frozen=True, kw_only=True):
     event_count: int = 0
     # Steps for which the export holds both the parent weights and the resulting weights.
     fingerprinted_step_count: int = 0
-    # The first step after each restore from a backup.
+    # The first step after each restore from a backup. It need not have been committed.
     restored_steps: list[int] = []
     # The steps that replaced the model. They credit nothing, and no fingerprints cover their weights.
     model_change_steps: list[int] = []
@@ -66,6 +72,10 @@ class AuditReport(Struct, frozen=True, kw_only=True):
     settlements: dict[str, Settlement]
     # By payout_id.
     payouts: dict[str, Payout]
+    # The acknowledged events that no record embeds yet, as far as the export has them.
+    pending_events: tuple[Event, ...] = ()
+    # What the export states without the evidence that a check needs.
+    unverified: list[str] = []
 
 
 def audit_export(path: Path, earlier: AuditReport | None = None) -> AuditReport:
@@ -87,13 +97,19 @@ def audit_frames(frames: Iterable[Frame], earlier: AuditReport | None = None) ->
     header, first = next(remaining, None), next(remaining, None)
     if not (isinstance(header, HeaderFrame) and isinstance(first, StepFrame | MembersFrame)):
         raise IntegrityError("the export does not start with a header and the genesis record")
-    source = _Chain(first, earlier.head if earlier else None) if isinstance(first, StepFrame) else first
+    source = _Chain(first, earlier) if isinstance(first, StepFrame) else first
     auditor = CreditAuditor(header)
     balances = _read_steps(remaining, source, auditor)
-    members = source.verify_end(header.head) if isinstance(source, _Chain) else source
+    members = source.verify_end(header) if isinstance(source, _Chain) else source
     auditor.verify_totals(members, balances, remaining)
     if isinstance(source, _Chain):
-        source.pay_auditor.verify_months(header.months, auditor.settlements.values())
+        settlements = auditor.settlements.values()
+        unverified = source.pay_auditor.verify_months(header.months, settlements, source.latest_control)
+        unverified += source.verify_payouts(auditor)
+    else:
+        unverified = [
+            "settlement rules, rate limits and transfers, because a treasurer's export has no events"
+        ]
     currency = resolve_currency(members.currency, members.currency_decimal_count)
     report = AuditReport(
         head=header.head,
@@ -103,6 +119,8 @@ def audit_frames(frames: Iterable[Frame], earlier: AuditReport | None = None) ->
         entry_counts={status.name.lower(): int(auditor.status_counts[status]) for status in Status},
         settlements=auditor.settlements,
         payouts=auditor.payouts,
+        pending_events=header.pending_events or (),
+        unverified=unverified,
     )
     if earlier:
         _verify_treasury_retained(earlier, report)
@@ -112,12 +130,16 @@ def audit_frames(frames: Iterable[Frame], earlier: AuditReport | None = None) ->
 class _Chain:
     """The state after a verified prefix of the steps."""
 
-    def __init__(self, genesis: StepFrame, earlier_head: Head | None) -> None:
+    def __init__(self, genesis: StepFrame, earlier: AuditReport | None) -> None:
         record = decode_record(genesis.record)
         if (record.step, record.parent_hash) != (GENESIS_STEP, ""):
             raise IntegrityError(f"the first record has step={record.step}; expected the genesis record")
         self.control = apply_events(None, record.events)
-        self._missing_head = earlier_head
+        # Set by verify_end if the export has the pending events, which it includes.
+        self.latest_control: ControlState | None = None
+        self._missing_head = earlier.head if earlier else None
+        self._missing_events = {event.sequence: event for event in earlier.pending_events} if earlier else {}
+        self._has_payment_limit = True
         self.fingerprinted_step_count = 0
         self.restored_steps: list[int] = []
         self._weights: Vector | None = None
@@ -128,25 +150,48 @@ class _Chain:
     def append_step(self, frame: StepFrame) -> Entries:
         record = decode_record(frame.record)
         verify_successor(self._record, self.head.hash, record)
-        if get_generation(record.epoch) != get_generation(self._record.epoch):
+        self.control = self._apply_events(record.step, record.events)
+        # Release 0.1.0 restored without an event.
+        is_restored = get_generation(record.epoch) != get_generation(self._record.epoch)
+        if is_restored and record.step not in self.restored_steps:
             self.restored_steps.append(record.step)
-        try:
-            self.control = apply_events(self.control, record.events)
-        except GuildhallError as error:
-            raise IntegrityError(f"step={record.step} pins an invalid event: {error}") from error
+        if is_restored and self._record.format_version < FIRST_RECORD_FORMAT_WITH_PAYMENT_LIMIT:
+            self._has_payment_limit = False
         entries = self._apply_step(frame, record)
         self.pay_auditor.verify_step(record, entries, self.control)
         return entries
 
-    def verify_end(self, head: Head) -> MembersFrame:
-        """Return the members at head, where the chain must end."""
-        if self.head != head:
-            raise IntegrityError(f"the chain ends at {self.head}; the ledger is at {head}")
+    def verify_end(self, header: HeaderFrame) -> MembersFrame:
+        """Return the members at the head, where the chain must end."""
+        if self.head != header.head:
+            raise IntegrityError(f"the chain ends at {self.head}; the ledger is at {header.head}")
         if self._missing_head:
             raise IntegrityError(
                 f"committed steps were lost: the chain lacks the earlier {self._missing_head}"
             )
-        return create_members_frame(self.control)
+        if header.pending_events is not None:
+            self.latest_control = self._apply_events(self.head.model_version, header.pending_events)
+        for sequence, event in self._missing_events.items():
+            raise IntegrityError(
+                f"the earlier {type(event.change).__name__} with {sequence=} was lost or replaced"
+            )
+        return create_members_frame(self.latest_control or self.control)
+
+    def verify_payouts(self, auditor: CreditAuditor) -> list[str]:
+        """Verify what depends on the members and the restores. Returns what is unverified."""
+        unverified = []
+        for anomaly in self._describe_unexplained_payouts(auditor.payouts.values()):
+            if self.latest_control:
+                raise IntegrityError(anomaly)
+            unverified.append(f"{anomaly}; the export lacks the pending events that could explain it")
+        for month, payouts in itertools.groupby(auditor.payouts.values(), lambda payout: payout.month):
+            revenue_cents = auditor.settlements[month].revenue_cents
+            if (transferred_cents := sum_transfers(payouts)) > revenue_cents:
+                excess = f"month={month} has {transferred_cents=}, which exceeds {revenue_cents=}"
+                if self._has_payment_limit:
+                    raise IntegrityError(excess)
+                unverified.append(f"{excess}; releases before 0.3.0 permitted that after a restore")
+        return unverified
 
     def extend_report(self, report: AuditReport) -> AuditReport:
         return replace(
@@ -157,6 +202,25 @@ class _Chain:
             restored_steps=self.restored_steps,
             model_change_steps=[model.end_version - 1 for model in self.control.earlier_models],
         )
+
+    def _describe_unexplained_payouts(self, payouts: Iterable[Payout]) -> Iterator[str]:
+        for payout in payouts:
+            if payout.member_id not in (self.latest_control or self.control).members:
+                yield f"payout_id={payout.payout_id} is for a member that was not admitted"
+            if payout.transferred_cents is not UNSET and not self.restored_steps:
+                yield f"payout_id={payout.payout_id} has transferred_cents, but the ledger was not restored"
+
+    def _apply_events(self, step: int, events: tuple[Event, ...]) -> ControlState:
+        """Return the control state after events, which step has pinned or is to pin."""
+        for event in events:
+            if isinstance(event.change, LedgerRestored):
+                self.restored_steps.append(step)
+            if (earlier := self._missing_events.get(event.sequence)) and earlier.change == event.change:
+                del self._missing_events[event.sequence]
+        try:
+            return apply_events(self.control, events)
+        except GuildhallError as error:
+            raise IntegrityError(f"{step=} pins an invalid event: {error}") from error
 
     def _apply_step(self, frame: StepFrame, record: StepRecord) -> Entries:
         entries = decode_entries(record.entries)
@@ -213,13 +277,9 @@ def _verify_treasury_retained(earlier: AuditReport, report: AuditReport) -> None
     earlier_count, decimal_count = earlier.currency_decimal_count, report.currency_decimal_count
     if None not in (earlier_count, decimal_count) and earlier_count != decimal_count:
         raise IntegrityError(f"the currency has {decimal_count=}; the earlier export has {earlier_count}")
-    end_steps = {month.month: month.end_step for month in report.months}
-    for month in earlier.months[:-1]:
-        if end_steps.get(month.month) != month.end_step:
-            raise IntegrityError(f"month={month.month} no longer ends at end_step={month.end_step}")
-    for name, settlement in earlier.settlements.items():
-        if report.settlements.get(name) != settlement:
-            raise IntegrityError(f"the earlier settlement of month={name} was lost or replaced")
-    for payout_id, payout in earlier.payouts.items():
-        if payout_id not in report.payouts or (payout.is_paid and report.payouts[payout_id] != payout):
-            raise IntegrityError(f"the earlier payout_id={payout_id} was lost or replaced")
+    for loss in describe_lost_facts(_get_treasury_facts(earlier), _get_treasury_facts(report)):
+        raise IntegrityError(loss)
+
+
+def _get_treasury_facts(report: AuditReport) -> TreasuryFacts:
+    return TreasuryFacts(report.months, report.head.model_version, report.settlements, report.payouts)

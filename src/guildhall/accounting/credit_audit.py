@@ -134,3 +134,5 @@ def _verify_payouts(frame: SettlementFrame) -> None:
         expected = create_payout(frame.settlement, payout.member_id)
         if replace(payout, payment_reference=None, transferred_cents=UNSET) != expected:
             raise IntegrityError(f"{payout} differs from the settlement; expected {expected}")
+        if payout.transferred_cents is not UNSET and (not payout.is_paid or payout.transferred_cents < 0):
+            raise IntegrityError(f"{payout} has a negative transfer, or one without a payment_reference")

@@ -38,6 +38,7 @@ class PayAuditor:
         # Both by the first step that pinned the adoption.
         self._rules = {GENESIS_STEP: genesis.pay_rules}
         self._first_months: dict[int, str] = {}
+        self._step_count_without_rules = 0
 
     def verify_step(self, record: StepRecord, entries: Entries, control: ControlState) -> None:
         """entries must have passed verify_entries with control."""
@@ -52,6 +53,8 @@ class PayAuditor:
         self._verify_periods(record.step, entries, control)
         if control.pay_rules:
             self._verify_quotas(record, entries)
+        else:
+            self._step_count_without_rules += 1
         discounts = compute_discounts(control.pay_rules, self._allocation, self._standings)
         for row in np.flatnonzero(entries["discount"] != discounts):
             raise IntegrityError(
@@ -60,7 +63,13 @@ class PayAuditor:
             )
         self._standings = advance_standings(self._standings, entries)
 
-    def verify_months(self, months: Sequence[Month], settlements: Iterable[Settlement]) -> None:
+    def verify_months(
+        self, months: Sequence[Month], settlements: Iterable[Settlement], latest: ControlState | None = None
+    ) -> list[str]:
+        """Return what is unverified. latest includes the pending events, if the export has them."""
+        unverified = []
+        if step_count := self._step_count_without_rules:
+            unverified.append(f"the quotas of the {step_count} steps that precede the first pay rules")
         for step, first_month in self._first_months.items():
             if (month := get_month_of_step(months, step).month) < first_month:
                 raise IntegrityError(f"{step=} of {month=} adopts the pay rules of {first_month=}")
@@ -72,13 +81,19 @@ class PayAuditor:
                     f"the settlement of month={settlement.month} has "
                     f"max_rate_percent={settlement.max_rate_percent}; expected {expected}"
                 )
-            self._verify_settlement_rule(settlement)
+            # Until training resumes, the chain can lack the schedule of the month's rule.
+            if latest or self._step_count - settlement.start_step > MAX_UNPINNED_STEP_COUNT:
+                self._verify_settlement_rule(settlement, latest or self._control)
+            else:
+                unverified.append(
+                    f"settlement_rule={settlement.settlement_rule} of month={settlement.month}, "
+                    "because the export lacks the pending events"
+                )
+        return unverified
 
-    def _verify_settlement_rule(self, settlement: Settlement) -> None:
-        expected = self._control.get_settlement_rule(settlement.month)
-        # Until training resumes, the chain can lack the schedule of the month's rule.
-        is_pinned = self._step_count - settlement.start_step > MAX_UNPINNED_STEP_COUNT
-        if is_pinned and settlement.settlement_rule != expected:
+    def _verify_settlement_rule(self, settlement: Settlement, control: ControlState) -> None:
+        expected = control.get_settlement_rule(settlement.month)
+        if settlement.settlement_rule != expected:
             raise IntegrityError(
                 f"the settlement of month={settlement.month} has "
                 f"settlement_rule={settlement.settlement_rule}; expected {expected}"

@@ -41,7 +41,7 @@ def _print_report(report: AuditReport) -> None:
     print(f"Hash chain:   {step_count} steps, ending in {report.head.hash}")
     print(f"Fingerprints: {report.fingerprinted_step_count} of {step_count} steps")
     print(f"Entries:      {entry_counts}")
-    print(f"Control log:  {report.event_count} events")
+    print(f"Control log:  {report.event_count} events, and {len(report.pending_events)} pending")
     print(f"Settlements:  {len(report.settlements)}, with {len(report.payouts)} payouts")
     for step in report.restored_steps:
         print(f"Note: the ledger was restored from a backup before step {step}.")
@@ -49,4 +49,6 @@ def _print_report(report: AuditReport) -> None:
         print(f"Note: step {step} changed the model. The operator supplied its weights.")
     if unchecked_count := step_count - report.fingerprinted_step_count - len(report.model_change_steps):
         print(f"Note: the export lacks the weights for {unchecked_count} steps, whose updates are unchecked.")
+    for statement in report.unverified:
+        print(f"Not verified: {statement}.")
     print("No violation found.")

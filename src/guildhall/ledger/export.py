@@ -21,7 +21,7 @@ from guildhall.formats.exports import FORMAT_LINE
 from guildhall.ledger.client import LedgerClient
 from guildhall.ledger.control.metadata import LedgerView
 from guildhall.ledger.replication.replica_client import ReplicaClient
-from guildhall.ledger.store.retention import RetentionPeriod, get_month_ends
+from guildhall.ledger.store.ledger_retention import create_retention
 
 
 async def stream_export(
@@ -33,22 +33,25 @@ async def stream_export(
     include_assets adds the validation sets and probes.
     """
     view = await ledger.metadata.read_view()
+    header = HeaderFrame(view.head, view.months, view.pending_events)
     async for chunk in _encode_export(
-        ledger, view, _stream_steps(ledger.replicas, view, weights_from, include_assets)
+        ledger, view, header, _stream_steps(ledger.replicas, view, weights_from, include_assets)
     ):
         yield chunk
 
 
 def stream_credit_export(ledger: LedgerClient, view: LedgerView) -> AsyncIterator[bytes]:
-    """Yield what reproduces the settlements of view. It omits the records, which embed the profiles."""
-    return _encode_export(ledger, view, _stream_entries(ledger.replicas, view))
+    """Yield what reproduces the settlements of view. It omits all events, which hold the profiles."""
+    return _encode_export(
+        ledger, view, HeaderFrame(view.head, view.months), _stream_entries(ledger.replicas, view)
+    )
 
 
 async def _encode_export(
-    ledger: LedgerClient, view: LedgerView, step_frames: AsyncIterator[Frame]
+    ledger: LedgerClient, view: LedgerView, header: HeaderFrame, step_frames: AsyncIterator[Frame]
 ) -> AsyncIterator[bytes]:
     encoder = ExportEncoder()
-    yield FORMAT_LINE + encoder.encode_frame(HeaderFrame(view.head, view.months))
+    yield FORMAT_LINE + encoder.encode_frame(header)
     async for frame in step_frames:
         yield encoder.encode_frame(frame)
     balances = await ledger.replicas.get_balances(view.head, view.head.model_version)
@@ -57,6 +60,8 @@ async def _encode_export(
         if month.is_settled:
             settlement = await ledger.treasury.get_settlement(month.month)
             payouts = await ledger.treasury.list_payouts(month.month)
+            # A member that was admitted during the export can already have requested a payout of 0.
+            payouts = [payout for payout in payouts if payout.member_id in view.control.members]
             yield encoder.encode_frame(SettlementFrame(settlement, tuple(payouts)))
     yield encoder.encode_trailer()
 
@@ -64,13 +69,13 @@ async def _encode_export(
 async def _stream_steps(
     replicas: ReplicaClient, view: LedgerView, weights_from: int | None, include_assets: bool
 ) -> AsyncIterator[Frame]:
-    head, month_ends = view.head, get_month_ends(view.months)
-    retention = RetentionPeriod(view.control.retention, head.model_version)
+    head = view.head
+    retention = create_retention(view, await replicas.get_state(head, head.model_version))
     async for data in _stream_records(replicas, head, GENESIS_STEP):
         record = decode_record(data)
         weights = checkpoint = None
         is_requested = weights_from is not None and record.model_version >= weights_from
-        if is_requested and retention.is_retained(record.model_version, month_ends):
+        if is_requested and retention.is_retained(record.model_version):
             weights = await _fetch_if_retained(replicas.get_weights(head, record.model_version))
             if record.checkpoint_sha256 is not None:
                 checkpoint = await _fetch_if_retained(replicas.get_checkpoint(head, record.model_version))
@@ -78,6 +83,9 @@ async def _stream_steps(
         if include_assets:
             for sha256 in list_event_assets(record.events):
                 yield AssetFrame(sha256, await replicas.get_asset(sha256))
+    if include_assets:
+        for sha256 in list_event_assets(view.pending_events):
+            yield AssetFrame(sha256, await replicas.get_asset(sha256))
 
 
 async def _stream_entries(replicas: ReplicaClient, view: LedgerView) -> AsyncIterator[Frame]:

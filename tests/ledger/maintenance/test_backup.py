@@ -207,3 +207,21 @@ def test_training_resumes_without_a_damaged_model_since_the_last_checkpoint(tmp_
     assert restore_replica(tmp_path / "backup", tmp_path / "spare")[:2] == (chain.head, [version])
     restore_replicas(tmp_path / "backup", tmp_path / "restored")
     run_with_replicas(tmp_path / "restored", run_restored, chain)
+
+
+def test_export_has_the_best_version_and_follows_two_retention_changes_in_a_pause(tmp_path):
+    chain = Chain()
+    chain.task_losses_by_version = {1: (0.9,), 3: (0.1,)}
+
+    async def run_scenario(replicas):
+        async def has_deleted_weights():
+            return not list(replicas.directory.rglob("weights-31.*"))
+
+        await replicas.commit_steps(40)
+        await replicas.metadata.append_change(RetentionChanged(RetentionPolicy(keep_latest=8)))
+        await wait_until_async(has_deleted_weights)
+        await assert_exports_and_backs_up(replicas, tmp_path, [3, *range(32, 41)])
+        await replicas.metadata.append_change(RetentionChanged(RetentionPolicy(keep_latest=1000)))
+        await assert_exports_and_backs_up(replicas, replicas.directory, [3, *range(32, 41)])
+
+    run_with_replicas(tmp_path / "original", run_scenario, chain)
