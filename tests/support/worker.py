@@ -60,7 +60,7 @@ class WorkerHarness:
     def __init__(self, member_ids=MEMBER_IDS, sample_seconds=0.001):
         self.sessions = SessionRegistry()
         self.timer_settings = TimerSettings(1.0, 10.0, sample_seconds)
-        self.admission = AgentAdmission(self.sessions, [], "model", ())
+        self.admission = AgentAdmission(self.sessions, [], "model", (), ())
         self.core = WorkerCore(self.sessions, self.admission, "backend", "domain")
         self.shard = Shard(self.sessions, self.timer_settings)
         self.now = 0.0

@@ -78,6 +78,7 @@ def create_manifest(spec: CooperativeSpec, model: FlatModel) -> Manifest:
         model=spec.model,
         model_digest=model.digest,
         reference_output=model.reference_output,
+        precise_output=model.precise_output,
         parameter_shapes=model.parameter_shapes,
         seed=spec.seed,
         first_month=spec.first_month or current_month,

@@ -3,18 +3,17 @@
 from collections.abc import Container, Iterable, Iterator
 
 from guildhall.accounting.control import ControlState
-from guildhall.accounting.manifest import Manifest, ReferenceOutput, is_same_output
+from guildhall.accounting.manifest import Manifest, ReferenceOutput
 from guildhall.config import Endpoint
 from guildhall.errors import IntegrityError
-from guildhall.formats.wire.agent_messages import Route
+from guildhall.formats.wire.agent_messages import Hello, Route
+from guildhall.models.code_identity import find_code_mismatch
 from guildhall.worker.actions import Reject, Send
 from guildhall.worker.sessions import AgentSession, SessionRegistry
 
-_CODE_MISMATCH_REASON = "reference_output differs from the cooperative's: install the same model code"
-
 
 class AgentAdmission:
-    """model_digest and reference_output identify the worker's model, which every agent must share."""
+    """model_digest and the two outputs identify the worker's model, which every agent must share."""
 
     def __init__(
         self,
@@ -22,11 +21,13 @@ class AgentAdmission:
         workers: Iterable[Endpoint],
         model_digest: str,
         reference_output: ReferenceOutput,
+        precise_output: ReferenceOutput,
     ) -> None:
         self._sessions = sessions
         self._endpoints = {endpoint.name: endpoint for endpoint in workers}
         self._model_digest = model_digest
-        self._reference_output = reference_output
+        self.reference_output = reference_output
+        self.precise_output = precise_output
         self._routes: dict[str, tuple[str, ...]] = {}
 
     def verify_manifest(self, manifest: Manifest) -> None:
@@ -37,8 +38,8 @@ class AgentAdmission:
                 f"the ledger requires {manifest.model_digest}. "
                 "After `guildhall model change`, restart the worker with the configuration that it wrote"
             )
-        if not is_same_output(manifest.reference_output, self._reference_output):
-            raise IntegrityError(_CODE_MISMATCH_REASON)
+        if reason := find_code_mismatch(self, manifest):
+            raise IntegrityError(reason)
 
     def admit_agent(self, session: AgentSession, control: ControlState | None) -> list[Send | Reject]:
         """Without control, the check of the certificate is left to reject_unauthorized_agents."""
@@ -77,9 +78,7 @@ class AgentAdmission:
                 f"{self._model_digest}: check the model, tasks and tokenizer in the agent's configuration. "
                 "If the cooperative has changed its model, run `guildhall node update-model` and restart"
             )
-        if not is_same_output(session.hello.reference_output, self._reference_output):
-            return _CODE_MISMATCH_REASON
-        return None
+        return find_code_mismatch(session.hello, self)
 
 
 def _find_rejection_reason(session: AgentSession, control: ControlState | None) -> str | None:
@@ -90,4 +89,15 @@ def _find_rejection_reason(session: AgentSession, control: ControlState | None) 
             f"certificate serial={session.peer.serial} is not enrolled for "
             f"member_id={session.peer.member_id!r}, node_id={session.peer.name!r}"
         )
+    if control and _has_unverified_verdicts(session.hello, control.manifest):
+        return (
+            'an agent with disclosure="protected" evaluates its member\'s rules, and this one sends no '
+            "precise_output to show that it has the cooperative's model code: upgrade Guildhall on the node"
+        )
     return None
+
+
+def _has_unverified_verdicts(hello: Hello, manifest: Manifest) -> bool:
+    """Every release has the same code for the stand-in, so model_digest identifies that model."""
+    needs_precise_output = bool(manifest.precise_output) and manifest.model.factory != "standin"
+    return needs_precise_output and hello.sends_shares and not hello.precise_output

@@ -38,7 +38,8 @@ class WorkerCore:
         self._has_leaving_members = False
 
     def accepts_epoch(self, epoch: int) -> bool:
-        # Without a leader any epoch is accepted: etcd fences commits, and a restored ledger reuses epochs.
+        # Without a leader any epoch is accepted: etcd fences commits, and a restore under a wrong clock can
+        # lower the epoch.
         return self.leader_link is None or epoch >= self.epoch
 
     def start_epoch(self, link: Link, message: StartEpoch) -> list[Send | Reject]:
@@ -91,6 +92,7 @@ class WorkerCore:
         status = replace(
             self._sessions.build_status(self.epoch, self.control),
             backend=self.backend,
+            precise_output=self._admission.precise_output,
             sharing_domain=self._sharing_domain,
             trained_epoch=self._earlier_trained_epoch,
             is_loading=self._is_loading,

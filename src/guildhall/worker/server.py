@@ -67,7 +67,7 @@ class WorkerServer:
         self._config = config
         self._replicas = replicas
         self._admission = AgentAdmission(
-            self.sessions, config.topology.workers, model.digest, model.reference_output
+            self.sessions, config.topology.workers, model.digest, model.reference_output, model.precise_output
         )
         self._core = WorkerCore(self.sessions, self._admission, backend, sharing_domain)
         client_context = create_tls_context(config.tls, is_server=False)

@@ -1,0 +1,52 @@
+import pytest
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from guildhall.errors import IntegrityError
+from guildhall.formats.wire.agent_messages import Hello
+from guildhall.transport.tls import PeerIdentity
+from guildhall.worker.actions import Reject
+from guildhall.worker.admission import AgentAdmission
+from guildhall.worker.sessions import AgentSession, SessionRegistry
+from tests.support.worker import create_control
+
+OUTPUT, ROUNDED_OUTPUT, OTHER_OUTPUT = (1.0,), (1 + 1e-9,), (1 + 1e-5,)
+
+
+def create_model_control(precise_output, factory="package:create_model"):
+    control = create_control(["archive"])
+    model = replace(control.manifest.model, factory=factory)
+    return replace(control, manifest=replace(control.manifest, model=model, precise_output=precise_output))
+
+
+def create_admission():
+    return AgentAdmission(SessionRegistry(), [], "model", (), OUTPUT)
+
+
+def test_worker_must_have_the_precise_output_that_the_ledger_records():
+    create_admission().verify_manifest(create_model_control(ROUNDED_OUTPUT).manifest)
+    create_admission().verify_manifest(create_model_control(UNSET).manifest)
+    with pytest.raises(IntegrityError, match="precise_output"):
+        create_admission().verify_manifest(create_model_control(OTHER_OUTPUT).manifest)
+
+
+@pytest.mark.parametrize(
+    ("control", "precise_output", "sends_shares", "is_rejected"),
+    [
+        (create_model_control(OUTPUT), ROUNDED_OUTPUT, True, False),
+        (create_model_control(OUTPUT), OTHER_OUTPUT, False, True),
+        (create_model_control(UNSET), OTHER_OUTPUT, True, True),
+        (create_model_control(OUTPUT), (), True, True),
+        (create_model_control(OUTPUT), (), False, False),
+        (create_model_control(OUTPUT, "standin"), (), True, False),
+        (create_model_control(UNSET), (), True, False),
+    ],
+)
+def test_agent_must_show_that_it_has_the_model_code(control, precise_output, sends_shares, is_rejected):
+    hello = Hello("model", 100, "data", sends_shares=sends_shares, precise_output=precise_output)
+    session = AgentSession("link", PeerIdentity("first", "agent", "archive", "archive-first"), hello)
+
+    actions = create_admission().admit_agent(session, control)
+
+    reasons = [action.reason for action in actions if isinstance(action, Reject)]
+    assert ["precise_output" in reason for reason in reasons] == [True] * is_rejected
