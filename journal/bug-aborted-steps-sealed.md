@@ -11,9 +11,10 @@ accepted a peer's records without comparing their hash, and reads trusted a segm
 **Fix.** A sealed segment's last hash now has two sources: the committed state in memory, and the first record of the next
 segment once that segment is verified. Each start verifies all segments from the head downward, which also finds those that
 release 0.3.0 sealed wrongly. Reads and repairs use only these hashes. Catch-up links the fetched records to the head before it
-stores any, and checks every existing weights file of the copied versions.
+stores any, and first deletes the weights files that contradict them.
 
 Comparing each segment only with its successor would have been cheaper, but accepts two wrong segments in a row.
+The first version only queued the weights files for a check. A random campaign showed that a second restart forgot that queue.
 
 **Test.** `tests/ledger/replica/test_history_verification.py`. The simulator now keeps a replica away for up to four segments
 after a failure at a boundary. With the replica code of release 0.3.0, seeds 37, 40 and 75 then reported the bug.

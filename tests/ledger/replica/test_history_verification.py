@@ -74,12 +74,22 @@ def test_aborted_steps_across_a_segment_boundary_are_replaced_after_a_long_absen
     run_with_replicas(tmp_path, run_scenario)
 
 
-def test_weights_of_aborted_steps_are_replaced_although_their_records_are_lost(tmp_path):
+def test_weights_of_aborted_steps_are_replaced_despite_lost_records_and_a_restart(tmp_path, monkeypatch):
     async def run_scenario(replicas):
         await replicas.commit_steps(MAX_UNCOMMITTED_STEPS + 5)
         await abort_steps_on_first_replica(replicas, 4)
         (tmp_path / "ledger-0/store/segments/00000001/records").unlink()
         await replicas.commit_steps(10)
+
+        async def has_copied_records():
+            status = (await replicas.client.get_statuses())["ledger-0"]
+            return status and status.model_version == replicas.head.model_version
+
+        with monkeypatch.context() as patch:
+            patch.setattr(Repairer, "repair_blobs", skip_action)
+            await replicas.start_replicas("ledger-0")
+            await wait_until_async(has_copied_records)
+            await replicas.stop_replicas("ledger-0")
         await replicas.start_replicas("ledger-0")
         await replicas.wait_until_identical()
         assert_store_holds_chain(tmp_path / "ledger-0", replicas.chain)

@@ -37,6 +37,8 @@ class StepStorage(Protocol):
 
     def write_group_blobs(self, blobs: Sequence[tuple[StepRecord, BlobKind, bytes]]) -> None: ...
 
+    def delete_mismatched_blobs(self, encoded_records: Sequence[bytes]) -> None: ...
+
 
 class BehindHeadError(UnavailableError):
     """The replica must copy committed records from its peers first."""
@@ -175,6 +177,7 @@ class ReplicaCore:
                 new_states.append(advance_state(parent, encoded_record))
         if new_states:
             self._discard_states_from(new_states[0].model_version)
+            self._storage.delete_mismatched_blobs([state.encoded_record for state in new_states])
         self._append_states(new_states)
         self._advance_committed_version(last_version)
         self.write_due_snapshots()

@@ -4,7 +4,6 @@ import asyncio
 
 from guildhall.accounting.records import Head
 from guildhall.errors import UnavailableError
-from guildhall.ledger.replica.history import History
 from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.ledger.store.layout import get_segment_index
 from guildhall.ledger.store.salvage import assemble_chain
@@ -27,21 +26,9 @@ async def fetch_verified_records(
         failure = error
     if records := await asyncio.to_thread(assemble_chain, candidates, last_hash, len(versions)):
         return records
-    for segment_index in _list_segments(versions):
+    for segment_index in range(get_segment_index(versions[0]), get_segment_index(versions[-1]) + 1):
         candidates += await peers.collect_intact_frames(segment_index)
         candidates += await asyncio.to_thread(store.read_intact_frames, segment_index)
     if records := await asyncio.to_thread(assemble_chain, candidates, last_hash, len(versions)):
         return records
     raise failure
-
-
-async def queue_stored_blobs(history: History, versions: range) -> None:
-    """Schedule the verification of the existing files of versions, which may belong to aborted steps."""
-    for segment_index in _list_segments(versions):
-        for version, kind in await asyncio.to_thread(history.store.list_stored_blobs, segment_index):
-            if version in versions:
-                history.repairs.add_blob(version, kind)
-
-
-def _list_segments(versions: range) -> range:
-    return range(get_segment_index(versions[0]), get_segment_index(versions[-1]) + 1)

@@ -10,7 +10,7 @@ from typing import TypeVar
 from guildhall.accounting.records import Head, decode_record
 from guildhall.errors import ExpiredError, GuildhallError, UnavailableError
 from guildhall.ledger.replica.history import History
-from guildhall.ledger.replica.record_copies import fetch_verified_records, queue_stored_blobs
+from guildhall.ledger.replica.record_copies import fetch_verified_records
 from guildhall.ledger.replica.writer import Writer
 from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.ledger.store.layout import BlobKind, get_segment_versions
@@ -119,7 +119,8 @@ class Repairer:
             records = await fetch_verified_records(
                 self._store, self._peers, self._get_head(), versions, last_hash
             )
-            await queue_stored_blobs(self._history, versions)
+            await asyncio.to_thread(self._store.delete_mismatched_blobs, records)
+            self._queue.incomplete_segments.add(segment_index)
             await asyncio.to_thread(self._store.replace_segment, segment_index, records)
             logger.info("restored the records of segment_index=%d", segment_index)
         await asyncio.to_thread(self._history.link_previous_segment, segment_index, records[0])

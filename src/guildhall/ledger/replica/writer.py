@@ -11,7 +11,7 @@ from guildhall.errors import ExpiredError, NotFoundError, UnavailableError
 from guildhall.ledger.replica.core import BehindHeadError, MissingWeightsError
 from guildhall.ledger.replica.history import History
 from guildhall.ledger.replica.payloads import verify_blob
-from guildhall.ledger.replica.record_copies import fetch_verified_records, queue_stored_blobs
+from guildhall.ledger.replica.record_copies import fetch_verified_records
 from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.ledger.replication.replica_messages import StorePayloads
 from guildhall.ledger.store.layout import STEPS_PER_SEGMENT, BlobKind, get_segment_index
@@ -136,12 +136,10 @@ class Writer:
             parent_hash, records = await self._fetch_suffix(head, snapshot_version)
             await self._skip_to_snapshot(head, snapshot_version, parent_hash)
         if records:
-            versions = range(head.model_version + 1 - len(records), head.model_version + 1)
             try:
                 await self._run_on_thread(self._core.import_records, records)
             finally:
-                self._history.repairs.add_versions(versions[0], versions[-1])
-                await queue_stored_blobs(self._history, versions)
+                self._history.repairs.add_versions(head.model_version + 1 - len(records), head.model_version)
         # Only now, because repair_open_segments would discard the intact records after a damaged one.
         self.is_history_verified.set()
 

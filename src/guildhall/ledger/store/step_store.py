@@ -14,7 +14,7 @@ from typing import TypeVar
 
 import numpy as np
 
-from guildhall.accounting.records import RecordHeader, StepRecord, compute_sha256
+from guildhall.accounting.records import RecordHeader, StepRecord, compute_sha256, decode_record_header
 from guildhall.errors import IntegrityError, InvalidInputError, UnsupportedFormatError
 from guildhall.formats.frames import (
     FRAME_HEADER,
@@ -191,9 +191,13 @@ class StepStore:
         """Return the model version and kind of each blob of the segment that has no file."""
         return [(version, kind) for version, kind, exists in self._scan_blobs(segment_index) if not exists]
 
-    def list_stored_blobs(self, segment_index: int) -> list[tuple[int, BlobKind]]:
-        """Return the model version and kind of each blob of the segment that has a file, intact or not."""
-        return [(version, kind) for version, kind, exists in self._scan_blobs(segment_index) if exists]
+    def delete_mismatched_blobs(self, encoded_records: Sequence[bytes]) -> None:
+        """Call this before storing a peer's records, so that no file of an aborted step counts as present."""
+        for record in map(decode_record_header, encoded_records):
+            version = record.step + 1
+            for kind in list_blob_kinds(version):
+                if self.has_blob_file(version, kind) and self.read_blob(record, kind) is None:
+                    self._files.delete_file(self._get_blob_path(version, kind))
 
     def delete_expired_blobs(self, segment_index: int, retention: Retention) -> None:
         for version, kind, exists in self._scan_blobs(segment_index):
