@@ -125,10 +125,12 @@ class Pong(Message, frozen=True):
     send_time: Seconds
 
 
-class Route(Message, frozen=True):
+class Route(Message, frozen=True, omit_defaults=True):
     """The workers to stay connected to. Empty while the worker does not know them."""
 
     workers: tuple[Endpoint, ...]
+    # Only in the answer to a preflight: the keys of the custodian processes that the worker is connected to.
+    session_keys: tuple[SessionKey, ...] | None = None
 
 
 class Rejection(Message, frozen=True):
