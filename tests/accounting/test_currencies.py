@@ -7,6 +7,7 @@ import babel.numbers
 import pytest
 
 from guildhall.accounting.control import apply_events
+from guildhall.accounting.currencies import resolve_currency
 from guildhall.accounting.events import TokenIssued
 from guildhall.accounting.money import parse_amount
 from guildhall.accounting.records import decode_record
@@ -72,7 +73,20 @@ async def test_other_currency_needs_no_confirmation_and_ignores_babel(tmp_path, 
         await request_confirmation(ledger, 0)
 
 
-def test_new_ledger_records_its_decimal_count():
-    genesis = create_genesis(create_test_spec(2, 1, currency="HUF"), defaultdict(str), [])
+@run_async
+async def test_earlier_ledger_cannot_adopt_the_units_of_a_new_one():
+    with pytest.raises(ConflictError, match="permanently"):
+        await request_confirmation(await create_upgraded_ledger("ALL"), 2)
+
+
+@pytest.mark.parametrize(("code", "expected_cents"), [("HUF", 100), ("ALL", 100), ("IQD", 1000), ("JPY", 1)])
+def test_new_ledger_records_its_decimal_count(code, expected_cents):
+    genesis = create_genesis(create_test_spec(2, 1, currency=code), defaultdict(str), [])
     control = apply_events(None, decode_record(genesis.payload.record).events)
-    assert parse_amount("12500", control.currency) == 1_250_000
+    assert parse_amount("12500", control.currency) == 12500 * expected_cents
+
+
+@pytest.mark.parametrize("code", ["ALL", "IQD", "JPY"])
+@pytest.mark.parametrize("recorded_count", [None, 0])
+def test_earlier_ledger_keeps_its_whole_units(code, recorded_count):
+    assert resolve_currency(code, recorded_count).decimal_count == 0

@@ -6,11 +6,12 @@ from guildhall.errors import ConflictError
 
 # Never edit these tables: they also interpret the ledgers that recorded no decimal count.
 _CODES_BY_DECIMAL_COUNT = {
-    0: "ADP AFN ALL BIF BYR CLP DJF ESP GNF IQD IRR ISK ITL JPY KMF KPW KRW LAK LBP LUF MGA MGF MMK MRO PYG "
-    "RWF SLL SOS STD SYP TMM TRL UGX UYI VND VUV XAF XOF XPF YER ZMK ZWD",
-    3: "BHD JOD KWD LYD OMR TND",
+    0: "ADP BIF BYR CLP DJF ESP GNF ISK ITL JPY KMF KRW LUF MGF PYG RWF TRL UGX UYI VND VUV XAF XOF XPF",
+    3: "BHD IQD JOD KWD LYD OMR TND",
     4: "CLF UYW",
 }
+# Unlike ISO 4217, releases up to 0.3.0 gave these no decimal places, and their ledgers keep that.
+_FORMERLY_WHOLE_CODES = "AFN ALL IQD IRR KPW LAK LBP MGA MMK MRO SLL SOS STD SYP TMM YER ZMK ZWD"
 # Releases up to 0.2.0 asked Babel, whose version 2.19 changed these between 0 and 2 decimal places.
 _AMBIGUOUS_CODES = ("COP", "HUF", "IDR", "RSD")
 
@@ -31,12 +32,12 @@ class Currency(Struct, frozen=True):
 
 
 def get_default_decimal_count(code: str) -> int:
-    """Return the count that a new ledger records: 2 for USD, 0 for JPY, 3 for KWD."""
+    """Return the count of ISO 4217, which a new ledger records: 2 for USD, 0 for JPY, 3 for KWD."""
     return next((count for count, codes in _CODES_BY_DECIMAL_COUNT.items() if code in codes.split()), 2)
 
 
 def resolve_currency(code: str, recorded_count: int | None) -> Currency:
     """recorded_count is None in a ledger or an export without a CurrencyDecimalsRecorded event."""
     if recorded_count is None and code not in _AMBIGUOUS_CODES:
-        return Currency(code, get_default_decimal_count(code))
+        return Currency(code, 0 if code in _FORMERLY_WHOLE_CODES.split() else get_default_decimal_count(code))
     return Currency(code, recorded_count)

@@ -14,6 +14,7 @@ from guildhall.accounting.settlement import Payout, Settlement
 from guildhall.api.access import READERS, can_access_member
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import ETCD_SCAN_COST_SECONDS, OperationGroup
+from guildhall.errors import ConflictError
 from guildhall.schemas.pay_schemas import AdjustmentRequest
 
 group = OperationGroup("months")
@@ -22,7 +23,14 @@ group = OperationGroup("months")
 @group.add_operation("PUT", "/v1/currency", ("treasurer",))
 async def confirm_currency(context: RequestContext, body: schemas.CurrencyConfirmation) -> Currency:
     """Record the decimal places of a currency that lacks them. Idempotent; another count gets 409."""
-    if context.view.control.currency.decimal_count != body.decimal_count:
+    currency = context.view.control.currency
+    # The control log also accepts the count of a new ledger, which would change the meaning of stored cents.
+    if currency.decimal_count not in (None, body.decimal_count):
+        raise ConflictError(
+            f"currency={currency.code} has decimal_count={currency.decimal_count} permanently; "
+            f"received decimal_count={body.decimal_count}"
+        )
+    if currency.decimal_count is None:
         await context.append_change(CurrencyDecimalsRecorded(body.decimal_count))
         await context.refresh_view()
     return context.view.control.currency
