@@ -1,11 +1,12 @@
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import Mock, call
 
 import pytest
 
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain, Profile
 from guildhall.errors import ConflictError, UnavailableError
-from guildhall.member.profile_edits import find_removed_rules, wait_for_profile
+from guildhall.member import profile_edits
+from guildhall.member.profile_edits import apply_draft, find_removed_rules, wait_for_profile
 from guildhall.member.profile_file import ProfileDraft
 
 CURRENT = Profile(2, (MaxSkillGain("risk"), DenyAll()))
@@ -42,3 +43,22 @@ def test_other_base_version_conflicts_unless_the_rules_are_current(base_version)
         find_removed_rules(CURRENT, ProfileDraft(member_id="clinic", base_version=base_version, rules=()))
     draft = ProfileDraft(member_id="clinic", base_version=base_version, rules=CURRENT.rules)
     assert find_removed_rules(CURRENT, draft) == []
+
+
+def test_unchanged_rules_supersede_a_removal_that_timed_out(monkeypatch):
+    monkeypatch.setattr(profile_edits, "get_receipt", Mock())
+    client = Mock(get_profile=lambda _: CURRENT)
+    client.edit_profile.side_effect = [UnavailableError("timeout"), Mock()]
+    with pytest.raises(UnavailableError):
+        apply_draft(client, ProfileDraft(member_id="clinic", base_version=2, rules=()), allow_removal=True)
+    apply_draft(client, ProfileDraft(member_id="clinic", base_version=2, rules=CURRENT.rules))
+    assert client.edit_profile.call_args_list == [
+        call("clinic", 2, (), uses_ticket=True),
+        call("clinic", 1, CURRENT.rules, uses_ticket=True),
+    ]
+
+
+def test_unchanged_rules_get_no_receipt_if_the_removal_commits_first():
+    client = Mock(get_profile=Mock(side_effect=[CURRENT, Profile(3)]))
+    with pytest.raises(ConflictError, match="version=3"):
+        apply_draft(client, ProfileDraft(member_id="clinic", base_version=2, rules=CURRENT.rules))

@@ -103,7 +103,17 @@ def apply_draft(client: Client, draft: ProfileDraft, *, allow_removal: bool = Fa
         )
     version = current.version
     if draft.rules != current.rules:
-        version = client.edit_profile(draft.member_id, draft.base_version, draft.rules).version
+        version = client.edit_profile(
+            draft.member_id, draft.base_version, draft.rules, uses_ticket=bool(removed_rules)
+        ).version
+    elif current.rules:
+        # This creates no version, but it supersedes a removal of rules that timed out and is still pending.
+        client.edit_profile(draft.member_id, version - 1, draft.rules, uses_ticket=True)
+        if (latest_version := client.get_profile(draft.member_id).version) != version:
+            raise ConflictError(
+                f"another edit, possibly one that timed out, has just created version={latest_version}; "
+                f"check its rules, and set base_version = {latest_version}"
+            )
     return get_receipt(client, draft.member_id, version)
 
 
