@@ -12,4 +12,4 @@ have been refused for members without any rule.
 
 **Test.** `tests/agent/test_default_task_exclusion.py`.
 
-**Cost.** One more field per copied passage. Compressed and Parquet files that an earlier release indexed lack it until the index is deleted.
+**Cost.** One more field per copied passage. With a masked-token task, an earlier index of compressed or Parquet files is rebuilt once.

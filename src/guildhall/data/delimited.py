@@ -79,11 +79,15 @@ class DelimitedParser:
                     yield record.end(), index, self._check_cells(cells) or self._select_values(cells)
             line_index += len(lines)
 
-    def joins_examples(self, lines: Iterable[bytes]) -> bool:
-        """Return whether more than one of the lines of a record is an example by itself."""
+    def joins_examples(self, lines: Iterable[bytes], requires_label: bool = True) -> bool:
+        """Return whether more than one of the lines of a record is an example by itself.
+
+        With a masked-token task, almost any line is an example, so only a valid label is evidence of a row.
+        """
         rows = (decode_line(line).split(self._delimiter) for line in lines)
         complete_rows = (self._select_values(row) for row in rows if len(row) >= self._column_count)
-        return len(list(itertools.islice(filter(self._is_example, complete_rows), 2))) > 1
+        candidates = (row for row in complete_rows if not requires_label or _has_label(row))
+        return len(list(itertools.islice(filter(self._is_example, candidates), 2))) > 1
 
     def _is_header(self, cells: list[str]) -> bool:
         return len(cells) == len(self._header) and all(
@@ -96,16 +100,39 @@ class DelimitedParser:
         if cells is not None and len(lines) <= 1 and len(cells) >= self._column_count:
             return [cells]
         literal_rows = [decode_line(line).split(self._delimiter) for line in lines]
-        complete_rows = [row for row in literal_rows if len(row) >= self._column_count]
-        joins_examples = self.joins_examples(lines)
+        is_ambiguous = joins_examples = self.joins_examples(lines, requires_label=self._reader_version >= 3)
         if self._delimiter == "\t":
             # Plain TSV has no quoting. Unlike commas, tabs in the right number are not part of a text.
-            is_plain = joins_examples or len(complete_rows) == len(lines)
-            return literal_rows if cells is None or is_plain else [cells]
-        if joins_examples:
+            is_plain = joins_examples or all(len(row) >= self._column_count for row in literal_rows)
+            is_ambiguous = cells is not None and self._may_disclose_column(lines, cells, is_plain)
+            if not is_ambiguous:
+                return literal_rows if cells is None or is_plain else [cells]
+        if is_ambiguous:
             cause = f"a double quote joins {len(lines)} lines that may be separate rows; {_QUOTING_ADVICE}"
             return [cause] * len(lines)
         return [f"has unbalanced double quotes; {_QUOTING_ADVICE}"] if cells is None else [cells]
+
+    def _may_disclose_column(self, lines: list[bytes], cells: list[str], is_plain: bool) -> bool:
+        """Return whether is_plain is a guess that, if wrong, turns an ignored column into text."""
+        if self._reader_version < 3 or len(lines) <= 1 or len(self._columns) == self._column_count:
+            return False
+        used_indexes = {index for _, index in self._columns}
+        split_indexes = {index for index, cell in enumerate(cells) if "\t" in cell or "\n" in cell}
+        if not is_plain:
+            has_tab = any("\t" in cells[index] for index in split_indexes & used_indexes)
+            return has_tab and self.joins_examples(lines, requires_label=False)
+        is_aligned = all(line.count(b"\t") == len(cells) - 1 for line in lines if line)
+        if is_aligned and split_indexes <= used_indexes:
+            return False
+        # Otherwise, only a valid label shows that a line is a row and not part of an ignored cell.
+        return any(self._is_unlabelled_example(line) for line in lines)
+
+    def _is_unlabelled_example(self, line: bytes) -> bool:
+        cells = decode_line(line).split(self._delimiter)
+        if self._check_cells(cells):
+            return False
+        values = self._select_values(cells)
+        return not _has_label(values) and self._is_example(values)
 
     def _check_cells(self, cells: list[str]) -> str | None:
         _, last_used_index = self._columns[-1]
@@ -120,6 +147,10 @@ class DelimitedParser:
 
     def _select_values(self, cells: list[str]) -> Values:
         return {name: cells[index] for name, index in self._columns}
+
+
+def _has_label(values: Values) -> bool:
+    return bool(str(values.get("label", "")).strip())
 
 
 def _split_quoted_cells(record: str, delimiter: str) -> list[str] | None:

@@ -90,7 +90,11 @@ class Indexer:
     def _reset_outdated_index(self, signatures: dict[bytes, Signature]) -> None:
         """The row order is archived if the files may return unchanged, as those of an unmounted volume do."""
         catalog = self._catalog
-        if catalog.is_text_erased or (not signatures and self._has_expired_text()):
+        if (
+            catalog.is_text_erased
+            or self._has_outdated_segments()
+            or (not signatures and self._has_expired_text())
+        ):
             archive_index(catalog)
         elif catalog.generation and HashSet(catalog.directory, catalog.hash_files).is_intact():
             path = self._detector.find_changed_file(signatures, catalog.files, catalog.segments)
@@ -100,6 +104,16 @@ class Indexer:
             if not any(glob.iglob("*", root_dir=path.parent)):
                 archive_index(catalog)
         reset_index(catalog)
+
+    def _has_outdated_segments(self) -> bool:
+        """Before reader version 3, unlabelled text could come from an ignored column or an excluded task."""
+        catalog = self._catalog
+        segments = itertools.takewhile(lambda segment: segment.reader_version < 3, catalog.segments)
+        return catalog.spec.has_masked_task and any(
+            layout.format == "delimited" or (segment.is_copied and layout.format != "text")
+            for segment in segments
+            if (layout := catalog.files[segment.file_index].layout)
+        )
 
     def _has_expired_text(self) -> bool:
         catalog = self._catalog

@@ -1,0 +1,85 @@
+"""With a masked-token task, a line of a quoted cell looks like a row of unlabelled text."""
+
+import csv
+import functools
+import random
+from types import SimpleNamespace
+
+import pytest
+
+from guildhall.config import FileSource
+from guildhall.data.examples import Document, ExampleParser, read_examples, stream_documents
+from guildhall.data.index import blocks, file_scan, writer
+from guildhall.member.node_data import find_recorded_dataset
+from tests.data.test_file_dataset import append_bytes, open_files
+from tests.support.masked_tokens import MASKED_SPEC
+
+
+def write_rows(path, rows):
+    with path.open("w", newline="") as stream:
+        csv.writer(stream, "excel-tab" if path.suffix == ".tsv" else "excel").writerows(rows)
+    return path
+
+
+@pytest.mark.parametrize("is_quoted", [True, False])
+@pytest.mark.parametrize(
+    "header", [("text", "note"), ("note", "text"), ("note", "text", "label", "note")], ids="-".join
+)
+def test_ignored_tsv_column_never_becomes_text(tmp_path, header, is_quoted):
+    generator = random.Random(0)
+
+    def create_cell(name):
+        if name == "label":
+            return ""
+        if is_quoted:
+            return name + "".join(generator.choices([name, "\t", "\n", '"'], k=generator.randint(0, 6)))
+        return generator.choice([name] * 5 + [f'"{name}', f'{name}"', f'"{name}"'])
+
+    rows = [header, *([create_cell(name) for name in header] for _ in range(2000))]
+    path = write_rows(tmp_path / "rows.tsv", rows)
+    if not is_quoted:
+        path.write_text("".join("\t".join(row) + "\n" for row in rows))
+    texts = [each.text for each in stream_documents(path, MASKED_SPEC) if isinstance(each, Document)]
+    # With this many stray quotes, most records of the plain file are ambiguous.
+    assert len(texts) > 500
+    assert [text for text in texts if "note" in text] == []
+
+
+@pytest.mark.parametrize(
+    ("name", "rows"),
+    [
+        ("a.csv", [["text"], ["one\ntwo\nthree"]]),
+        ("a.csv", [["text", "note"], ["Dear all,\nyes, please,\nand thanks", "a,\nb,c"]]),
+        ("a.tsv", [["text", "note"], ["one\ntwo", "first\nsecond\nthird\tline"]]),
+    ],
+)
+def test_valid_multiline_record_is_one_row(tmp_path, name, rows):
+    [example] = read_examples(write_rows(tmp_path / name, rows), MASKED_SPEC)
+    assert example.text == rows[1][0]
+
+
+def test_note_that_is_being_appended_is_not_indexed(tmp_path):
+    path = write_rows(tmp_path / "rows.tsv", [["text", "note"], ["first", ""]])
+    open_files(path, spec=MASKED_SPEC)
+    append_bytes(path, b'second\t"note\nsecret\tnote\nmore\tnote\n')
+    assert open_files(path, spec=MASKED_SPEC).sample_count == 1
+
+
+def test_earlier_index_is_rebuilt_and_its_entries_still_verify(tmp_path, monkeypatch):
+    path = write_rows(tmp_path / "rows.tsv", [["text", "note"], ["first", "a\nb\nc\td"]])
+    with monkeypatch.context() as patch:
+        patch.setattr(blocks, "ExampleParser", functools.partial(ExampleParser, reader_version=2))
+        for module in file_scan, writer:
+            patch.setattr(module, "READER_VERSION", 2)
+        earlier = open_files(path, spec=MASKED_SPEC)
+    expected = earlier.read_batch(range(3)).tokens.tolist()
+    assert open_files(path, spec=MASKED_SPEC).sample_count == 1
+    config = SimpleNamespace(
+        data=FileSource(paths=(path,)), model=MASKED_SPEC, data_directory=tmp_path / "cache"
+    )
+    assert find_recorded_dataset(config, 3, earlier.digest).read_batch(range(3)).tokens.tolist() == expected
+
+
+def test_plain_tsv_keeps_a_quotation_that_spans_rows(tmp_path):
+    (path := tmp_path / "rows.tsv").write_text('id\ttext\n1\t"Hello.\n2\tCome in.\n3\tSit down."\n')
+    assert [each.text for each in read_examples(path, MASKED_SPEC)] == ['"Hello.', "Come in.", 'Sit down."']
