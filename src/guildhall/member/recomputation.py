@@ -23,7 +23,8 @@ from guildhall.learning.update import build_update, compute_scale, discount_upda
 from guildhall.learning.verdict import Verdict
 from guildhall.member.node_data import find_recorded_dataset
 from guildhall.member.step_state import StepState
-from guildhall.models.factory import build_model
+from guildhall.models.code_identity import find_code_mismatch
+from guildhall.models.factory import build_stored_model
 from guildhall.protection.shares import round_update
 
 
@@ -46,7 +47,9 @@ class UpdateRecomputer:
         self.manifest = model.manifest
         _validate_configs(configs, client.get_member(member_id), self.manifest.model_digest)
         self._configs = {config.name: config for config in configs}
-        self._model = build_model(configs[0].model)
+        self._model = build_stored_model(configs[0].model)
+        if reason := find_code_mismatch(self._model, self.manifest):
+            raise OtherModelError(f"for the model of that step, {reason}")
         # Bounded by the sizes that the member's nodes reported and by the skills that its rules name.
         self._get_dataset = functools.cache(self._open_dataset)
         self._get_evaluator = functools.cache(self._create_evaluator)
@@ -134,7 +137,7 @@ def _validate_configs(configs: Sequence[AgentConfig], member: schemas.MemberInfo
             f"member_id={member.member_id!r}, which has {list(member.nodes)}"
         )
     for config in configs:
-        if (digest := build_model(config.model).digest) != model_digest:
+        if (digest := build_stored_model(config.model).digest) != model_digest:
             raise OtherModelError(
                 f"the configuration of node_id={config.name!r} has model_digest={digest}; "
                 f"the cooperative has {model_digest} at that step. For a step before a model change, "
