@@ -49,7 +49,9 @@ def test_verification_reads_the_rows_that_the_agent_used(tmp_path, excluded_coun
     config, model = create_config(tmp_path, FILES), build_model(SPEC)
     digest = open_dataset(config.data, SPEC, config.data_directory).digest
     member = Mock(nodes={"node": Mock(node_id="node", index=0, sample_count=4, dataset_digest=digest)})
-    manifest = Mock(model_digest=model.digest, reference_output=model.reference_output, seed=0)
+    manifest = Mock(
+        model_digest=model.digest, reference_output=model.reference_output, precise_output=(), seed=0
+    )
     recomputer = UpdateRecomputer(
         Mock(get_member=lambda _: member), "clinic", [config], Mock(manifest=manifest)
     )

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import stat
 from collections.abc import Callable, Iterator
 from datetime import UTC, datetime, timedelta
@@ -16,12 +17,13 @@ from guildhall.data.index.report import describe_usage, list_problems, require_s
 from guildhall.data.sources import open_dataset
 from guildhall.data.tokenizer import load_tokenizer
 from guildhall.errors import GuildhallError, InvalidInputError, PermissionDeniedError, UnavailableError
-from guildhall.formats.wire.agent_messages import Hello
+from guildhall.formats.wire.agent_messages import Hello, Route
 from guildhall.member.checks import Check
 from guildhall.member.node_data import index_current_files
 from guildhall.models.disclosure import check_disclosure
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
+from guildhall.protection.sealing import verify_session_key
 from guildhall.protection.shares import describe_row_shortage
 from guildhall.transport.agent_handshake import (
     AGENT_CHANNEL,
@@ -130,26 +132,50 @@ async def _check_workers(config: AgentConfig, model: FlatModel | None) -> list[C
     digest, output = (model.digest, model.reference_output) if model else ("", ())
     hello = Hello(digest, sample_count=0, dataset_digest="", reference_output=output, is_preflight=True)
     hello = replace(hello, precise_output=model.precise_output if model else ())
-    return await asyncio.gather(*(_check_worker(worker, config.tls, hello) for worker in config.workers))
+    results = await asyncio.gather(*(_check_worker(worker, config.tls, hello) for worker in config.workers))
+    checks = [check for check, _ in results]
+    if get_disclosure(config) == "protected" and config.custodian_key:
+        checks.append(_check_custodian(config.custodian_key, [route for _, route in results if route]))
+    return checks
 
 
-async def _check_worker(worker: Endpoint, tls: TlsConfig, hello: Hello) -> Check:
+def _check_custodian(custodian_key: str, routes: list[Route]) -> Check:
+    key_lists = [route.session_keys for route in routes if route.session_keys is not None]
+    if not key_lists:
+        return Check(
+            "custodian", "skipped", "requires a worker that accepts this node and names its custodian"
+        )
+    if not any(key_lists):
+        return Check(
+            "custodian", "failed", "no worker is connected to a custodian, so this node cannot train"
+        )
+    try:
+        for session_key in itertools.chain(*key_lists):
+            verify_session_key(session_key, custodian_key)
+    except PermissionDeniedError as error:
+        return Check("custodian", "failed", str(error))
+    return Check("custodian", "ok", "the service uses the custodian that custodian_key pins")
+
+
+async def _check_worker(worker: Endpoint, tls: TlsConfig, hello: Hello) -> tuple[Check, Route | None]:
     address = f"{worker.host}:{worker.port}"
     try:
         with contextlib.closing(await connect_to_worker(worker, tls, hello)) as connection:
             if not hello.model_digest:
-                return Check(worker.name, "skipped", f"{address} is reachable; the rest requires the model")
-            await _receive_acceptance(connection)
+                detail = f"{address} is reachable; the rest requires the model"
+                return Check(worker.name, "skipped", detail), None
+            route = await _receive_acceptance(connection)
     except GuildhallError as error:
-        return Check(worker.name, "failed", str(error))
+        return Check(worker.name, "failed", str(error)), None
     version = AGENT_CHANNEL.protocol.version
     detail = f"{address} accepts the certificate, protocol_version={version}, model and tokenizer"
-    return Check(worker.name, "ok", detail)
+    return Check(worker.name, "ok", detail), route
 
 
-async def _receive_acceptance(connection: Connection) -> None:
+async def _receive_acceptance(connection: Connection) -> Route | None:
     try:
-        await asyncio.wait_for(receive_request(connection), CONNECT_TIMEOUT_SECONDS)
+        answer = await asyncio.wait_for(receive_request(connection), CONNECT_TIMEOUT_SECONDS)
+        return answer if isinstance(answer, Route) else None
     except TimeoutError as error:
         raise UnavailableError(f"no answer within timeout_seconds={CONNECT_TIMEOUT_SECONDS}") from error
     except ProtocolError:

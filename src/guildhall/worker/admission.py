@@ -7,6 +7,7 @@ from guildhall.accounting.manifest import Manifest, ReferenceOutput
 from guildhall.config import Endpoint
 from guildhall.errors import IntegrityError
 from guildhall.formats.wire.agent_messages import Hello, Route
+from guildhall.formats.wire.step_messages import SessionKey
 from guildhall.models.code_identity import find_code_mismatch
 from guildhall.worker.actions import Reject, Send
 from guildhall.worker.sessions import AgentSession, SessionRegistry
@@ -41,12 +42,15 @@ class AgentAdmission:
         if reason := find_code_mismatch(self, manifest):
             raise IntegrityError(reason)
 
-    def admit_agent(self, session: AgentSession, control: ControlState | None) -> list[Send | Reject]:
+    def admit_agent(
+        self, session: AgentSession, control: ControlState | None, session_keys: tuple[SessionKey, ...] = ()
+    ) -> list[Send | Reject]:
         """Without control, the check of the certificate is left to reject_unauthorized_agents."""
         if reason := self._find_model_mismatch(session) or _find_rejection_reason(session, control):
             return [Reject(session.link, reason)]
-        rejections = () if session.hello.is_preflight else self._sessions.add_session(session)
-        return [*rejections, self._send_route(session)]
+        if session.hello.is_preflight:
+            return [self._send_route(session, session_keys)]
+        return [*self._sessions.add_session(session), self._send_route(session)]
 
     def reject_unauthorized_agents(
         self, control: ControlState, exempt_member_ids: Container[str] = ()
@@ -66,10 +70,10 @@ class AgentAdmission:
             if routes.get(session.peer.member_id) != previous_routes.get(session.peer.member_id)
         ]
 
-    def _send_route(self, session: AgentSession) -> Send:
+    def _send_route(self, session: AgentSession, session_keys: tuple[SessionKey, ...] | None = None) -> Send:
         names = self._routes.get(session.peer.member_id, ())
         endpoints = tuple(self._endpoints[name] for name in names if name in self._endpoints)
-        return Send(session.link, Route(endpoints))
+        return Send(session.link, Route(endpoints, session_keys))
 
     def _find_model_mismatch(self, session: AgentSession) -> str | None:
         if session.hello.model_digest != self._model_digest:

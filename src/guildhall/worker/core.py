@@ -11,6 +11,9 @@ from guildhall.worker.actions import Link, Reject, Send
 from guildhall.worker.admission import AgentAdmission
 from guildhall.worker.sessions import SessionRegistry
 
+# After this long without a leader, agents get an empty route, which makes them ask other workers.
+ROUTE_EXPIRY_SECONDS = 5.0
+
 
 class WorkerCore:
     """now is a monotonic time in seconds. The driver calls handle_tick several times a second.
@@ -29,13 +32,14 @@ class WorkerCore:
         self._earlier_trained_epoch = 0
         self._is_loading = True
         self._unreachable_peers: frozenset[str] = frozenset()
-        self._session_keys: tuple[SessionKey, ...] = ()
+        self.session_keys: tuple[SessionKey, ...] = ()
         self._sessions = sessions
         self._admission = admission
         self.backend = backend
         self._sharing_domain = sharing_domain
         self._sent_status: WorkerStatus | None = None
         self._has_leaving_members = False
+        self._route_expiry_time: float | None = None
 
     def accepts_epoch(self, epoch: int) -> bool:
         # Without a leader any epoch is accepted: etcd fences commits, and a restore under a wrong clock can
@@ -68,7 +72,7 @@ class WorkerCore:
         return self._send_status()
 
     def record_session_keys(self, session_keys: tuple[SessionKey, ...]) -> list[Send]:
-        self._session_keys = session_keys
+        self.session_keys = session_keys
         self._sessions.invalidate_status()
         return self._send_status()
 
@@ -76,7 +80,16 @@ class WorkerCore:
         rejections = []
         if self.control and self._has_leaving_members:
             rejections = self._reject_unauthorized_agents(self.control, list_planned_member_ids())
-        return [*rejections, *self._sessions.ping_failed_nodes(now), *self._send_status()]
+        pings = self._sessions.ping_failed_nodes(now)
+        return [*rejections, *pings, *self._expire_routes(now), *self._send_status()]
+
+    def _expire_routes(self, now: float) -> list[Send | Reject]:
+        if self.leader_link is not None:
+            self._route_expiry_time = now + ROUTE_EXPIRY_SECONDS
+        elif self._route_expiry_time is not None and now >= self._route_expiry_time:
+            self._route_expiry_time = None
+            return self._admission.update_routes({})
+        return []
 
     def _reject_unauthorized_agents(
         self, control: ControlState, planned_member_ids: Set[str]
@@ -97,7 +110,7 @@ class WorkerCore:
             trained_epoch=self._earlier_trained_epoch,
             is_loading=self._is_loading,
             unreachable_peers=self._unreachable_peers,
-            session_keys=self._session_keys,
+            session_keys=self.session_keys,
         )
         if status == self._sent_status:
             return []

@@ -156,7 +156,9 @@ class WorkerServer:
         session = AgentSession(connection, connection.peer, hello)
         is_invalid = False
         try:
-            self._perform_actions(self._admission.admit_agent(session, self._core.control))
+            self._perform_actions(
+                self._admission.admit_agent(session, self._core.control, self._core.session_keys)
+            )
             await connection.dispatch_messages(functools.partial(self._handle_agent_message, session))
         except ProtocolError:
             is_invalid = True
