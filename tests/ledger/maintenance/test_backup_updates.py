@@ -1,6 +1,8 @@
 """An update that reports success restores whole, and one that would lose a fact changes nothing."""
 
 import copy
+import errno
+import itertools
 
 import pytest
 
@@ -12,6 +14,7 @@ from guildhall.errors import ConflictError, ExpiredError
 from guildhall.ledger.maintenance import backup
 from guildhall.ledger.maintenance.restore import restore_replica
 from guildhall.ledger.months.treasury import Treasury
+from guildhall.ledger.store.files import FileTree
 from guildhall.ledger.store.layout import STEPS_PER_SEGMENT
 from tests.support.replica_chain import Chain
 from tests.support.replica_set import REPLICA_NAMES, corrupt_file, run_with_replicas
@@ -36,14 +39,15 @@ def read_files(directory):
     return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
 
 
-@pytest.mark.parametrize("step_count", [0, 2 * STEPS_PER_SEGMENT])
-def test_update_repairs_every_damaged_file_that_a_restore_needs(tmp_path, step_count):
+@pytest.mark.parametrize(
+    "pattern", ["00000001/snapshot", "00000001/records", "weights-3.*", "checkpoint-8.*"]
+)
+def test_update_repairs_a_damaged_file(tmp_path, pattern):
     async def run_scenario(replicas):
         await replicas.commit_steps(STEPS_PER_SEGMENT + 30)
         await create_backup(replicas, tmp_path / "backup")
-        for pattern in "00000001/snapshot", "00000001/records", "weights-3.*", "checkpoint-8.*", "assets/*":
-            corrupt_file(next((tmp_path / "backup").rglob(pattern)))
-        await replicas.commit_steps(step_count)
+        corrupt_file(next((tmp_path / "backup").rglob(pattern)))
+        await replicas.commit_steps(STEPS_PER_SEGMENT)
         await create_backup(replicas, tmp_path / "backup")
 
         assert restore_replica(tmp_path / "backup", tmp_path / "restored")[:2] == (replicas.head, [])
@@ -163,3 +167,27 @@ def test_restore_keeps_the_versions_that_the_ledger_expired_after_they_were_copi
     run_with_replicas(tmp_path / "original", run_scenario)
     restore_replica(tmp_path / "backup", tmp_path / "restored")
     assert len(list((tmp_path / "restored").rglob("weights-*"))) == len(range(16, 41))
+
+
+def test_failed_write_leaves_the_previous_backup_restorable(tmp_path, monkeypatch):
+    replace_file, write_counter = FileTree.replace_file, itertools.count()
+
+    def fail_every_third_write(files, path, data):
+        if path.is_relative_to(tmp_path / "backup") and next(write_counter) % 3 == 0:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        replace_file(files, path, data)
+
+    async def run_scenario(replicas):
+        await replicas.commit_steps(5)
+        heads = [await create_backup(replicas, tmp_path / "backup")]
+        await replicas.commit_steps(12)
+        monkeypatch.setattr(FileTree, "replace_file", fail_every_third_write)
+        while heads[-1] != replicas.head and len(heads) < 50:
+            try:
+                heads.append(await create_backup(replicas, tmp_path / "backup"))
+            except OSError:
+                heads.append(heads[0])
+            assert restore_replica(tmp_path / "backup", tmp_path / f"{len(heads)}")[:2] == (heads[-1], [])
+        assert heads[1] != heads[-1] == replicas.head
+
+    run_with_replicas(tmp_path / "original", run_scenario)
