@@ -106,3 +106,17 @@ async def test_settlement_contains_exactly_the_acknowledged_decisions():
         assert settlement.adjustments == acknowledged == await ledger.treasury.list_adjustments(FIRST_MONTH)
         outcomes.add(len(acknowledged))
     assert outcomes == {0, 1}
+
+
+@run_async
+async def test_full_log_has_room_to_revoke_every_decision(monkeypatch):
+    monkeypatch.setattr("guildhall.ledger.months.adjustment_log.MAX_LOG_BYTES", 4096)
+    ledger = await create_ended_ledger()
+    with pytest.raises(InvalidInputError, match="the limit is"):
+        for index in range(100):
+            await ledger.treasury.adjust_member(
+                FIRST_MONTH, create_adjustment(100, MEMBER_IDS[index % 3], str(index))
+            )
+    for member_id in MEMBER_IDS:
+        await ledger.treasury.adjust_member(FIRST_MONTH, create_adjustment(0, member_id, "x" * 60, 1e9 / 0.7))
+    assert (await ledger.treasury.settle_month(FIRST_MONTH, 600)).amounts == dict.fromkeys(MEMBER_IDS, 200)

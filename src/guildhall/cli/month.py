@@ -137,6 +137,8 @@ def reproduce_settlement(month: MonthArgument, export_file: ExportArgument) -> N
             f"month={month!r} is not settled in {export_file}; settled months: {settled_months}"
         )
     _print_settlement(report.settlements[month], Currency(report.currency, report.currency_decimal_count))
+    for statement in report.unverified:
+        print(f"Not verified: {statement}.")
     print("Every recomputed amount equals the recorded settlement.")
 
 

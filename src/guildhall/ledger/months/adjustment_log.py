@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from guildhall.accounting.adjustments import Adjustment
+from guildhall.accounting.adjustments import Adjustment, select_effective_adjustments
 from guildhall.accounting.months import Month
 from guildhall.errors import InvalidInputError
 from guildhall.ledger.keyspace import keys
@@ -22,6 +22,8 @@ from guildhall.ledger.keyspace.transactions import (
 
 # The settlement embeds the list, and must stay within etcd's limit on a request.
 MAX_LOG_BYTES = 256 << 10
+# Reserved for each decision in force: its revocation, with the longest member_id and a reason of 60 bytes.
+REVOCATION_BYTES = 288
 
 
 class AdjustmentLog(NamedTuple):
@@ -42,10 +44,18 @@ async def append_adjustment(
     store: TransactionStore, months: tuple[Month, ...], month: str, log: AdjustmentLog, adjustment: Adjustment
 ) -> None:
     """Append adjustment, unless the calendar differs from months or the stored list from log."""
-    data = msgspec.json.encode((*log.adjustments, adjustment))
-    if len(data) > MAX_LOG_BYTES:
+    adjustments = (*log.adjustments, adjustment)
+    if (byte_count := _measure_log(adjustments)) > max(MAX_LOG_BYTES, _measure_log(log.adjustments)):
         raise InvalidInputError(
-            f"the adjustments of {month=} would have {len(data)} bytes; the limit is {MAX_LOG_BYTES}"
+            f"the adjustments of {month=} would need {byte_count} bytes; the limit is {MAX_LOG_BYTES}. "
+            "A revocation with a short reason is still accepted"
         )
+    data = msgspec.json.encode(adjustments)
     is_same_calendar = ValueCondition(keys.CALENDAR, keys.encode_value(keys.Calendar(months)))
     await store.run_transaction([is_same_calendar, log.is_unchanged], [Put(keys.ADJUSTMENTS + month, data)])
+
+
+def _measure_log(adjustments: tuple[Adjustment, ...]) -> int:
+    return len(msgspec.json.encode(adjustments)) + REVOCATION_BYTES * len(
+        select_effective_adjustments(adjustments)
+    )
