@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from datetime import UTC, datetime
 
 import pytest
 
@@ -56,6 +57,17 @@ async def test_month_that_began_after_the_restore_has_no_lost_settlement():
         await ledger.treasury.end_month(month)
     with pytest.raises(ConflictError, match="began after the restore"):
         await ledger.treasury.reconcile_payments({month: 10}, [Payment(month, "alder", 10, "wire")], True)
+
+
+@run_async
+async def test_clock_ends_no_month_before_the_reconciliation():
+    ledger = MemoryLedger()
+    await ledger.restore_from_dump()
+    ledger.replicas.clock_times = [datetime(2027, 2, 2, tzinfo=UTC).timestamp()] * 3
+    await ledger.treasury.end_elapsed_months()
+    assert (await ledger.metadata.read_view()).open_month == FIRST_MONTH
+    await ledger.treasury.reconcile_payments({}, [], False)
+    assert (await ledger.metadata.read_view()).open_month == "2027-02"
 
 
 @run_async

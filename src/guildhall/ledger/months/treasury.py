@@ -88,8 +88,13 @@ class Treasury:
             await start_month_end(self._store, view.months)
 
     async def end_elapsed_months(self) -> None:
-        """End each month whose own calendar end has passed on a majority of the replicas' clocks."""
+        """End each month whose own calendar end has passed on a majority of the replicas' clocks.
+
+        A restored ledger waits for reconcile_payments, so that lost pay rules can still be scheduled.
+        """
         view = await self._metadata.read_view()
+        if view.control.restore.needs_reconciliation:
+            return
         statuses = await self._replicas.get_statuses()
         clock_times = [status.clock_time for status in statuses.values() if status is not None]
         time_zone = view.control.manifest.time_zone
@@ -181,6 +186,7 @@ class Treasury:
         # Last, so that an interrupted reconciliation releases nothing.
         if view.control.restore.needs_reconciliation:
             await self._metadata.append_change(TreasuryReconciled(), guard=self._guard)
+            await self.end_elapsed_months()
         return [payout for each in reconciliations for payout in each.differences]
 
     async def get_settlement(self, month: str) -> Settlement:
