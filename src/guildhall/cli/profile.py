@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from guildhall.cli.checks import AgentConfigFiles
+from guildhall.cli.confirmation import confirm_profile
 from guildhall.cli.connection import MemberOption, pass_client, resolve_member_id
 from guildhall.cli.options import JsonOption, YesOption, print_json
 from guildhall.client import Client
@@ -48,20 +49,7 @@ def show_profile(
     _print_receipt(profile_edits.get_receipt(client, resolve_member_id(client, member_id), version), as_json)
 
 
-@app.command("confirm")
-@pass_client
-def confirm_profile(client: Client, member_id: MemberOption = None, is_confirmed: YesOption = False) -> None:
-    """Check your rules against a changed model, and allow training to resume."""
-    member_id = resolve_member_id(client, member_id)
-    receipt = profile_edits.get_receipt(client, member_id)
-    print(f"Profile version {receipt.version}: {'; '.join(map(describe_rule, receipt.rules)) or 'no rules'}")
-    for skill, probe in receipt.probes.items():
-        print(f"Probe of {skill}: {probe}")
-    print(f"Tasks: {', '.join(task.name for task in client.get_cooperative().manifest.model.tasks)}")
-    if not is_confirmed:
-        typer.confirm("Train these tasks with these rules?", abort=True)
-    client.confirm_profile(member_id, receipt.version)
-    print(f"Confirmed profile version {receipt.version} of {member_id}.")
+app.command("confirm")(confirm_profile)
 
 
 @app.command("preview")

@@ -10,7 +10,8 @@ from rich.table import Column, Table
 from guildhall.accounting.currencies import Currency
 from guildhall.accounting.money import format_amount, parse_amount
 from guildhall.accounting.payment_file import read_payments
-from guildhall.cli.connection import MemberOption, pass_client, resolve_member_id
+from guildhall.cli.confirmation import confirm_profile, format_nodes
+from guildhall.cli.connection import pass_client
 from guildhall.cli.month import get_currency
 from guildhall.cli.options import JsonOption, YesOption, print_json
 from guildhall.cli.payout import MembersOption
@@ -18,8 +19,7 @@ from guildhall.cli.revenues import confirm_revenue, create_unattended_error, rea
 from guildhall.cli.token import TOKEN_ID_LENGTH, find_token, recover_operator_token
 from guildhall.client import Client
 from guildhall.errors import InvalidInputError
-from guildhall.member.profile_edits import describe_rule
-from guildhall.schemas import MemberInfo, RestoreStatus
+from guildhall.schemas import RestoreStatus
 
 app = typer.Typer(
     add_completion=False, no_args_is_help=True, help="Resume service after `guildhall ledger restore`."
@@ -41,7 +41,7 @@ def show_status(client: Client, as_json: JsonOption = False) -> None:
         table.add_row("review", f"{token.role} token", token.member_id, token.token_sha256[:TOKEN_ID_LENGTH])
     for member in client.list_members():
         if member.is_enrolled and member.needs_review:
-            table.add_row("review", "member and nodes", member.member_id, _format_nodes(member))
+            table.add_row("review", "member and nodes", member.member_id, format_nodes(member))
     for member_id in status.unconfirmed_member_ids:
         table.add_row("confirmation", "profile", member_id)
     if table.rows:
@@ -78,20 +78,7 @@ def reinstate_credentials(
     _print_summary(client.reinstate_credentials(member_ids, [token.token_sha256 for token in tokens]))
 
 
-@app.command("confirm")
-@pass_client
-def confirm_profile(client: Client, member_id: MemberOption = None, is_confirmed: YesOption = False) -> None:
-    """As a member, check your restored profile, nodes and tokens, and allow training to resume."""
-    member = client.get_member(resolve_member_id(client, member_id))
-    profile = client.get_profile(member.member_id)
-    rules = "; ".join(map(describe_rule, profile.rules)) or "no rules, so every update passes"
-    print(f"Profile version {profile.version}: {rules}")
-    print(f"Nodes: {_format_nodes(member)}")
-    print(f"Tokens: {', '.join(token.token_sha256[:TOKEN_ID_LENGTH] for token in client.list_tokens())}")
-    if not is_confirmed:
-        typer.confirm("Changes after the backup are lost. Train with these rules and nodes?", abort=True)
-    client.confirm_profile(member.member_id, profile.version)
-    print(f"Confirmed profile version {profile.version} of {member.member_id}.")
+app.command("confirm")(confirm_profile)
 
 
 @app.command("reconcile")
@@ -152,10 +139,6 @@ def _parse_revenues(settlements: list[str], currency: Currency) -> dict[str, int
             raise InvalidInputError(f"settlement={text!r} must be MONTH=REVENUE, once per month")
         revenues[month] = parse_amount(revenue, currency)
     return revenues
-
-
-def _format_nodes(member: MemberInfo) -> str:
-    return ", ".join(node.node_id for node in member.nodes.values() if node.certificate_serials) or "none"
 
 
 def _print_summary(status: RestoreStatus) -> None:

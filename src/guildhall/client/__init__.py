@@ -358,10 +358,17 @@ class Client:
         body = schemas.ReviewRequest(tuple(member_ids), tuple(token_sha256s))
         return self._call("POST", "/restore/review", schemas.RestoreStatus, body)
 
-    def confirm_profile(self, member_id: str, version: int) -> Profile:
-        """Allow training under version. Raises ConflictError unless that is the current one."""
+    def confirm_profile(
+        self, member_id: str, version: int, first_model_version: int | None = None, epoch: int | None = None
+    ) -> Profile:
+        """Allow training under version. Raises ConflictError unless that is the current one.
+
+        See ProfileConfirmation for first_model_version and epoch.
+        """
         path = f"{_get_member_path(member_id)}/profile/confirmation"
-        return self._call("POST", path, Profile, schemas.ProfileConfirmation(version))
+        return self._call(
+            "POST", path, Profile, schemas.ProfileConfirmation(version, first_model_version, epoch)
+        )
 
     def reconcile_payments(
         self,

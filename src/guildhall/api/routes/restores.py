@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 
 from guildhall import schemas
+from guildhall.accounting.control import ControlState
+from guildhall.accounting.epochs import get_generation
 from guildhall.accounting.events import MemberReinstated, ProfileConfirmed, TokenReinstated
 from guildhall.accounting.profiles import Profile
 from guildhall.accounting.settlement import Payout
@@ -67,9 +69,20 @@ async def confirm_profile(
 
     An edit is no confirmation, because a program that edits the restored rules may not know the lost ones.
     """
+
+    def require_same_model(control: ControlState) -> None:
+        if body.first_model_version not in (None, control.first_model_version):
+            raise ConflictError(
+                f"the model has changed since first_model_version={body.first_model_version}; "
+                "check its tasks and confirm again"
+            )
+
+    if body.epoch is not None and get_generation(body.epoch) != get_generation(context.view.epoch):
+        raise ConflictError(f"the ledger was restored since epoch={body.epoch}; check and confirm again")
+    require_same_model(context.view.control)
     member = context.view.control.get_enrolled_member(member_id)
     if member.needs_confirmation or member.profile.version != body.version:
-        await context.append_change(ProfileConfirmed(member_id, body.version))
+        await context.append_change(ProfileConfirmed(member_id, body.version), require_same_model)
         await context.refresh_view()
     return await context.services.reader.get_profile(context.view, member_id, body.version)
 

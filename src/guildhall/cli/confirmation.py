@@ -1,0 +1,46 @@
+"""A member's confirmation. One event ends both kinds of hold, so both commands show everything it covers."""
+
+import typer
+
+from guildhall.accounting.epochs import get_generation
+from guildhall.cli.connection import MemberOption, pass_client, resolve_member_id
+from guildhall.cli.options import YesOption
+from guildhall.cli.token import TOKEN_ID_LENGTH
+from guildhall.client import Client
+from guildhall.member.profile_edits import describe_rule, get_receipt
+from guildhall.schemas import MemberInfo
+from guildhall.transport.certificates import get_serial_expiry
+
+
+@pass_client
+def confirm_profile(client: Client, member_id: MemberOption = None, is_confirmed: YesOption = False) -> None:
+    """As a member, check your rules after a model change or a restore, and allow training to resume."""
+    # Read first, so that the server refuses the confirmation if anything that is shown becomes outdated.
+    epoch, cooperative = client.get_status().epoch, client.get_cooperative()
+    member = client.get_member(resolve_member_id(client, member_id))
+    receipt = get_receipt(client, member.member_id)
+    rules = "; ".join(map(describe_rule, receipt.rules)) or "no rules, so every update passes"
+    print(f"Profile version {receipt.version}: {rules}")
+    for skill, probe in receipt.probes.items():
+        print(f"Probe of {skill}: {probe}")
+    print(f"Tasks: {', '.join(task.name for task in cooperative.manifest.model.tasks)}")
+    if get_generation(epoch):
+        print(f"Nodes: {format_nodes(member)}")
+        print(f"Tokens: {', '.join(token.token_sha256[:TOKEN_ID_LENGTH] for token in client.list_tokens())}")
+        print("The ledger was restored. Edits, revocations and enrollments after its backup are lost.")
+    if not is_confirmed:
+        typer.confirm("Train these tasks with these rules?", abort=True)
+    client.confirm_profile(member.member_id, receipt.version, cooperative.first_model_version, epoch)
+    print(f"Confirmed profile version {receipt.version} of {member.member_id}.")
+
+
+def format_nodes(member: MemberInfo) -> str:
+    """The expiry distinguishes a node's certificate from a later one that a restore has lost."""
+    descriptions = []
+    for node in member.nodes.values():
+        if node.certificate_serials:
+            expiry_time = get_serial_expiry(node.certificate_serials[-1])
+            descriptions.append(
+                node.node_id + (f" (until {expiry_time:%Y-%m-%d %H:%M})" if expiry_time else "")
+            )
+    return ", ".join(descriptions) or "none"
