@@ -10,10 +10,17 @@ from dataclasses import dataclass
 import numpy as np
 
 from guildhall.accounting.control import ControlState
-from guildhall.accounting.events import NodeDataChanged
+from guildhall.accounting.events import NodeDataChanged, NodeEnrolled
 from guildhall.accounting.progress import describe_convergence
-from guildhall.errors import ConflictError, GuildhallError, IntegrityError, RateLimitError, UnavailableError
+from guildhall.errors import (
+    ConflictError,
+    GuildhallError,
+    IntegrityError,
+    RateLimitError,
+    UnavailableError,
+)
 from guildhall.formats.wire.step_messages import StoreResult, WorkerMessage
+from guildhall.ledger.control.lost_certificates import is_lost_certificate
 from guildhall.ledger.control.metadata import MetadataStore
 from guildhall.ledger.training.leadership import Leadership
 from guildhall.orchestrator.connections import WorkerConnections
@@ -197,6 +204,9 @@ class EpochRunner:
                 for status in statuses.values()
                 for change in status.data_changes
             }
+            certificates = {each for status in statuses.values() for each in status.lost_certificates}
+            for certificate in sorted(certificates):
+                await self._revoke_replaced_node(*certificate)
             if changes:
                 with contextlib.suppress(UnavailableError):
                     # A worker reports a change until it receives the event, so compare with the log itself.
@@ -206,6 +216,20 @@ class EpochRunner:
                     await asyncio.gather(
                         *(self._append_data_change(each, is_step_due) for each in new_changes)
                     )
+
+    async def _revoke_replaced_node(self, member_id: str, node_id: str, serial: str) -> None:
+        """Revoke the certificates that a restore has revived, although serial has succeeded them."""
+
+        def require_lost_certificate(control: ControlState) -> None:
+            if not is_lost_certificate(control, member_id, node_id, serial):
+                raise ConflictError(f"{serial=} does not succeed the certificates of {node_id=}")
+
+        # The worker repeats its report until it receives the event.
+        with contextlib.suppress(GuildhallError):
+            await self._components.metadata.append_change(
+                NodeEnrolled(member_id, node_id, ()), require_lost_certificate
+            )
+            logger.warning("revoked node_id=%s, because a restore has lost its serial=%s", node_id, serial)
 
     def _is_step_due(self, control: ControlState, changed_member_ids: set[str]) -> bool:
         """Return whether no pause would remain once the data of changed_member_ids is recorded."""

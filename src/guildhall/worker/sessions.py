@@ -8,6 +8,7 @@ from guildhall.accounting.control import ControlState, Node
 from guildhall.accounting.events import NodeDataChanged
 from guildhall.formats.wire.agent_messages import Hello, Ping
 from guildhall.formats.wire.step_messages import WorkerStatus
+from guildhall.ledger.control.lost_certificates import is_lost_certificate
 from guildhall.transport.tls import PeerIdentity
 from guildhall.worker.actions import Link, Reject, Send
 
@@ -68,6 +69,8 @@ class SessionRegistry:
         self.by_link: dict[Link, AgentSession] = {}
         self._by_node: dict[tuple[str, str], AgentSession] = {}
         self._failed_sessions: dict[Link, AgentSession] = {}
+        # By member_id, node_id and serial. Only certificates of the agent authority get this far.
+        self._refused_certificates: set[tuple[str, str, str]] = set()
         # Set when build_status may give a new result.
         self.is_status_stale = True
 
@@ -78,6 +81,11 @@ class SessionRegistry:
             yield Reject(previous.link, f"another agent connected as node_id={session.peer.name!r}")
         self.by_link[session.link] = self._by_node[node_key] = session
         self.is_status_stale = True
+
+    def record_refusal(self, peer: PeerIdentity) -> None:
+        if (certificate := (peer.member_id, peer.name, peer.serial)) not in self._refused_certificates:
+            self._refused_certificates.add(certificate)
+            self.is_status_stale = True
 
     def remove_session(self, link: Link) -> AgentSession | None:
         session = self.by_link.pop(link, None)
@@ -123,6 +131,9 @@ class SessionRegistry:
         ready_member_ids, data_changes, regions = set(), [], dict[str, str]()
         consenting_member_ids, share_member_ids = set(), set()
         node_indexes = set()
+        self._refused_certificates = {
+            each for each in self._refused_certificates if is_lost_certificate(control, *each)
+        }
         for session in self.by_link.values():
             node, member_id, hello = session.find_node(control), session.peer.member_id, session.hello
             if node:
@@ -145,6 +156,7 @@ class SessionRegistry:
             frozenset(ready_member_ids),
             tuple(data_changes),
             member_regions=regions,
+            lost_certificates=tuple(sorted(self._refused_certificates)),
             node_indexes=frozenset(node_indexes),
             protected_member_ids=frozenset(ready_member_ids - consenting_member_ids),
             share_member_ids=frozenset(share_member_ids),

@@ -164,6 +164,8 @@ class WorkerStatus(Message, frozen=True):
     precise_output: tuple[float, ...] = ()
     # Of the connected agents, each of which connects to several workers.
     node_indexes: frozenset[int] = frozenset()
+    # The member_id, node_id and serial of each presented certificate that a restore has lost.
+    lost_certificates: tuple[tuple[str, str, str], ...] = ()
 
 
 class ShardUpdate(Message, frozen=True):
