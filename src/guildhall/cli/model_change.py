@@ -101,9 +101,9 @@ def _is_model_of(model: ModelSpec, manifest: Manifest) -> bool:
     if model == manifest.model:
         return True
     # Imported here, so that the usual restore does not load PyTorch.
-    from guildhall.models.factory import build_model
+    from guildhall.models.factory import build_stored_model
 
-    return build_model(model).digest == manifest.model_digest
+    return build_stored_model(model).digest == manifest.model_digest
 
 
 def _list_model_users(host: Host) -> list[str]:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from guildhall.accounting.control import ControlState, apply_events
 from guildhall.accounting.events import Change, Event, ModelChanged, SkillRegistered
-from guildhall.accounting.manifest import Manifest, ModelSpec, is_same_output
+from guildhall.accounting.manifest import Manifest, ModelSpec
 from guildhall.accounting.model_changes import PERMANENT_MANIFEST_FIELDS, carry_default_task
 from guildhall.accounting.records import Head
 from guildhall.cluster import genesis
@@ -26,6 +26,7 @@ from guildhall.learning.update import create_second_moment
 from guildhall.ledger.client import LedgerClient
 from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.ledger.training.model_change import NextModel, commit_model_change
+from guildhall.models.code_identity import find_code_mismatch
 from guildhall.models.factory import build_exported_model, build_model
 from guildhall.models.options import complete_options
 
@@ -53,9 +54,8 @@ class ModelChange:
         self._model = build_model(self._spec.model)
         permanent_fields = {name: getattr(manifest, name) for name in PERMANENT_MANIFEST_FIELDS}
         self._manifest = genesis.create_manifest(replace(self._spec, **permanent_fields), self._model)
-        self.is_committed = self._model.digest == manifest.model_digest and is_same_output(
-            self._model.reference_output, manifest.reference_output
-        )
+        has_same_code = find_code_mismatch(self._model, manifest) is None
+        self.is_committed = self._model.digest == manifest.model_digest and has_same_code
         if self.is_committed and self._spec.model != manifest.model:
             raise InvalidInputError(
                 f"tokenizer={self._spec.model.tokenizer!r} at this revision has the files of the ledger's "
