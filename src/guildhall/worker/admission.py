@@ -47,6 +47,7 @@ class AgentAdmission:
     ) -> list[Send | Reject]:
         """Without control, the check of the certificate is left to reject_unauthorized_agents."""
         if reason := self._find_model_mismatch(session) or _find_rejection_reason(session, control):
+            self._sessions.record_refusal(session.peer)
             return [Reject(session.link, reason)]
         if session.hello.is_preflight:
             return [self._send_route(session, session_keys)]
@@ -60,6 +61,7 @@ class AgentAdmission:
             reason = _find_rejection_reason(session, control)
             if reason and session.peer.member_id not in exempt_member_ids:
                 self._sessions.remove_session(session.link)
+                self._sessions.record_refusal(session.peer)
                 yield Reject(session.link, reason)
 
     def update_routes(self, routes: dict[str, tuple[str, ...]]) -> list[Send | Reject]:
