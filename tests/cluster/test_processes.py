@@ -1,4 +1,5 @@
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -57,3 +58,11 @@ def test_pid_file_follows_a_renamed_directory_but_not_a_copy(tmp_path):
     (tmp_path / "original").rename(tmp_path / "renamed")
     assert read_running_pid(tmp_path / "copy/process") is None
     assert read_running_pid(tmp_path / "renamed/process") == os.getpid()
+
+
+def test_pid_file_keeps_the_content_that_earlier_releases_read_and_write(tmp_path):
+    write_pid_file(tmp_path / "current.pid", os.getpid())
+    content = (tmp_path / "current.pid").read_text()
+    assert re.fullmatch(rf"{os.getpid()}\n[0-9a-f-]+/[0-9]+\n", content)
+    (tmp_path / "earlier.pid").write_text(content)
+    assert read_running_pid(tmp_path / "earlier.pid") == os.getpid()

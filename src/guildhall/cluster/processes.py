@@ -15,10 +15,13 @@ from guildhall.errors import UnavailableError
 TERMINATION_TIMEOUT_SECONDS = 10.0
 KILL_TIMEOUT_SECONDS = 60.0
 POLL_INTERVAL_SECONDS = 0.05
+# Identifies the directory of a pid file. It is a separate file, so that every release can stop the process.
+DIRECTORY_SUFFIX = ".directory"
 
 
 def write_pid_file(path: Path, pid: int) -> None:
-    path.write_text(f"{pid}\n{_read_identity(pid)}@{_read_directory_identity(path)}\n")
+    path.write_text(f"{pid}\n{_read_identity(pid)}\n")
+    path.with_suffix(DIRECTORY_SUFFIX).write_text(f"{pid} {_read_directory_identity(path)}")
 
 
 def read_running_pid(path: Path) -> int | None:
@@ -28,10 +31,7 @@ def read_running_pid(path: Path) -> int | None:
     """
     try:
         pid, identity = path.read_text().split()
-        # A release before 0.4.0 did not store the directory.
-        identity, _, directory_identity = identity.partition("@")
-        is_original = directory_identity in ("", _read_directory_identity(path))
-        return int(pid) if is_original and _read_identity(int(pid)) == identity else None
+        return int(pid) if _read_identity(int(pid)) == identity and not _is_copy(path, pid) else None
     except (FileNotFoundError, ValueError):
         return None
 
@@ -71,6 +71,15 @@ def _select_running_groups(group_ids: set[int]) -> set[int]:
             if (group_id := os.getpgid(pid)) in group_ids and _read_identity(pid):
                 running_ids.add(group_id)
     return running_ids
+
+
+def _is_copy(path: Path, pid: str) -> bool:
+    """A release before 0.4.0 writes no directory file, and leaves that of an earlier process."""
+    try:
+        stored_pid, _, identity = path.with_suffix(DIRECTORY_SUFFIX).read_text().partition(" ")
+    except FileNotFoundError:
+        return False
+    return stored_pid == pid and identity != _read_directory_identity(path)
 
 
 def _read_directory_identity(path: Path) -> str:
