@@ -12,4 +12,4 @@ column into text. Always preferring the quoted reading was rejected: in plain TS
 **Test.** `tests/data/test_multiline_records.py` includes random quoted and plain files.
 
 **Cost.** With a masked-token task, an earlier index of CSV or TSV files is rebuilt once. Its row order is kept for verification.
-In a growing file without labels, the rows after an unclosed quote wait for another quote, or until the file has been idle for an hour.
+In a growing file without labels, the rows after an unclosed quote in CSV or in an ignored TSV column wait for another quote, or until the file has been idle for an hour.

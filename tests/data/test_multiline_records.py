@@ -83,3 +83,10 @@ def test_earlier_index_is_rebuilt_and_its_entries_still_verify(tmp_path, monkeyp
 def test_plain_tsv_keeps_a_quotation_that_spans_rows(tmp_path):
     (path := tmp_path / "rows.tsv").write_text('id\ttext\n1\t"Hello.\n2\tCome in.\n3\tSit down."\n')
     assert [each.text for each in read_examples(path, MASKED_SPEC)] == ['"Hello.', "Come in.", 'Sit down."']
+
+
+def test_appended_leading_quote_does_not_hide_unlabelled_rows(tmp_path):
+    path = write_rows(tmp_path / "rows.tsv", [["id", "text"], ["1", "first"]])
+    open_files(path, spec=MASKED_SPEC)
+    append_bytes(path, b'2\t"second\n3\tthird\n')
+    assert open_files(path, spec=MASKED_SPEC).sample_count == 3

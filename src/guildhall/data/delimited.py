@@ -89,6 +89,18 @@ class DelimitedParser:
         candidates = (row for row in complete_rows if not requires_label or _has_label(row))
         return len(list(itertools.islice(filter(self._is_example, candidates), 2))) > 1
 
+    def has_literal_quote(self, lines: list[bytes]) -> bool:
+        """Return whether the lines of a record with an unclosed quote are separate rows."""
+        if self.joins_examples(lines):
+            return True
+        if self._delimiter != "\t" or not self.joins_examples(lines, requires_label=False):
+            return False
+        # Without labels, the evidence is a quote in the text column and the header's number of tabs per line.
+        text_index = dict(self._columns)["text"]
+        return all(line.count(b"\t") == len(self._header) - 1 for line in lines if line) and (
+            lines[0].split(b"\t")[text_index].count(b'"') == sum(line.count(b'"') for line in lines)
+        )
+
     def _is_header(self, cells: list[str]) -> bool:
         return len(cells) == len(self._header) and all(
             replace_invalid_bytes(cell) == name for cell, name in zip(cells, self._header, strict=True)

@@ -176,7 +176,7 @@ def split_open_record(chunk: Chunk, layout: FileLayout, is_example: RowPredicate
         return [chunk]
     end = _find_last_line_end(data)
     parser = DelimitedParser(layout.delimiter, layout.header, is_example, READER_VERSION)
-    if not parser.joins_examples(data[:end].splitlines()):
+    if not parser.has_literal_quote(data[:end].splitlines()):
         return [chunk]
     parts = Chunk(chunk.start, data[:end]), Chunk(chunk.start + end, data[end:], is_terminated=False)
     return [part for part in parts if part.content]
