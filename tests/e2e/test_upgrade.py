@@ -1,5 +1,6 @@
 """The procedure of docs/restore.md, on a cluster directory that each release wrote and stopped."""
 
+import re
 import socket
 
 import msgspec
@@ -78,9 +79,7 @@ def send_released_hello(release, config):
 
 def test_released_cluster_opens_whole_and_continues(release, cluster, tmp_path):
     for path in map(cluster.get_config_path, cluster.list_names("agent")):
-        path.write_text(
-            'disclosure = "members"\n' + path.read_text().replace('disclosure = "operator"\n', "")
-        )
+        path.write_text('disclosure = "members"\n' + re.sub("disclosure = .*\n", "", path.read_text()))
     cluster.start()
 
     with cluster.create_client("operator") as operator, cluster.create_client("treasurer") as treasurer:

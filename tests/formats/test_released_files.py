@@ -275,6 +275,7 @@ def test_synthetic_samples_are_unchanged(release, tmp_path):
         assert getattr(batch, name).tolist() == expected
 
 
+@pytest.mark.parametrize("release", [RELEASE_0_1, RELEASE_0_2], ids=str, indirect=True)
 def test_released_policies_do_not_pause_on_convergence(directory):
     store = StepStore(directory / "backup")
     changes = [
