@@ -62,6 +62,7 @@ class MemoryReplicas:
             control=control,
             progress=Progress(),
             past_retention=(),
+            first_counted_step=0,
             **boundary._asdict(),
         )
 

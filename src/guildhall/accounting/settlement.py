@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from guildhall.accounting.adjustments import Adjustment, select_effective_adjustments
 from guildhall.accounting.month_totals import MonthTotals
 from guildhall.accounting.pay_rules import SettlementRule
-from guildhall.accounting.valuation import compute_weight, value_months
+from guildhall.accounting.valuation import RULE_VERSION, compute_weight, value_months
 from guildhall.errors import IntegrityError, InvalidInputError
 
 MAX_REVENUE_CENTS = 10**30
@@ -29,6 +29,8 @@ class Settlement(Struct, frozen=True, kw_only=True):
     max_rate_percent: int | None = None
     excess_scores: dict[str, int] = {}
     settlement_rule: SettlementRule = "monthly"
+    # See valuation.RULE_VERSION.
+    rule_version: int = 1
     # Every decision of the operator on this month, in order. weights reflect each member's last one.
     adjustments: tuple[Adjustment, ...] = ()
     # This month's credit - penalty by member_id. Empty under the monthly rule without adjustments, where
@@ -119,10 +121,11 @@ def settle_totals(
     rule: SettlementRule,
     max_rate_percent: int | None,
     adjustments: tuple[Adjustment, ...] = (),
+    rule_version: int = RULE_VERSION,
 ) -> Settlement:
     """Settle the month of history[0]; see value_months."""
     totals = history[0]
-    months = value_months(history, rule, max_rate_percent)
+    months = value_months(history, rule, max_rate_percent, rule_version)
     effective_adjustments = select_effective_adjustments(adjustments)
     weights, excess_scores = {}, {}
     for member_id in sorted(totals.net_scores):
@@ -137,6 +140,7 @@ def settle_totals(
         max_rate_percent=max_rate_percent,
         excess_scores=excess_scores,
         settlement_rule=rule,
+        rule_version=rule_version,
         adjustments=adjustments,
         net_scores=totals.net_scores if rule == "smoothed" or adjustments else {},
     )

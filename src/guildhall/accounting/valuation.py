@@ -13,6 +13,8 @@ from guildhall.accounting.month_totals import MonthTotals
 from guildhall.accounting.pay_rules import SettlementRule
 from guildhall.accounting.rate_limit import compute_excess_scores, compute_paid_rates, find_median_member
 
+# In version 1, which release 0.3.0 used, the smoothed rule also counts the steps in which nobody could earn.
+RULE_VERSION = 2
 # The smoothed rule counts the latest months with applied samples this many times, the latest first.
 MONTH_MULTIPLIERS = (4, 2, 1)
 # Earlier months count with the last multiplier until the counted ones have this share of all applied samples.
@@ -38,7 +40,10 @@ class MonthValues:
 
 
 def value_months(
-    history: Sequence[MonthTotals], rule: SettlementRule, max_rate_percent: int | None
+    history: Sequence[MonthTotals],
+    rule: SettlementRule,
+    max_rate_percent: int | None,
+    rule_version: int = RULE_VERSION,
 ) -> list[MonthValues]:
     """Return the months that count for history[0]. history continues with earlier months, the latest first.
 
@@ -56,13 +61,18 @@ def value_months(
         return [_value_net_scores(totals, max_rate_percent) for totals in scored[:1]]
     multipliers = itertools.chain(MONTH_MULTIPLIERS, itertools.repeat(MONTH_MULTIPLIERS[-1]))
     months = list(zip(multipliers, counted, strict=False))
+
+    def count_steps(totals: MonthTotals, member_id: str) -> int:
+        idle_count = totals.idle_entry_counts.get(member_id, 0) if rule_version > 1 else 0
+        return totals.entry_counts.get(member_id, 0) - idle_count
+
     # Dividing by a member's own enrolled steps keeps the months before its admission from diluting its pay.
     step_ratios = {
         member_id: Fraction(
-            entry_count,
-            sum(multiplier * totals.entry_counts.get(member_id, 0) for multiplier, totals in months) or 1,
+            count_steps(counted[0], member_id),
+            sum(multiplier * count_steps(totals, member_id) for multiplier, totals in months) or 1,
         )
-        for member_id, entry_count in counted[0].entry_counts.items()
+        for member_id in counted[0].entry_counts
     }
     return [
         _value_samples(

@@ -7,8 +7,9 @@ from guildhall.accounting.control import ControlState
 from guildhall.accounting.month_totals import Boundary, MonthTotals, compute_month_totals
 from guildhall.accounting.months import Month
 from guildhall.accounting.pay_rules import SettlementRule
-from guildhall.accounting.valuation import MONTH_MULTIPLIERS, is_history_complete
+from guildhall.accounting.valuation import MONTH_MULTIPLIERS, RULE_VERSION, is_history_complete
 from guildhall.ledger.control.metadata import LedgerView
+from guildhall.ledger.months.idle_entries import scan_idle_entries
 from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.ledger.store.state import LedgerState
 
@@ -27,7 +28,11 @@ class MonthHistory:
 
 
 async def load_month_history(
-    replicas: ReplicaClient, view: LedgerView, month: Month, rule: SettlementRule
+    replicas: ReplicaClient,
+    view: LedgerView,
+    month: Month,
+    rule: SettlementRule,
+    rule_version: int = RULE_VERSION,
 ) -> MonthHistory:
     """An open month covers the steps up to the head of view."""
     remaining = [month]
@@ -49,8 +54,21 @@ async def load_month_history(
         loaded = await asyncio.gather(*(replicas.get_state(view.head, version) for version in versions))
         states.update(zip(versions, loaded, strict=True))
         for name, (start_step, end_step) in ranges.items():
-            start, end = (Boundary(states[step].balances, states[step].entry_counts) for step in ranges[name])
+            start, end = (
+                Boundary(state.balances, state.entry_counts, state.idle_entry_counts)
+                for state in (states[start_step], states[end_step])
+            )
             totals = compute_month_totals(name, start_step, end_step, member_ids, start, end)
+            first_counted_step = states[end_step].first_counted_step
+            if (
+                rule == "smoothed"
+                and rule_version > 1
+                and totals.applied_count
+                and start_step < first_counted_step
+            ):
+                counts = await scan_idle_entries(replicas, view.head, start_step, first_counted_step)
+                for member_id, count in zip(member_ids, counts.tolist(), strict=False):
+                    totals.idle_entry_counts[member_id] += count
             history.totals.append(totals)
             history.controls[name] = states[end_step].control
     return history

@@ -158,7 +158,7 @@ def _sum_entries(ledger: ExportedLedger, month: Month) -> ReferenceMonth:
         entries["score"],
         used_counts * (entries["status"] == Status.APPLIED),
         used_counts * (entries["status"] == Status.VETOED),
-        ledger.entry_counts[steps],
+        ledger.entry_counts[steps][(entries["status"] == Status.APPLIED).any(axis=1)],
     )
     rows = zip(*(column.sum(axis=0).tolist() for column in columns), strict=True)
     return dict(zip(ledger.member_ids, map(MemberMonth._make, rows), strict=True))
