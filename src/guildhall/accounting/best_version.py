@@ -1,11 +1,14 @@
 """Compares the held-out losses of two model versions, task by task. See journal/convergence.md.
 
-Only the four basic operations are used, so every replica reaches the same decision on any processor.
+Every operation is correctly rounded, so every replica reaches the same decision on any processor.
 """
 
 import math
+from decimal import Decimal
 
 from msgspec import Struct
+
+from guildhall.accounting.manifest import ModelSpec
 
 # One element per task of the manifest.
 TaskLosses = tuple[float, ...]
@@ -31,10 +34,15 @@ def compute_improvement(previous_losses: TaskLosses, losses: TaskLosses) -> floa
     return math.fsum(fall if fall > 0 else RISE_WEIGHT * fall for fall in falls)
 
 
+def compute_untrained_losses(model: ModelSpec) -> TaskLosses:
+    """Return the losses of uniform predictions. Unlike math.log, Decimal.ln is equal on every platform."""
+    return tuple(float(Decimal(len(task.labels) or model.vocabulary_size).ln()) for task in model.tasks)
+
+
 class BestVersion(Struct, frozen=True):
     version: int
     losses: TaskLosses
-    # Those of the first measured version.
+    # Those of the first measured version, or of an untrained model if they are higher.
     first_losses: TaskLosses
 
     def add_measurement(self, version: int, losses: TaskLosses) -> "BestVersion":

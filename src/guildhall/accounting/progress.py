@@ -12,9 +12,10 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from guildhall.accounting import events
-from guildhall.accounting.best_version import BestVersion
+from guildhall.accounting.attendance import Attendance
+from guildhall.accounting.best_version import BestVersion, compute_untrained_losses
 from guildhall.accounting.control import ControlState
-from guildhall.accounting.convergence import Convergence
+from guildhall.accounting.convergence import MIN_PLATEAU_STEP_COUNT, Convergence
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxSkillLoss
 from guildhall.accounting.records import StepRecord
@@ -27,6 +28,10 @@ MAX_PENDING_EVENTS_IN_PAUSE = 256
 # Steps are paid, and members may stop their agents during a pause. A member's change therefore causes no step
 # until this share of Progress.active_member_indexes is connected. See journal/convergence.md.
 MIN_CONNECTED_SHARE = Fraction(9, 10)
+# A paused month is paid like the last one with training. When most members return from an absence, training
+# therefore runs this many times as long as it did without them, up to the limit.
+CATCH_UP_FACTOR = 9
+MAX_CATCH_UP_STEP_COUNT = 10_000
 
 
 class Progress(Struct, frozen=True, kw_only=True):
@@ -40,6 +45,8 @@ class Progress(Struct, frozen=True, kw_only=True):
     resume_sequence: int = 0
     # The members that took part when training last converged; see _list_active_members.
     active_member_indexes: tuple[int, ...] = ()
+    # Only records of format version 4 or later change it.
+    attendance: Attendance = Attendance()
 
     @property
     def retained_versions(self) -> frozenset[int]:
@@ -69,11 +76,18 @@ def advance_progress(
         progress = replace(
             progress, control_sequence=control.sequence, resume_sequence=control.resume_sequence
         )
+    if record.format_version >= 4:
+        progress = _record_attendance(progress, record)
     if not (losses := record.task_losses):
         return progress
     version = record.model_version
     if progress.best is None or progress.convergence is None:
-        best, convergence = BestVersion(version, losses, losses), Convergence.create_initial(version, losses)
+        first_losses = losses
+        if record.format_version >= 4:
+            # After a replacement of the samples or a model change, the first losses are already trained ones.
+            first_losses = tuple(map(max, losses, compute_untrained_losses(control.manifest.model)))
+        best = BestVersion(version, losses, first_losses)
+        convergence = Convergence.create_initial(version, losses)
     else:
         best = progress.best.add_measurement(version, losses)
         convergence = progress.convergence.add_measurement(version, losses)
@@ -82,11 +96,26 @@ def advance_progress(
     return replace(progress, best=best, convergence=convergence)
 
 
+def _record_attendance(progress: Progress, record: StepRecord) -> Progress:
+    entries, previous, convergence = decode_entries(record.entries), progress.attendance, progress.convergence
+    attendance = previous.add_entries(record.step, entries, bool(convergence and convergence.has_converged))
+    if convergence and attendance.has_returned_member(previous, record.step, entries):
+        missed_step_count = 0 if attendance.minority_step_count else previous.minority_step_count
+        step_count = min(CATCH_UP_FACTOR * missed_step_count, MAX_CATCH_UP_STEP_COUNT)
+        convergence = convergence.resume_training().extend_training(
+            record.step, max(MIN_PLATEAU_STEP_COUNT, step_count)
+        )
+    return replace(progress, attendance=attendance, convergence=convergence)
+
+
 def _list_active_members(progress: Progress, record: StepRecord) -> tuple[int, ...]:
     """Members that were offline for a whole resumption stay active, or the next one would not await them."""
     entries = decode_entries(record.entries)
-    is_active = (entries["sample_count"] > 0) | (entries["reason"] == Reason.NOT_DUE)
-    indexes = set(entries["member_index"][is_active].tolist())
+    if record.format_version >= 4:
+        indexes = progress.attendance.list_expected_members(entries)
+    else:
+        is_active = (entries["sample_count"] > 0) | (entries["reason"] == Reason.NOT_DUE)
+        indexes = set(entries["member_index"][is_active].tolist())
     previous_indexes = set(entries["member_index"].tolist()).intersection(progress.active_member_indexes)
     if len(indexes & previous_indexes) < MIN_CONNECTED_SHARE * len(previous_indexes):
         indexes |= previous_indexes
@@ -107,7 +136,13 @@ def describe_convergence(
         f"version is {progress.best.version}"
     )
     pending_count = control.sequence - progress.control_sequence
-    if progress.has_converged(control) and pending_count < MAX_PENDING_EVENTS_IN_PAUSE:
+    awaited_indexes = progress.attendance.list_awaited_members(progress.convergence.latest_version)
+    has_returned_member = not awaited_indexes.isdisjoint(np.flatnonzero(is_ready).tolist())
+    if (
+        progress.has_converged(control)
+        and pending_count < MAX_PENDING_EVENTS_IN_PAUSE
+        and not has_returned_member
+    ):
         return f"{cause}; training resumes when data or a task is added, or with `guildhall training resume`"
     if missing_count := _count_missing_members(progress, control, is_ready):
         return (
@@ -133,10 +168,14 @@ def _apply_events(
 ) -> Progress:
     has_other_samples = get_held_out_samples(control) != get_held_out_samples(parent_control)
     if has_other_samples or events.has_model_change(record.events):
-        return Progress(earlier_best_versions=tuple(sorted(progress.retained_versions)))
+        return Progress(
+            earlier_best_versions=tuple(sorted(progress.retained_versions)), attendance=progress.attendance
+        )
     if convergence := progress.convergence:
         if control.resume_sequence != progress.resume_sequence:
             convergence = convergence.resume_training()
+            if record.format_version >= 4:
+                convergence = convergence.extend_training(record.step, MIN_PLATEAU_STEP_COUNT)
         for event in record.events:
             if task_indexes := _list_restricted_tasks(parent_control, event.change):
                 convergence = convergence.restrict_tasks(task_indexes)

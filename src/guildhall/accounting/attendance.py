@@ -1,0 +1,82 @@
+"""Which members miss steps against their will. A plateau without them says nothing of their data. No I/O."""
+
+from collections.abc import Iterable
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from guildhall.accounting.entries import Entries, Reason, Status
+
+# A member that returns after missing this many steps, half of the shortest plateau, resumes training.
+LONG_ABSENCE_STEP_COUNT = 100
+# A connected member that fails in this many steps after the convergence no longer delays the pause.
+MAX_FAILURE_COUNT = 32
+
+
+def _create_reason_table(reasons: Iterable[Reason]) -> NDArray[np.bool_]:
+    return np.isin(np.arange(256), list(reasons))
+
+
+_IS_UNAVAILABLE = _create_reason_table(
+    (Reason.ABSENT, Reason.UNRESPONSIVE, Reason.UNCONFIRMED, Reason.UNREVIEWED, Reason.NO_CUSTODIAN)
+)
+_IS_FAILURE = _create_reason_table(
+    (Reason.LATE, Reason.SLOW_NODES, Reason.NODE_ERROR, Reason.RULE_ERROR, Reason.SMALL_GROUP)
+)
+# Such an entry neither begins nor ends an absence.
+_IS_UNSCHEDULED = _create_reason_table((Reason.NOT_DUE, Reason.PROFILE_COST, Reason.MODEL_CHANGE))
+_IS_ABSTENTION = _create_reason_table((Reason.DENY_ALL, Reason.NO_DATA))
+
+
+class Absence(Struct, frozen=True, array_like=True):
+    first_step: int
+    # The steps since the convergence in which the member was connected, but failed.
+    failure_count: int = 0
+
+    def is_long(self, model_version: int) -> bool:
+        return model_version - self.first_step >= LONG_ABSENCE_STEP_COUNT
+
+
+class Attendance(Struct, frozen=True):
+    # By member index.
+    absences: dict[int, Absence] = {}
+    # The steps with an applied update since most members last took part.
+    minority_step_count: int = 0
+
+    def add_entries(self, step: int, entries: Entries, has_converged: bool) -> "Attendance":
+        indexes, reasons = entries["member_index"], entries["reason"]
+        is_missed = _IS_UNAVAILABLE[reasons] | _IS_FAILURE[reasons]
+        if self.absences:
+            is_missed |= _IS_UNSCHEDULED[reasons] & np.isin(indexes, list(self.absences))
+        absences = {}
+        failures = _IS_FAILURE[reasons[is_missed]].tolist()
+        for index, has_failed in zip(indexes[is_missed].tolist(), failures, strict=True):
+            absence = self.absences.get(index) or Absence(step)
+            absences[index] = Absence(
+                absence.first_step, absence.failure_count + has_failed if has_converged else 0
+            )
+        minority_step_count = 0
+        if absences and 2 * len(absences) >= np.count_nonzero(~_IS_ABSTENTION[reasons]):
+            minority_step_count = self.minority_step_count + bool((entries["status"] == Status.APPLIED).any())
+        # Replicas hold hundreds of consecutive states, which then share the table.
+        return Attendance(self.absences if absences == self.absences else absences, minority_step_count)
+
+    def list_expected_members(self, entries: Entries) -> set[int]:
+        """Return the indexes of the members that take part, and of the absent ones too if those are half."""
+        indexes = set(entries["member_index"][~_IS_ABSTENTION[entries["reason"]]].tolist())
+        return indexes if self.minority_step_count else indexes - self.absences.keys()
+
+    def has_returned_member(self, previous: "Attendance", step: int, entries: Entries) -> bool:
+        """Return whether a member takes part in step after a long absence. self includes step's entries."""
+        ended_indexes = previous.absences.keys() - self.absences.keys()
+        indexes = {index for index in ended_indexes if previous.absences[index].is_long(step)}
+        return bool(indexes) and not indexes.isdisjoint(self.list_expected_members(entries))
+
+    def list_awaited_members(self, model_version: int) -> set[int]:
+        """Return the indexes of the members whose connection ends a pause on convergence."""
+        return {
+            index
+            for index, absence in self.absences.items()
+            if absence.is_long(model_version) and absence.failure_count < MAX_FAILURE_COUNT
+        }
