@@ -38,13 +38,17 @@ def apply_after_rule(rule, *changes):
         (profiles.MaxTotalSkillGain("own"), {"probes": {}}),
         (profiles.MaxTotalSkillGain("own"), {"keeps_weights": False}),
         (profiles.ExcludeTask(TASK.name), {"tasks": (TASK, Task("text", kind="masked-token"))}),
+        (profiles.ExcludeTask(TASK.name), {"tasks": (TASK, replace(TASK, name="new", is_default=True))}),
+        (profiles.ExcludeTask(TASK.name), {"tasks": (TASK, replace(TASK, name="new"))}),
         (profiles.MaxUpdateNorm(1), {"keeps_weights": False}),
         (profiles.ExcludeTask(TASK.name), {"tasks": (replace(TASK, name="renamed"),)}),
         (profiles.ExcludeTask(TASK.name), {"tasks": (replace(TASK, labels=(TASK.labels[0], "other")),)}),
     ],
 )
 def test_only_a_rule_that_cannot_be_carried_over_withholds_its_member(rule, fields):
-    extension = create_change((Task("new", ("a", "b")), replace(TASK, labels=(*TASK.labels, "new"))))
+    extension = create_change(
+        (Task("new", ("a", "b")), replace(TASK, labels=(*TASK.labels, "new"), is_default=True))
+    )
     assert not apply_after_rule(rule, extension).members[MEMBER_ID].withholding_reason
     members = apply_after_rule(rule, create_change(**fields)).members
     assert [name for name, member in members.items() if member.withholding_reason] == [MEMBER_ID]
@@ -89,3 +93,21 @@ def test_step_that_changes_the_model_may_apply_nothing():
     record = decode_record(chain.append_step(create_change(probes={})).record)
     with pytest.raises(IntegrityError, match="only skipped entries"):
         verify_entries(record, chain.entries[-1], chain.control)
+
+
+@pytest.mark.parametrize(
+    ("tasks", "is_withheld"),
+    [
+        ((TASK,), False),
+        ((TASK, Task("lost", ("a", "b"))), True),
+        ((replace(TASK, labels=(*TASK.labels, "lost")),), True),
+    ],
+)
+def test_restored_ledger_withholds_members_whose_lost_rules_may_name_a_new_output(tasks, is_withheld):
+    review = [
+        events.LedgerRestored(),
+        events.MemberReinstated(MEMBER_ID),
+        events.ProfileConfirmed(MEMBER_ID, 0),
+    ]
+    control = apply_changes(Chain().control, [*review, create_change(tasks, probes={})])
+    assert control.members[MEMBER_ID].needs_confirmation == is_withheld

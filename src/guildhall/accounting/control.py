@@ -7,9 +7,16 @@ from msgspec.structs import replace
 
 from guildhall.accounting import events
 from guildhall.accounting.currencies import Currency, get_default_decimal_count, resolve_currency
+from guildhall.accounting.dataset_priority import Node as Node
+from guildhall.accounting.dataset_priority import assign_priority, mark_copies
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.manifest import Manifest, RetentionPolicy, TrainingPolicy
-from guildhall.accounting.model_changes import EarlierModel, can_carry_rules, require_same_cooperative
+from guildhall.accounting.model_changes import (
+    EarlierModel,
+    can_carry_rules,
+    has_new_outputs,
+    require_same_cooperative,
+)
 from guildhall.accounting.pay_rules import PayRules, SettlementRule
 from guildhall.accounting.profiles import (
     ExcludeTask,
@@ -34,17 +41,6 @@ MAX_NODES_PER_MEMBER = 64
 MAX_SKILLS_PER_MEMBER = 32
 # Bounds the delay of a step that evaluates the profile. schedule.py bounds how often that occurs.
 MAX_PROBE_SAMPLES_PER_PROFILE = 8192
-
-
-class Node(Struct, frozen=True, array_like=True):
-    node_id: str
-    # Unique in the cooperative and never reused; indexes the sample cursors.
-    index: int
-    certificate_serials: tuple[str, ...]
-    sample_count: int = 0
-    dataset_digest: str = ""
-    # The sequence of the event that set dataset_digest; 0 without pay rules, as in snapshots of version 0.1.
-    digest_sequence: int = 0
 
 
 class Member(Struct, frozen=True, array_like=True):
@@ -261,24 +257,22 @@ def _apply_change(state: ControlState, event: events.Event) -> ControlState:
         case events.CooperativeCreated():
             raise ConflictError(f"cooperative name={state.manifest.name!r} already exists")
         case events.ModelChanged():
-            return _change_model(state, change, event.effective_step + 1)
+            return _change_model(state, change, event)
         case events.MemberAdmitted(member_id):
-            return _admit_member(state, member_id)
+            return _admit_member(state, member_id, event.format_version)
         case events.MemberRemoved(member_id):
             return _replace_member(state, replace(state.get_enrolled_member(member_id), is_enrolled=False))
         case events.SampleLimitChanged(member_id, limit):
             return _replace_member(state, replace(state.get_member(member_id), max_sample_count=limit))
         case events.NodeEnrolled():
             return _enroll_node(state, change)
-        case events.NodeDataChanged(member_id, node_id, sample_count, dataset_digest):
-            member = state.get_member(member_id)
-            node = member.get_node(node_id)
-            if state.pay_rules and dataset_digest != node.dataset_digest:
-                node = replace(node, digest_sequence=event.sequence)
-            node = replace(node, sample_count=sample_count, dataset_digest=dataset_digest)
-            return _replace_node(state, member, node)
+        case events.NodeDataChanged():
+            return _change_node_data(state, change, event)
         case events.ProfileEdited(member_id, version, rules):
-            member = state.get_enrolled_member(member_id)
+            member = state.get_member(member_id)
+            # A departed member may still add a rule, which a readmission then honors.
+            if all(rule in member.profile.rules for rule in rules):
+                state.get_enrolled_member(member_id)
             if version != member.profile.version + 1:
                 raise ConflictError(
                     f"base_version={version - 1} is not the current version={member.profile.version}"
@@ -350,17 +344,26 @@ def _adopt_pay_rules(state: ControlState, first_month: str) -> ControlState:
     return replace(state, pay_rules=rules, scheduled_pay_rules=None)
 
 
-def _change_model(state: ControlState, change: events.ModelChanged, first_version: int) -> ControlState:
+def _change_model(state: ControlState, change: events.ModelChanged, event: events.Event) -> ControlState:
     require_same_cooperative(state.manifest, change.manifest)
     probes = {name: skill.probe for name, skill in state.skills.items() if name not in state.outdated_skills}
     if unknown_names := change.probes.keys() - probes.keys():
         raise InvalidInputError(f"skills={sorted(unknown_names)} have no probe to carry over")
     carried_skills = {name: replace(state.skills[name], probe=probe) for name, probe in change.probes.items()}
     outdated_skills = state.skills.keys() - carried_skills.keys()
+    # A restored ledger cannot tell a new task from one that it has lost, with the rules that named it.
+    may_lack_rules = (
+        event.format_version >= 4
+        and state.restore.step is not None
+        and has_new_outputs(state.manifest.model, change.manifest.model)
+    )
     for member in list(state.members.values()):
-        if not can_carry_rules(member.profile.rules, state.manifest, change, outdated_skills):
+        rules = member.profile.rules
+        if may_lack_rules or not can_carry_rules(
+            rules, state.manifest, change, outdated_skills, event.format_version
+        ):
             _replace_member(state, replace(member, needs_confirmation=True))
-    earlier_model = EarlierModel(manifest=state.manifest, end_version=first_version, probes=probes)
+    earlier_model = EarlierModel(manifest=state.manifest, end_version=event.effective_step + 1, probes=probes)
     return replace(
         state,
         manifest=change.manifest,
@@ -372,14 +375,53 @@ def _change_model(state: ControlState, change: events.ModelChanged, first_versio
     )
 
 
-def _admit_member(state: ControlState, member_id: str) -> ControlState:
+def _change_node_data(
+    state: ControlState, change: events.NodeDataChanged, event: events.Event
+) -> ControlState:
+    previous = state.get_member(change.member_id).get_node(change.node_id)
+    node = replace(previous, sample_count=change.sample_count, dataset_digest=change.dataset_digest)
+    if state.pay_rules and node.dataset_digest != previous.dataset_digest:
+        if event.format_version < 4:
+            node = replace(node, digest_sequence=event.sequence)
+        else:
+            own_nodes = state.members[change.member_id].nodes.values()
+            if previous.sample_count:
+                _record_copies(state, previous)
+            node = replace(
+                node,
+                report_sequence=event.sequence,
+                model_index=len(state.earlier_models),
+                original=state.members[change.member_id].nodes[node.node_id].original,
+            )
+            # Nobody has copied a node before its first report, of which a new cooperative has thousands.
+            node = assign_priority(
+                previous, node, own_nodes, _list_nodes(state) if previous.dataset_digest else ()
+            )
+    return _replace_node(state, state.members[change.member_id], node)
+
+
+def _list_nodes(state: ControlState) -> list[Node]:
+    return [node for member in state.members.values() for node in member.nodes.values()]
+
+
+def _record_copies(state: ControlState, node: Node) -> None:
+    if copies := {each.index: each for each in mark_copies(node, _list_nodes(state))}:
+        for member in list(state.members.values()):
+            if any(each.index in copies for each in member.nodes.values()):
+                nodes = {node_id: copies.get(each.index, each) for node_id, each in member.nodes.items()}
+                _replace_member(state, replace(member, nodes=nodes))
+
+
+def _admit_member(state: ControlState, member_id: str, format_version: int) -> ControlState:
     # A restored ledger cannot tell a new member from one whose admission and profile it has lost.
     is_restored = state.restore.step is not None
     new_member = Member(member_id, len(state.members), is_enrolled=False, needs_confirmation=is_restored)
     member = state.members.get(member_id, new_member)
     if member.is_enrolled:
         raise ConflictError(f"member_id={member_id!r} is already enrolled")
-    return _replace_member(state, replace(member, is_enrolled=True, needs_review=False))
+    # A restore may have lost the revocation of a returning member's nodes.
+    needs_review = member.needs_review and format_version >= 4
+    return _replace_member(state, replace(member, is_enrolled=True, needs_review=needs_review))
 
 
 def _suspend_after_restore(state: ControlState, step: int) -> ControlState:
@@ -425,7 +467,10 @@ def _remove_token(state: ControlState, token_sha256: str) -> ControlState:
 
 
 def _enroll_node(state: ControlState, change: events.NodeEnrolled) -> ControlState:
-    member = state.get_enrolled_member(change.member_id)
+    member = state.get_member(change.member_id)
+    # The nodes of a departed member can still be revoked, because a readmission would use them at once.
+    if change.certificate_serials or change.node_id not in member.nodes:
+        state.get_enrolled_member(change.member_id)
     if change.consumed_token_sha256 is not None:
         token = state.tokens.get(change.consumed_token_sha256)
         if token is None or (token.role, token.member_id) != ("enrollment", member.member_id):

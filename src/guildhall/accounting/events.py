@@ -12,6 +12,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 from guildhall.accounting.manifest import Identifier, Manifest, RetentionPolicy, Sha256, TrainingPolicy
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.profiles import Rules
+from guildhall.formats.versions import RECORD_FORMAT
 
 # An enrollment token authorizes one NodeEnrolled change for its member.
 TokenRole = Literal["member", "treasurer", "operator", "auditor", "enrollment"]
@@ -196,6 +197,8 @@ class Event(Struct, frozen=True):
     effective_step: int = 0
     # The etcd revision that acknowledged the event; 0 for the events of the genesis record.
     revision: int = 0
+    # That of the record which embeds the event. It selects the rules by which the event is replayed.
+    format_version: int = RECORD_FORMAT.version
 
 
 def has_model_change(log: Iterable[Event]) -> bool:

@@ -44,8 +44,20 @@ def carry_default_task(model: ModelSpec, previous: ModelSpec) -> ModelSpec:
     return replace(model, tasks=tuple(tasks))
 
 
+def has_new_outputs(model: ModelSpec, next_model: ModelSpec) -> bool:
+    """Return whether next_model has a task or label that no rule or probe could name under model."""
+    labels = {task.name: set(task.labels) for task in model.tasks}
+    return any(
+        task.name not in labels or not labels[task.name].issuperset(task.labels) for task in next_model.tasks
+    )
+
+
 def can_carry_rules(
-    rules: Sequence[Rule], manifest: Manifest, change: ModelChanged, outdated_skills: Container[str]
+    rules: Sequence[Rule],
+    manifest: Manifest,
+    change: ModelChanged,
+    outdated_skills: Container[str],
+    format_version: int,
 ) -> bool:
     """Return whether rules, which were in force under manifest, restrict as much after change."""
     if any(name in outdated_skills for name in get_skill_names(rules)):
@@ -53,6 +65,10 @@ def can_carry_rules(
     omitted_names = get_omitted_task_names(rules) & {task.name for task in manifest.model.tasks}
     # Nodes start to use their unlabelled text, which can have the subject of an omitted task.
     if omitted_names and change.manifest.model.has_masked_task and not manifest.model.has_masked_task:
+        return False
+    # Rows that name no task move to the new default task, or become valid.
+    is_default_changed = change.manifest.model.default_task_name != manifest.model.default_task_name
+    if omitted_names and is_default_changed and format_version >= 4:
         return False
     # The rows of a removed task or label can return under another task's name.
     next_labels = {task.name: set(task.labels) for task in change.manifest.model.tasks}

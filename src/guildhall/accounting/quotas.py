@@ -9,6 +9,8 @@ from numpy.typing import NDArray
 
 from guildhall.accounting import events
 from guildhall.accounting.control import ControlState, Member
+from guildhall.accounting.dataset_priority import DIGEST_SEPARATOR as DIGEST_SEPARATOR
+from guildhall.accounting.dataset_priority import list_first_reporters
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.formats.entries import DISCOUNT_SCALE
 
@@ -24,8 +26,6 @@ QUOTA_CHANGES = (
 )
 # A member's rows count at most this many times as often as those of a median member with the equal share.
 MAX_RELATIVE_SAMPLING_RATE = 2
-# In a dataset_digest, this may follow the digest of the samples in order, and precede that of their set.
-DIGEST_SEPARATOR = ":"
 
 
 @dataclass(frozen=True)
@@ -72,16 +72,7 @@ def count_distinct_samples(members: list[Member]) -> list[int]:
     A member that has only copies gets size 1, so that it keeps the minimum quota.
     """
     node_lists = [[node for node in each.nodes.values() if node.certificate_serials] for each in members]
-    holders = sorted(
-        (node.digest_sequence, node.index, node.dataset_digest) for nodes in node_lists for node in nodes
-    )
-    reported_parts: set[str] = set()
-    first_indexes = set()
-    for _, index, digest in holders:
-        parts = digest.split(DIGEST_SEPARATOR)
-        if reported_parts.isdisjoint(parts):
-            first_indexes.add(index)
-        reported_parts.update(parts)
+    first_indexes = list_first_reporters(node for nodes in node_lists for node in nodes)
     return [
         min(
             member.sample_count,

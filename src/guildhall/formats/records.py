@@ -38,6 +38,7 @@ def check_record_format(data: bytes, record_type: type) -> None:
 
 def _migrate_record(record: Fields, version: int) -> None:
     for event in record["events"]:
+        event["format_version"] = version
         migrate_policy(event["change"], version)
     # Version 1 has one lag for the whole step.
     if version == 1 and (lag := record["staleness"]):

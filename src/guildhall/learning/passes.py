@@ -161,6 +161,6 @@ class PassTracker:
         indexes = [node.index for node in nodes]
         self._node_sizes, self._digest_sequences = np.zeros((2, max(indexes, default=-1) + 1), np.int64)
         self._node_sizes[indexes] = [node.sample_count for node in nodes]
-        self._digest_sequences[indexes] = [node.digest_sequence for node in nodes]
+        self._digest_sequences[indexes] = [node.row_priority for node in nodes]
         if (missing_count := len(members) + 1 - len(self._members)) > 0:
             self._members = np.concatenate([self._members, np.zeros(missing_count, _MEMBER_DTYPE)])

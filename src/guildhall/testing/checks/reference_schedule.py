@@ -45,6 +45,11 @@ class _Node:
     dataset_digest: str = ""
     # Of nodes that share a part of dataset_digest, only that with the least value counts under pay rules.
     digest_sequence: int = 0
+    model_index: int = 0
+    # The sample_count, digest_sequence and model_index of each reported set of rows, by its digest.
+    reports: dict[str, tuple[int, int, int]] = field(default_factory=dict)
+    # The node whose rows this one has held, and under which model_index.
+    original: tuple[int, int] | None = None
 
 
 @dataclass
@@ -71,6 +76,7 @@ class ReferenceSchedule:
         self._probe_sizes: dict[str, int] = {}
         self._policy = TrainingPolicy()
         self._has_pay_rules = False
+        self._model_index = 0
 
     def skip_step(self, record: StepRecord) -> None:
         """Apply the record's events, and ignore its entries."""
@@ -208,10 +214,48 @@ class ReferenceSchedule:
                     self._nodes.append((member, member.nodes[node_id]))
                 member.nodes[node_id].is_usable = bool(certificate_serials)
             case events.NodeDataChanged(member_id, node_id, sample_count, dataset_digest):
-                node = self._members[member_id].nodes[node_id]
+                member = self._members[member_id]
+                node, rows = member.nodes[node_id], dataset_digest.split(":")[-1]
                 if self._has_pay_rules and dataset_digest != node.dataset_digest:
-                    node.digest_sequence = event.sequence
+                    earlier = (
+                        self._list_priorities(member, node, sample_count, rows)
+                        if event.format_version > 3
+                        else []
+                    )
+                    node.digest_sequence, node.model_index = (
+                        min([event.sequence, *earlier]),
+                        self._model_index,
+                    )
                 node.sample_count, node.dataset_digest = sample_count, dataset_digest
+                if sample_count:
+                    node.reports[rows] = sample_count, node.digest_sequence, node.model_index
+            case events.ModelChanged():
+                self._model_index += 1
+
+    def _list_priorities(self, member: _Member, node: _Node, sample_count: int, rows: str) -> list[int]:
+        """Return the earlier sequences to which node is entitled when it replaces its dataset with rows."""
+
+        def list_holders(digest: str) -> list[_Node]:
+            nodes = (each for _, each in self._nodes if each.dataset_digest.split(":")[-1] == digest)
+            return sorted(
+                (each for each in nodes if each.sample_count), key=lambda each: each.digest_sequence
+            )
+
+        priorities = [each.reports[rows][1] for each in member.nodes.values() if rows in each.reports]
+        if node.sample_count:
+            first, *copies = list_holders(node.dataset_digest.split(":")[-1])
+            for copy in copies:
+                copy.original = first.index, node.model_index
+        if sample_count and node.original and node.original[1] == self._model_index:
+            node.original = None
+        own_indexes = {each.index for each in member.nodes.values()}
+        for holder in list_holders(rows) if node.dataset_digest else ():
+            if holder.original and holder.original[0] in own_indexes and holder.index not in own_indexes:
+                priorities.append(holder.digest_sequence - 1)
+        equal_reports = [report for report in node.reports.values() if report[0] == sample_count]
+        if self._model_index not in (report[2] for report in equal_reports):
+            priorities += (report[1] for report in equal_reports)
+        return priorities
 
     def _compute_quotas(self) -> Integers:
         sizes = dict.fromkeys(self._members, 0)

@@ -1,0 +1,106 @@
+"""The first reporter of a dataset stays the first. The copier is the older member."""
+
+import pytest
+
+from guildhall.accounting import events
+from guildhall.accounting.control import apply_events
+from guildhall.accounting.pay_rules import PayRules
+from guildhall.accounting.quotas import count_distinct_samples
+from tests.support.memory_ledger import FIRST_MONTH, MEMBER_IDS, MemoryLedger
+
+COPIER_ID, ORIGINAL_ID, THIRD_ID = MEMBER_IDS
+MODEL_CHANGE = events.ModelChanged(
+    manifest=MemoryLedger().control.manifest,
+    validation_set="b" * 64,
+    held_out_set=None,
+    probes={},
+    keeps_weights=True,
+)
+
+
+def create_report(member_id, digest, sample_count=1000, node_id="node"):
+    return events.NodeDataChanged(member_id, node_id, sample_count, digest)
+
+
+def apply_after_copy(changes, format_version=4):
+    control = MemoryLedger().control
+    changes = [
+        events.PayRulesScheduled(PayRules(), FIRST_MONTH),
+        events.PayRulesAdopted(FIRST_MONTH),
+        create_report(ORIGINAL_ID, "order:set"),
+        create_report(COPIER_ID, "order:set"),
+        create_report(THIRD_ID, "third", 500),
+        *changes,
+    ]
+    log = (
+        events.Event(*each, format_version=format_version)
+        for each in enumerate(changes, control.sequence + 1)
+    )
+    return apply_events(control, log)
+
+
+def get_row_priority(control, member_id):
+    nodes = control.members[member_id].nodes.values()
+    return max(node.row_priority for node in nodes if node.certificate_serials)
+
+
+HISTORIES = {
+    "outage": [create_report(ORIGINAL_ID, "empty", 0), create_report(ORIGINAL_ID, "order:set")],
+    "new index": [
+        *(create_report(ORIGINAL_ID, f"part-{index}", 2**index) for index in range(10)),
+        create_report(ORIGINAL_ID, "order:set"),
+    ],
+    "sorted": [create_report(ORIGINAL_ID, "sorted:set")],
+    "both sorted": [create_report(COPIER_ID, "sorted:set"), create_report(ORIGINAL_ID, "sorted:set")],
+    "replaced node": [
+        events.NodeEnrolled(ORIGINAL_ID, "node", ()),
+        events.NodeEnrolled(ORIGINAL_ID, "next", ("serial",)),
+        create_report(ORIGINAL_ID, "order:set", node_id="next"),
+    ],
+    "model change": [MODEL_CHANGE, create_report(COPIER_ID, "new"), create_report(ORIGINAL_ID, "new")],
+    "model change with more samples": [
+        MODEL_CHANGE,
+        create_report(COPIER_ID, "part", 10),
+        create_report(COPIER_ID, "new", 1200),
+        create_report(ORIGINAL_ID, "other-part", 20),
+        create_report(ORIGINAL_ID, "new", 1200),
+    ],
+    "copy enrolled at a model change": [
+        create_report(COPIER_ID, "own"),
+        MODEL_CHANGE,
+        create_report(COPIER_ID, "new"),
+        create_report(ORIGINAL_ID, "part", 10),
+        create_report(ORIGINAL_ID, "new"),
+    ],
+}
+
+
+@pytest.mark.parametrize("changes", HISTORIES.values(), ids=HISTORIES)
+def test_copy_never_displaces_the_first_reporter(changes):
+    control = apply_after_copy(changes)
+    assert count_distinct_samples(control.list_enrolled_members()) == [1, changes[-1].sample_count, 500]
+    assert get_row_priority(control, ORIGINAL_ID) < get_row_priority(control, COPIER_ID)
+
+
+@pytest.mark.parametrize("changes", HISTORIES.values(), ids=HISTORIES)
+def test_released_events_keep_their_quotas(changes):
+    control = apply_after_copy(changes, format_version=3)
+    assert count_distinct_samples(control.list_enrolled_members()) == [changes[-1].sample_count, 1, 500]
+
+
+def test_first_reporter_that_deletes_rows_precedes_the_copy_for_the_other_rows():
+    control = apply_after_copy(
+        [create_report(ORIGINAL_ID, "less", 999), create_report(ORIGINAL_ID, "least", 998)]
+    )
+    assert get_row_priority(control, ORIGINAL_ID) < get_row_priority(control, COPIER_ID)
+
+
+@pytest.mark.parametrize("digest", ["third", "third:set", "order:third"])
+def test_first_reporter_gains_no_priority_for_another_dataset(digest):
+    control = apply_after_copy([create_report(ORIGINAL_ID, digest)])
+    assert count_distinct_samples(control.list_enrolled_members())[1:] == [1, 500]
+
+
+def test_former_copier_is_the_first_reporter_of_its_own_dataset():
+    control = apply_after_copy([create_report(COPIER_ID, "own"), create_report(ORIGINAL_ID, "own")])
+    assert count_distinct_samples(control.list_enrolled_members()) == [1000, 1, 500]
