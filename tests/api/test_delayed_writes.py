@@ -348,3 +348,11 @@ async def test_ticket_that_this_ledger_cannot_have_issued_is_refused(header, exp
     headers = {"Authorization": f"Bearer {await api.issue_token('operator')}", TICKET_HEADER: header}
     with api.expect_no_write():
         assert (await api.http.delete("/v1/members/alder", headers=headers)).status_code == expected_status
+
+
+@run_async
+async def test_deadline_of_an_upload_grows_with_its_size(monkeypatch):
+    monkeypatch.setattr("guildhall.api.dispatch.BULK_DEADLINE_SECONDS", 1e-9)
+    api = await create_api()
+    send_attempt = await api.prepare_request(Write("PUT /v1/validation-set", "operator"))
+    assert (await send_attempt(content=msgspec.json.encode(create_upload("new")).ljust(20 << 20))).is_success

@@ -112,3 +112,12 @@ async def test_assets_count_across_processes():
     with pytest.raises(RateLimitError):
         await ledger.create_metadata().record_budget.charge_asset("alder", 15_000)
     await edit_profile(ledger.metadata, [])
+
+
+@run_async
+async def test_retried_asset_counts_once():
+    budget = MemoryLedger().metadata.record_budget
+    for _ in range(3):
+        await budget.charge_asset("alder", 15_000, "a" * 64)
+    with pytest.raises(RateLimitError):
+        await budget.charge_asset("alder", 15_000, "b" * 64)

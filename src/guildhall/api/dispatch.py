@@ -30,6 +30,7 @@ from guildhall.errors import GuildhallError, InvalidInputError, UnavailableError
 from guildhall.ledger.control.metadata import LedgerView
 from guildhall.ledger.keyspace.write_guard import GuardedStore, StaleReadError
 from guildhall.ledger.request_cost import add_cost
+from guildhall.schemas.bulk_requests import UPLOAD_SECONDS_PER_BYTE
 from guildhall.schemas.ordered_writes import TICKET_HEADER
 from guildhall.schemas.problems import BodyTooLargeError, SupersededError
 
@@ -104,10 +105,14 @@ class Exchange:
             caller = self._authenticate_caller(view)
             max_wait_seconds = services.topology.failure_timeout_seconds
             if kind == "bulk":
-                deadline.reschedule(asyncio.get_running_loop().time() + BULK_DEADLINE_SECONDS)
+                deadline.reschedule(asyncio.get_running_loop().time() + self._get_bulk_deadline_seconds())
                 max_wait_seconds = BULK_DEADLINE_SECONDS / 2
             async with queue.run_request(max_wait_seconds):
                 return await self._run_handler(RequestContext(services, caller, view))
+
+    def _get_bulk_deadline_seconds(self) -> float:
+        byte_count = min(int(self._request.headers.get("content-length", 0)), self._operation.max_body_bytes)
+        return BULK_DEADLINE_SECONDS + UPLOAD_SECONDS_PER_BYTE * byte_count
 
     def _authenticate_caller(self, view: LedgerView) -> TokenIssued:
         caller = authenticate_token(view.control, parse_bearer_token(self._request.headers["authorization"]))

@@ -22,7 +22,7 @@ from guildhall.accounting.settlement import Payment, Payout, Settlement
 from guildhall.accounting.tokens import DEFAULT_VALIDITY_DAYS
 from guildhall.data.examples import Example
 from guildhall.errors import GuildhallError, NotFoundError
-from guildhall.schemas.bulk_requests import is_bulk_request
+from guildhall.schemas.bulk_requests import UPLOAD_SECONDS_PER_BYTE, is_bulk_request
 from guildhall.schemas.ordered_writes import TICKET_HEADER, is_ordered_write
 from guildhall.schemas.pay_schemas import AdjustmentRequest, Breakdown, Explanation, PayRulesInfo, Standing
 from guildhall.schemas.problems import SupersededError
@@ -415,7 +415,9 @@ class Client:
         allows_ticket: bool = True,
     ) -> T:
         path = f"/v1{path}"
-        timeout_seconds = BULK_TIMEOUT_SECONDS if is_bulk_request(method, path) else REQUEST_TIMEOUT_SECONDS
+        timeout_seconds = REQUEST_TIMEOUT_SECONDS
+        if is_bulk_request(method, path):
+            timeout_seconds = BULK_TIMEOUT_SECONDS + UPLOAD_SECONDS_PER_BYTE * len(content or b"")
         send_request = functools.partial(
             self._session.send_request,
             method,

@@ -26,6 +26,8 @@ BULK_OPERATIONS = (
     "PUT /v1/validation-set",
     "GET /v1/validation-set/sensitivity",
 )
+# Extends both the deadline and the timeout, because the server tokenizes an upload before it answers.
+UPLOAD_SECONDS_PER_BYTE = 3e-6
 _BULK_PATTERN = re.compile(re.sub(r"\{\w+\}", "[^/]+", "|".join(BULK_OPERATIONS)))
 
 

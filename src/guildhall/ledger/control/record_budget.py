@@ -47,6 +47,7 @@ class _Account:
     # As of this process's last report, so it omits what other processes have added since.
     usage: _Usage = field(default_factory=_Usage)
     unreported_bytes: int = 0
+    last_asset_sha256: str | None = None
     report_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
 
 
@@ -70,19 +71,25 @@ class RecordBudget:
                 account.unreported_bytes -= byte_count
             raise
 
-    async def charge_asset(self, member_id: str, byte_count: int) -> None:
-        """Call this before storing the asset, which remains even if the event that names it is refused."""
+    async def charge_asset(self, member_id: str, byte_count: int, sha256: str | None = None) -> None:
+        """Call this before storing the asset, which remains even if the event that names it is refused.
+
+        A retry stores no second copy, so it is free if sha256 is that of the member's last asset.
+        """
+        account = self._accounts[member_id]
+        if sha256 is not None and sha256 == account.last_asset_sha256:
+            return
         if byte_count > BURST_BYTES:
             raise InvalidInputError(
                 f"the tokenized examples have {byte_count} bytes; the limit is {BURST_BYTES}"
             )
         async with self.charge_bytes(member_id, byte_count) as used_bytes:
             _require_budget(member_id, used_bytes, BURST_BYTES)
-        account = self._accounts[member_id]
         async with account.report_lock:
             await self._report_usage(member_id, account)
         # Another process may have charged an asset concurrently.
         _require_budget(member_id, account.usage.byte_count, BURST_BYTES)
+        account.last_asset_sha256 = sha256
 
     async def _report_usage(self, member_id: str, account: _Account) -> None:
         key = USAGE_KEY_PREFIX + member_id
