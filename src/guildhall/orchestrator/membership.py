@@ -19,6 +19,7 @@ from guildhall.formats.wire.step_messages import (
     WorkerStatus,
 )
 from guildhall.orchestrator.assignment import Shards, assign_members, list_candidates, should_reassign
+from guildhall.orchestrator.code_agreement import describe_code_mismatch
 from guildhall.orchestrator.layout import group_workers, list_dedicated_coordinators
 from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.workers import WorkerPool
@@ -105,6 +106,10 @@ class Membership:
             return reason
         if not self.pool.connected_names:
             return "no worker is reachable"
+        if not self.control.manifest.precise_output and (
+            reason := describe_code_mismatch(self.pool.statuses)
+        ):
+            return reason
         readiness = self.pool.get_readiness(now)
         if self.pool.is_discovering(now) or self.has_consenting_member(readiness):
             return None
