@@ -215,7 +215,9 @@ async def _append_disjoint_samples(
 
 async def _store_asset(context: RequestContext, data: bytes) -> None:
     if context.caller.member_id is not None:
-        await context.ledger.metadata.record_budget.charge_asset(context.caller.member_id, len(data))
+        await context.ledger.metadata.record_budget.charge_asset(
+            context.caller.member_id, len(data), compute_sha256(data)
+        )
     await context.ledger.replicas.put_asset(data)
 
 
