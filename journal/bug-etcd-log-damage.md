@@ -16,6 +16,9 @@ flipped bit also turned the last entry into a hard state.
 - Damage within the last half second can still look like a torn write. Such a log counts as damaged unless every replica reports.
 - The first record that is read after a snapshot is now verified like the others.
 
+The first version of this fix expected the first record to have the checksum 0. After etcd purges a segment it has not, so every long-running ledger would
+have counted as corrupt at its next full restart. The independent reviewer (a model) found that before the release, and a test now restarts after a purge.
+
 Treating every torn write as corruption was rejected: one power loss could then stop the ledger until a restore.
 
 **Tests.** `tests/ledger/etcd/test_log_damage.py` flips, zeroes and truncates every byte of a small log, the bootstrap and the

@@ -177,6 +177,21 @@ async def test_rotated_log_is_readable_and_its_last_segment_cannot_vanish(cluste
 
 
 @with_etcd_cluster()
+async def test_ledger_restarts_after_etcd_has_purged_the_first_segment(cluster):
+    directories = [cluster.list_member_directories(index)[-1] / WAL_PATH for index in cluster.indexes]
+    first_segments = [min(directory.glob("*.wal")) for directory in directories]
+    while any(max(path.parent.glob("*.wal")) == path for path in first_segments):
+        await cluster.run_transaction([], [Put("large", b"x" * 1_000_000)])
+    # A snapshot releases the segment, and etcd deletes it within 30 s.
+    expected = await write_keys(cluster, 600)
+    await wait_until_async(lambda: not any(path.exists() for path in first_segments))
+    cluster.kill_replicas(0, 1, 2)
+    assert all(read_log(cluster.list_member_directories(index)[-1]).entries for index in cluster.indexes)
+    await cluster.start_and_wait(0, 1, 2)
+    assert (await cluster.run_transaction([], [Get("a", "z")])).values == expected
+
+
+@with_etcd_cluster()
 async def test_zeroed_tails_of_the_only_two_copies_pause_the_ledger(cluster):
     cluster.kill_replicas(2)
     await cluster.run_transaction([], [Put("marker", b"only on two replicas")])

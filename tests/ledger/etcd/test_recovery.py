@@ -66,6 +66,7 @@ def test_seed_has_the_latest_usable_log(replica_count, reports, expected_name):
         (5, [LONG] * 3, "start or reconnect 1 of d, e$"),
         (3, [LOST, LONG, LOST], "absent or corrupt on a, c"),
         (3, [LOST, LONG, LOST], "disks, or restore a backup on every replica$"),
+        (3, [LOST] * 3, "disks, or restore a backup on every replica; only a new deployment"),
         (3, [LOST, BOOTSTRAP, LOST], "disks, or initialize or restore every replica$"),
         (5, [LOST, LOST, LONG, LONG], "absent or corrupt on a, b, e: first start or reconnect e;"),
         (3, [SHORT, LONG_BUT_FULL, SHORT], r"working storage on b \(disk full\)"),

@@ -53,12 +53,14 @@ def choose_seed(topology: Topology, reports: Mapping[str, Report]) -> tuple[str,
     # Initializing again would replace a ledger that has been used with an empty one.
     used_names = [name for name, report in reports.items() if report.position and report.position.generation]
     if len(positions) < topology.quorum_size:
-        remedy = "restore a backup on" if used_names else "initialize or restore"
+        remedy = "initialize or restore" if positions and not used_names else "restore a backup on"
+        exception = "" if positions else "; only a new deployment needs `guildhall host init` instead"
         absent_names = _join_names(_get_other_names(topology, reports))
         first_remedy = f"first start or reconnect {absent_names}; otherwise " if absent_names else ""
         raise RecoveryBlockedError(
             f"a safe recovery needs this ledger's data on {topology.quorum_size} replicas, but it is absent "
             f"or corrupt on {needed_names}: {first_remedy}reattach their disks, or {remedy} every replica"
+            + exception
         )
     _check_torn_logs(topology, reports, positions)
     last_position = max(positions.values())

@@ -79,7 +79,8 @@ class WalReader:
 
     def read_records(self, start_number: int = 0) -> Iterator[tuple[int, bytes]]:
         """Yield each record's type and data, up to a torn final write. Raises IntegrityError."""
-        checksum = 0
+        # The first record has no data. It holds the checksum of the segments that etcd has purged.
+        checksum: int | None = None
         if start_number:
             segment, start, end = self._frames[start_number - 1]
             _, _, checksum = decode_record(segment[start:end], None)
