@@ -63,6 +63,13 @@ class HuggingFaceTokenizer:
         return tokens[:start], tokens[start:end], tokens[end:]
 
 
+def find_special_mask_token(name: str, revision: str | None) -> int | None:
+    """MPNet has "[MASK]" as an ordinary word, which get_mask_token returns, beside its special "<mask>"."""
+    added_tokens = parse_definition(read_definition(name, revision)).get_added_tokens_decoder()
+    indexes = (index for index, token in added_tokens.items() if token.content in MASK_TOKEN_NAMES)
+    return min(indexes, default=None)
+
+
 def find_local_file(name: str, file_name: str, revision: str | None = None) -> Path | None:
     """Prefer the hub's cache, so that a restart depends on neither the hub nor its latest revision."""
     if Path(name).is_dir():

@@ -11,6 +11,21 @@ from guildhall.accounting.manifest import ModelSpec
 from guildhall.data.batch import Batch, Indexes, IntArray
 from guildhall.data.hashing import derive_seed, hash_counter
 from guildhall.data.tokenizer import load_tokenizer
+from guildhall.errors import InvalidInputError
+
+MASK_TOKEN_OPTION = "mask_token_index"
+
+
+def get_mask_token(spec: ModelSpec) -> int:
+    """Without the option, the tokenizer chooses by name, as it has for every stored model."""
+    index = spec.options.get(MASK_TOKEN_OPTION) if spec.factory == "huggingface" else None
+    if index is None:
+        return load_tokenizer(spec).get_mask_token()
+    if type(index) is not int or not 0 <= index < spec.vocabulary_size:
+        raise InvalidInputError(
+            f"{MASK_TOKEN_OPTION}={index!r} is not an index below vocabulary_size={spec.vocabulary_size}"
+        )
+    return index
 
 
 def find_masked_rows(spec: ModelSpec, tasks: IntArray) -> Indexes:
@@ -26,7 +41,7 @@ def add_masks(spec: ModelSpec, batch: Batch) -> Batch:
     if not spec.has_masked_task:
         return batch
     # A text that spells out the mask token would otherwise give the encoder a second mask.
-    tokens = np.where(batch.tokens == load_tokenizer(spec).get_mask_token(), 0, batch.tokens)
+    tokens = np.where(batch.tokens == get_mask_token(spec), 0, batch.tokens)
     return _choose_masks(spec, batch, tokens, derive_seed("stored-mask"))
 
 
@@ -36,7 +51,7 @@ def move_masks(spec: ModelSpec, batch: Batch, visit_seed: int) -> Batch:
         return batch
     rows = find_masked_rows(spec, batch.tasks)
     tokens = batch.tokens.copy()
-    positions = (tokens[rows] == load_tokenizer(spec).get_mask_token()).argmax(axis=1)
+    positions = (tokens[rows] == get_mask_token(spec)).argmax(axis=1)
     tokens[rows, positions] = batch.labels[rows]
     return _choose_masks(spec, batch, tokens, derive_seed("visit-mask", visit_seed))
 
@@ -53,5 +68,5 @@ def _choose_masks(spec: ModelSpec, batch: Batch, tokens: IntArray, key: int) -> 
     positions = np.minimum(prefix_length + (hashes >> 1).astype(np.int64) % text_lengths, lengths - 1)
     labels = batch.labels.copy()
     labels[rows] = tokens[rows, positions]
-    tokens[rows, positions] = tokenizer.get_mask_token()
+    tokens[rows, positions] = get_mask_token(spec)
     return Batch(tokens, batch.lengths, batch.tasks, labels)

@@ -7,6 +7,7 @@ from torch import nn
 
 from guildhall.accounting.manifest import ModelSpec, Task
 from guildhall.data.batch import Batch
+from guildhall.data.masking import find_masked_rows, get_mask_token
 from guildhall.formats.weights import Vector, split_weights
 from guildhall.models.flat import FlatModel
 
@@ -41,7 +42,10 @@ def carry_weights(
 
 
 def carry_samples(batch: Batch, spec: ModelSpec, next_spec: ModelSpec) -> Batch | None:
-    """Return the same samples for next_spec, or None if it lacks the label or the length of any."""
+    """Return the same samples for next_spec, or None if it lacks the mask, the label or the length of any."""
+    has_masks = next_spec.has_masked_task and len(find_masked_rows(spec, batch.tasks))
+    if has_masks and get_mask_token(spec) != get_mask_token(next_spec):
+        return None
     next_targets = {
         (task.name, label): (task_index, label_index)
         for task_index, task in enumerate(next_spec.tasks)

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from torch.nn import functional
 
 from guildhall.data.batch import Batch, IntArray
-from guildhall.data.masking import find_masked_rows
+from guildhall.data.masking import find_masked_rows, get_mask_token
 from guildhall.data.tokenizer import load_tokenizer
 from guildhall.formats.weights import Vector
 from guildhall.learning.random_words import MIN_POOL_TEXT_COUNT
@@ -42,7 +42,7 @@ def draw_text_references(model: FlatModel, pool: Batch, step: int) -> list[tuple
     generator = np.random.default_rng(step)
     batch = pool[generator.choice(rows, REFERENCE_COUNTS[TextKind.ORIGINAL], replace=False)]
     tokenizer = load_tokenizer(model.spec)
-    mask_token = tokenizer.get_mask_token()
+    mask_token = get_mask_token(model.spec)
     prefix_length, suffix_length = tokenizer.special_token_counts
     shuffled, uniform = batch.tokens.copy(), batch.tokens.copy()
     for row, length in enumerate(batch.lengths):

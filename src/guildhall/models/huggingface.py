@@ -48,6 +48,8 @@ class LoraOptions(Settings, frozen=True, kw_only=True):
     # Whether the dropout layers of the pretrained model are active in visits.
     pretrained_dropout: bool = True
     trunk_width: PositiveInt = 128
+    # Read by data.masking.get_mask_token.
+    mask_token_index: int | None = None
 
 
 class PretrainedEncoder(PostNormEncoder):

@@ -8,7 +8,7 @@ from torch import Tensor, nn
 from torch.nn import functional
 
 from guildhall.accounting.manifest import ModelSpec
-from guildhall.data.tokenizer import load_tokenizer
+from guildhall.data.masking import get_mask_token
 from guildhall.models.split import pool_tokens
 
 
@@ -16,7 +16,7 @@ class TokenPooling:
     """Selects the state at a sample's mask. A sample without one gets the mean of its states."""
 
     def __init__(self, spec: ModelSpec) -> None:
-        self._mask_token = load_tokenizer(spec).get_mask_token() if spec.has_masked_task else None
+        self._mask_token = get_mask_token(spec) if spec.has_masked_task else None
 
     def pool_states(self, states: Tensor, tokens: Tensor, mask: Tensor | None) -> Tensor:
         """tokens and mask are the encoder's arguments."""

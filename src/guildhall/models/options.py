@@ -6,12 +6,16 @@ from typing import TypeVar
 import msgspec
 
 from guildhall.accounting.manifest import ModelSpec
+from guildhall.data.masking import MASK_TOKEN_OPTION
+from guildhall.data.tokenizer import load_tokenizer
 from guildhall.errors import InvalidInputError
 
 T = TypeVar("T")
 
 
-def complete_options(spec: ModelSpec, existing_options: Mapping[str, object] | None = None) -> ModelSpec:
+def complete_options(
+    spec: ModelSpec, existing_options: Mapping[str, object] | None = None, had_masked_task: bool = True
+) -> ModelSpec:
     """Return spec with the defaults of a new cooperative. An existing one keeps those that it has.
 
     They are stored with the model, because an absent option must keep its meaning in every existing ledger.
@@ -24,7 +28,23 @@ def complete_options(spec: ModelSpec, existing_options: Mapping[str, object] | N
         defaults["adapted_layer_count"] = 3
     if existing_options is not None:
         defaults = {name: value for name, value in defaults.items() if name in existing_options}
+    if existing_options and isinstance(index := existing_options.get(MASK_TOKEN_OPTION), int):
+        defaults[MASK_TOKEN_OPTION] = index
+    elif spec.has_masked_task and (existing_options is None or not had_masked_task):
+        defaults |= _choose_mask_option(spec)
     return msgspec.structs.replace(spec, options=defaults | spec.options)
+
+
+def _choose_mask_option(spec: ModelSpec) -> dict[str, int]:
+    """Return no option if its absence means the same, so that agents of earlier releases accept the model."""
+    if spec.tokenizer == "hashing":
+        return {}
+    # This raises a clear error if the huggingface extra is not installed.
+    default_index = load_tokenizer(spec).get_mask_token()
+    from guildhall.data.huggingface import find_special_mask_token
+
+    index = find_special_mask_token(spec.tokenizer, spec.revision or None)
+    return {} if index is None or index == default_index else {MASK_TOKEN_OPTION: index}
 
 
 def parse_options(spec: ModelSpec, options_type: type[T]) -> T:
