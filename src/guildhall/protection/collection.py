@@ -36,7 +36,7 @@ from guildhall.learning.update import UpdateNorms, compute_max_norm
 from guildhall.learning.verdict import Verdict
 from guildhall.models.flat import FlatModel
 from guildhall.protection.links import CustodianLinks
-from guildhall.protection.projections import Floats, Projection, Projector
+from guildhall.protection.projections import Floats, Projection, Projector, has_fingerprint
 from guildhall.protection.requests import copy_probe, read_verdict
 from guildhall.protection.shares import Share, compute_unit
 from guildhall.scoring.jobs import SharedBaseline, SharedProbe
@@ -102,6 +102,7 @@ class ShareCollector:
         self._projector: Projector | None = None
         self._unsent_basis: messages.Basis | None = None
         self._share_total = np.zeros(self._length, np.int64)
+        self._mask_fingerprint = np.zeros(FINGERPRINT_SIZE)
         self._masking_count = 0
         self._previous_batch_size = 0
         self._has_logged_failure = False
@@ -176,7 +177,10 @@ class ShareCollector:
         sum_topic = Topic(self._plan.key.epoch, self._plan.key.step, "share sum")
         outcome_topic = sum_topic._replace(name="release outcome")
         data = self._share_total.data if self.results else memoryview(b"")
-        peers.send_message([first_name], ShareSum(sum_topic, tuple(self.results), self._masking_count, data))
+        fingerprint = tuple(self._mask_fingerprint.tolist())
+        peers.send_message(
+            [first_name], ShareSum(sum_topic, tuple(self.results), self._masking_count, data, fingerprint)
+        )
         if peers.name == first_name:
             sums = [
                 cast(ShareSum, await peers.receive_message(each, sum_topic)) for each in self._worker_names
@@ -242,6 +246,7 @@ class ShareCollector:
                 pending.verdict = Verdict(Status.SKIPPED, Reason.NO_CUSTODIAN)
             elif result := results[index]:
                 self._accept_share(pending, pending.projection.products + result.products, result.norm)
+                self._mask_fingerprint += result.products[:FINGERPRINT_SIZE]
                 await self._services.runner.wait_for_time_slice()
             else:
                 logger.warning("the custodian refused the share of %s in %s", pending.context, request.step)
@@ -270,9 +275,15 @@ class ShareCollector:
             return Reason.SMALL_GROUP if is_usable else Reason.NO_CUSTODIAN
         indexes = frozenset(index for each in sums for index in each.member_indexes)
         request = messages.ReleaseSum(self._plan.key, indexes)
-        masks = await self._call_custodian(
-            request, memoryview, lambda data: data.nbytes == self._share_total.nbytes
-        )
+        fingerprint = np.sum([each.mask_fingerprint for each in sums], axis=0)
+
+        def is_valid(data: memoryview) -> bool:
+            """The replicas would refuse a model with another fingerprint, and so stop every member."""
+            return data.nbytes == self._share_total.nbytes and has_fingerprint(
+                np.frombuffer(data, np.int64), self._control.manifest.seed, fingerprint
+            )
+
+        masks = await self._call_custodian(request, memoryview, is_valid)
         if masks is None:
             return Reason.NO_CUSTODIAN
         units = np.frombuffer(masks, np.int64).copy()

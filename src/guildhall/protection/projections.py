@@ -51,8 +51,7 @@ class Projector:
 
     def project_share(self, share: Share) -> Projection:
         blocks = _split_blocks(share)
-        column_sums = np.einsum("ij,ij->j", blocks, self._fingerprint_signs)
-        fingerprint = column_sums.reshape(-1, FINGERPRINT_SIZE).sum(0)
+        fingerprint = _compute_fingerprint(blocks, self._fingerprint_signs)
         # Unlike np.dot, the @ operator holds the GIL for a small result, which would serialize the custodian.
         products = np.concatenate([fingerprint, np.dot(self._directions, blocks.ravel()[: self.length])])
         return Projection(products, np.einsum("ij,ij->j", blocks @ self.block, self.block_factors))
@@ -61,6 +60,17 @@ class Projector:
 def estimate_norm(random_products: Floats) -> float:
     """random_products is the sum of both parties' values for one update."""
     return math.sqrt(np.square(random_products).mean())
+
+
+def has_fingerprint(mask_sum: NDArray[np.int64], fingerprint_seed: int, expected: Floats) -> bool:
+    """The comparison is exact, because sums of masks with random signs are integers far below 2**53."""
+    signs = _get_fingerprint_signs(fingerprint_seed, len(mask_sum))
+    return np.array_equal(_compute_fingerprint(_split_blocks(mask_sum), signs), expected)
+
+
+def _compute_fingerprint(blocks: Floats, signs: Floats) -> Floats:
+    fingerprint: Floats = np.einsum("ij,ij->j", blocks, signs).reshape(-1, FINGERPRINT_SIZE).sum(0)
+    return fingerprint
 
 
 def _split_blocks(vector: NDArray[Any]) -> Floats:

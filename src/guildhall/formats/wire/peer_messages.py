@@ -71,6 +71,8 @@ class ShareSum(Message, frozen=True):
     member_indexes: tuple[int, ...]
     masking_count: int
     data: memoryview
+    # The sum of the fingerprints that the custodian stated for their masks.
+    mask_fingerprint: tuple[float, ...]
 
 
 class ReleaseOutcome(Message, frozen=True):
