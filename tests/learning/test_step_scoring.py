@@ -1,3 +1,4 @@
+import functools
 from types import SimpleNamespace
 
 import numpy as np
@@ -10,7 +11,8 @@ from guildhall.learning import step_scoring
 from guildhall.learning.traversal import run_visit
 from guildhall.learning.validation_pool import combine_parts, split_draw
 from guildhall.models.factory import build_model
-from tests.support.centralized import CentralizedModel
+from guildhall.testing.checks.reference_training import compute_score
+from tests.support.centralized import CentralizedBaseline, CentralizedModel
 from tests.support.models import STANDIN_SPEC, create_small_spec
 
 SPEC = create_small_spec()
@@ -84,3 +86,26 @@ def test_subset_of_a_weighted_draw_is_unbiased():
 def test_held_out_interval_follows_the_cost_of_the_model():
     specs = STANDIN_SPEC, replace(STANDIN_SPEC, options={"feed_forward_width": 8192}, sequence_length=128)
     assert [step_scoring.choose_held_out_interval(build_model(spec)) for spec in specs] == [1, 4]
+
+
+@pytest.mark.parametrize("scoring", ["direct", "sampled"])
+@pytest.mark.parametrize("task_weights", [(12, 1, 1, 1), (100, 1, 1, 1), (100, 100, 100, 100)])
+def test_scores_with_large_task_weights_match_float64(scoring, task_weights):
+    model, samples = build_model(STANDIN_SPEC), create_validation_set(STANDIN_SPEC, 1, 256)
+    weights, draw_weights = model.initial_weights, np.array(task_weights, float)[samples.tasks % 4]
+    control = SimpleNamespace(policy=TrainingPolicy(scoring=scoring), manifest=SimpleNamespace(seed=0))
+    # Earlier steps without task weights have approved float32.
+    for factors in np.ones(256), draw_weights:
+        parts = [step_scoring.evaluate_part(model, samples[x], weights, factors[x]) for x in split_draw(256)]
+        evaluation = combine_parts(parts)
+        subset = step_scoring.choose_scoring_subset(control, 0, samples, evaluation.losses, factors)
+        baseline = step_scoring.create_scoring_baseline(model, samples, weights, evaluation, subset, factors)
+    scorer = step_scoring.UpdateScorer(model, samples, weights, baseline)
+    create_baseline = functools.partial(CentralizedBaseline, CentralizedModel(model), np.float64(weights))
+    validation = create_baseline(samples, tuple(draw_weights / 256))
+    rows = subset and create_baseline(samples[np.array(subset.indexes)], subset.sample_weights)
+
+    for seed in range(4):
+        update = -1e-3 * np.sign(run_visit(model, weights, create_validation_set(STANDIN_SPEC, 2 + seed, 32)))
+        expected = compute_score(np.float64(update), validation, rows)
+        assert scorer.score_update(update).score * 1e-9 == pytest.approx(expected, abs=2e-7)

@@ -30,6 +30,8 @@ PASSES_PER_CHECK = 64
 MAX_CHECK_SAMPLE_COUNT = 128
 # Fewer samples are too few to measure the float32 error or to average it out, so they run in float64.
 MIN_FLOAT32_SAMPLE_COUNT = 16
+# Rounding errors grow with the samples' total weight, which is near 1 without task weights.
+MAX_FLOAT32_TOTAL_WEIGHT = 4.0
 Float64Array = NDArray[np.float64]
 
 
@@ -50,6 +52,7 @@ class LossEvaluator:
         self.model = model
         self.batch = batch
         self._sample_weights = sample_weights.astype(np.float64)
+        self._has_large_weights = bool(self._sample_weights.sum() > MAX_FLOAT32_TOTAL_WEIGHT)
         label_counts = count_labels(model.spec)
         label_offsets = (np.cumsum(label_counts) - label_counts)[batch.tasks]
         self._label_columns = label_offsets + batch.labels
@@ -70,7 +73,7 @@ class LossEvaluator:
     def permits_float32(self) -> bool:
         """False if losses need float64, whatever a measurement of the float32 error gives."""
         is_continuous = get_smoothness(self.model) >= Smoothness.CONTINUOUS
-        return is_continuous and len(self.batch) >= MIN_FLOAT32_SAMPLE_COUNT
+        return is_continuous and len(self.batch) >= MIN_FLOAT32_SAMPLE_COUNT and not self._has_large_weights
 
     def compute_loss(self, weights: FloatArray) -> float:
         return float(self._sample_weights @ self.compute_sample_losses(weights))
@@ -98,8 +101,8 @@ class LossEvaluator:
 
     def compute_sample_losses_and_gradient(self, weights: Vector) -> tuple[Float64Array, Vector]:
         check = _get_check(self.model, "gradient", len(self.batch).bit_length())
-        is_smooth = get_smoothness(self.model) == Smoothness.SMOOTH
-        is_accurate = is_smooth and check.approve_run(lambda: self._is_float32_gradient_accurate(weights))
+        is_eligible = get_smoothness(self.model) == Smoothness.SMOOTH and not self._has_large_weights
+        is_accurate = is_eligible and check.approve_run(lambda: self._is_float32_gradient_accurate(weights))
         dtype = np.float32 if is_accurate else np.float64
         logits, gradient = self.passes.compute_gradient(np.asarray(weights, dtype))
         return self.compute_cross_entropies(logits), np.asarray(gradient, np.float32)
