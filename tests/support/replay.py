@@ -11,7 +11,9 @@ from guildhall.formats.weights import decode_weights
 from guildhall.learning.planner import derive_permutation_seed, get_sample_indexes
 from guildhall.learning.validation_pool import select_samples
 from guildhall.models.factory import build_model
+from guildhall.protection.shares import compute_unit
 from guildhall.testing.checks.ledger import ExportedLedger
+from guildhall.testing.checks.reference_curvature import ProtectedScoring
 from guildhall.testing.checks.reference_schedule import replay_schedule
 from guildhall.testing.checks.reference_training import (
     compute_score,
@@ -128,6 +130,14 @@ class RecordedRun:
         expected_score = self._compute_score(step.step, update)
         assert entry.status == "applied", entry
         if entry.path[0].is_protected:
+            samples = select_samples(self.validation_set, self._records[step.step + 1].validation_draw)
+            factors = np.full(len(samples), 1 / len(samples))
+            loss_gradient = reference.compute_gradient(weights, samples, factors)
+            scoring = ProtectedScoring(reference, step.step, weights, samples, factors, loss_gradient)
+            rounding_error = 2 * compute_unit(self._records[step.step + 1].learning_rate, step.batch_size)
+            assert (
+                scoring.find_other_score(update, entry.score * 1e-9, SCORE_TOLERANCE, rounding_error) is None
+            ), entry
             self.protected_scores.append((entry.score * 1e-9, expected_score))
             return update
         assert entry.score * 1e-9 == pytest.approx(expected_score, abs=SCORE_TOLERANCE), entry

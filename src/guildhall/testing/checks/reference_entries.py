@@ -21,6 +21,7 @@ from guildhall.data.batch import Batch
 from guildhall.data.synthetic import SyntheticDataset
 from guildhall.learning.planner import derive_permutation_seed, derive_visit_seed, get_sample_indexes
 from guildhall.protection.shares import compute_unit
+from guildhall.testing.checks.reference_curvature import ProtectedScoring
 from guildhall.testing.checks.reference_model import get_reference_model, list_chunks
 from guildhall.testing.checks.reference_training import (
     OptimizerStep,
@@ -71,6 +72,10 @@ class LossBaseline:
 
     def measure_gain(self, update: Vector64) -> float:
         return self.loss - self._compute_loss(self._weights + update)
+
+    def create_protected_scoring(self, step: int) -> ProtectedScoring:
+        model = get_reference_model(self._spec)
+        return ProtectedScoring(model, step, self._weights, self._batch, self._sample_weights, self.gradient)
 
     def _compute_loss(self, weights: Vector64) -> float:
         losses = get_reference_model(self._spec).compute_losses(weights, self._batch)
@@ -126,6 +131,7 @@ class ChunkResult:
 
 def recompute_entries(inputs: StepInputs, entries: Sequence[RecordedEntry]) -> ChunkResult:
     result = ChunkResult(np.zeros_like(inputs.weights))
+    protected_scoring = inputs.validation.create_protected_scoring(inputs.record.step)
     for entry in entries:
         excluded_count = int(entry.row["sample_count"]) - len(_read_samples(inputs, entry))
         if excluded_count != entry.row["excluded_count"]:
@@ -143,11 +149,12 @@ def recompute_entries(inputs: StepInputs, entries: Sequence[RecordedEntry]) -> C
         actual = int(entry.row["score"]) / SCORE_UNITS_PER_LOSS
         if unit := get_fixed_point_unit(inputs, entry):
             result.rounding_variance += len(update) * unit**2 / 12
-            # The curvature term of a protected score is random, and never positive.
-            first_order_score = -inputs.validation.gradient @ update
-            if not actual <= first_order_score + SCORE_TOLERANCE + _bound_rounding(unit, inputs.validation):
+            other = protected_scoring.find_other_score(
+                update, actual, SCORE_TOLERANCE, _bound_rounding(unit, None)
+            )
+            if other is not None:
                 result.violations.append(
-                    f"{entry.description} has score={actual:.9f}; {first_order_score=:.9f}"
+                    f"{entry.description} has score={actual:.9f}; float64 gives {other:.9f}"
                 )
             continue
         expected = compute_score(update, inputs.validation, inputs.scoring_subset)

@@ -48,6 +48,15 @@ class ReferenceModel:
         with torch.no_grad():
             return torch.cat([self._run_forward(batch[rows], None) for rows in list_chunks(batch)]).numpy()
 
+    def compute_probabilities(self, weights: Vector64, batch: Batch) -> list[Vector64]:
+        """Return, for each sample, the probabilities of its task's labels in evaluation mode."""
+        self._load_weights(weights)
+        with torch.no_grad():
+            by_task = torch.split(
+                self._compute_log_probabilities(batch, None).exp(), self._label_counts, dim=1
+            )
+        return [by_task[task][row].numpy() for row, task in enumerate(batch.tasks)]
+
     def compute_gradient(self, weights: Vector64, batch: Batch, sample_weights: Vector64 | float) -> Vector64:
         """Return the gradient of the sum of compute_losses times sample_weights."""
         self._load_weights(weights)
@@ -85,10 +94,14 @@ class ReferenceModel:
         torch.nn.utils.vector_to_parameters(torch.tensor(weights, dtype=torch.float64), self._parameters)
 
     def _run_forward(self, batch: Batch, dropout_seed: int | None) -> torch.Tensor:
+        tasks, labels = (torch.tensor(column, dtype=torch.int64) for column in (batch.tasks, batch.labels))
+        log_probabilities = self._compute_log_probabilities(batch, dropout_seed)
+        return -log_probabilities[torch.arange(len(batch)), self._first_columns[tasks] + labels]
+
+    def _compute_log_probabilities(self, batch: Batch, dropout_seed: int | None) -> torch.Tensor:
         """dropout_seed seeds the encoder and, plus 1, the trunk. None selects evaluation mode."""
-        tokens, lengths, tasks, labels = (
-            torch.tensor(column, dtype=torch.int64)
-            for column in (batch.tokens, batch.lengths, batch.tasks, batch.labels)
+        tokens, lengths = (
+            torch.tensor(column, dtype=torch.int64) for column in (batch.tokens, batch.lengths)
         )
         mask = torch.arange(tokens.shape[1]) < lengths[:, None]
         self._module.train(dropout_seed is not None)
@@ -97,8 +110,7 @@ class ReferenceModel:
             activations = self._module.encoder(tokens, None if mask.all() else mask)
             torch.default_generator.manual_seed((dropout_seed or 0) + 1)
             task_logits = self._module.trunk(activations).split(self._label_counts, dim=1)
-        log_probabilities = torch.cat([logits.log_softmax(dim=1) for logits in task_logits], dim=1)
-        return -log_probabilities[torch.arange(len(batch)), self._first_columns[tasks] + labels]
+        return torch.cat([logits.log_softmax(dim=1) for logits in task_logits], dim=1)
 
 
 def list_chunks(batch: Batch) -> list[slice]:
