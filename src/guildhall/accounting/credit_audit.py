@@ -21,6 +21,7 @@ from guildhall.accounting.settlement import (
     create_payout,
     settle_totals,
 )
+from guildhall.accounting.valuation import RULE_VERSION
 from guildhall.errors import IntegrityError, InvalidInputError
 
 
@@ -97,6 +98,7 @@ class CreditAuditor:
             settlement.settlement_rule,
             settlement.max_rate_percent,
             settlement.adjustments,
+            min(max(1, settlement.rule_version), RULE_VERSION),
         )
         for name in Settlement.__struct_fields__:
             if getattr(settlement, name) != getattr(expected, name):
