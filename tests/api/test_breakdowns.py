@@ -3,17 +3,16 @@
 from types import SimpleNamespace
 from unittest.mock import Mock
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from guildhall.accounting import events
 from guildhall.accounting.adjustments import Adjustment
-from guildhall.accounting.balances import Balances
 from guildhall.accounting.breakdown import Cost
 from guildhall.accounting.control import apply_events
 from guildhall.accounting.currencies import Currency
 from guildhall.accounting.entries import SKIP_REASONS, Reason, Status, create_entries
+from guildhall.accounting.month_totals import Boundary
 from guildhall.accounting.months import Month
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.profiles import ExcludeTask, MaxSkillGain, MaxSkillLoss, Profile
@@ -65,10 +64,10 @@ class TableLedger:
             self.entries[name][steps, 0] = value
 
     async def get_state(self, head, version):
-        balances = Balances.create_empty()
+        boundary = Boundary.create_empty()
         for entries in self.entries[:version]:
-            balances = balances.add_entries(entries)
-        return SimpleNamespace(control=self.control, balances=balances, entry_counts=np.full(3, version))
+            boundary = boundary.add_entries(entries)
+        return SimpleNamespace(control=self.control, first_counted_step=0, **boundary._asdict())
 
     async def get_member_entries(self, head, member_index, start_step, limit):
         steps = list(range(STEP_COUNT)[start_step : start_step + limit])

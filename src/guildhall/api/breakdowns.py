@@ -17,7 +17,7 @@ from guildhall.accounting.months import Month
 from guildhall.accounting.profiles import Rules
 from guildhall.accounting.sample_losses import MemberEntries
 from guildhall.accounting.settlement import Settlement, settle_totals
-from guildhall.accounting.valuation import MonthValues, value_months
+from guildhall.accounting.valuation import RULE_VERSION, MonthValues, value_months
 from guildhall.api.cache import LoadingCache
 from guildhall.api.cost_wording import describe_cost
 from guildhall.ledger.client import LedgerClient
@@ -53,20 +53,31 @@ class BreakdownReader:
     ) -> Breakdown:
         """names_subjects requires a caller that may read the member's profile."""
         rule = view.control.get_settlement_rule(month.month)
+        rule_version = RULE_VERSION
+        if month.is_settled:
+            rule_version = (await self._ledger.treasury.get_settlement(month.month)).rule_version
 
         async def load_counted_months() -> _CountedMonths:
-            history = await load_month_history(self._ledger.replicas, view, month, rule)
-            return _CountedMonths(history, value_months(history.totals, rule, history.max_rate_percent))
+            history = await load_month_history(self._ledger.replicas, view, month, rule, rule_version)
+            return _CountedMonths(
+                history, value_months(history.totals, rule, history.max_rate_percent, rule_version)
+            )
 
         end_step = view.head.model_version if month.end_step is None else month.end_step
-        key = get_generation(view.epoch), month.month, end_step, rule
+        key = get_generation(view.epoch), month.month, end_step, rule, rule_version
         counted = await self._counted_months.get_value(key, load_counted_months)
         history = counted.history
         adjustments = await self._ledger.treasury.list_adjustments(month.month)
         settlement = await self._settlements.get_value(
             (key, revenue_cents, adjustments),
             lambda: asyncio.to_thread(
-                settle_totals, history.totals, revenue_cents, rule, history.max_rate_percent, adjustments
+                settle_totals,
+                history.totals,
+                revenue_cents,
+                rule,
+                history.max_rate_percent,
+                adjustments,
+                rule_version,
             ),
         )
         samples = {
