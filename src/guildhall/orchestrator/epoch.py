@@ -133,6 +133,10 @@ class EpochRunner:
             self._connections.send_messages(self.membership.update_routes(now))
             for name in self._pipeline.find_stalled_workers(now):
                 self._connections.close_connection(name, "its results are overdue")
+            # All workers of an epoch need the same custodian process.
+            for name in self._connections.pool.list_workers_without_custodian(now):
+                self._pipeline.fail_worker(name, "it reaches no custodian, unlike other workers", now)
+                self._may_commit.set()
             if self._pipeline.can_begin_step(now):
                 await self._begin_step()
                 read_time = self._get_time()

@@ -17,6 +17,8 @@ from guildhall.orchestrator.warm_up import WARM_UP_SECONDS, WarmUpTracker
 BACKOFF_SECONDS = (0.0, 2.0, 4.0, 8.0, 16.0, 32.0, 60.0)
 # Failures that are further apart are not consecutive.
 FAILURE_WINDOW_SECONDS = 120.0
+# Exceeds the time in which all workers notice that a custodian has stopped or returned.
+CUSTODIAN_GRACE_SECONDS = 8.0
 
 
 @dataclass
@@ -53,6 +55,7 @@ class WorkerPool:
         self.failure_reasons: deque[str] = deque(maxlen=2)
         self._failure_timeout_seconds = failure_timeout_seconds
         self._histories: defaultdict[str, _WorkerHistory] = defaultdict(_WorkerHistory)
+        self._custodian_loss_times: dict[str, float] = {}
         self._epoch: int | None = None
         self._reconnect_deadline = -math.inf
         # The workers whose statuses the first step waits for. One that joins later delays nothing.
@@ -127,8 +130,23 @@ class WorkerPool:
     def get_readiness(self, now: float) -> dict[str, frozenset[str]]:
         """Return the ready members of the live workers that may train. Backoff never excludes all of them."""
         names = [name for name in self.statuses if now >= self._histories[name].start_time]
-        names = self._exclude_broken_links(names or list(self.statuses))
+        names = names or list(self.statuses)
+        excluded_names = self.list_workers_without_custodian(now)
+        names = self._exclude_broken_links([name for name in names if name not in excluded_names])
         return {name: self.statuses[name].ready_member_ids for name in names}
+
+    def list_workers_without_custodian(self, now: float) -> list[str]:
+        """Return the workers that keep protected members from training on others, which reach a custodian."""
+        names = [name for name, status in self.statuses.items() if status.is_custodian_unreachable]
+        has_replacement = names and any(
+            status.session_keys and now >= self._histories[name].start_time
+            for name, status in self.statuses.items()
+            if name not in self.warm_up.warming_names
+        )
+        if not (has_replacement and any(status.share_member_ids for status in self.statuses.values())):
+            names = []
+        self._custodian_loss_times = {name: self._custodian_loss_times.get(name, now) for name in names}
+        return [name for name in names if now - self._custodian_loss_times[name] >= CUSTODIAN_GRACE_SECONDS]
 
     def get_repeated_failure(self) -> str | None:
         return self.failure_reasons[-1] if len(self.failure_reasons) > 1 else None
@@ -150,13 +168,29 @@ class WorkerPool:
             # Of two ends with equally many broken links, one that is paused is the one that reports nothing.
             counts = Counter(name for name, _ in links) + Counter(2 * [peer for _, peer in links])
             warming_names = [name for name in counts if name in self.warm_up.warming_names]
-            suspect = max(warming_names or counts, key=counts.__getitem__)
+            suspect = self._choose_suspect({name: counts[name] for name in warming_names or counts})
             machine_names = self._list_machine_workers(suspect, names)
             has_local_cause = any(set(link) <= set(machine_names) for link in links if suspect in link)
             # The machine's next coordinator would need the same links.
             removed_names = [suspect] if warming_names or has_local_cause else machine_names
             names = [name for name in names if name not in removed_names]
         return names
+
+    def _choose_suspect(self, link_counts: dict[str, int]) -> str:
+        """Rank by whether the machine lacks most agents, then by broken links, then by failure time."""
+        member_counts = {}
+        for name in link_counts:
+            statuses = (self.statuses[each] for each in self._list_machine_workers(name, self.statuses))
+            member_counts[name] = len(frozenset[str]().union(*(each.ready_member_ids for each in statuses)))
+        min_count = max(member_counts.values()) / 2
+        return max(
+            link_counts,
+            key=lambda name: (
+                member_counts[name] < min_count,
+                link_counts[name],
+                self._histories[name].failure_time,
+            ),
+        )
 
     def _list_machine_workers(self, name: str, names: Iterable[str]) -> list[str]:
         domain = self.statuses[name].sharing_domain

@@ -160,6 +160,8 @@ class WorkerStatus(Message, frozen=True):
     share_member_ids: frozenset[str] = frozenset()
     # Of the custodian processes that it can use, in order of preference.
     session_keys: tuple[SessionKey, ...] = ()
+    # Whether no custodian process answers it. One that answers may still be unusable after a late result.
+    is_custodian_unreachable: bool = False
     # See Manifest.precise_output.
     precise_output: tuple[float, ...] = ()
     # Of the connected agents, each of which connects to several workers.
