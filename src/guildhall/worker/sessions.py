@@ -129,7 +129,7 @@ class SessionRegistry:
     def build_status(self, epoch: int, control: ControlState) -> WorkerStatus:
         self.is_status_stale = False
         ready_member_ids, data_changes, regions = set(), [], dict[str, str]()
-        consenting_member_ids, share_member_ids = set(), set()
+        consenting_member_ids, share_member_ids, plain_member_ids = set(), set(), set()
         node_indexes = set()
         self._refused_certificates = {
             each for each in self._refused_certificates if is_lost_certificate(control, *each)
@@ -148,8 +148,10 @@ class SessionRegistry:
                 ready_member_ids.add(member_id)
                 if hello.sends_shares:
                     share_member_ids.add(member_id)
-                elif hello.discloses_to_members:
-                    consenting_member_ids.add(member_id)
+                else:
+                    plain_member_ids.add(member_id)
+                    if hello.discloses_to_members:
+                        consenting_member_ids.add(member_id)
         return WorkerStatus(
             epoch,
             len(self.by_link),
@@ -160,4 +162,5 @@ class SessionRegistry:
             node_indexes=frozenset(node_indexes),
             protected_member_ids=frozenset(ready_member_ids - consenting_member_ids),
             share_member_ids=frozenset(share_member_ids),
+            mixed_member_ids=frozenset(share_member_ids & plain_member_ids),
         )

@@ -123,6 +123,8 @@ class StartStep(Message, frozen=True):
     # The nodes that send shares are visited with this key. Without one, they are skipped for share_reason.
     session_key: SessionKey | None = None
     share_reason: Reason = Reason.NO_CUSTODIAN
+    # Whether the shares reach the minimum group only if each member that has such a node uses it.
+    prefers_shares: bool = False
 
 
 class StoreSteps(Message, frozen=True):
@@ -168,6 +170,8 @@ class WorkerStatus(Message, frozen=True):
     node_indexes: frozenset[int] = frozenset()
     # The member_id, node_id and serial of each presented certificate that a restore has lost.
     lost_certificates: tuple[tuple[str, str, str], ...] = ()
+    # Those of share_member_ids that also have a ready node that sends no shares.
+    mixed_member_ids: frozenset[str] = frozenset()
 
 
 class ShardUpdate(Message, frozen=True):
