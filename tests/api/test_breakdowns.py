@@ -231,6 +231,15 @@ async def test_exclusion_costs_the_whole_amount_and_shows_the_reason():
 
 
 @run_async
+async def test_steps_in_which_nobody_earned_cost_nothing():
+    ledger = TableLedger()
+    for name, value in (SKIPPED | {"reason": Reason.SMALL_GROUP}).items():
+        ledger.entries[name][512:] = value
+    ledger.set_columns(slice(0, 256), **SKIPPED, reason=Reason.ABSENT)
+    assert get_costs(await ledger.create_breakdown()) == {("absent", None): 40_000}
+
+
+@run_async
 async def test_month_of_several_pages_is_exact(monkeypatch):
     ledger = create_lossy_ledger()
     expected = await ledger.create_breakdown()

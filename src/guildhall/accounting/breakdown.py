@@ -12,6 +12,7 @@ from guildhall.accounting.sample_losses import (
     attribute_losses,
     compute_average_quota,
     estimate_applied_count,
+    remove_idle_entries,
 )
 from guildhall.accounting.settlement import Settlement, allocate_revenue
 from guildhall.accounting.valuation import MonthValues, compute_weight
@@ -53,17 +54,22 @@ def compute_costs(
         if not totals.applied_count and (total_count := average_count * sum(totals.entry_counts.values())):
             # Release 0.1.0 recorded no totals of samples, so the mean rate stands in for the median.
             sample_value = sum(month.values.values()) / total_count
-        entry_count = totals.entry_counts.get(member_id, 0)
+        # Steps in which nobody earned cost nothing, except under version 1 of the smoothed rule.
+        idle_counts = totals.idle_entry_counts if settlement.rule_version > 1 and totals.applied_count else {}
+        idle_count = idle_counts.get(member_id, 0)
+        entry_count = totals.entry_counts.get(member_id, 0) - idle_count
         if month is months[0]:
-            step_counts[NOT_ENROLLED] += totals.end_step - totals.start_step - entry_count
+            step_count = totals.end_step - totals.start_step - max(idle_counts.values(), default=0)
+            step_counts[NOT_ENROLLED] += step_count - entry_count
             weights[NOT_ENROLLED] = sample_value * average_count * step_counts[NOT_ENROLLED]
         if not (entry_count and (factor := month.factors[member_id])):
             continue
+        sample = remove_idle_entries(samples[totals.month], Fraction(idle_count, entry_count + idle_count))
         applied_count = totals.sample_counts[member_id].applied
         if not totals.applied_count:
-            applied_count = estimate_applied_count(samples[totals.month], entry_count)
+            applied_count = estimate_applied_count(sample, entry_count)
         missing_count = average_count * entry_count - applied_count
-        losses = attribute_losses(control, member_id, samples[totals.month], entry_count, missing_count)
+        losses = attribute_losses(control, member_id, sample, entry_count, missing_count)
         for cause, loss in losses.items():
             weights[cause] += factor * sample_value * loss.sample_count
             step_counts[cause] += loss.step_count

@@ -20,6 +20,8 @@ from guildhall.formats.entries import DISCOUNT_SCALE, count_used_samples, get_pe
 
 # The cause of a discount is inferred from the evidence of this many consecutive discounted entries.
 EVIDENCE_ENTRY_COUNT = 256
+# The reasons for which a step skips all members alike.
+_SHARED_REASONS = (Reason.MODEL_CHANGE, Reason.SMALL_GROUP, Reason.NO_CUSTODIAN)
 _RECURRENCE_CODES = {
     "repeat_count": "repeats",
     "copy_count": "copies",
@@ -53,6 +55,24 @@ class MemberEntries:
     entries: Entries
     # By profile version. A loss under another version has no subject.
     rules: Mapping[int, Rules]
+
+
+def remove_idle_entries(sample: MemberEntries, idle_share: Fraction) -> MemberEntries:
+    """Remove the steps in which nobody earned. Only their share is known, so shared causes go first."""
+    entries = sample.entries
+    is_unapplied = entries["status"] != Status.APPLIED
+    is_kept = np.ones(len(entries), bool)
+    remaining_count = int(idle_share * len(entries))
+    for is_candidate in (
+        entries["is_migrated"] > 0,
+        np.isin(entries["reason"], _SHARED_REASONS),
+        is_unapplied,
+    ):
+        rows = np.flatnonzero(is_candidate & is_kept)
+        if count := min(remaining_count, len(rows)):
+            is_kept[rows[np.arange(count) * len(rows) // count]] = False
+            remaining_count -= count
+    return MemberEntries(sample.steps[is_kept], entries[is_kept], sample.rules)
 
 
 def estimate_applied_count(sample: MemberEntries, entry_count: int) -> int:
