@@ -8,7 +8,10 @@ A month that began after the restore accepted a wrong payment, which lowered ano
 **Cause.** Training did not wait for the treasurer. Only payments were compared, so an unpaid settlement had no check. A payment was conditional only on its own key. Any month of a restored ledger accepted differences.
 
 **Fix.** Training waits for the reconciliation. A recomputed settlement needs payments that cover its revenue, or explicit acceptance. Differences are possible only for a settlement that a reconciliation
-recomputed, of a month that had not ended before the backup's last step. A month's payments are conditional on one key.
+recomputed, of a month that the backup had not ended. A month's payments are conditional on one key.
+
+**Failed attempt.** The first fix recognized those months by step numbers, which stay equal throughout a pause, and let a model change add its steps. The independent reviewer (a model) showed both.
+The ledger now records the months, and a model change waits for the reconciliation.
 
 **Test.** `tests/ledger/test_reconciliation.py` and `tests/e2e/test_restore.py`.
 

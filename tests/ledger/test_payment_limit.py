@@ -20,8 +20,8 @@ async def create_restored_ledger():
     """Its month settles to alder=500, birch=300 and cedar=200."""
     ledger = MemoryLedger()
     await ledger.commit_step({"alder": 5, "birch": 3, "cedar": 2})
-    await ledger.treasury.end_month(FIRST_MONTH)
     await ledger.restore_from_dump()
+    await ledger.treasury.end_month(FIRST_MONTH)
     return ledger
 
 

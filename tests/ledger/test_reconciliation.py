@@ -5,9 +5,10 @@ import contextlib
 from datetime import UTC, datetime
 
 import pytest
+from msgspec.structs import replace
 
 from guildhall.accounting.payouts import sum_transfers
-from guildhall.accounting.settlement import Payment
+from guildhall.accounting.settlement import Payment, settle_totals
 from guildhall.errors import ConflictError
 from guildhall.ledger.months import payout_table
 from tests.ledger.test_payment_limit import REVENUES, create_payments, create_restored_ledger
@@ -29,7 +30,9 @@ async def test_lost_settlement_needs_acceptance_unless_payments_confirm_every_am
     assert await ledger.treasury.reconcile_payments(REVENUES, ALL_PAYMENTS, False) == []
 
 
-@pytest.mark.parametrize("case", ["ended_before_backup", "settled_before_backup", "settled_after_restore"])
+@pytest.mark.parametrize(
+    "case", ["ended_in_pause", "ended_before_backup", "settled_before_backup", "settled_after_restore"]
+)
 @run_async
 async def test_month_that_lost_nothing_accepts_no_difference(case):
     ledger = MemoryLedger()
@@ -48,15 +51,37 @@ async def test_month_that_lost_nothing_accepts_no_difference(case):
     assert await ledger.treasury.reconcile_payments(REVENUES, ALL_PAYMENTS, False) == []
 
 
+@pytest.mark.parametrize("is_paused", [False, True])
 @run_async
-async def test_month_that_began_after_the_restore_has_no_lost_settlement():
+async def test_month_that_began_after_the_restore_has_no_lost_settlement(monkeypatch, is_paused):
+    monkeypatch.setattr("guildhall.ledger.months.treasury.get_calendar_month", lambda *_: FIRST_MONTH)
     ledger = await create_restored_ledger()
     await ledger.treasury.reconcile_payments({}, [], False)
     for month in ("2027-02", "2027-03"):
-        await ledger.commit_step()
+        if not is_paused:
+            await ledger.commit_step()
         await ledger.treasury.end_month(month)
     with pytest.raises(ConflictError, match="began after the restore"):
         await ledger.treasury.reconcile_payments({month: 10}, [Payment(month, "alder", 10, "wire")], True)
+
+
+@pytest.mark.parametrize("is_from_earlier_release", [False, True])
+@run_async
+async def test_lost_settlement_of_an_earlier_release_keeps_its_rule(monkeypatch, is_from_earlier_release):
+    def settle_by_version(*arguments):
+        settlement = settle_totals(*arguments)
+        return replace(settlement, amounts={"alder": 1000}) if settlement.rule_version == 1 else settlement
+
+    async def get_earlier_state(head, version):
+        state = await get_state(head, version)
+        state.first_counted_step = version if is_from_earlier_release else 0
+        return state
+
+    monkeypatch.setattr("guildhall.ledger.months.treasury.settle_totals", settle_by_version)
+    ledger = await create_restored_ledger()
+    get_state, ledger.replicas.get_state = ledger.replicas.get_state, get_earlier_state
+    await ledger.treasury.reconcile_payments(REVENUES, create_payments(alder=1000), True)
+    assert ((await ledger.treasury.get_settlement(FIRST_MONTH)).rule_version == 1) == is_from_earlier_release
 
 
 @run_async

@@ -18,8 +18,8 @@ async def create_restored_ledger(*changes):
     ledger = MemoryLedger()
     await append_changes(ledger, *changes)
     await ledger.commit_step({"alder": 30, "birch": 10})
-    await ledger.treasury.end_month(FIRST_MONTH)
     await ledger.restore_from_dump()
+    await ledger.treasury.end_month(FIRST_MONTH)
     return ledger
 
 
@@ -36,7 +36,7 @@ async def append_changes(ledger, *changes):
         ([events.ProfileConfirmed("cedar", 0)], Reason.UNREVIEWED),
         ([events.MemberReinstated("cedar")], Reason.UNCONFIRMED),
         ([events.MemberReinstated("cedar"), events.ProfileEdited("cedar", 1, ())], Reason.UNCONFIRMED),
-        ([events.MemberRemoved("cedar"), events.MemberAdmitted("cedar")], Reason.UNCONFIRMED),
+        ([events.MemberRemoved("cedar"), events.MemberAdmitted("cedar")], Reason.UNREVIEWED),
     ],
 )
 @run_async

@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 
 import msgspec
 
-from guildhall.accounting.events import Change, Event, TokenRevoked
+from guildhall.accounting.events import Change, Event, LedgerRestored, TokenRevoked
 from guildhall.errors import UnavailableError
 from guildhall.formats.events import decode_stored_event, encode_stored_event
 from guildhall.ledger.keyspace import keys
@@ -18,6 +18,7 @@ from guildhall.ledger.keyspace.transactions import (
     ValueCondition,
 )
 from guildhall.ledger.keyspace.write_guard import WriteGuard
+from guildhall.ledger.months.lost_months import encode_lost_months
 
 # Events that stay in etcd after a committed step embeds them, for readers and writers that lag.
 RETAINED_EVENT_COUNT = 256
@@ -67,6 +68,8 @@ def add_initial_changes(key_values: Mapping[str, bytes], changes: Sequence[Chang
         stored = _StoredEvent("initial", change, effective_step)
         extended[keys.get_event_key(sequence)] = encode_stored_event(stored)
         extended[keys.SEQUENCE] = keys.encode_number(sequence)
+    if LedgerRestored() in changes:
+        extended[keys.LOST_MONTHS] = encode_lost_months(key_values)
     return extended | {keys.HEAD: encoded_head}
 
 

@@ -33,6 +33,7 @@ TICKETS = PREFIX + "tickets/"
 REVOCATIONS = PREFIX + "revocations/"
 # By month, in a restored ledger; see PayoutTable.
 RECONCILED = PREFIX + "reconciled/"
+LOST_MONTHS = PREFIX + "lost-months"
 
 NUMBER_WIDTH = 20
 

@@ -11,7 +11,13 @@ from msgspec.structs import replace
 
 from guildhall.accounting.adjustments import Adjustment, validate_adjustment
 from guildhall.accounting.events import TreasuryReconciled
-from guildhall.accounting.months import Month, find_month, get_started_month, has_calendar_month_ended
+from guildhall.accounting.months import (
+    Month,
+    find_month,
+    get_calendar_month,
+    get_started_month,
+    has_calendar_month_ended,
+)
 from guildhall.accounting.payouts import (
     complete_payouts,
     record_transfer,
@@ -27,6 +33,7 @@ from guildhall.accounting.settlement import (
     validate_revenue,
     verify_total,
 )
+from guildhall.accounting.valuation import RULE_VERSION
 from guildhall.errors import ConflictError, NotFoundError, RateLimitError, UnavailableError
 from guildhall.ledger.control.metadata import LedgerView, MetadataStore
 from guildhall.ledger.keyspace import keys
@@ -41,6 +48,7 @@ from guildhall.ledger.keyspace.transactions import (
 from guildhall.ledger.keyspace.write_guard import GuardedStore, WriteGuard
 from guildhall.ledger.months.adjustment_log import AdjustmentLog, append_adjustment, read_adjustments
 from guildhall.ledger.months.calendar import replace_calendar, start_month_end
+from guildhall.ledger.months.lost_months import LostMonths, read_lost_months
 from guildhall.ledger.months.month_history import load_month_history
 from guildhall.ledger.months.pay_schedule import adopt_due_pay_rules
 from guildhall.ledger.months.payout_table import (
@@ -175,8 +183,11 @@ class Treasury:
             view = await self._metadata.read_view()
             if view.control.restore.step is None and (revenue_cents_by_month or payments):
                 raise ConflictError("the ledger was not restored from a backup, so it has lost no payment")
+            lost_months, is_unchanged = await read_lost_months(self._store)
             reconciliations = [
-                await self._prepare_reconciliation(view, month, revenue_cents_by_month.get(month), payments)
+                await self._prepare_reconciliation(
+                    view, lost_months, month, revenue_cents_by_month.get(month), payments
+                )
                 for month in sorted({*revenue_cents_by_month, *(payment.month for payment in payments)})
             ]
             for reconciliation in reconciliations:
@@ -185,7 +196,12 @@ class Treasury:
                 break
         # Last, so that an interrupted reconciliation releases nothing.
         if view.control.restore.needs_reconciliation:
-            await self._metadata.append_change(TreasuryReconciled(), guard=self._guard)
+            last_month = max(
+                view.open_month, get_calendar_month(time.time(), view.control.manifest.time_zone)
+            )
+            write = Put(keys.LOST_MONTHS, keys.encode_value(replace(lost_months, last_month=last_month)))
+            guard = WriteGuard((is_unchanged, *(self._guard.conditions if self._guard else ())), (write,))
+            await self._metadata.append_change(TreasuryReconciled(), guard=guard)
             await self.end_elapsed_months()
         return [payout for each in reconciliations for payout in each.differences]
 
@@ -240,16 +256,24 @@ class Treasury:
         return (await read_payouts(self._store, month)).payouts
 
     async def _prepare_reconciliation(
-        self, view: LedgerView, month: str, revenue_cents: int | None, payments: Sequence[Payment]
+        self,
+        view: LedgerView,
+        lost_months: LostMonths,
+        month: str,
+        revenue_cents: int | None,
+        payments: Sequence[Payment],
     ) -> MonthReconciliation:
         current, restore = get_started_month(view.months, month), view.control.restore
         restored_step = restore.step or 0
+        payments = [payment for payment in payments if payment.month == month]
         table, log = await read_payouts(self._store, month), None
         if current.is_settled:
             settlement = await self._read_settlement(month)
             if revenue_cents is not None:
                 _require_revenue(settlement, revenue_cents)
-        elif current.start_step > restored_step and not restore.needs_reconciliation:
+        elif month > (lost_months.last_month or month) or (
+            current.start_step > restored_step and not restore.needs_reconciliation
+        ):
             raise ConflictError(f"month={month} began after the restore, so it has lost no settlement")
         elif current.end_step is None:
             raise ConflictError(f"month={month} is open; end it with `guildhall month end` first")
@@ -257,14 +281,37 @@ class Treasury:
             raise ConflictError(f"month={month} has payments but no settlement; state its revenue")
         else:
             log = await read_adjustments(self._store, month)
-            settlement = await self._compute_settlement(view, current, revenue_cents, log.adjustments)
-            table = table._replace(allows_differences=current.end_step >= restored_step)
-        payments = [payment for payment in payments if payment.month == month]
+            settlement = await self._recompute_settlement(view, current, revenue_cents, log, payments)
+            was_open = month >= (lost_months.first_month or month) and current.end_step >= restored_step
+            table = table._replace(allows_differences=was_open)
         for payment in payments:
             view.control.get_member(payment.member_id)
         return MonthReconciliation(
             settlement, log, table, create_paid_payouts(settlement, table.payouts, payments)
         )
+
+    async def _recompute_settlement(
+        self,
+        view: LedgerView,
+        month: Month,
+        revenue_cents: int,
+        log: AdjustmentLog,
+        payments: Sequence[Payment],
+    ) -> Settlement:
+        """Use the rule of release 0.3.0 if that trained the month, and only that rule gives the payments."""
+
+        def matches_payments(settlement: Settlement) -> bool:
+            return all(settlement.amounts.get(each.member_id, 0) == each.amount_cents for each in payments)
+
+        settlement = await self._compute_settlement(view, month, revenue_cents, log.adjustments)
+        if not matches_payments(settlement):
+            state = await self._replicas.get_state(view.head, settlement.end_step)
+            earlier = await self._compute_settlement(
+                view, month, revenue_cents, log.adjustments, rule_version=1
+            )
+            if state.first_counted_step == settlement.end_step and matches_payments(earlier):
+                return earlier
+        return settlement
 
     async def _store_reconciliations(self, reconciliations: Sequence[MonthReconciliation]) -> bool:
         """Return False as soon as a write finds that something has changed since the validation."""
@@ -303,11 +350,18 @@ class Treasury:
         return await self._compute_settlement(view, month, revenue_cents, adjustments)
 
     async def _compute_settlement(
-        self, view: LedgerView, month: Month, revenue_cents: int, adjustments: tuple[Adjustment, ...]
+        self,
+        view: LedgerView,
+        month: Month,
+        revenue_cents: int,
+        adjustments: tuple[Adjustment, ...],
+        rule_version: int = RULE_VERSION,
     ) -> Settlement:
         rule = view.control.get_settlement_rule(month.month)
-        history = await load_month_history(self._replicas, view, month, rule)
-        return settle_totals(history.totals, revenue_cents, rule, history.max_rate_percent, adjustments)
+        history = await load_month_history(self._replicas, view, month, rule, rule_version)
+        return settle_totals(
+            history.totals, revenue_cents, rule, history.max_rate_percent, adjustments, rule_version
+        )
 
     async def _store_settlement(
         self, view: LedgerView, log: AdjustmentLog, settlement: Settlement, *writes: Put
