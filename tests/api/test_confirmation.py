@@ -26,8 +26,8 @@ async def create_restored_context():
 async def test_confirmation_from_before_a_restore_is_refused():
     context = await create_restored_context()
     with pytest.raises(ConflictError, match="was restored"):
-        await confirm_profile(context, "alder", ProfileConfirmation(0, 0, epoch=1))
-    await confirm_profile(context, "alder", ProfileConfirmation(0, 0, context.view.epoch - 1))
+        await confirm_profile(context, "alder", ProfileConfirmation(0), 0, epoch=1)
+    await confirm_profile(context, "alder", ProfileConfirmation(0), 0, context.view.epoch - 1)
     assert not context.view.control.members["alder"].needs_confirmation
 
 
@@ -48,5 +48,5 @@ async def test_confirmation_of_an_earlier_model_is_refused(is_view_current):
     if is_view_current:
         await context.refresh_view()
     with pytest.raises(ConflictError, match="model has changed"):
-        await confirm_profile(context, "alder", ProfileConfirmation(0, 0, context.view.epoch))
+        await confirm_profile(context, "alder", ProfileConfirmation(0), 0, context.view.epoch)
     assert (await context.refresh_view()).control.members["alder"].needs_confirmation

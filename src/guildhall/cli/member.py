@@ -79,15 +79,20 @@ def admit_member(
 ) -> None:
     """Admit a new member, or readmit a departed one."""
     if token_output is None:
-        client.admit_member(member_id)
+        member = client.admit_member(member_id)
         print(
             f"Admitted {member_id}. Issue its token with: guildhall token issue member --member {member_id}"
         )
-        return
-    with create_token_file(token_output) as file:
-        client.admit_member(member_id)
-        print(client.issue_token("member", member_id).token, file=file)
-    print(f"Admitted {member_id}. Its token is in {token_output}.")
+    else:
+        with create_token_file(token_output) as file:
+            member = client.admit_member(member_id)
+            print(client.issue_token("member", member_id).token, file=file)
+        print(f"Admitted {member_id}. Its token is in {token_output}.")
+    if member.needs_review:
+        print(
+            "A restore has suspended its nodes. Check them, and then run: "
+            f"guildhall restore reinstate --member {member_id}"
+        )
 
 
 @app.command("limit")

@@ -363,11 +363,17 @@ class Client:
     ) -> Profile:
         """Allow training under version. Raises ConflictError unless that is the current one.
 
-        See ProfileConfirmation for first_model_version and epoch.
+        So does a model change or a restore after get_cooperative gave first_model_version and get_status
+        gave epoch.
         """
         path = f"{_get_member_path(member_id)}/profile/confirmation"
         return self._call(
-            "POST", path, Profile, schemas.ProfileConfirmation(version, first_model_version, epoch)
+            "POST",
+            path,
+            Profile,
+            schemas.ProfileConfirmation(version),
+            first_model_version=first_model_version,
+            epoch=epoch,
         )
 
     def reconcile_payments(

@@ -17,6 +17,7 @@ from guildhall.accounting.reports import (
 )
 from guildhall.accounting.settlement import Settlement
 from guildhall.client import Client
+from guildhall.errors import GuildhallError
 from guildhall.formats.entries import DISCOUNT_SCALE
 from guildhall.schemas import Entry, Totals
 from guildhall.schemas.pay_schemas import Breakdown
@@ -32,6 +33,11 @@ def create_statements(
     client: Client, settlement: Settlement, breakdowns: Sequence[Breakdown]
 ) -> Iterator[bytes]:
     """Yield the CSV statement for each of breakdowns. It also covers the earlier months that are paid."""
+    if any(each.amount_cents and not each.cents_by_month for each in breakdowns):
+        raise GuildhallError(
+            "the service precedes release 0.4.0 and reports no cents_by_month; "
+            "write the statements with the Guildhall version that the service runs"
+        )
     time_zone = client.get_cooperative().manifest.time_zone
     month_names = {settlement.month}.union(*(breakdown.counted_months for breakdown in breakdowns))
     steps_by_month = {

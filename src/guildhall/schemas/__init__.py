@@ -435,15 +435,8 @@ class ReviewRequest(RequestBody, frozen=True):
     token_sha256s: Annotated[tuple[Sha256, ...], Meta(max_length=MAX_REVIEW_SIZE)] = ()
 
 
-class ProfileConfirmation(RequestBody, frozen=True, omit_defaults=True):
-    """Read first_model_version (GET /cooperative) and epoch (GET /status) before checking the rules.
-
-    A model change or a restore since then gets 409.
-    """
-
+class ProfileConfirmation(RequestBody, frozen=True):
     version: Annotated[int, Meta(ge=0, lt=2**32)]
-    first_model_version: int | None = None
-    epoch: int | None = None
 
 
 class ReconciliationRequest(RequestBody, frozen=True):

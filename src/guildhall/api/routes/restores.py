@@ -63,22 +63,28 @@ async def reinstate_credentials(
 
 @group.add_operation("POST", "/v1/members/{member_id}/profile/confirmation", ("member",))
 async def confirm_profile(
-    context: RequestContext, member_id: str, body: schemas.ProfileConfirmation
+    context: RequestContext,
+    member_id: str,
+    body: schemas.ProfileConfirmation,
+    first_model_version: int | None = None,
+    epoch: int | None = None,
 ) -> Profile:
     """Allow training after a restore or a model change. Idempotent; another version gets 409.
 
     An edit is no confirmation, because a program that edits the restored rules may not know the lost ones.
+    Read first_model_version (GET /cooperative) and epoch (GET /status) before checking the rules; a model
+    change or a restore since then gets 409.
     """
 
     def require_same_model(control: ControlState) -> None:
-        if body.first_model_version not in (None, control.first_model_version):
+        if first_model_version not in (None, control.first_model_version):
             raise ConflictError(
-                f"the model has changed since first_model_version={body.first_model_version}; "
+                f"the model has changed since first_model_version={first_model_version}; "
                 "check its tasks and confirm again"
             )
 
-    if body.epoch is not None and get_generation(body.epoch) != get_generation(context.view.epoch):
-        raise ConflictError(f"the ledger was restored since epoch={body.epoch}; check and confirm again")
+    if epoch is not None and get_generation(epoch) != get_generation(context.view.epoch):
+        raise ConflictError(f"the ledger was restored since epoch={epoch}; check and confirm again")
     require_same_model(context.view.control)
     member = context.view.control.get_enrolled_member(member_id)
     if member.needs_confirmation or member.profile.version != body.version:
