@@ -1,15 +1,16 @@
 """Each member's recent update norms, novelty and label agreement.
 
-Standings read only applied entries, and no scores, so they advance as soon as a step is reduced. Every
+Standings read no scores, so they advance as soon as a step is reduced. Every
 operation is elementwise and correctly rounded, or a median, so every machine computes the same bits.
 """
 
 import numpy as np
 from numpy.typing import NDArray
 
-from guildhall.accounting.entries import Entries
+from guildhall.accounting.entries import Entries, Reason
 from guildhall.formats.entries import count_used_samples
 from guildhall.formats.standings import FlatRows, copy_rows
+from guildhall.formats.versions import RECORD_FORMAT
 
 Floats = NDArray[np.float64]
 
@@ -36,15 +37,21 @@ EVIDENCE_HORIZON_SAMPLES = 150
 # A few hard samples dominate a converged model's norms, and a protected entry has no trunk part that cancels
 # them. See journal/protected-contributions.md.
 PROTECTED_NORM_HORIZON_SAMPLES = 4000
+# The evidence against a member shrinks by this factor in each step that lacks a group to visit it in.
+IDLE_DECAY = 31 / 32
 
 
-def advance_standings(standings: FlatRows, entries: Entries) -> FlatRows:
-    """Return the standings after the step that has entries."""
+def advance_standings(
+    standings: FlatRows, entries: Entries, format_version: int = RECORD_FORMAT.version
+) -> FlatRows:
+    """Return the standings after the step that has entries, and whose record has format_version."""
     # Entries from version 0.1 have no norm, as its checkpoints have no standings.
     applied = entries.compress(entries["update_norm"] > 0)
     rows = copy_rows(standings, int(applied["member_index"][-1]) + 1 if len(applied) else 0)
     if len(applied):
         _add_entries(rows, applied)
+    if format_version >= 4:
+        _decay_idle_members(rows, entries)
     enrolled_indexes = entries["member_index"][entries["member_index"] < len(rows)]
     novelty_sums = rows["compared_count"] - rows["recency"] / RECENCY_SCALE
     latest_values = {
@@ -58,6 +65,18 @@ def advance_standings(standings: FlatRows, entries: Entries) -> FlatRows:
         rows[name][:, :-1] = rows[name][:, 1:]
         rows[name][:, -1] = values
     return rows.view(np.float64)
+
+
+def _decay_idle_members(rows: NDArray[np.void], entries: Entries) -> None:
+    """Discounts can keep a group below its minimum, and then no applied entry could ever lower them."""
+    is_idle = (entries["reason"] == Reason.SMALL_GROUP) & (entries["sample_count"] == 0)
+    indexes = entries["member_index"][is_idle & (entries["member_index"] < len(rows))]
+    if not len(indexes):
+        return
+    # Novelty is a ratio of recency to compared_count, so recency shrinks twice.
+    for name in (*EVIDENCE_COLUMNS, "recency"):
+        rows[name][indexes] *= IDLE_DECAY
+    rows["squared_encoder_norm"][indexes[rows["norm_ratios"][indexes, -1] > 1]] *= IDLE_DECAY
 
 
 def _add_entries(rows: NDArray[np.void], applied: Entries) -> None:

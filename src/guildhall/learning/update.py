@@ -11,6 +11,7 @@ from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.standings import advance_standings
 from guildhall.errors import InvalidInputError
 from guildhall.formats.entries import DISCOUNT_SCALE, count_used_samples
+from guildhall.formats.versions import RECORD_FORMAT
 from guildhall.formats.weights import Checkpoint, Vector
 from guildhall.learning.planner import advance_cursors
 from guildhall.learning.vectors import compute_dot_product
@@ -118,19 +119,24 @@ def advance_checkpoint(
     entries: Entries,
     learning_rate: float,
     batch_size: int,
+    format_version: int = RECORD_FORMAT.version,
 ) -> Checkpoint:
     """Return the checkpoint after the step that turned weights into next_weights."""
     transition = MomentTransition(policy, learning_rate, count_applied_samples(entries), batch_size)
     second_moment = advance_second_moment(checkpoint.second_moment, weights, next_weights, transition)
-    return dataclasses.replace(advance_planner_state(checkpoint, entries), second_moment=second_moment)
+    return dataclasses.replace(
+        advance_planner_state(checkpoint, entries, format_version), second_moment=second_moment
+    )
 
 
-def advance_planner_state(checkpoint: Checkpoint, entries: Entries) -> Checkpoint:
+def advance_planner_state(
+    checkpoint: Checkpoint, entries: Entries, format_version: int = RECORD_FORMAT.version
+) -> Checkpoint:
     """The part of advance_checkpoint that needs no model. It leaves the second moment unchanged."""
     return dataclasses.replace(
         checkpoint,
         cursors=advance_cursors(checkpoint.cursors, entries),
-        standings=advance_standings(checkpoint.standings, entries),
+        standings=advance_standings(checkpoint.standings, entries, format_version),
     )
 
 

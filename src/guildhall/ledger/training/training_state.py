@@ -58,7 +58,7 @@ async def load_training_state(
                     policy = event.change.policy
             entries = decode_entries(record.entries)
             if weights is None or next_weights is None:
-                checkpoint = advance_planner_state(checkpoint, entries)
+                checkpoint = advance_planner_state(checkpoint, entries, record.format_version)
                 continue
             checkpoint = advance_checkpoint(
                 checkpoint,
@@ -68,6 +68,7 @@ async def load_training_state(
                 entries,
                 record.learning_rate,
                 record.batch_size,
+                record.format_version,
             )
         return decode_weights(encoded_weights), checkpoint
 
@@ -90,5 +91,5 @@ async def load_planner_state(replicas: ReplicaClient, head: Head) -> Checkpoint:
         decode_checkpoint(encoded_checkpoint), second_moment=np.zeros(0, np.float32)
     )
     for record in map(decode_record, records):
-        checkpoint = advance_planner_state(checkpoint, decode_entries(record.entries))
+        checkpoint = advance_planner_state(checkpoint, decode_entries(record.entries), record.format_version)
     return checkpoint

@@ -92,9 +92,14 @@ class ReferenceSchedule:
         periods = self._list_periods()
         min_counts, max_counts = self.compute_quota_bounds(record.step)
         columns = ["member_index", "reason", "node_index", "sample_start", "sample_count", "lag"]
+        is_aligned = record.format_version >= 4 and not any(
+            any(self._check_reason(record.step, index, members[index], Reason(reason), 0, is_aligned=True))
+            for index, reason in entries[["member_index", "reason"]].tolist()
+            if members[index].rules
+        )
         for index, reason, node_index, start, count, lag in entries[columns].tolist():
             member = members[index]
-            found = list(self._check_reason(record.step, index, member, Reason(reason), count))
+            found = list(self._check_reason(record.step, index, member, Reason(reason), count, is_aligned))
             if lag:
                 found.append((ScheduleRule.FRESHNESS, f"has {lag=}"))
             if count:
@@ -154,7 +159,7 @@ class ReferenceSchedule:
                 )
 
     def _check_reason(
-        self, step: int, index: int, member: _Member, reason: Reason, sample_count: int
+        self, step: int, index: int, member: _Member, reason: Reason, sample_count: int, is_aligned: bool
     ) -> Iterator[Violation]:
         if sample_count and reason in _REASONS_WITHOUT_VISIT:
             yield ScheduleRule.REASON, f"has a path and reason={reason.name.lower()}"
@@ -167,7 +172,7 @@ class ReferenceSchedule:
             expected = Reason.NO_DATA
         elif offset:
             expected = Reason.NOT_DUE
-        elif (due_step_count + index) % self._compute_profile_interval(member.rules):
+        elif (due_step_count + (0 if is_aligned else index)) % self._compute_profile_interval(member.rules):
             expected = Reason.PROFILE_COST
         else:
             expected = Reason.NONE
