@@ -7,11 +7,13 @@ import numpy as np
 
 from guildhall.accounting.control import ControlState, apply_events
 from guildhall.accounting.events import Event
-from guildhall.accounting.groups import count_masking_samples, describe_minimum_group, get_min_sample_count
+from guildhall.accounting.groups import describe_minimum_group
+from guildhall.accounting.profiles import DenyAll
 from guildhall.accounting.quotas import QUOTA_CHANGES, allocate_batch
 from guildhall.accounting.records import Head
 from guildhall.formats.wire.step_messages import (
     HostLayout,
+    SessionKey,
     StartEpoch,
     StartTraining,
     UpdateControl,
@@ -23,7 +25,7 @@ from guildhall.orchestrator.code_agreement import describe_code_mismatch
 from guildhall.orchestrator.layout import group_workers, list_dedicated_coordinators
 from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.workers import WorkerPool
-from guildhall.protection.planning import choose_session_key, list_share_member_ids
+from guildhall.protection.planning import Flags, choose_session_key, find_ready_nodes, plan_shares
 from guildhall.transport.routes import Readiness, Route, Router
 
 REBALANCE_INTERVAL_SECONDS = 1.0
@@ -46,8 +48,15 @@ class Membership:
         # Each worker's members, and their estimated cost. Valid after update_routes if can_start_step.
         self.shards: Shards = {}
         self.shard_costs: dict[str, float] = {}
-        # By member index: whether a worker that may train has a ready node of the member. Valid likewise.
+        # These have one element per member, and follow the statuses and control state at each update_routes.
+        self.nodes = find_ready_nodes(control, (), None)
+        # Whether the member is not withheld, and has a ready node that needs no missing custodian.
         self.is_ready = np.zeros(0, bool)
+        # The quota of allocation, or 0 if no step visits the member.
+        self.visit_quotas = np.zeros(0, np.int64)
+        self._node_pause_reason: str | None = None
+        self._node_control: ControlState | None = None
+        self._node_inputs: tuple[list[WorkerStatus], SessionKey | None] = ([], None)
         self._rebalance_time = -math.inf
         self._router = router
         self._routes: dict[str, Route] = {}
@@ -79,6 +88,7 @@ class Membership:
         return [Send(tuple(self.pool.connected_names), UpdateControl(events))]
 
     def update_routes(self, now: float) -> list[Send]:
+        self._update_nodes(now)
         previous_readiness = self._readiness
         self._readiness = {} if self.pool.is_discovering(now) else self.pool.get_readiness(now)
         if not self._readiness:
@@ -88,8 +98,6 @@ class Membership:
         if self._readiness != previous_readiness or warm_names != self._warm_names:
             self._warm_names = warm_names
             self._compute_routes()
-            ready_ids = frozenset[str]().union(*self._readiness.values())
-            self.is_ready = np.array([member_id in ready_ids for member_id in self.control.members], bool)
             self._rebalance_time = now
         if warm_names and now >= self._rebalance_time:
             self._assign_shards(now)
@@ -110,39 +118,13 @@ class Membership:
             reason := describe_code_mismatch(self.pool.statuses)
         ):
             return reason
-        readiness = self.pool.get_readiness(now)
-        if self.pool.is_discovering(now) or self.has_consenting_member(readiness):
-            return None
-        ready_ids = frozenset[str]().union(*readiness.values())
-        quotas = [quota for member_id, quota in self.allocation.quotas.items() if member_id in ready_ids]
-        if not any(quotas):
-            return "no member has a connected agent with data"
-        statuses = self.list_statuses()
-        if ready_ids <= list_share_member_ids(statuses) and not choose_session_key(statuses):
-            return (
-                'all connected nodes have disclosure="protected", and the workers reach no common custodian'
-            )
-        spec = self.control.manifest.model
-        if count_masking_samples(spec, quotas, discounts=0) < get_min_sample_count(spec):
-            return (
-                f"a step has {sum(quotas):,} samples from {len(quotas):,} of the members, "
-                f"but hiding their words from each other takes {describe_minimum_group(spec)}, and no node "
-                'consents to less with disclosure="members"; see docs/privacy.md'
-            )
-        return None
+        self._update_nodes(now)
+        return None if self.pool.is_discovering(now) else self._node_pause_reason
 
     def list_statuses(self) -> list[WorkerStatus]:
         """Return those of the workers that train in this epoch, or of all before training starts."""
         statuses = self.pool.statuses
         return [statuses[name] for name in sorted(self.worker_names or statuses) if name in statuses]
-
-    def has_consenting_member(self, names: Iterable[str]) -> bool:
-        """Return whether one of these live workers has a ready node that needs no minimum group."""
-        return any(
-            self.allocation.quotas.get(member_id) and member_id not in status.protected_member_ids
-            for status in map(self.pool.statuses.__getitem__, names)
-            for member_id in status.ready_member_ids
-        )
 
     def list_uploaders(self) -> list[str]:
         """Return the workers that still have this epoch's models, the most suitable first.
@@ -153,6 +135,52 @@ class Membership:
         ordered_hosts = dict.fromkeys(hosts[name] for name in self.pool.statuses if name in hosts)
         names = (name for host in ordered_hosts for name in reversed(host.worker_names))
         return [name for name in names if name in self.pool.statuses and name not in self.failed_names]
+
+    def _update_nodes(self, now: float) -> None:
+        statuses = [self.pool.statuses[name] for name in self.pool.get_readiness(now)]
+        inputs = statuses, choose_session_key(self.list_statuses())
+        if self.control is self._node_control and inputs == self._node_inputs:
+            return
+        self._node_control, self._node_inputs = self.control, inputs
+        members = self.control.members.values()
+        nodes = self.nodes = find_ready_nodes(self.control, *inputs)
+        is_allowed = np.array([not member.withholding_reason for member in members], bool)
+        self.is_ready = is_allowed & (nodes.has_plain_node | (nodes.has_share_node & bool(nodes.session_key)))
+        quotas = np.array([self.allocation.quotas.get(member.member_id, 0) for member in members], np.int64)
+        is_allowed &= np.array([DenyAll() not in member.profile.rules for member in members], bool)
+        self.visit_quotas = quotas * is_allowed
+        self._node_pause_reason = self._describe_missing_nodes(quotas > 0)
+
+    def _describe_missing_nodes(self, has_data: Flags) -> str | None:
+        """Only steps can change a discount that follows from a standing, so that causes no pause."""
+        nodes, spec = self.nodes, self.control.manifest.model
+        is_connected = has_data & (nodes.has_plain_node | nodes.has_share_node)
+        if not is_connected.any():
+            return "no member has a connected agent with data"
+        discounts = np.zeros_like(self.visit_quotas)
+        discounts[self.allocation.member_indexes] = self.allocation.size_discounts
+        plan = plan_shares(spec, nodes, self.visit_quotas, discounts)
+        if plan.is_minimum_expected or nodes.has_consenting_node[has_data].any():
+            return None
+        if not nodes.session_key and not nodes.has_plain_node[has_data].any():
+            return (
+                'all connected nodes have disclosure="protected", and the workers reach no common custodian'
+            )
+        quotas = self.visit_quotas[is_connected]
+        reason = (
+            f"a step has {quotas.sum():,} samples from {np.count_nonzero(quotas):,} of the members, "
+            f"but hiding their words from each other takes {describe_minimum_group(spec)}, and no node "
+            'consents to less with disclosure="members"'
+        )
+        if nodes.has_share_node[has_data].any() and nodes.has_plain_node[has_data].any():
+            reason += '. The nodes with disclosure="protected" ' + (
+                "must reach that minimum by themselves, or else the others must"
+                if nodes.session_key
+                else "do not count, because the workers reach no common custodian"
+            )
+        if discounts[is_connected].any():
+            reason += ". The samples of small datasets count for less"
+        return f"{reason}; see docs/privacy.md"
 
     def _list_warm_workers(self, now: float) -> set[str]:
         warm_up = self.pool.warm_up

@@ -9,7 +9,6 @@ from numpy.typing import NDArray
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.discounts import compute_discounts
 from guildhall.accounting.entries import Reason
-from guildhall.accounting.groups import count_masking_samples, get_min_sample_count
 from guildhall.accounting.schedule import compute_max_periods, compute_step_quotas, find_reason_without_visit
 from guildhall.accounting.validation_draw import create_draw
 from guildhall.formats.wire.step_messages import AssignMembers, MemberState, StartStep, StepKey
@@ -19,7 +18,7 @@ from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.periods import choose_periods
 from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.step import PlannerState
-from guildhall.protection.planning import plan_shares
+from guildhall.protection.planning import Flags, plan_shares
 
 # A local visit saves a round trip but moves more bytes. It is used from this round trip on, if that is also
 # this fraction of a step.
@@ -54,23 +53,22 @@ class Planner:
 
         base_quotas = np.fromiter(allocation.quotas.values(), np.int64)
         periods = np.ones(len(control.members), np.int64)
-        periods[indexes] = self._choose_periods(step, base_quotas, step_seconds)
-        self._period_exponents = np.log2(periods).astype(np.uint8).tobytes()
         quotas, discounts = np.zeros((2, len(control.members)), np.int64)
-        quotas[indexes] = compute_step_quotas(base_quotas, periods[indexes], step)
         discounts[indexes] = compute_discounts(
             control.pay_rules, allocation, reduced_state.checkpoint.standings, step - reduced_version
         )
+        periods[indexes] = self._choose_periods(step, base_quotas, discounts, step_seconds)
+        self._period_exponents = np.log2(periods).astype(np.uint8).tobytes()
+        quotas[indexes] = compute_step_quotas(base_quotas, periods[indexes], step)
         min_local_seconds = max(MIN_LOCAL_SECONDS, MIN_LOCAL_STEP_FRACTION * estimate.step_seconds)
         reasons = _list_reasons(control, step, periods, estimate.find_slow_members(now))
-        estimate.record_plan(np.frombuffer(reasons, np.uint8) == Reason.NONE, now)
-        is_expected = self._membership.is_ready & (np.frombuffer(reasons, np.uint8) == Reason.NONE)
-        shares = plan_shares(control, self._membership.list_statuses(), quotas * is_expected, discounts)
+        is_visited = np.frombuffer(reasons, np.uint8) == Reason.NONE
+        estimate.record_plan(is_visited, now)
+        nodes = self._membership.nodes
+        shares = plan_shares(control.manifest.model, nodes, quotas * is_visited, discounts)
         is_local = (estimate.round_trip_seconds >= min_local_seconds) | (periods > 1)
         if shares.session_key:
-            is_local |= shares.sends_shares
-        else:
-            is_expected &= ~shares.sends_shares
+            is_local |= nodes.has_share_node
         return StartStep(
             key=StepKey(self._membership.epoch, step),
             control_sequence=control.sequence,
@@ -86,35 +84,55 @@ class Planner:
             local_flags=is_local.tobytes(),
             visit_seconds=tuple(estimate.estimate_visit_seconds(periods).tolist()),
             round_trip_seconds=tuple(estimate.estimate_round_trip_seconds().tolist()),
-            admits_protected_nodes=self._admit_protected_nodes(quotas[is_expected], discounts[is_expected]),
+            admits_protected_nodes=self._membership.pool.group_gate.admit_protected_nodes(
+                is_minimum_expected=shares.is_minimum_expected,
+                has_consenting_member=bool(self._membership.visit_quotas[nodes.has_consenting_node].any()),
+            ),
             session_key=shares.session_key,
             share_reason=shares.reason,
+            prefers_shares=shares.prefers_shares,
         )
 
-    def _admit_protected_nodes(self, quotas: Integers, discounts: Integers) -> bool:
-        """The arguments cover the members that are expected to contribute."""
+    def _find_contributors(self, quotas: Integers, discounts: Integers) -> Flags:
+        """Return which members could contribute to a step with quotas. All arrays are by member index."""
         membership = self._membership
-        spec = membership.control.manifest.model
-        masking_count = count_masking_samples(spec, quotas, discounts)
-        return membership.pool.group_gate.admit_protected_nodes(
-            is_minimum_expected=masking_count >= get_min_sample_count(spec),
-            has_consenting_member=membership.has_consenting_member(membership.pool.statuses),
-        )
+        spec, visit_quotas = membership.control.manifest.model, quotas * (membership.visit_quotas > 0)
+        return plan_shares(spec, membership.nodes, visit_quotas, discounts).can_contribute
 
-    def _choose_periods(self, step: int, quotas: Integers, step_seconds: float) -> Integers:
+    def _choose_periods(
+        self, step: int, quotas: Integers, discounts: Integers, step_seconds: float
+    ) -> Integers:
+        """No member gets a period that would leave another one without its minimum group."""
         control = self._membership.control
         estimate = self._estimate
         indexes = self._membership.allocation.member_indexes
         exponents = np.frombuffer(self._period_exponents.ljust(len(control.members), b"\0"), np.uint8)
+        previous_periods = np.left_shift(1, exponents[indexes], dtype=np.int64)
         is_known = estimate.is_distance_known & (estimate.step_seconds > 0)
-        return choose_periods(
-            step,
-            quotas,
-            np.left_shift(1, exponents[indexes], dtype=np.int64),
-            np.where(is_known, estimate.round_trip_seconds, np.nan)[indexes],
-            step_seconds,
-            compute_max_periods(control.policy, quotas, step),
-        )
+        round_trips = np.where(is_known, estimate.round_trip_seconds, np.nan)[indexes]
+        max_periods = compute_max_periods(control.policy, quotas, step)
+        if (needs_group := self._membership.nodes.needs_group[indexes]).any():
+            for is_limited in needs_group, ~needs_group:
+                # Every period can change in step 0, so these are the periods that the members would reach.
+                targets = choose_periods(0, quotas, previous_periods, round_trips, step_seconds, max_periods)
+                if self._keeps_minimum_group(quotas, targets, discounts):
+                    break
+                max_periods[is_limited] = 1
+        return choose_periods(step, quotas, previous_periods, round_trips, step_seconds, max_periods)
+
+    def _keeps_minimum_group(self, base_quotas: Integers, periods: Integers, discounts: Integers) -> bool:
+        """Return whether each member that can contribute without periods still can in all its due steps."""
+        if (longest_period := int(periods.max(initial=1))) == 1:
+            return True
+        contributors = self._find_contributors(self._membership.visit_quotas, discounts)
+        quotas = np.zeros_like(discounts)
+        for exponent in range(longest_period.bit_length()):
+            quotas[self._membership.allocation.member_indexes] = compute_step_quotas(
+                base_quotas, periods, 1 << exponent
+            )
+            if (contributors & (quotas > 0) & ~self._find_contributors(quotas, discounts)).any():
+                return False
+        return True
 
 
 def _list_reasons(control: ControlState, step: int, periods: Integers, is_slow: NDArray[np.bool_]) -> bytes:

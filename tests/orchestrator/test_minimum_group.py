@@ -1,0 +1,107 @@
+"""The plan, the periods and the pause reason agree on who can form the minimum group of 32 members."""
+
+import random
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from guildhall.accounting import events
+from guildhall.accounting.profiles import DenyAll
+from guildhall.formats.weights import Checkpoint
+from guildhall.formats.wire.step_messages import SessionKey, WorkerStatus
+from guildhall.orchestrator.durations import MIN_VISIT_COUNT, Visits
+from guildhall.orchestrator.membership import Membership
+from guildhall.orchestrator.plans import Planner
+from guildhall.orchestrator.workers import WorkerPool
+from guildhall.transport.routes import Router
+from tests.support.worker import create_control
+
+SESSION_KEY = SessionKey(bytes(32), bytes(64))
+NOW = 100.0
+
+
+def create_membership(disclosures, *changes, session_keys=(SESSION_KEY,)):
+    """Each element of disclosures names those of one member's ready nodes."""
+    kinds = {f"member-{index}": set(each.split()) for index, each in enumerate(disclosures)}
+
+    def select_members(predicate):
+        return frozenset(member_id for member_id in kinds if predicate(kinds[member_id]))
+
+    status = WorkerStatus(
+        1,
+        len(kinds),
+        frozenset(kinds),
+        (),
+        protected_member_ids=select_members(lambda each: "members" not in each),
+        share_member_ids=select_members(lambda each: "protected" in each),
+        mixed_member_ids=select_members(lambda each: each > {"protected"}),
+        session_keys=session_keys,
+    )
+    pool = WorkerPool(1)
+    pool.add_connection("worker", 0)
+    pool.record_status("worker", status, 0, 0)
+    membership = Membership(1, create_control(kinds), pool, Router([]))
+    apply_changes(membership, *changes)
+    return membership
+
+
+def apply_changes(membership, *changes):
+    numbered = enumerate(changes, membership.control.sequence + 1)
+    membership.add_events(tuple(events.Event(*each) for each in numbered))
+    return membership.get_pause_reason(NOW)
+
+
+def build_plans(membership, steps):
+    planner = Planner(membership, b"", random.Random(0))
+    state = SimpleNamespace(checkpoint=Checkpoint(np.ones(4, np.float32), np.zeros(0, np.int64)))
+    return [planner.build_plan(step, step, (step, state), NOW) for step in steps]
+
+
+def test_training_pauses_if_neither_kind_of_node_reaches_the_minimum():
+    membership = create_membership(["protected"] * 20 + ["operator"] * 20)
+    assert "must reach that minimum by themselves" in membership.get_pause_reason(NOW)
+
+
+def test_training_pauses_while_deny_all_leaves_too_few_members():
+    membership = create_membership(["operator"] * 32)
+    assert "from 31 of the members" in apply_changes(
+        membership, events.ProfileEdited("member-0", 1, (DenyAll(),))
+    )
+    assert apply_changes(membership, events.ProfileEdited("member-0", 2, ())) is None
+
+
+@pytest.mark.parametrize(("mixed_count", "session_keys"), [(1, (SESSION_KEY,)), (32, ())])
+def test_unusable_protected_node_does_not_disqualify_its_sibling(mixed_count, session_keys):
+    disclosures = ["operator protected"] * mixed_count + ["operator"] * (32 - mixed_count)
+    membership = create_membership(disclosures, session_keys=session_keys)
+    (plan,) = build_plans(membership, [0])
+    assert membership.get_pause_reason(NOW) is None
+    assert plan.admits_protected_nodes
+
+
+@pytest.mark.parametrize(("pure_count", "prefers_shares"), [(10, True), (32, False)])
+def test_mixed_members_send_shares_only_if_the_group_needs_them(pure_count, prefers_shares):
+    (plan,) = build_plans(create_membership(["protected"] * pure_count + ["protected members"] * 30), [0])
+    assert (plan.session_key, plan.prefers_shares) == (SESSION_KEY, prefers_shares)
+
+
+@pytest.mark.parametrize(("protected_count", "has_periods"), [(36, False), (140, True)])
+def test_distant_members_get_periods_only_if_the_others_keep_their_group(protected_count, has_periods):
+    membership = create_membership(["protected"] * protected_count + ["members"] * 36)
+    indexes = np.arange(protected_count + 36)
+    ones, round_trips = np.ones_like(indexes), np.where(indexes < 12, 0.5, 0.001)
+    membership.pool.durations.add_members(len(indexes))
+    for _ in range(MIN_VISIT_COUNT):
+        visits = Visits(indexes, 0 * ones, ones, 32 * ones, round_trips + 0.1, round_trips)
+        membership.pool.durations.record_step(visits, 0.7)
+    (plan,) = build_plans(membership, [1024])
+    assert any(plan.period_exponents) == has_periods
+
+
+def test_member_is_not_ready_while_it_is_withheld_or_lacks_a_custodian():
+    membership = create_membership(["protected", "protected operator", "members"], session_keys=())
+    assert membership.is_ready.tolist() == [False, True, True]
+    apply_changes(membership, events.LedgerRestored())
+    membership.update_routes(0.0)
+    assert not membership.is_ready.any()
