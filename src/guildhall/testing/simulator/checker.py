@@ -137,12 +137,20 @@ class SafetyChecker:
 
     def _sum_entries(self, settlement: Settlement) -> ReferenceMonth:
         reference, steps = self._reference, slice(settlement.start_step, settlement.end_step)
+        # A step without an applied update counts for nobody.
+        earning_steps = [
+            scores
+            for scores, counts in zip(
+                reference.scores[steps], reference.paid_sample_counts[steps], strict=True
+            )
+            if any(counts.values())
+        ]
         return {
             member_id: MemberMonth(
                 net_score=sum(self._list_scores(member_id, settlement.start_step, settlement.end_step)),
                 applied_count=sum(counts[member_id] for counts in reference.paid_sample_counts[steps]),
                 vetoed_count=sum(counts[member_id] for counts in reference.vetoed_sample_counts[steps]),
-                entry_count=sum(member_id in scores for scores in reference.scores[steps]),
+                entry_count=sum(member_id in scores for scores in earning_steps),
             )
             for member_id in reference.members
         }
