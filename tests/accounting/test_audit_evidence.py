@@ -5,9 +5,10 @@ from msgspec.structs import replace
 
 from guildhall.accounting.audit import audit_frames
 from guildhall.accounting.control import ControlState
-from guildhall.accounting.events import MemberAdmitted, ProfileEdited
+from guildhall.accounting.events import MemberAdmitted, PayRulesScheduled, ProfileEdited
 from guildhall.accounting.export_format import read_export
 from guildhall.accounting.months import Month
+from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.profiles import DenyAll
 from guildhall.accounting.settlement import create_payout
 from guildhall.errors import IntegrityError
@@ -117,3 +118,14 @@ async def test_comparison_detects_a_lost_veto_that_no_step_had_embedded(ledger, 
     audit_frames(await export_frames(ledger, tmp_path), earlier)
     with pytest.raises(IntegrityError, match="earlier ProfileEdited"):
         audit_frames(frames_without_veto, earlier)
+
+
+@run_async
+async def test_earlier_rule_version_is_refused_for_a_month_of_this_release(ledger, tmp_path):
+    await ledger.metadata.append_change(PayRulesScheduled(PayRules(settlement_rule="smoothed"), FIRST_MONTH))
+    settlement = await ledger.treasury.settle_month(FIRST_MONTH, REVENUE_CENTS, end_early=True)
+    *frames, last = await export_frames(ledger, tmp_path)
+
+    audit_frames([*frames, last])
+    with pytest.raises(IntegrityError, match="rule_version=1, but the month ended after"):
+        audit_frames([*frames, replace(last, settlement=replace(settlement, rule_version=1))])
