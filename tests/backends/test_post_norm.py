@@ -166,7 +166,7 @@ def test_encoder_with_wider_embeddings_never_reaches_a_kernel(tmp_path, batch):
 
 @pytest.mark.parametrize("has_dropout", [False, True])
 def test_dropout_without_a_dropout_layer_follows_the_option(tmp_path, batch, has_dropout):
-    options = DEFAULT_OPTIONS | {"pretrained_dropout": has_dropout}
+    options = DEFAULT_OPTIONS | {"pretrained_dropout": has_dropout, "functional_dropout": False}
     model = create_model(tmp_path, "splinter", options, hidden_dropout_prob=0.0)
     weights = perturb_weights(model)
     first, second = (CentralizedModel(model).sum_gradients(weights, batch, dropout_seed=x) for x in (1, 2))

@@ -47,16 +47,21 @@ class LoraOptions(Settings, frozen=True, kw_only=True):
     adapted_layer_count: PositiveInt | None = None
     # Whether the dropout layers of the pretrained model are active in visits.
     pretrained_dropout: bool = True
+    # Whether dropout that the pretrained model applies without such a layer stays active, as in XLM.
+    functional_dropout: bool = True
     trunk_width: PositiveInt = 128
     # Read by data.masking.get_mask_token.
     mask_token_index: int | None = None
 
 
 class PretrainedEncoder(PostNormEncoder):
-    def __init__(self, backbone: transformers.PreTrainedModel, pooling: TokenPooling) -> None:
+    def __init__(
+        self, backbone: transformers.PreTrainedModel, pooling: TokenPooling, permits_dropout: bool
+    ) -> None:
         super().__init__()
         self.backbone = backbone
         self.pooling = pooling
+        self._permits_dropout = permits_dropout
 
     def forward(self, tokens: Tensor, mask: Tensor | None) -> Tensor:
         # Without a mask, XLM infers one from the tokens, so its output would depend on the batch.
@@ -87,6 +92,7 @@ class PretrainedEncoder(PostNormEncoder):
             [_describe_layer(layer) for layer in layers],
             config.num_attention_heads,
             self.pooling,
+            self._permits_dropout,
         )
 
 
@@ -135,22 +141,23 @@ def create_lora_model(spec: ModelSpec) -> SplitModel:
     width = backbone.config.hidden_size
     create_classifier = functools.partial(create_trunk, width, options.trunk_width)
     trunk = create_task_trunk(spec, create_classifier, width, backbone.get_input_embeddings().weight)
-    return SplitModel(PretrainedEncoder(backbone, TokenPooling(spec)), trunk)
+    permits_dropout = options.pretrained_dropout or options.lora_dropout > 0
+    return SplitModel(PretrainedEncoder(backbone, TokenPooling(spec), permits_dropout), trunk)
 
 
 def _add_adapters(backbone: transformers.PreTrainedModel, options: LoraOptions) -> None:
     if not options.pretrained_dropout:
-        _disable_dropout(backbone)
+        _disable_dropout(backbone, options)
     peft.inject_adapter_in_model(create_adapter_config(backbone, options), backbone)
 
 
-def _disable_dropout(backbone: transformers.PreTrainedModel) -> None:
+def _disable_dropout(backbone: transformers.PreTrainedModel, options: LoraOptions) -> None:
     """Some architectures keep a rate as a float attribute of a layer or of the configuration."""
     for owner in backbone.config, *backbone.modules():
         if isinstance(owner, nn.Dropout):
             owner.p = 0.0
         for name, value in list(vars(owner).items()):
-            if isinstance(value, float) and "drop" in name:
+            if isinstance(value, float) and "drop" in name and not options.functional_dropout:
                 setattr(owner, name, 0.0)
 
 

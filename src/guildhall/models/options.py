@@ -5,6 +5,7 @@ from typing import TypeVar
 
 import msgspec
 
+from guildhall.accounting.groups import MIN_SAMPLE_COUNT, get_min_sample_count
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.data.masking import MASK_TOKEN_OPTION
 from guildhall.data.tokenizer import load_tokenizer
@@ -26,6 +27,12 @@ def complete_options(
     defaults: dict[str, bool | int | float | str] = {"pretrained_dropout": False}
     if not spec.options.get("target_modules"):
         defaults["adapted_layer_count"] = 3
+    # The default MiniLM has no functional dropout, and any further option would raise its minimum group.
+    if (
+        get_min_sample_count(msgspec.structs.replace(spec, options=defaults | spec.options))
+        > MIN_SAMPLE_COUNT
+    ):
+        defaults["functional_dropout"] = False
     if existing_options is not None:
         defaults = {name: value for name, value in defaults.items() if name in existing_options}
     if existing_options and isinstance(index := existing_options.get(MASK_TOKEN_OPTION), int):
@@ -36,7 +43,7 @@ def complete_options(
 
 
 def _choose_mask_option(spec: ModelSpec) -> dict[str, int]:
-    """Return no option if its absence means the same, so that agents of earlier releases accept the model."""
+    """Return no option if its absence means the same."""
     if spec.tokenizer == "hashing":
         return {}
     # This raises a clear error if the huggingface extra is not installed.

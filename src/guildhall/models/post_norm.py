@@ -55,6 +55,8 @@ class PostNormStructure(NamedTuple):
     layers: list[PostNormLayer]
     head_count: int
     pooling: TokenPooling
+    # False if the model's options turn dropout off. The kernels then omit any that remains in a stored model.
+    permits_dropout: bool
 
 
 class PostNormEncoder(nn.Module):

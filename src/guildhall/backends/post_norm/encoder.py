@@ -32,7 +32,7 @@ class Encoder:
     def __init__(self, model: FlatModel, structure: PostNormStructure, target: Target) -> None:
         _check_shapes(structure)
         self.dtype = target.dtype
-        self.has_dropout = model.dropped_value_count > 0
+        self.has_dropout = structure.permits_dropout and model.dropped_value_count > 0
         self._structure = structure
         norm = structure.embeddings.norm
         self._kernels = Kernels(Dimensions(len(norm.weight), structure.head_count, norm.eps), target)
