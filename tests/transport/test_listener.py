@@ -16,7 +16,7 @@ from guildhall.formats.wire.protocols import WireProtocol
 from guildhall.transport import listener
 from guildhall.transport.connection import Channel, ConnectionClosedError, open_connection, serve_connections
 from tests.support.coroutines import run_async
-from tests.support.waiting import wait_until
+from tests.support.waiting import wait_until, wait_until_async
 
 DESCRIPTOR_LIMIT = 128
 FILE_COUNT = 8
@@ -89,6 +89,18 @@ async def test_unfinished_handshakes_do_not_exclude_a_client(server):
 async def test_burst_above_the_limit_on_handshakes_is_served(server):
     with contextlib.ExitStack() as stack:
         clients = [connect_client(server, server.client_context, stack) for _ in range(DESCRIPTOR_LIMIT // 3)]
+
+        assert all(await asyncio.gather(*clients))
+
+
+@pytest.mark.parametrize("server", [0.5, listener.MIN_HANDSHAKE_SECONDS], indirect=True)
+@run_async
+async def test_burst_of_clients_that_retry_is_served_although_old_handshakes_are_cancelled(server):
+    with contextlib.ExitStack() as stack:
+        clients = [
+            wait_until_async(lambda: connect_client(server, server.client_context, stack))
+            for _ in range(DESCRIPTOR_LIMIT // 3)
+        ]
 
         assert all(await asyncio.gather(*clients))
 

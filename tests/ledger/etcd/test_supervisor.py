@@ -343,3 +343,17 @@ async def test_replica_that_cannot_reach_the_peer_ports_changes_no_membership(cl
     cluster.start_replicas(2)
     await cluster.wait_for_output(2, "cannot connect to etcd_peer_port")
     assert {member["ID"] for member in await list_members(cluster, 0)} == expected_ids
+
+
+@with_etcd_cluster()
+async def test_restart_beside_an_unreachable_replica_pauses_loses_nothing_and_resumes(cluster):
+    with cluster.pause_replicas(2):
+        await cluster.increment_counter()
+        cluster.kill_replicas(1)
+        cluster.start_replicas(1)
+        await cluster.wait_for_output(1, "start or reconnect ledger-2")
+        with pytest.raises(UnavailableError):
+            await cluster.client.run_transaction([], [Get(COUNTER_KEY)])
+    await cluster.increment_counter()
+    await cluster.wait_until_serving(0, 1, 2)
+    assert await cluster.read_counter() == 2

@@ -1,0 +1,16 @@
+"""Random faults from a genesis with the default period share and the default pause on convergence."""
+
+import pytest
+
+from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.testing.simulator import model
+from guildhall.testing.simulator.run import run_seed
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_default_policy_keeps_every_guarantee(seed, monkeypatch):
+    def create_policy(max_period_share, pause_on_convergence, **fields):
+        return TrainingPolicy(**fields)
+
+    monkeypatch.setattr(model, "TrainingPolicy", create_policy)
+    assert run_seed(seed).violation is None
