@@ -18,7 +18,7 @@ from guildhall.data.batch import encode_batch
 from guildhall.dataplane.arena import Arena, ExpiredHandleError, Shared
 from guildhall.dataplane.collective import Collective
 from guildhall.dataplane.models import ModelState
-from guildhall.errors import UnavailableError
+from guildhall.errors import NotFoundError, UnavailableError
 from guildhall.formats.wire.step_messages import HostLayout
 from guildhall.learning.validation_pool import select_samples
 from guildhall.scoring.assets import create_asset_loader
@@ -70,7 +70,7 @@ class Host:
     """The digest of an asset is the seed of its samples."""
 
     def __init__(self, layout, peers):
-        self.has_replicas = True
+        self.has_replicas = self.has_assets = True
         self.drawn_rows = {}
         self.arena = Arena()
         self.parent = self.share_model(WEIGHTS)
@@ -106,6 +106,8 @@ class Host:
     async def _get_asset(self, sha256):
         if not self.has_replicas:
             raise UnavailableError("no replica is reachable")
+        if not self.has_assets:
+            raise NotFoundError(f"no asset has sha256={sha256}")
         return encode_batch(get_samples(int(sha256), SAMPLE_COUNT))
 
 
@@ -214,8 +216,16 @@ async def test_rule_vetoes_exactly_the_updates_that_exceed_its_limit(rule_type, 
 @run_async
 async def test_update_is_blocked_only_while_its_probe_is_unavailable(rule):
     (host,) = create_hosts()
-    for host.has_replicas, expected_reason in [(False, Reason.RULE_ERROR), (True, Reason.NONE)]:
+    for host.has_assets, expected_reason in [(False, Reason.RULE_ERROR), (True, Reason.NONE)]:
         assert (await host.evaluate_rule(create_control(1), rule, UPDATES[0])).reason == expected_reason
+
+
+@run_async
+async def test_worker_that_cannot_reach_a_replica_for_a_probe_fails_instead_of_skipping_members():
+    (host,) = create_hosts()
+    host.has_replicas = False
+    with pytest.raises(UnavailableError):
+        await host.obtain_probe(create_control(1))
 
 
 @pytest.mark.parametrize("samples_per_job", [4, SAMPLE_COUNT])
@@ -267,11 +277,11 @@ async def test_no_score_or_verdict_is_published_after_the_parent_was_released():
         evaluator.verify_inputs()
 
 
-@pytest.mark.parametrize("owner_state", ["healthy", "without replicas", "other backend"])
+@pytest.mark.parametrize("owner_state", ["healthy", "without the probe", "other backend"])
 @run_async
 async def test_probe_of_another_host_gives_the_float64_verdicts(owner_state):
     owner, receiver = hosts = create_hosts(2)
-    owner.has_replicas = owner_state != "without replicas"
+    owner.has_assets = owner_state != "without the probe"
     if owner_state == "other backend":
         owner.exchange._backend = "other"
     control = create_control(1)

@@ -59,7 +59,7 @@ class LedgerWriter:
         previous_head, progress, control = previous.head, previous.progress, previous.state.control
         drafts = [step.draft for step in group]
         store = partial(uploader.store_steps, previous_head, drafts)
-        stored = await self._call_replicas(store)
+        stored = await self._call_replicas(store, uploader)
         records = chain_records(
             [draft.record for draft in drafts], previous_head.hash, stored.checkpoint_digests
         )
@@ -82,7 +82,7 @@ class LedgerWriter:
                     "storing the steps below model_version=%d again: %s", head.model_version, error
                 )
                 await asyncio.sleep(RETRY_DELAY_SECONDS)
-                stored = await self._call_replicas(store)
+                stored = await self._call_replicas(store, uploader)
         for scored in group:
             progress = advance_progress(progress, control, scored.state.control, scored.draft.record)
             control = scored.state.control
@@ -113,7 +113,7 @@ class LedgerWriter:
         )
         return Snapshot(head, record.epoch, planner_state, state.progress)
 
-    async def _call_replicas(self, call: Callable[[], Awaitable[T]]) -> T:
+    async def _call_replicas(self, call: Callable[[], Awaitable[T]], uploader: Uploader | None = None) -> T:
         loop = asyncio.get_running_loop()
         outage = OutageTimer("a majority of replicas", self._topology.failure_timeout_seconds, loop.time())
         try:
@@ -121,13 +121,16 @@ class LedgerWriter:
                 try:
                     return await call()
                 except UnavailableError as error:
-                    outage.observe_reachability(await self._diagnose_failure(error), loop.time())
+                    answering_count, accepting_count = await self._diagnose_failure(error)
+                    outage.observe_reachability(answering_count >= self._topology.quorum_size, loop.time())
+                    if uploader:
+                        uploader.handle_diagnosis(accepting_count >= self._topology.quorum_size, loop.time())
                 await asyncio.sleep(STORE_RETRY_DELAY_SECONDS)
         finally:
             self.pause_reason = None
 
-    async def _diagnose_failure(self, error: UnavailableError) -> bool:
-        """Set pause_reason, and return whether a majority of replicas is reachable."""
+    async def _diagnose_failure(self, error: UnavailableError) -> tuple[int, int]:
+        """Set pause_reason, and return how many replicas answer and how many of those accept steps."""
         statuses = {name: status for name, status in (await self._replicas.get_statuses()).items() if status}
         reasons = [
             f"{name}: {status.pause_reason}" for name, status in statuses.items() if status.pause_reason
@@ -135,4 +138,4 @@ class LedgerWriter:
         if self.pause_reason is None:
             logger.warning("training waits for the replicas: %s", error)
         self.pause_reason = "; ".join(reasons) or str(error)
-        return len(statuses) >= self._topology.quorum_size
+        return len(statuses), len(statuses) - len(reasons)

@@ -34,12 +34,16 @@ class _Link:
         self.client = client
         # None while the process is not usable.
         self.session_key: SessionKey | None = None
+        self.has_poll_failed = False
         self.backoff_seconds = 0.0
         self.retry_time = 0.0
 
 
 class CustodianLinks:
-    """on_change receives the session keys of the usable processes, in the order of the configuration."""
+    """on_change receives the session keys of the usable processes, in the order of the configuration.
+
+    It is also called when is_unreachable changes.
+    """
 
     def __init__(self, config: WorkerConfig, on_change: Callable[[tuple[SessionKey, ...]], None]) -> None:
         self._on_change = on_change
@@ -54,6 +58,10 @@ class CustodianLinks:
                 )
                 for each in custodian.endpoints
             ]
+
+    @property
+    def is_unreachable(self) -> bool:
+        return bool(self._links) and all(link.has_poll_failed for link in self._links)
 
     async def run(self) -> None:
         await asyncio.gather(*map(self._poll_link, self._links))
@@ -99,16 +107,21 @@ class CustodianLinks:
         timeout_seconds = CONNECT_TIMEOUT_FACTOR * CUSTODIAN_IDLE_TIMEOUT_SECONDS
         last_error = ""
         while True:
+            had_poll_failed = link.has_poll_failed
             try:
                 session_key = await link.client.call(GetSessionKey(), SessionKey, timeout_seconds)
             except GuildhallError as error:
+                link.has_poll_failed = True
                 if not link.session_key and str(error) != last_error:
                     logger.warning("%s", error)
                 last_error = str(error)
                 self._set_session_key(link, None, error)
             else:
+                link.has_poll_failed = False
                 if asyncio.get_running_loop().time() >= link.retry_time:
                     self._set_session_key(link, session_key)
+            if link.has_poll_failed != had_poll_failed:
+                self._report_change()
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     def _set_session_key(
@@ -118,4 +131,7 @@ class CustodianLinks:
             link.session_key = session_key
             if error:
                 logger.warning("%s is not used: %s", link.client.endpoint.name, error)
-            self._on_change(tuple(link.session_key for link in self._links if link.session_key))
+            self._report_change()
+
+    def _report_change(self) -> None:
+        self._on_change(tuple(link.session_key for link in self._links if link.session_key))

@@ -7,7 +7,7 @@ from guildhall.accounting.control import ControlState
 from guildhall.data.batch import Batch
 from guildhall.dataplane.arena import ExpiredHandleError, Shared
 from guildhall.dataplane.models import ModelState
-from guildhall.errors import GuildhallError
+from guildhall.errors import GuildhallError, UnavailableError
 from guildhall.learning.skill_baseline import ProbeResult, merge_probe_results
 from guildhall.scoring import jobs
 from guildhall.scoring.jobs import SharedProbe
@@ -46,7 +46,8 @@ class HostProbes:
             if received:
                 return SharedProbe(samples, self._scoring.arena.share_value(received))
             return SharedProbe(samples, await self._evaluate_probe(parent, samples))
-        except ExpiredHandleError:
+        except (ExpiredHandleError, UnavailableError):
+            # These are failures of this worker, so its members must move to another.
             raise
         except GuildhallError as error:
             logger.warning("cannot evaluate skill=%s: %s", skill, error)

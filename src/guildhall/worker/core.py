@@ -31,6 +31,7 @@ class WorkerCore:
         self.trained_epoch = 0
         self._earlier_trained_epoch = 0
         self._is_loading = True
+        self._is_custodian_unreachable = False
         self._unreachable_peers: frozenset[str] = frozenset()
         self.session_keys: tuple[SessionKey, ...] = ()
         self._sessions = sessions
@@ -71,7 +72,10 @@ class WorkerCore:
         self._sessions.invalidate_status()
         return self._send_status()
 
-    def record_session_keys(self, session_keys: tuple[SessionKey, ...]) -> list[Send]:
+    def record_session_keys(
+        self, session_keys: tuple[SessionKey, ...], is_custodian_unreachable: bool = False
+    ) -> list[Send]:
+        self._is_custodian_unreachable = is_custodian_unreachable
         self.session_keys = session_keys
         self._sessions.invalidate_status()
         return self._send_status()
@@ -111,6 +115,7 @@ class WorkerCore:
             is_loading=self._is_loading,
             unreachable_peers=self._unreachable_peers,
             session_keys=self.session_keys,
+            is_custodian_unreachable=self._is_custodian_unreachable,
         )
         if status == self._sent_status:
             return []

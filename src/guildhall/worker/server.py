@@ -83,9 +83,7 @@ class WorkerServer:
             scoring=scoring,
             passes=passes,
             runner=self.runner,
-            custodians=CustodianLinks(
-                config, lambda keys: self._perform_actions(self._core.record_session_keys(keys))
-            ),
+            custodians=CustodianLinks(config, self._handle_custodian_change),
         )
         self._trainer: EpochTrainer | None = None
         self._loading: asyncio.Task[None] | None = None
@@ -254,6 +252,10 @@ class WorkerServer:
         self._perform_actions(self._core.record_unreachable_peers(self._components.peers.unreachable_names))
         if self._trainer and failure_reason is not None:
             self._trainer.handle_peer_failure(name, failure_reason)
+
+    def _handle_custodian_change(self, session_keys: tuple[step_messages.SessionKey, ...]) -> None:
+        is_unreachable = self._components.custodians.is_unreachable
+        self._perform_actions(self._core.record_session_keys(session_keys, is_unreachable))
 
     def _list_planned_member_ids(self) -> set[str]:
         return self._trainer.list_planned_member_ids() if self._trainer else set()
