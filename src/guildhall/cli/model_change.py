@@ -69,6 +69,7 @@ async def _change_ledger(
                 return view.control, True
             print("The ledger needs no change.")
             return view.control, False
+        view.control.restore.require_reconciliation()
         _print_plan(await change.create_plan(ledger.replicas, view.head, view.control))
     # The prompt blocks the event loop, so no connection may be open.
     if not is_confirmed:

@@ -78,6 +78,8 @@ async def _lead_epoch(
         parent = await ledger.replicas.get_control_state(head)
         checkpoint = await load_planner_state(ledger.replicas, head)
         basis = apply_events(parent, await leadership.read_events(parent.sequence))
+        # The open month may have been settled after the backup, and must then gain no step.
+        basis.restore.require_reconciliation()
         model = await build_next_model(head, basis)
         pins = await _begin_steps(leadership, epoch, head)
         if apply_events(parent, pins[0].events).skills != basis.skills:
