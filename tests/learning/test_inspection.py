@@ -2,6 +2,7 @@ import numpy as np
 
 from guildhall.accounting.entries import Status, create_entries
 from guildhall.accounting.standings import AGREEMENT_SCALE
+from guildhall.learning.class_statistics import ClassStatistics
 from guildhall.learning.inspection import MIN_EVIDENCE_COUNT, SampleInspector
 from guildhall.learning.sketches import (
     SKETCH_DTYPE,
@@ -132,3 +133,22 @@ def test_visits_of_a_large_batch_share_the_sketch_budget():
     token_activations = ACTIVATIONS.reshape(ROW_COUNT, 2, 48)
     data = sketch_visit(token_activations, LABELS, LABELS, 0, ROW_COUNT, np.random.default_rng(0))
     assert 0.9 < len(data) / SKETCH_DTYPE.itemsize / SKETCHES_PER_STEP < 1.1
+
+
+def test_shift_of_all_activations_does_not_make_correct_labels_disagree():
+    """In a model's first steps, the activations move further than the distance between two classes."""
+    statistics, generator = ClassStatistics(), np.random.default_rng(1)
+    offset = 30 * generator.normal(size=96)
+
+    def create_sketches(step, shift=0):
+        rows = np.arange(128 * step, 128 * (step + 1))
+        activations, labels = read_rows(rows[np.argsort(LABELS[rows])])
+        return np.frombuffer(sketch_rows(activations + offset + shift, labels, 0), SKETCH_DTYPE).copy()
+
+    for sketches in map(create_sketches, range(5)):
+        statistics.add_sketches(sketches, sketches["label"])
+    sketches = create_sketches(5, shift=3 * ACTIVATIONS[LABELS == 0].mean(axis=0))
+
+    assert statistics.check_labels(sketches, generator).mean() > 0.95
+    sketches["label"] = generator.permutation(sketches["label"])
+    assert abs(statistics.check_labels(sketches, generator).mean()) < 0.25

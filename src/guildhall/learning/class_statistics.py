@@ -5,7 +5,7 @@ from numpy.typing import NDArray
 
 from guildhall.accounting.standings import Floats
 from guildhall.data.batch import IntArray
-from guildhall.learning.sketches import SKETCH_WIDTH, Sketches
+from guildhall.learning.sketches import SKETCH_WIDTH, VALIDATION_INDEX, Sketches
 
 # Tasks and classes beyond these counts share statistics.
 TASK_COUNT = 256
@@ -16,6 +16,10 @@ COVARIANCE_HORIZON = 2048
 WHITENING_INTERVAL_STEPS = 8
 # A label is tested only against class means that cover at least this many sketches.
 MIN_MEAN_COUNT = 4
+# They must also cover this many steps, because an untrained model separates members instead of classes.
+MIN_MEAN_STEP_COUNT = 2
+# This many residuals of zero are added to those of a step, so that a few imply no shift.
+SHIFT_PRIOR_COUNT = 4
 # Added to each variance, relative to their mean, so that whitening does not amplify rounding errors.
 VARIANCE_OFFSET = 1e-3
 
@@ -24,6 +28,16 @@ Matrix = NDArray[np.float32]
 
 def get_class_indexes(tasks: IntArray, labels: IntArray) -> IntArray:
     return (tasks * 97 + labels) % CLASS_COUNT
+
+
+def _estimate_shifts(residuals: Matrix, groups: IntArray) -> Matrix:
+    """Return for each row the mean of the other residuals in its group.
+
+    One step can move all activations further than the classes are apart, and the class means lag behind.
+    """
+    _, indexes, counts = np.unique(groups, return_inverse=True, return_counts=True)
+    sums = (indexes == np.arange(len(counts))[:, None]).astype(np.float32) @ residuals
+    return np.asarray((sums[indexes] - residuals) / (counts[indexes, None] + SHIFT_PRIOR_COUNT), np.float32)
 
 
 class ClassStatistics:
@@ -51,9 +65,13 @@ class ClassStatistics:
         class_indexes = get_class_indexes(sketches["task"], np.stack([sketches["label"], other_labels]))
         own_means, other_means = self._class_means.take(class_indexes, axis=0)
         directions = (own_means - other_means) @ (self.whitening @ self.whitening)
-        signs = np.sign(np.vecdot(sketches["vector"] - (own_means + other_means) / 2, directions))
         # A count includes the mean at which its class started.
         is_known = (self._class_counts[class_indexes, 0] > MIN_MEAN_COUNT).all(axis=0)
+        is_known &= self._step_count >= MIN_MEAN_STEP_COUNT
+        # The validation samples are sketched at another model version than the members'.
+        groups = 2 * tasks + (sketches["member_index"] == VALIDATION_INDEX)
+        shifts = _estimate_shifts(sketches["vector"] - own_means, np.where(is_known, groups, -1))
+        signs = np.sign(np.vecdot(sketches["vector"] - shifts - (own_means + other_means) / 2, directions))
         return np.asarray(signs * is_known, np.float64)
 
     def add_sketches(self, sketches: Sketches, class_indexes: IntArray) -> Matrix:
