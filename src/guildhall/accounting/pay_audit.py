@@ -66,7 +66,7 @@ class PayAuditor:
                 f"step={record.step}: entry of member_id={list(self._allocation.quotas)[row]!r} has "
                 f"discount={entries['discount'][row]}; expected {discounts[row]}"
             )
-        self._standings = advance_standings(self._standings, entries)
+        self._standings = advance_standings(self._standings, entries, record.format_version)
 
     def verify_months(
         self, months: Sequence[Month], settlements: Iterable[Settlement], latest: ControlState | None = None
