@@ -27,8 +27,7 @@ def train_steps(run, max_step_count=20_000):
     return run.version - version
 
 
-@pytest.fixture
-def run():
+def create_run():
     run = Run()
     for member_id in (f"member-{index}" for index in range(MEMBER_COUNT)):
         if member_id not in run.control.members:
@@ -38,6 +37,11 @@ def run():
             events.NodeDataChanged(member_id, "extra", 100, member_id),
         )
     return run
+
+
+@pytest.fixture
+def run():
+    return create_run()
 
 
 @pytest.mark.parametrize(

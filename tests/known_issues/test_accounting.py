@@ -1,0 +1,48 @@
+"""The README's known issues of discounts, quotas and resumptions."""
+
+import pytest
+
+from guildhall.accounting import events
+from guildhall.accounting.entries import Reason
+from guildhall.accounting.quotas import count_distinct_samples
+from tests.accounting.test_attendance import create_run, set_reasons, train_steps
+from tests.accounting.test_dataset_priority import (
+    COPIER_ID,
+    MODEL_CHANGE,
+    THIRD_ID,
+    apply_after_copy,
+    create_report,
+)
+from tests.accounting.test_discounts import History
+from tests.accounting.test_quotas import allocate_samples, create_member
+
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in the README")
+
+
+def test_copy_that_is_first_reported_at_a_model_change_does_not_displace_a_resized_original():
+    reports = create_report(COPIER_ID, "new", 600), create_report(THIRD_ID, "new", 600)
+    control = apply_after_copy([MODEL_CHANGE, *reports])
+    assert count_distinct_samples(control.list_enrolled_members())[2] == 600
+
+
+def test_resumption_by_a_member_stops_when_the_other_members_prove_to_be_offline():
+    run = create_run()
+    set_reasons(run, Reason.NONE, 0)
+    train_steps(run)
+    run.append_changes(events.NodeDataChanged("member-0", "extra", 101, "appended"))
+    train_steps(run, 1)
+    set_reasons(run, Reason.LATE, 9)
+    assert train_steps(run) == 0
+
+
+def test_one_visit_is_too_little_evidence_for_a_norm_discount():
+    history = History()
+    history.add_steps(1, update_norm=0.018)
+    assert history.plan_discounts()[0] == 0
+
+
+def test_equal_members_have_equal_quotas_whatever_their_order_of_admission():
+    quotas, _ = allocate_samples(
+        [create_member(index, 1000, 1000) for index in range(4)], target_batch_size=42
+    )
+    assert len(set(quotas)) == 1
