@@ -118,7 +118,7 @@ def complete_new_model(model: ModelSpec) -> ModelSpec:
 
 def complete_existing_model(model: ModelSpec, previous: ModelSpec) -> ModelSpec:
     """Return model with the options, revision and default task that were added when previous was created."""
-    model = complete_options(carry_default_task(model, previous), previous.options)
+    model = complete_options(carry_default_task(model, previous), previous.options, previous.has_masked_task)
     return pin_revision(model) if model.revision else replace(model, revision=previous.revision)
 
 
