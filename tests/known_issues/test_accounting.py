@@ -36,8 +36,9 @@ def test_resumption_by_a_member_stops_when_the_other_members_prove_to_be_offline
 
 
 def test_one_visit_is_too_little_evidence_for_a_norm_discount():
-    history = History()
+    history = History(trunk_norm=0.005)
     history.add_steps(1, update_norm=0.018)
+    history.add_steps(2, update_norm=0)
     assert history.plan_discounts()[0] == 0
 
 
