@@ -38,11 +38,18 @@ _DENY_ALL = DenyAll()
 
 
 def find_reason_without_visit(
-    control: ControlState, member: Member, step: int, period: int = 1, has_slow_nodes: bool = False
+    control: ControlState,
+    member: Member,
+    step: int,
+    period: int = 1,
+    has_slow_nodes: bool = False,
+    *,
+    is_aligned: bool = False,
 ) -> Reason:
     """Return why step, which pinned control, does not visit member, or Reason.NONE if it does.
 
     has_slow_nodes means that its last visit overran, and that the leader does not try another yet.
+    is_aligned means that the leader visits the expensive members together, so that they form a minimum group.
     """
     rules = member.profile.rules
     if withholding_reason := member.withholding_reason:
@@ -54,7 +61,8 @@ def find_reason_without_visit(
     if step % period:
         return Reason.NOT_DUE
     # The offset spreads the expensive members over the due steps.
-    if rules and (step // period + member.index) % compute_profile_interval(control, rules):
+    offset = 0 if is_aligned else member.index
+    if rules and (step // period + offset) % compute_profile_interval(control, rules):
         return Reason.PROFILE_COST
     return Reason.SLOW_NODES if has_slow_nodes else Reason.NONE
 
@@ -66,15 +74,19 @@ def compute_profile_interval(control: ControlState, rules: Iterable[Rule]) -> in
     the rest delay it. N is a power of 2, so the steps of a longer interval are among those of every shorter
     one, and alternating between profiles gains a member no steps. See journal/profile-cost.md.
     """
-    sample_count = sum(
-        max(MIN_RULE_SAMPLE_COUNT, control.skills[rule.skill].sample_count)
-        for rule in rules
-        if isinstance(rule, SkillRule)
-    )
+    sample_count = count_probe_samples(control, rules)
     interval = 1
     while interval * control.policy.probe_sample_budget**2 < sample_count**2:
         interval *= 2
     return interval
+
+
+def count_probe_samples(control: ControlState, rules: Iterable[Rule]) -> int:
+    return sum(
+        max(MIN_RULE_SAMPLE_COUNT, control.skills[rule.skill].sample_count)
+        for rule in rules
+        if isinstance(rule, SkillRule)
+    )
 
 
 def compute_max_periods(policy: TrainingPolicy, quotas: Integers, step: int) -> Integers:

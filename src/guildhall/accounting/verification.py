@@ -66,7 +66,7 @@ def verify_entries(record: StepRecord, entries: Entries, control: ControlState) 
     for member, violation in zip(members, violations, strict=True):
         if violation:
             raise IntegrityError(f"step={record.step}: entry of member_id={member.member_id!r} {violation}")
-    _verify_schedule(record.step, entries, members, control)
+    _verify_schedule(record, entries, members, control)
     if record.format_version > 1 and entries["is_migrated"].any():
         raise IntegrityError(f"step={record.step} has is_migrated in format_version={record.format_version}")
     _verify_exclusions(record.step, entries, members)
@@ -98,14 +98,23 @@ def verify_fingerprints(
         )
 
 
-def _verify_schedule(step: int, entries: Entries, members: list[Member], control: ControlState) -> None:
+def _verify_schedule(
+    record: StepRecord, entries: Entries, members: list[Member], control: ControlState
+) -> None:
+    step = record.step
     if (exponent := int(entries["period_exponent"].max(initial=0))) >= MAX_PERIOD.bit_length():
         raise IntegrityError(f"{step=} has period_exponent={exponent}; the longest period is {MAX_PERIOD}")
     periods = get_periods(entries)
     is_unscheduled = np.isin(entries["reason"], (Reason.NOT_DUE, Reason.PROFILE_COST)) | (step % periods > 0)
+    # From format version 4 on, a step may use no offsets; the choice is the same for all members.
+    is_aligned = record.format_version >= 4 and all(
+        find_reason_without_visit(control, members[row], step, int(periods[row]), is_aligned=True)
+        == Reason.PROFILE_COST
+        for row in np.flatnonzero(entries["reason"] == Reason.PROFILE_COST).tolist()
+    )
     for row in np.flatnonzero(is_unscheduled).tolist():
         period = int(periods[row])
-        reason = find_reason_without_visit(control, members[row], step, period)
+        reason = find_reason_without_visit(control, members[row], step, period, is_aligned=is_aligned)
         if entries["reason"][row] != reason or entries["sample_count"][row]:
             raise IntegrityError(
                 f"{step=}: entry of member_id={members[row].member_id!r} with {period=} has "
