@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from guildhall.accounting import events
-from guildhall.accounting.profiles import DenyAll
+from guildhall.accounting.profiles import DenyAll, MaxSkillGain
 from guildhall.formats.weights import Checkpoint
 from guildhall.formats.wire.step_messages import SessionKey, WorkerStatus
 from guildhall.orchestrator.durations import MIN_VISIT_COUNT, Visits
@@ -97,6 +97,17 @@ def test_distant_members_get_periods_only_if_the_others_keep_their_group(protect
         membership.pool.durations.record_step(visits, 0.7)
     (plan,) = build_plans(membership, [1024])
     assert any(plan.period_exponents) == has_periods
+
+
+@pytest.mark.parametrize(("member_count", "expected_counts"), [(40, [40, 0, 0, 0]), (62, [32] * 4)])
+def test_expensive_members_are_visited_together_only_if_their_group_needs_it(member_count, expected_counts):
+    edits = [events.ProfileEdited(f"member-{index}", 1, (MaxSkillGain("skill"),)) for index in range(40)]
+    membership = create_membership(
+        ["protected"] * member_count, events.SkillRegistered("skill", "1" * 64, 1024), *edits
+    )
+    plans = build_plans(membership, range(4))
+    assert [plan.reasons.count(0) for plan in plans] == expected_counts
+    assert plans[0].session_key == SESSION_KEY
 
 
 def test_member_is_not_ready_while_it_is_withheld_or_lacks_a_custodian():

@@ -4,12 +4,16 @@ import random
 from collections.abc import Iterator
 
 import numpy as np
-from numpy.typing import NDArray
 
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.discounts import compute_discounts
 from guildhall.accounting.entries import Reason
-from guildhall.accounting.schedule import compute_max_periods, compute_step_quotas, find_reason_without_visit
+from guildhall.accounting.schedule import (
+    compute_max_periods,
+    compute_profile_interval,
+    compute_step_quotas,
+    find_reason_without_visit,
+)
 from guildhall.accounting.validation_draw import create_draw
 from guildhall.formats.wire.step_messages import AssignMembers, MemberState, StartStep, StepKey
 from guildhall.learning.update import get_learning_rate
@@ -18,7 +22,7 @@ from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.periods import choose_periods
 from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.step import PlannerState
-from guildhall.protection.planning import Flags, plan_shares
+from guildhall.protection.planning import Flags, ReadyNodes, plan_shares
 
 # A local visit saves a round trip but moves more bytes. It is used from this round trip on, if that is also
 # this fraction of a step.
@@ -26,6 +30,8 @@ MIN_LOCAL_SECONDS = 0.025
 MIN_LOCAL_STEP_FRACTION = 0.2
 # Stands in for the step's duration until one is measured. It only scales the periods that are kept.
 UNKNOWN_STEP_SECONDS = 1.0
+# The steps over which the two ways to schedule expensive profiles are compared.
+ALIGNMENT_STEP_COUNT = 16
 
 
 class Planner:
@@ -38,6 +44,9 @@ class Planner:
         self._estimate = membership.pool.durations
         self._period_exponents = period_exponents
         self._draw_generator = draw_generator
+        self._is_aligned = False
+        # Membership replaces its nodes whenever they or the control state change.
+        self._alignment_nodes: ReadyNodes | None = None
 
     def build_plan(
         self, step: int, committed_version: int, reduced: tuple[int, PlannerState], now: float
@@ -61,7 +70,8 @@ class Planner:
         self._period_exponents = np.log2(periods).astype(np.uint8).tobytes()
         quotas[indexes] = compute_step_quotas(base_quotas, periods[indexes], step)
         min_local_seconds = max(MIN_LOCAL_SECONDS, MIN_LOCAL_STEP_FRACTION * estimate.step_seconds)
-        reasons = _list_reasons(control, step, periods, estimate.find_slow_members(now))
+        self._update_alignment()
+        reasons = _list_reasons(control, step, periods, estimate.find_slow_members(now), self._is_aligned)
         is_visited = np.frombuffer(reasons, np.uint8) == Reason.NONE
         estimate.record_plan(is_visited, now)
         nodes = self._membership.nodes
@@ -99,6 +109,27 @@ class Planner:
         spec, visit_quotas = membership.control.manifest.model, quotas * (membership.visit_quotas > 0)
         return plan_shares(spec, membership.nodes, visit_quotas, discounts).can_contribute
 
+    def _update_alignment(self) -> None:
+        """Visit the members with expensive profiles in the same steps if more updates then have a group."""
+        membership = self._membership
+        if membership.nodes is self._alignment_nodes:
+            return
+        self._alignment_nodes, control = membership.nodes, membership.control
+        intervals = np.array(
+            [compute_profile_interval(control, each.profile.rules) for each in control.members.values()]
+        )
+        zeros = np.zeros_like(intervals)
+
+        def count_updates(offsets: Integers) -> int:
+            is_due = (np.arange(ALIGNMENT_STEP_COUNT)[:, None] + offsets) % intervals == 0
+            return sum(
+                int(self._find_contributors(each, zeros).sum()) for each in is_due * membership.visit_quotas
+            )
+
+        self._is_aligned = bool((intervals > 1).any()) and count_updates(zeros) > count_updates(
+            np.arange(len(zeros))
+        )
+
     def _choose_periods(
         self, step: int, quotas: Integers, discounts: Integers, step_seconds: float
     ) -> Integers:
@@ -135,10 +166,12 @@ class Planner:
         return True
 
 
-def _list_reasons(control: ControlState, step: int, periods: Integers, is_slow: NDArray[np.bool_]) -> bytes:
+def _list_reasons(
+    control: ControlState, step: int, periods: Integers, is_slow: Flags, is_aligned: bool
+) -> bytes:
     members = zip(control.members.values(), periods.tolist(), is_slow.tolist(), strict=True)
     return bytes(
-        find_reason_without_visit(control, member, step, period, has_slow_nodes)
+        find_reason_without_visit(control, member, step, period, has_slow_nodes, is_aligned=is_aligned)
         for member, period, has_slow_nodes in members
     )
 
