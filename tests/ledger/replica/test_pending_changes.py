@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from guildhall.accounting.events import RetentionChanged, SkillRegistered, ValidationSetReplaced
+from guildhall.accounting.events import LedgerRestored, RetentionChanged, SkillRegistered, ValidationSetReplaced
 from guildhall.accounting.manifest import RetentionPolicy
 from guildhall.errors import ExpiredError, UnavailableError
 from guildhall.ledger.replica import server
@@ -67,6 +67,35 @@ def test_versions_stay_expired_when_a_policy_is_relaxed_within_one_pause(tmp_pat
         with pytest.raises(ExpiredError):
             await replicas.client.get_weights(replicas.head, 7)
 
+    run_with_replicas(tmp_path, run_scenario)
+
+
+def test_model_that_a_restore_lost_is_no_pending_repair_while_a_replica_is_down(tmp_path, monkeypatch):
+    scrub_store, scrubbed_histories = server.scrub_store, []
+
+    async def record_scrub(history):
+        await scrub_store(history)
+        scrubbed_histories.append(history)
+
+    async def run_scenario(replicas):
+        async def count_complete_replicas():
+            statuses = (await replicas.client.get_statuses()).values()
+            return sum(status.pending_repair_count == 0 for status in statuses if status)
+
+        await replicas.commit_steps(9)
+        await replicas.metadata.append_change(LedgerRestored())
+        await replicas.wait_until_identical()
+        await replicas.stop_replicas(*REPLICA_NAMES)
+        for path in tmp_path.rglob("weights-3.*"):
+            path.unlink()
+        await replicas.start_replicas(*REPLICA_NAMES)
+        await replicas.wait_until_identical()
+        await replicas.stop_replicas("ledger-2")
+        scrubbed_histories.clear()
+        await wait_until_async(lambda: len(set(scrubbed_histories)) == 2 and len(scrubbed_histories) >= 4)
+        await wait_until_async(count_complete_replicas, 20)
+
+    monkeypatch.setattr(server, "scrub_store", record_scrub)
     run_with_replicas(tmp_path, run_scenario)
 
 

@@ -182,4 +182,10 @@ class Repairer:
             await self._writer.copy_blob(self._get_head(), record, kind)
         except ExpiredError:
             self._history.mark_blob_lost(model_version, kind)
+        except UnavailableError:
+            # The unreachable peer lacked the blob too. The next scrub asks again.
+            if (model_version, kind) not in self._history.lost_blobs:
+                raise
+        else:
+            self._history.lost_blobs.discard((model_version, kind))
         self._queue.damaged_blobs.discard((model_version, kind))
