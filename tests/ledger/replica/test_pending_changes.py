@@ -5,7 +5,12 @@ import shutil
 
 import pytest
 
-from guildhall.accounting.events import LedgerRestored, RetentionChanged, SkillRegistered, ValidationSetReplaced
+from guildhall.accounting.events import (
+    LedgerRestored,
+    RetentionChanged,
+    SkillRegistered,
+    ValidationSetReplaced,
+)
 from guildhall.accounting.manifest import RetentionPolicy
 from guildhall.errors import ExpiredError, UnavailableError
 from guildhall.ledger.replica import server
