@@ -1,0 +1,71 @@
+"""Open bugs of the service. Each test asserts the promised behavior."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from guildhall.accounting.events import TokenIssued
+from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.profiles import MaxUpdateNorm
+from guildhall.api.overload import MAX_WAITING_READS, OverloadError, ReadAdmission
+from guildhall.ledger.control.record_budget import measure_change
+from guildhall.ledger.store.state import advance_state, encode_snapshot
+from tests.api.test_delayed_writes import VETO, Write, create_api
+from tests.support.cluster import run_cluster
+from tests.support.coroutines import run_async
+from tests.support.replica_chain import Chain
+from tests.support.training import create_training_spec, wait_for_entry
+
+
+def expect_failure(reason):
+    return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
+
+
+@expect_failure("the operator can issue a member's token")
+@run_async
+async def test_operator_cannot_remove_a_members_veto():
+    api = await create_api(earlier_write=VETO)
+    issue = Write("POST /v1/tokens", "operator", {"role": "member", "member_id": "alder"})
+    token = (await (await api.prepare_request(issue))()).json()["token"]
+    relaxation = Write(VETO.operation, "member", {"base_version": 1, "rules": []})
+    assert not (await (await api.prepare_request(relaxation, token))()).is_success
+
+
+@expect_failure("at the minimum group, one veto withholds every update of the step")
+def test_veto_leaves_the_other_members_updates_applied(tmp_path):
+    spec = create_training_spec(8, policy=TrainingPolicy(target_batch_size=8 * 256, max_quota=256))
+    spec = replace(spec, members=tuple(replace(member, disclosure="operator") for member in spec.members))
+    with run_cluster(tmp_path, spec) as cluster, cluster.create_client("member-000") as client:
+        client.edit_profile("member-000", 0, [MaxUpdateNorm(0)])
+        step = wait_for_entry(cluster, "member-000", lambda entry: entry.status == "vetoed").step
+        entry = wait_for_entry(cluster, "member-001", lambda entry: True, step)
+    assert (entry.status, entry.reason) == ("applied", None)
+
+
+@expect_failure("every snapshot repeats a member's tokens, which its budget counts once")
+def test_record_budget_covers_the_growth_of_snapshots():
+    def measure_snapshots(*changes):
+        chain, state, byte_count = Chain(), None, 0
+        chain.append_step(*changes)
+        chain.append_steps(10)
+        for payload in chain.payloads:
+            state = advance_state(state, payload.record)
+            byte_count += len(encode_snapshot(state))
+        return byte_count
+
+    token = TokenIssued("0123456789abcdef" * 4, "member", "member-0")
+    assert measure_snapshots(token) - measure_snapshots() <= measure_change(token)
+
+
+@expect_failure("the reads of many members can fill a server's whole queue")
+@run_async
+async def test_flood_does_not_refuse_another_members_only_read():
+    is_available = asyncio.Event()
+    admission = ReadAdmission(is_available.wait)
+    # Each flooding member has 4 pending reads.
+    pending_counts = [*(1 + index % 4 for index in range(MAX_WAITING_READS)), 1]
+    reads = asyncio.gather(*map(admission.read_view, pending_counts), return_exceptions=True)
+    await asyncio.sleep(0)
+    is_available.set()
+    assert not isinstance((await reads)[-1], OverloadError)
