@@ -4,11 +4,13 @@ import pytest
 from msgspec.structs import replace
 
 from guildhall.accounting.audit import audit_export
+from guildhall.accounting.payment_file import read_payments
 from guildhall.accounting.profiles import DenyAll
 from guildhall.cli.token import TOKEN_ID_LENGTH
 from guildhall.config import AgentConfig, load_config, write_config
 from guildhall.errors import ConflictError
 from guildhall.schemas.problems import AuthenticationError
+from tests.accounting.test_reports import read_rows
 from tests.support.api import create_client
 from tests.support.cluster import create_test_spec, run_cluster, wait_for_status, wait_for_steps
 from tests.support.commands import run_guildhall
@@ -38,7 +40,9 @@ def make_changes_after_the_backup(cluster, month, leaked_token, payment_file):
     with connect_as(cluster, "treasurer") as treasurer:
         treasurer.settle_month(month, 1_250_000)
         amounts = treasurer.get_settlement(month).amounts
-        payouts = [treasurer.mark_paid(month, member_id, "Wire 1") for member_id in amounts]
+        payouts = [
+            treasurer.mark_paid(month, member_id, "Wire 1") for member_id in amounts if member_id != SILENT_ID
+        ]
     rows = (f"{payout.payout_id},{payout.amount_cents},Wire 1\n" for payout in payouts)
     payment_file.write_text("".join(["payout_id,amount_cents,payment_reference\n", *rows]))
     return payouts
@@ -72,10 +76,13 @@ def test_restore_overrides_no_later_change(tmp_path):
             treasurer.list_payouts(month)
         (tmp_path / "settled.txt").write_text(f"{month} = $12,500.00\r\n\r\n", "utf-16")
         with pytest.raises(ConflictError, match="may differ from the lost settlement"):
-            treasurer.reconcile_payments({month: 1_250_000}, [])
+            treasurer.reconcile_payments({month: 1_250_000}, read_payments(tmp_path / "paid.csv"))
+        treasurer.reconcile_payments({month: 1_250_000}, [], accept_differences=True)
         runner.run_section("Treasurer: reconcile")
         assert treasurer.list_payouts(month) == payouts
-        assert f"payout-{month}" not in (tmp_path / "payments.csv").read_text()
+        unpaid_rows = read_rows((tmp_path / "payments.csv").read_bytes())
+        amounts = treasurer.get_settlement(month).amounts
+        assert [row["member_id"] for row in unpaid_rows] == [SILENT_ID] * bool(amounts[SILENT_ID])
 
         with connect_as(cluster, TRAINING_ID) as member:
             member.confirm_profile(TRAINING_ID, 0)

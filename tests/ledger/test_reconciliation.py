@@ -85,6 +85,15 @@ async def test_lost_settlement_of_an_earlier_release_keeps_its_rule(monkeypatch,
 
 
 @run_async
+async def test_forgotten_payment_is_recorded_after_an_ordinary_settlement():
+    treasury = (await create_restored_ledger()).treasury
+    await treasury.reconcile_payments({}, [], False)
+    await treasury.settle_month(FIRST_MONTH, 1000)
+    await treasury.reconcile_payments({}, create_payments(alder=750), True)
+    assert (await treasury.request_payout(FIRST_MONTH, "birch")).amount_cents == 150
+
+
+@run_async
 async def test_clock_ends_no_month_before_the_reconciliation():
     ledger = MemoryLedger()
     await ledger.restore_from_dump()

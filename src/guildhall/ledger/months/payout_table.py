@@ -18,7 +18,8 @@ _ALLOWS_DIFFERENCES = b"recomputed"
 class PayoutTable(NamedTuple):
     # The requested or paid payouts, ordered by member_id.
     payouts: list[Payout]
-    # Whether the settlement replaces a lost one that may have covered more steps.
+    # Whether the settlement replaces a lost one that may have covered more steps. It is stored, so that
+    # it outlasts a further restore.
     allows_differences: bool
     # Holds until the next store_payments.
     is_unchanged: RevisionCondition

@@ -267,13 +267,17 @@ class Treasury:
         restored_step = restore.step or 0
         payments = [payment for payment in payments if payment.month == month]
         table, log = await read_payouts(self._store, month), None
+        is_later = month > (lost_months.last_month or month) or (
+            current.start_step > restored_step and not restore.needs_reconciliation
+        )
+        is_earlier = month < (lost_months.first_month or month) or (current.end_step or 0) < restored_step
+        if not (is_earlier or is_later):
+            table = table._replace(allows_differences=True)
         if current.is_settled:
             settlement = await self._read_settlement(month)
             if revenue_cents is not None:
                 _require_revenue(settlement, revenue_cents)
-        elif month > (lost_months.last_month or month) or (
-            current.start_step > restored_step and not restore.needs_reconciliation
-        ):
+        elif is_later:
             raise ConflictError(f"month={month} began after the restore, so it has lost no settlement")
         elif current.end_step is None:
             raise ConflictError(f"month={month} is open; end it with `guildhall month end` first")
@@ -282,8 +286,6 @@ class Treasury:
         else:
             log = await read_adjustments(self._store, month)
             settlement = await self._recompute_settlement(view, current, revenue_cents, log, payments)
-            was_open = month >= (lost_months.first_month or month) and current.end_step >= restored_step
-            table = table._replace(allows_differences=was_open)
         for payment in payments:
             view.control.get_member(payment.member_id)
         return MonthReconciliation(
