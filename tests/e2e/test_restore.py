@@ -137,6 +137,8 @@ def test_training_resumes_after_a_restore_from_before_a_model_change(tmp_path):
             """
         )
         assert result.returncode == 0, result.stderr
+        with pytest.raises(AssertionError, match="restore reconcile"):
+            change_model(sequence_length=48)
         with connect_as(cluster, "treasurer") as treasurer:
             treasurer.reconcile_payments({}, [])
         wait_for_applied_entry()

@@ -35,7 +35,11 @@ async def test_operator_cannot_remove_a_members_veto():
 @expect_failure("at the minimum group, one veto withholds every update of the step")
 def test_veto_leaves_the_other_members_updates_applied(tmp_path):
     spec = create_training_spec(8, policy=TrainingPolicy(target_batch_size=8 * 256, max_quota=256))
-    spec = replace(spec, members=tuple(replace(member, disclosure="operator") for member in spec.members))
+    members = (
+        replace(member, disclosure="operator", nodes=(replace(member.nodes[0], sample_count=10**6),))
+        for member in spec.members
+    )
+    spec = replace(spec, members=tuple(members), worker_count=1)
     with run_cluster(tmp_path, spec) as cluster, cluster.create_client("member-000") as client:
         client.edit_profile("member-000", 0, [MaxUpdateNorm(0)])
         step = wait_for_entry(cluster, "member-000", lambda entry: entry.status == "vetoed").step
