@@ -36,6 +36,8 @@ MAX_ROUND_TRIP_SECONDS = 2.0
 MAX_ALLOWANCE_COUNT = 3.0
 # A member with slow nodes is visited so rarely that its overruns take this fraction of the time.
 MAX_OVERRUN_SHARE = 0.15
+# Timeouts alone raise the typical visit at most to this, or in proportion to larger quotas.
+MAX_PRESUMED_VISIT_SECONDS = 10.0
 
 
 class Visits(NamedTuple):
@@ -44,7 +46,7 @@ class Visits(NamedTuple):
     member_indexes: Integers
     worker_indexes: Integers
     periods: Integers
-    # In this step.
+    # The samples that the node processes in this step: without excluded ones, and with its own probes.
     quotas: Integers
     visit_seconds: Floats
     round_trip_seconds: Floats
@@ -67,6 +69,7 @@ class DurationEstimate:
         # Without the round trip, and for a visit of period 1.
         self._work_seconds = np.zeros(0)
         self._typical_work_seconds = 0.0
+        self._seconds_per_sample = 0.0
         self._queued_work_seconds = 0.0
         self._round_trip_history = np.zeros((0, ROUND_TRIP_COUNT))
         self._work_history = np.zeros((0, RECENT_COUNT))
@@ -117,10 +120,7 @@ class DurationEstimate:
             self._record_round_trips(indexes[is_measured], visits.round_trip_seconds[is_measured])
         round_trips = self.round_trip_seconds[indexes]
         work_seconds = np.maximum(visits.visit_seconds - round_trips, 1e-6)
-        if is_measured.any():
-            self.typical_visit_seconds = _compute_quantile(visits.visit_seconds[is_measured])
-            self._typical_work_seconds = _compute_quantile(work_seconds[is_measured])
-            self._queued_work_seconds = _compute_quantile(work_seconds[is_measured], QUEUEING_QUANTILE)
+        self._record_typical_visit(visits, work_seconds, is_measured)
         allowances = self._compute_allowances(visits, work_seconds)
         history = _append_column(
             self._work_history,
@@ -144,6 +144,25 @@ class DurationEstimate:
             own_seconds = min(step_seconds, (step_seconds - longest_seconds) / (1 - HIDDEN_SHARE))
             self._step_durations.append(max(own_seconds, self.typical_visit_seconds))
 
+    def _record_typical_visit(
+        self, visits: Visits, work_seconds: Floats, is_measured: NDArray[np.bool_]
+    ) -> None:
+        """A visit without samples says nothing about the others. If all of those time out, timeouts grow."""
+        has_samples = visits.quotas > 0
+        if (is_included := is_measured & has_samples).any():
+            self.typical_visit_seconds = _compute_quantile(visits.visit_seconds[is_included])
+            self._typical_work_seconds = _compute_quantile(work_seconds[is_included])
+            self._queued_work_seconds = _compute_quantile(work_seconds[is_included], QUEUEING_QUANTILE)
+            self._seconds_per_sample = self._typical_work_seconds / _compute_quantile(
+                visits.quotas[is_included]
+            )
+        elif has_samples.any():
+            scaled_seconds = self._seconds_per_sample * _compute_quantile(visits.quotas[has_samples])
+            max_seconds = max(MAX_PRESUMED_VISIT_SECONDS, scaled_seconds)
+            seconds = min(_compute_quantile(work_seconds[has_samples]), max_seconds)
+            self.typical_visit_seconds = max(self.typical_visit_seconds, seconds)
+            self._typical_work_seconds = max(self._typical_work_seconds, seconds)
+
     def _record_round_trips(self, indexes: Integers, seconds: Floats) -> None:
         history = _append_column(self._round_trip_history, indexes, seconds)
         self.round_trip_seconds[indexes] = _find_minima(history).clip(max=MAX_ROUND_TRIP_SECONDS)
@@ -157,7 +176,8 @@ class DurationEstimate:
         typical_seconds = np.maximum(
             self._typical_work_seconds, (medians * (counts > 1))[visits.worker_indexes]
         )
-        sizes = np.maximum(1, visits.quotas / _compute_quantile(visits.quotas))
+        sample_counts = visits.quotas[visits.quotas > 0]
+        sizes = np.maximum(1, visits.quotas / _compute_quantile(sample_counts)) if len(sample_counts) else 1
         return np.asarray(ALLOWANCE_FACTOR * typical_seconds * sizes + ALLOWANCE_MARGIN_SECONDS)
 
 

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 
 from guildhall.accounting.control import ControlState, apply_events
+from guildhall.accounting.entries import Entries, Reason
 from guildhall.accounting.events import Event
 from guildhall.accounting.groups import describe_minimum_group
 from guildhall.accounting.profiles import DenyAll
@@ -22,6 +23,7 @@ from guildhall.formats.wire.step_messages import (
 )
 from guildhall.orchestrator.assignment import Shards, assign_members, list_candidates, should_reassign
 from guildhall.orchestrator.code_agreement import describe_code_mismatch
+from guildhall.orchestrator.durations import Integers
 from guildhall.orchestrator.layout import group_workers, list_dedicated_coordinators
 from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.workers import WorkerPool
@@ -29,6 +31,8 @@ from guildhall.protection.planning import Flags, choose_session_key, find_ready_
 from guildhall.transport.routes import Readiness, Route, Router
 
 REBALANCE_INTERVAL_SECONDS = 1.0
+# Training pauses once this many consecutive updates of every member that can contribute were invalid.
+MAX_INVALID_UPDATE_COUNT = 64
 
 
 class Membership:
@@ -54,6 +58,9 @@ class Membership:
         self.is_ready = np.zeros(0, bool)
         # The quota of allocation, or 0 if no step visits the member.
         self.visit_quotas = np.zeros(0, np.int64)
+        self._can_contribute = np.zeros(0, bool)
+        # Since the nodes or the control state last changed.
+        self._invalid_counts = np.zeros(0, np.int64)
         self._node_pause_reason: str | None = None
         self._node_control: ControlState | None = None
         self._node_inputs: tuple[list[WorkerStatus], SessionKey | None] = ([], None)
@@ -107,9 +114,23 @@ class Membership:
 
     def can_start_step(self, now: float) -> bool:
         has_warm_worker = bool(self._readiness and self._warm_names)
-        return has_warm_worker and not self.pool.is_discovering(now) and self.get_pause_reason(now) is None
+        return has_warm_worker and not self.pool.is_discovering(now) and not self._get_abort_reason(now)
 
     def get_pause_reason(self, now: float) -> str | None:
+        return self._get_abort_reason(now) or self.describe_invalid_updates()
+
+    def describe_invalid_updates(self) -> str | None:
+        """This reason aborts no step, because the next epoch would count from zero."""
+        counts = self._invalid_counts[self._can_contribute]
+        if len(counts) and counts.min() >= MAX_INVALID_UPDATE_COUNT:
+            return (
+                f"the last {MAX_INVALID_UPDATE_COUNT} updates of every member were invalid, so the model has "
+                "diverged or all nodes are faulty; correct the policy and run "
+                "`guildhall model change --reset-weights`, or repair and restart the agents"
+            )
+        return None
+
+    def _get_abort_reason(self, now: float) -> str | None:
         if reason := self.control.pause_reason:
             return reason
         if not self.pool.connected_names:
@@ -120,6 +141,11 @@ class Membership:
             return reason
         self._update_nodes(now)
         return None if self.pool.is_discovering(now) else self._node_pause_reason
+
+    def record_entries(self, entries: Entries) -> None:
+        indexes, is_invalid = entries["member_index"], entries["reason"] == Reason.INVALID
+        self._invalid_counts[indexes[is_invalid]] += 1
+        self._invalid_counts[indexes[~is_invalid & (entries["sample_count"] > 0)]] = 0
 
     def list_statuses(self) -> list[WorkerStatus]:
         """Return those of the workers that train in this epoch, or of all before training starts."""
@@ -149,18 +175,19 @@ class Membership:
         quotas = np.array([self.allocation.quotas.get(member.member_id, 0) for member in members], np.int64)
         is_allowed &= np.array([DenyAll() not in member.profile.rules for member in members], bool)
         self.visit_quotas = quotas * is_allowed
-        self._node_pause_reason = self._describe_missing_nodes(quotas > 0)
+        # Only steps can change a discount that follows from a standing, so that must cause no pause.
+        discounts = np.zeros_like(quotas)
+        discounts[self.allocation.member_indexes] = self.allocation.size_discounts
+        plan = plan_shares(self.control.manifest.model, nodes, self.visit_quotas, discounts)
+        self._can_contribute, self._invalid_counts = plan.can_contribute, np.zeros_like(quotas)
+        self._node_pause_reason = self._describe_missing_nodes(quotas > 0, discounts)
 
-    def _describe_missing_nodes(self, has_data: Flags) -> str | None:
-        """Only steps can change a discount that follows from a standing, so that causes no pause."""
+    def _describe_missing_nodes(self, has_data: Flags, discounts: Integers) -> str | None:
         nodes, spec = self.nodes, self.control.manifest.model
         is_connected = has_data & (nodes.has_plain_node | nodes.has_share_node)
         if not is_connected.any():
             return "no member has a connected agent with data"
-        discounts = np.zeros_like(self.visit_quotas)
-        discounts[self.allocation.member_indexes] = self.allocation.size_discounts
-        plan = plan_shares(spec, nodes, self.visit_quotas, discounts)
-        if plan.is_minimum_expected or nodes.has_consenting_node[has_data].any():
+        if self._can_contribute.any() or nodes.has_consenting_node[has_data].any():
             return None
         if not nodes.session_key and not nodes.has_plain_node[has_data].any():
             return (

@@ -104,6 +104,7 @@ class Pipeline:
             and now >= self._pacer.get_next_begin_time()
             and self._pacer.has_capacity(self._count_unreduced_steps(), len(self._pending), len(self._scored))
             and self.membership.can_start_step(now)
+            and not self.membership.describe_invalid_updates()
             and not describe_convergence(
                 self.committed.progress, self.membership.control, self.membership.is_ready
             )
@@ -266,6 +267,7 @@ class Pipeline:
         self._pool.durations.reset_round_trips(member_indexes[reasons == Reason.NO_CUSTODIAN])
         self._pool.warm_up.absent_member_indexes = set(member_indexes[reasons == Reason.ABSENT].tolist())
         self._pool.group_gate.record_step(step.entries, step.group_counts, is_withheld=step.is_withheld)
+        self.membership.record_entries(step.entries)
         self._pacer.record_reduction(is_productive=bool((step.entries["status"] == Status.APPLIED).any()))
         self._on_stage_end(step.key.step, "reduce")
         self._pool.slow_hosts.record_step(self.membership.hosts, now)

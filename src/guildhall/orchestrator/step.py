@@ -6,10 +6,11 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from guildhall.accounting.control import ControlState
-from guildhall.accounting.entries import Status
+from guildhall.accounting.entries import Entries, Reason, Status
 from guildhall.accounting.events import Event
 from guildhall.accounting.groups import GroupCounts, add_group_counts, withhold_entries
 from guildhall.accounting.records import CHECKPOINT_INTERVAL, StepRecord
+from guildhall.accounting.schedule import count_probe_samples
 from guildhall.accounting.skill_totals import SkillTotals, advance_skill_totals
 from guildhall.accounting.validation_draw import HALF_DIFFERENCE_DTYPE
 from guildhall.errors import IntegrityError
@@ -19,7 +20,7 @@ from guildhall.formats.wire.step_messages import HostResult, ShardScores, ShardU
 from guildhall.learning.inspection import SampleInspector
 from guildhall.learning.update import advance_planner_state
 from guildhall.orchestrator.assignment import Shards
-from guildhall.orchestrator.durations import Visits
+from guildhall.orchestrator.durations import Integers, Visits
 
 
 @dataclass(frozen=True)
@@ -140,11 +141,24 @@ class PendingStep:
             member_indexes=member_indexes,
             worker_indexes=entries["worker_index"][rows].astype(np.int64),
             periods=get_periods(entries)[rows],
-            quotas=np.array(self._plan.quotas, np.int64)[member_indexes],
+            quotas=self._count_processed_samples(entries[rows]),
             visit_seconds=visit_seconds[rows],
             round_trip_seconds=round_trips[rows],
             round_trip_counts=np.where(np.frombuffer(self._plan.local_flags, bool)[member_indexes], 1, 2),
         )
+
+    def _count_processed_samples(self, entries: Entries) -> Integers:
+        """A node that sends shares also evaluates its member's probes within the visit."""
+        control = self._pin.control
+        counts = np.array(self._plan.quotas, np.int64)[entries["member_index"]] - entries["excluded_count"]
+        if self._plan.session_key:
+            members = list(control.members.values())
+            # A late entry does not name its node.
+            may_send_shares = (entries["is_protected"] > 0) | (entries["reason"] == Reason.LATE)
+            for row in np.flatnonzero(may_send_shares & (counts > 0)).tolist():
+                if rules := members[entries["member_index"][row]].profile.rules:
+                    counts[row] += count_probe_samples(control, rules)
+        return np.asarray(counts, np.int64)
 
     def get_sketches(self) -> bytes:
         return b"" if self.is_withheld else b"".join(self._updates[name].sketches for name in self._shards)

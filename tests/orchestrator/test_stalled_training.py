@@ -1,0 +1,78 @@
+"""A wrong estimate of the visits heals, and a model that accepts no update pauses training."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from guildhall.accounting import events
+from guildhall.accounting.entries import Reason, create_entries
+from guildhall.accounting.profiles import MaxSkillGain
+from guildhall.orchestrator.durations import DurationEstimate, Visits
+from guildhall.orchestrator.step import PendingStep
+from guildhall.worker.timers import TimerSettings
+from tests.orchestrator.test_minimum_group import NOW, apply_changes, build_plans, create_membership
+
+ONES = np.ones(2, np.int64)
+
+
+def run_visits(estimate, sample_counts, required_seconds):
+    """Record one step of two members, and return the timeouts that the worker gave them."""
+    estimate.add_members(2)
+    settings = TimerSettings(1.0, 10.0, 0.001)
+    settings.start_step(SimpleNamespace(typical_visit_seconds=estimate.typical_visit_seconds, batch_size=64))
+    expected = estimate.estimate_visit_seconds(ONES)
+    timeouts = np.array(
+        [settings.compute_timers(each, 0.001, is_local=True, period=1).timeout_seconds for each in expected]
+    )
+    seconds, round_trips = np.minimum(required_seconds, timeouts), 0.001 * (required_seconds < timeouts)
+    estimate.record_step(
+        Visits(np.arange(2), 0 * ONES, ONES, sample_counts * ONES, seconds, round_trips), None
+    )
+    return timeouts
+
+
+def test_timeouts_recover_after_every_visit_has_missed_them():
+    estimate = DurationEstimate()
+    for _ in range(5):
+        run_visits(estimate, 32, 1.0)
+    timeouts = [run_visits(estimate, 2048, 64.0).min() for _ in range(6)]
+    assert timeouts[0] < 64 < timeouts[-1]
+    assert not estimate.overrun_seconds.any()
+
+
+def test_nodes_that_never_answer_raise_the_timeouts_only_to_a_bound():
+    estimate = DurationEstimate()
+    run_visits(estimate, 32, 0.05)
+    assert max(run_visits(estimate, 32, np.inf).max() for _ in range(50)) <= 40
+
+
+@pytest.mark.parametrize("used_count", [0, 1])
+def test_excluded_samples_of_one_member_do_not_make_another_slow(used_count):
+    estimate, sample_counts = DurationEstimate(), np.array([used_count, 32])
+    for _ in range(10):
+        assert run_visits(estimate, sample_counts, 0.002 + 0.1 * sample_counts)[1] > 3.3
+        assert not estimate.overrun_seconds.any()
+
+
+def test_size_of_a_visit_has_a_protected_nodes_probes_and_no_excluded_samples():
+    edits = [events.ProfileEdited(f"member-{index}", 1, (MaxSkillGain("skill"),)) for index in range(3)]
+    membership = create_membership(["protected"] * 32, events.SkillRegistered("skill", "1" * 64, 256), *edits)
+    step = PendingStep(*build_plans(membership, [0]), SimpleNamespace(control=membership.control), {}, ())
+    entries = create_entries(4)
+    entries["member_index"], entries["is_protected"] = range(4), [1, 0, 1, 1]
+    entries["excluded_count"] = [0, 0, 32, 10]
+    assert step._count_processed_samples(entries).tolist() == [288, 32, 0, 22]
+
+
+@pytest.mark.parametrize("other_reason", [Reason.INVALID, Reason.NOT_DUE, Reason.NONE])
+def test_training_pauses_until_a_change_only_if_every_member_stays_invalid(other_reason):
+    membership = create_membership(["members"] * 2)
+    entries = create_entries(2)
+    entries["member_index"], entries["reason"] = [0, 1], [Reason.INVALID, other_reason]
+    entries["sample_count"] = entries["reason"] != Reason.NOT_DUE
+    for _ in range(64):
+        assert membership.get_pause_reason(NOW) is None
+        membership.record_entries(entries)
+    assert ("diverged" in (membership.get_pause_reason(NOW) or "")) == (other_reason == Reason.INVALID)
+    assert apply_changes(membership, events.PauseChanged(False)) is None
