@@ -164,7 +164,8 @@ class Membership:
 
     def _update_nodes(self, now: float) -> None:
         statuses = [self.pool.statuses[name] for name in self.pool.get_readiness(now)]
-        inputs = statuses, choose_session_key(self.list_statuses())
+        # Before training starts, a worker that is left out needs no custodian.
+        inputs = statuses, choose_session_key(self.list_statuses() if self.worker_names else statuses)
         if self.control is self._node_control and inputs == self._node_inputs:
             return
         self._node_control, self._node_inputs = self.control, inputs
