@@ -2,6 +2,7 @@
 
 import pytest
 
+from guildhall.accounting.entries import decode_entries
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.loop import Scheduler
 from guildhall.testing.simulator.network import Partition
@@ -25,3 +26,37 @@ def test_machine_is_avoided_without_trying_each_of_its_workers(names, other_name
         cluster.network.add_partition(Partition(other_names, names), 1000)
 
         assert cluster.scheduler.run_until(lambda: cluster.checker.model_version >= version, timeout_seconds)
+
+
+@pytest.mark.parametrize("direction", ["inbound", "outbound", "both"])
+@pytest.mark.parametrize(
+    "roles", [("ledger",), ("ledger", "worker"), ("agent", "worker"), ("custodian",)], ids="+".join
+)
+@pytest.mark.parametrize("name", ["worker-0", "worker-1"])
+def test_worker_with_cut_links_gives_way_to_the_healthy_one(name, roles, direction):
+    def has_complete_steps():
+        records = cluster.checker.records[version:][-10:]
+        return len(records) == 10 and not any(
+            decode_entries(each.entries)["reason"].any() for each in records
+        )
+
+    shape = ClusterShape(
+        worker_count=2,
+        member_count=3,
+        nodes_per_member=1,
+        protected_member_count=3 * ("custodian" in roles),
+        client_count=0,
+        min_step_interval_seconds=0.5,
+    )
+    with simulate_cluster(Scheduler(seed=1), shape) as cluster:
+        cluster.has_random_failures = False
+        cluster.scheduler.advance_time(5)
+        names = frozenset({name})
+        other_names = frozenset(each for role in roles for each in cluster.list_hosts(role)) - names
+        if direction != "inbound":
+            cluster.network.add_partition(Partition(names, other_names), 1000)
+        if direction != "outbound":
+            cluster.network.add_partition(Partition(other_names, names), 1000)
+        version = cluster.checker.model_version + 2
+
+        assert cluster.scheduler.run_until(has_complete_steps, 90)
