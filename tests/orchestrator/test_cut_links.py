@@ -40,6 +40,13 @@ def test_broken_link_excludes_the_end_without_agents_or_else_the_one_that_failed
     assert list(pool.get_readiness(2)) == [kept_name]
 
 
+def test_warming_worker_with_agents_replaces_a_warm_one_without():
+    pool = create_pool(
+        warm={"unreachable_peers": {"warming"}, "ready_member_ids": frozenset()}, warming={"trained_epoch": 0}
+    )
+    assert list(pool.get_readiness(1)) == ["warming"]
+
+
 @pytest.mark.parametrize(
     ("cut_fields", "other_fields", "is_excluded"),
     [

@@ -167,17 +167,17 @@ class WorkerPool:
         ]:
             # Of two ends with equally many broken links, one that is paused is the one that reports nothing.
             counts = Counter(name for name, _ in links) + Counter(2 * [peer for _, peer in links])
-            warming_names = [name for name in counts if name in self.warm_up.warming_names]
-            suspect = self._choose_suspect({name: counts[name] for name in warming_names or counts})
+            suspect = self._choose_suspect(counts)
             machine_names = self._list_machine_workers(suspect, names)
             has_local_cause = any(set(link) <= set(machine_names) for link in links if suspect in link)
+            is_warming = suspect in self.warm_up.warming_names
             # The machine's next coordinator would need the same links.
-            removed_names = [suspect] if warming_names or has_local_cause else machine_names
+            removed_names = [suspect] if is_warming or has_local_cause else machine_names
             names = [name for name in names if name not in removed_names]
         return names
 
     def _choose_suspect(self, link_counts: dict[str, int]) -> str:
-        """Rank by whether the machine lacks most agents, then by broken links, then by failure time."""
+        """Rank by whether the machine lacks most agents, then by warm-up, broken links and failure time."""
         member_counts = {}
         for name in link_counts:
             statuses = (self.statuses[each] for each in self._list_machine_workers(name, self.statuses))
@@ -187,6 +187,7 @@ class WorkerPool:
             link_counts,
             key=lambda name: (
                 member_counts[name] < min_count,
+                name in self.warm_up.warming_names,
                 link_counts[name],
                 self._histories[name].failure_time,
             ),
