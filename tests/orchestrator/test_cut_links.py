@@ -40,6 +40,13 @@ def test_broken_link_excludes_the_end_without_agents_or_else_the_one_that_failed
     assert list(pool.get_readiness(2)) == [kept_name]
 
 
+@pytest.mark.parametrize(("kept_name", "excluded_name"), ["ab", "ba"])
+def test_broken_link_within_a_machine_excludes_the_end_without_agents(kept_name, excluded_name):
+    fields = {name: {"sharing_domain": "host", "unreachable_peers": {peer}} for name, peer in ("ab", "ba")}
+    fields[excluded_name]["ready_member_ids"] = frozenset()
+    assert list(create_pool(**fields).get_readiness(1)) == [kept_name]
+
+
 def test_warming_worker_with_agents_replaces_a_warm_one_without():
     pool = create_pool(
         warm={"unreachable_peers": {"warming"}, "ready_member_ids": frozenset()}, warming={"trained_epoch": 0}

@@ -180,7 +180,9 @@ class WorkerPool:
         """Rank by whether the machine lacks most agents, then by warm-up, broken links and failure time."""
         member_counts = {}
         for name in link_counts:
-            statuses = (self.statuses[each] for each in self._list_machine_workers(name, self.statuses))
+            # A coordinator may have no agents itself. The ends of a link within a machine count separately.
+            other_names = self._list_machine_workers(name, self.statuses.keys() - link_counts)
+            statuses = (self.statuses[each] for each in (name, *other_names))
             member_counts[name] = len(frozenset[str]().union(*(each.ready_member_ids for each in statuses)))
         min_count = max(member_counts.values()) / 2
         return max(
