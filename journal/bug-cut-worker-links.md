@@ -9,6 +9,8 @@
 | Its agents and the other worker | Nothing committed. The leader chose between the link's ends by the order of their statuses. | It keeps the end that has the agents, and otherwise the one that did not fail last. |
 | The custodian | No protected member trained, because all workers need the same custodian process. | After 8 s, the worker is left out for as long as others reach a custodian. |
 
+The first version compared only whole machines, and always excluded a warming worker first. The original case, whose workers share a machine, still failed.
+
 Excluding every worker without a session key was rejected. A slow custodian also withdraws a worker's key, and must not abort steps.
 
 **Tests.** `tests/orchestrator/test_cut_links.py` and `tests/scoring/test_evaluations.py`.

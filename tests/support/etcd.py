@@ -203,7 +203,10 @@ def with_etcd_cluster(replica_count=3, started_indexes=None):
                     cluster.start_replicas(*started_indexes)
                 await test(cluster)
 
-        return lambda tmp_path: uvloop.run(run_scenario(tmp_path))
+        def run_test(tmp_path):
+            uvloop.run(run_scenario(tmp_path))
+
+        return run_test
 
     return decorate_test
 

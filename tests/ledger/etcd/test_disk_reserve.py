@@ -4,9 +4,13 @@ import shutil
 from pathlib import Path
 from types import SimpleNamespace
 
+import pytest
+
+from guildhall.errors import UnavailableError
 from guildhall.ledger.etcd.disk_reserve import RESERVE_BYTES, DiskReserve
 from guildhall.ledger.etcd.storage import MIN_FREE_BYTES
-from tests.support.etcd import with_etcd_cluster
+from guildhall.ledger.keyspace.transactions import Get, Put
+from tests.support.etcd import COUNTER_KEY, with_etcd_cluster
 from tests.support.waiting import wait_until_async
 
 
@@ -39,3 +43,12 @@ def test_reserve_is_released_when_etcd_needs_it_and_taken_only_above_the_limit(t
 @with_etcd_cluster()
 async def test_serving_replica_holds_a_reserve(cluster):
     await wait_until_async(lambda: has_reserve(cluster.processes[0].pid, cluster.get_data_directory(0)))
+
+
+@pytest.mark.xfail(raises=UnavailableError, reason="etcd exits when a write fails despite the reserve")
+@with_etcd_cluster()
+async def test_reads_continue_while_every_write_fails_on_two_disks(cluster):
+    with cluster.fill_disks(0, 1):
+        with contextlib.suppress(UnavailableError):
+            await cluster.client.run_transaction([], [Put("heartbeat", b"")])
+        assert (await cluster.client.run_transaction([], [Get(COUNTER_KEY)])).values
