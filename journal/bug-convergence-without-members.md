@@ -16,6 +16,8 @@ failing delays the pause by at most 32 steps. Records before format version 4 re
 
 **Rejected.** Adding confirmations to the events that resume training misses outages, which have no event, and leaves the first member
 several times the others' samples. Ignoring the plateau while members are missing lets the rest earn without end.
+The first version made every resumption wait for an absent half. An independent review (by a model) showed that new data then never
+trained, so only a return waits for them.
 
 **Tests.** `tests/accounting/test_attendance.py` and `tests/e2e/test_returning_member.py`.
 

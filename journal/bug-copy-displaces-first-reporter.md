@@ -12,6 +12,7 @@ formats replay as before, so a priority that was lost before the upgrade stays l
 **Rejected.** Keeping the priority whenever one part of the digest is unchanged lets a node combine its own part with another member's.
 Carrying it over to the first report after a model change misses large datasets, which report partial indexes first.
 The first version let a copied node keep its priority for rows that it added later; `tests/learning/test_passes.py` caught that.
+An independent review (by a model) found the same for rows added at a model change.
 
 **Limit.** The ledger sees only unverified digests. A member that holds another's files and first enrolls them at a model change can
 still precede it: by reporting first if the change alters the sample count, or by replacing an older dataset of exactly that size.

@@ -110,3 +110,10 @@ def test_best_version_counts_a_rise_above_the_first_loss_of_a_trained_model():
     run = Run()
     run.train_until(400, lambda version: 0.2 + version / 1000, lambda version: 0.2 - version / 10_000)
     assert run.progress.best.version == 1
+
+
+def test_new_data_does_not_wait_for_members_that_took_no_part(run):
+    set_reasons(run, Reason.ABSENT, 5)
+    train_steps(run)
+    run.append_changes(events.NodeDataChanged(MEMBER_ID, "extra", 101, "appended"))
+    assert train_steps(run) >= 200

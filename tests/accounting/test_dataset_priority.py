@@ -104,3 +104,9 @@ def test_first_reporter_gains_no_priority_for_another_dataset(digest):
 def test_former_copier_is_the_first_reporter_of_its_own_dataset():
     control = apply_after_copy([create_report(COPIER_ID, "own"), create_report(ORIGINAL_ID, "own")])
     assert count_distinct_samples(control.list_enrolled_members()) == [1000, 1, 500]
+
+
+def test_rows_that_an_older_node_adds_at_a_model_change_have_no_priority():
+    reports = create_report(THIRD_ID, "new", 500), create_report(ORIGINAL_ID, "both", 1500)
+    control = apply_after_copy([MODEL_CHANGE, *reports])
+    assert get_row_priority(control, THIRD_ID) < get_row_priority(control, ORIGINAL_ID)

@@ -62,16 +62,16 @@ class Attendance(Struct, frozen=True):
         # Replicas hold hundreds of consecutive states, which then share the table.
         return Attendance(self.absences if absences == self.absences else absences, minority_step_count)
 
-    def list_expected_members(self, entries: Entries) -> set[int]:
-        """Return the indexes of the members that take part, and of the absent ones too if those are half."""
+    def list_present_members(self, entries: Entries) -> set[int]:
+        """Return the indexes of the members that take part, including those that are not due."""
         indexes = set(entries["member_index"][~_IS_ABSTENTION[entries["reason"]]].tolist())
-        return indexes if self.minority_step_count else indexes - self.absences.keys()
+        return indexes - self.absences.keys()
 
     def has_returned_member(self, previous: "Attendance", step: int, entries: Entries) -> bool:
         """Return whether a member takes part in step after a long absence. self includes step's entries."""
         ended_indexes = previous.absences.keys() - self.absences.keys()
         indexes = {index for index in ended_indexes if previous.absences[index].is_long(step)}
-        return bool(indexes) and not indexes.isdisjoint(self.list_expected_members(entries))
+        return bool(indexes) and not indexes.isdisjoint(self.list_present_members(entries))
 
     def list_awaited_members(self, model_version: int) -> set[int]:
         """Return the indexes of the members whose connection ends a pause on convergence."""

@@ -112,9 +112,9 @@ def assign_priority(previous: Node, node: Node, own_nodes: Collection[Node], nod
         sequences += (each.digest_sequence for each in equal_reports)
     digest_sequence = min(sequences)
     is_copied = any(each.original and each.original.node_index == node.index for each in copies)
-    # Further rows may be another member's, so only a deletion keeps the priority over a copy.
-    is_deletion = is_copied and node.sample_count <= previous.sample_count
-    if is_deletion or is_model_update or digest_sequence < node.report_sequence:
+    # Further rows may be another member's, so a dataset that grows loses its priority for rows.
+    has_no_new_rows = (is_copied or is_model_update) and node.sample_count <= previous.sample_count
+    if has_no_new_rows or digest_sequence < node.report_sequence:
         sequences.append(previous.row_priority if previous.dataset_digest else digest_sequence)
     has_own_data = node.original and node.original.model_index == node.model_index and node.sample_count
     return replace(

@@ -112,7 +112,7 @@ def _list_active_members(progress: Progress, record: StepRecord) -> tuple[int, .
     """Members that were offline for a whole resumption stay active, or the next one would not await them."""
     entries = decode_entries(record.entries)
     if record.format_version >= 4:
-        indexes = progress.attendance.list_expected_members(entries)
+        indexes = progress.attendance.list_present_members(entries)
     else:
         is_active = (entries["sample_count"] > 0) | (entries["reason"] == Reason.NOT_DUE)
         indexes = set(entries["member_index"][is_active].tolist())
@@ -136,15 +136,17 @@ def describe_convergence(
         f"version is {progress.best.version}"
     )
     pending_count = control.sequence - progress.control_sequence
-    awaited_indexes = progress.attendance.list_awaited_members(progress.convergence.latest_version)
-    has_returned_member = not awaited_indexes.isdisjoint(np.flatnonzero(is_ready).tolist())
-    if (
-        progress.has_converged(control)
-        and pending_count < MAX_PENDING_EVENTS_IN_PAUSE
-        and not has_returned_member
-    ):
-        return f"{cause}; training resumes when data or a task is added, or with `guildhall training resume`"
-    if missing_count := _count_missing_members(progress, control, is_ready):
+    attendance, member_indexes = progress.attendance, set(progress.active_member_indexes)
+    if progress.has_converged(control) and pending_count < MAX_PENDING_EVENTS_IN_PAUSE:
+        awaited_indexes = attendance.list_awaited_members(progress.convergence.latest_version)
+        if awaited_indexes.isdisjoint(np.flatnonzero(is_ready).tolist()):
+            return (
+                f"{cause}; training resumes when data or a task is added, or with `guildhall training resume`"
+            )
+        if attendance.minority_step_count:
+            # Otherwise each member that returns would add steps that most members miss.
+            member_indexes.update(attendance.absences)
+    if missing_count := _count_missing_members(member_indexes, control, is_ready):
         return (
             f"{cause}; a change is waiting, so training resumes when {missing_count:,} more of the members "
             "have connected, or with `guildhall training resume`"
@@ -152,13 +154,15 @@ def describe_convergence(
     return None
 
 
-def _count_missing_members(progress: Progress, control: ControlState, is_ready: NDArray[np.bool_]) -> int:
-    """Return how many more members must connect to reach MIN_CONNECTED_SHARE."""
+def _count_missing_members(
+    member_indexes: set[int], control: ControlState, is_ready: NDArray[np.bool_]
+) -> int:
+    """Return how many more of member_indexes must connect to reach MIN_CONNECTED_SHARE."""
     expected_indexes = {
         member.index
         for member in control.list_enrolled_members()
         if member.sample_count and DenyAll() not in member.profile.rules
-    }.intersection(progress.active_member_indexes)
+    }.intersection(member_indexes)
     ready_indexes = expected_indexes.intersection(np.flatnonzero(is_ready).tolist())
     return max(0, math.ceil(MIN_CONNECTED_SHARE * len(expected_indexes)) - len(ready_indexes))
 

@@ -1,0 +1,47 @@
+"""The replayed rules that let members regain a minimum group apply from record format version 4 on."""
+
+import pytest
+from msgspec.structs import replace
+
+from guildhall.accounting.entries import Reason, Status, create_entries
+from guildhall.accounting.events import ProfileEdited, SkillRegistered
+from guildhall.accounting.profiles import MaxSkillGain
+from guildhall.accounting.records import decode_record
+from guildhall.accounting.standings import advance_standings
+from guildhall.accounting.verification import verify_entries
+from guildhall.errors import IntegrityError
+from tests.accounting.test_discounts import DEVIATIONS, MEMBER_COUNT, History
+from tests.support.replica_chain import Chain
+
+
+@pytest.mark.parametrize("deviation", DEVIATIONS)
+@pytest.mark.parametrize(
+    ("reason", "format_version", "is_lifted"),
+    [(Reason.SMALL_GROUP, 4, True), (Reason.SMALL_GROUP, 3, False), (Reason.ABSENT, 4, False)],
+)
+def test_discount_ends_while_the_group_is_too_small(deviation, reason, format_version, is_lifted):
+    history = History()
+    history.add_steps(300, **DEVIATIONS[deviation][0])
+    initial_discounts = history.plan_discounts()
+    entries = create_entries(MEMBER_COUNT)
+    entries["member_index"] = range(MEMBER_COUNT)
+    entries["status"], entries["reason"] = Status.SKIPPED, reason
+    for _ in range(200):
+        history.standings.append(advance_standings(history.standings[-1], entries, format_version))
+    assert initial_discounts[0] > 700
+    assert history.plan_discounts() == ([0] * MEMBER_COUNT if is_lifted else initial_discounts)
+
+
+def test_step_may_skip_all_expensive_members_together():
+    chain = Chain()
+    edits = [ProfileEdited(member_id, 1, (MaxSkillGain("skill"),)) for member_id in chain.control.members]
+    chain.append_step()
+    record = decode_record(chain.append_step(SkillRegistered("skill", "1" * 64, 700), *edits).record)
+    entries = chain.entries[-1]
+    entries["status"], entries["reason"] = Status.SKIPPED, Reason.PROFILE_COST
+    entries["sample_count"] = entries["score"] = 0
+
+    verify_entries(record, entries, chain.control)
+    for invalid_record in replace(record, format_version=3), replace(record, step=2):
+        with pytest.raises(IntegrityError, match="profile_cost"):
+            verify_entries(invalid_record, entries, chain.control)
