@@ -9,6 +9,10 @@
 **Fix.** Only lines with a valid label count. A TSV record is invalid if a wrong choice between its quoted and plain readings could turn an ignored
 column into text. Always preferring the quoted reading was rejected: in plain TSV, two stray quotes would put the notes between them into a text.
 
+The same tester's leads gave four smaller fixes. A CSV file that was empty when its layout was read is no longer read as plain text. A task is found
+behind a symbolic link into a partition, and behind a byte order mark. An empty argument no longer enrolls the working directory.
+`tests/data/test_file_problems.py` and `tests/member/test_enrollment.py` cover these.
+
 **Test.** `tests/data/test_multiline_records.py` includes random quoted and plain files.
 
 **Cost.** With a masked-token task, an earlier index of CSV or TSV files is rebuilt once. Its row order is kept for verification.

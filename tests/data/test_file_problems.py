@@ -2,12 +2,14 @@
 
 import csv
 import errno
+import gzip
 import os
 import random
 from unittest.mock import Mock
 
 import pyarrow.parquet
 import pytest
+from msgspec.structs import replace
 
 from guildhall.data import formats
 from guildhall.data.examples import Document, Example, read_examples, stream_documents
@@ -21,6 +23,7 @@ from tests.data.test_file_dataset import (
     open_files,
     write_examples,
 )
+from tests.support.masked_tokens import MASKED_SPEC
 from tests.support.models import TEXT_SPEC
 
 
@@ -116,3 +119,32 @@ def test_backslashes_in_standard_csv_are_text(tmp_path, monkeypatch):
     with (path := tmp_path / "rows.csv").open("w", newline="") as stream:
         csv.writer(stream).writerows([("task", "label", "text"), *(("stars", "1", text) for text in texts)])
     assert [example.text for example in read_examples(path, TEXT_SPEC)] == list(map(str.strip, texts))
+
+
+def test_task_is_kept_behind_a_link_or_a_byte_order_mark(tmp_path):
+    labels = TEXT_SPEC.tasks[1].labels
+    spec = replace(
+        TEXT_SPEC, tasks=(replace(TEXT_SPEC.tasks[0], labels=labels, is_default=True), TEXT_SPEC.tasks[1])
+    )
+    (tmp_path / "task=stars").mkdir()
+    (tmp_path / "task=stars/part.csv").write_text("text,label\nreview,1\n")
+    (tmp_path / "link.csv").symlink_to("task=stars/part.csv")
+    (tmp_path / "converted.jsonl").write_text('{"\\ufefftask": "stars", "text": "review", "label": "1"}\n')
+    for name in "link.csv", "converted.jsonl":
+        assert read_examples(tmp_path / name, spec) == [Example("review", "stars", "1")]
+
+
+@pytest.mark.parametrize(("name", "compress"), [("rows.csv", bytes), ("rows.csv.gz", gzip.compress)])
+def test_csv_that_is_filled_during_its_scan_is_not_read_as_plain_text(tmp_path, monkeypatch, name, compress):
+    (path := tmp_path / name).touch()
+
+    def read_layout_and_fill_file(scanned_path):
+        layout = formats.read_layout(scanned_path)
+        if not path.stat().st_size:
+            path.write_bytes(compress(b"text,note\nreview,secret\n"))
+        return layout
+
+    monkeypatch.setattr(file_scan, "read_layout", read_layout_and_fill_file)
+    other = write_examples(tmp_path / "other.jsonl", EXAMPLES[:1])
+    assert open_files(path, other, spec=MASKED_SPEC).sample_count <= 2
+    assert open_files(path, other, spec=MASKED_SPEC).sample_count == 2

@@ -7,6 +7,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
+from guildhall.cli import node
 from guildhall.config import AgentConfig, load_config
 from guildhall.errors import ConflictError, InvalidInputError, PermissionDeniedError, UnavailableError
 from guildhall.member.enrollment import enroll_node, renew_node
@@ -94,4 +95,11 @@ def test_renewal_of_a_read_only_mount_requests_no_certificate(client, config, mo
     monkeypatch.setattr(os, "statvfs", lambda path: SimpleNamespace(f_flag=os.ST_RDONLY))
     with pytest.raises(PermissionDeniedError, match="mounted read-only"):
         renew_node(client, config)
+    client.enroll_node.assert_not_called()
+
+
+def test_empty_argument_does_not_enroll_the_working_directory(client, data_files, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises(InvalidInputError, match="empty argument"):
+        node.enroll_node.__wrapped__(client, "first", tmp_path / "node", [""])
     client.enroll_node.assert_not_called()

@@ -13,6 +13,7 @@ from guildhall.client import Client
 from guildhall.config import AgentConfig, Disclosure, load_config
 from guildhall.data.consent import DISCLOSURE_RISKS, NO_CONSENT_REASON, SHARE_DISCLOSURE
 from guildhall.data.rows import replace_invalid_bytes
+from guildhall.errors import InvalidInputError
 from guildhall.member import enrollment
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, help="Enroll, check, renew and revoke nodes.")
@@ -31,7 +32,7 @@ def enroll_node(
     client: Client,
     node_id: Annotated[str, typer.Argument(help="A name that is unique among the member's nodes.")],
     output_directory: Annotated[Path, typer.Argument(help="An absent or empty directory.")],
-    data_files: Annotated[list[Path], typer.Argument(help="Data files, directories, or quoted patterns.")],
+    data_files: Annotated[list[str], typer.Argument(help="Data files, directories, or quoted patterns.")],
     data_directory: Annotated[
         Path | None,
         typer.Option(help="Where the agent indexes the files.", show_default="in OUTPUT_DIRECTORY"),
@@ -53,11 +54,13 @@ def enroll_node(
     ] = None,
 ) -> None:
     """Create a node's key, certificate and agent configuration. Consumes an enrollment token."""
+    if not all(data_files):
+        raise InvalidInputError('data_files has an empty argument; write "." for the working directory')
     config_path = enrollment.enroll_node(
         client,
         node_id,
         output_directory,
-        data_files,
+        list(map(Path, data_files)),
         data_directory=data_directory,
         model_factory=model_factory,
         replace_existing=replace_existing,

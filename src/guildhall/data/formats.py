@@ -7,6 +7,7 @@ import codecs
 import contextlib
 import gzip
 import json
+import os
 import re
 import urllib.parse
 import zlib
@@ -116,6 +117,9 @@ def read_chunks(path: Path, layout: FileLayout, start: int, file_size: int | Non
 
     Bytes of path beyond file_size are not read.
     """
+    if layout.format == "text" and find_format(path) == "delimited":
+        # The file was empty when layout was read. As text, its later lines would include every column.
+        return
     with _convert_read_errors(layout), open_prefix(path, file_size) as file:
         if layout.format == "parquet":
             from guildhall.data.arrow import read_parquet_rows
@@ -166,7 +170,11 @@ def parse_rows(
             if reader_version >= 3 and NUL_RUN in line:
                 yield end, index, NUL_RUN_PROBLEM
             elif text := decode_line(line).strip():
-                yield end, index, _parse_json_line(text) if layout.format == "json" else {"text": text}
+                yield (
+                    end,
+                    index,
+                    _parse_json_line(text, reader_version) if layout.format == "json" else {"text": text},
+                )
 
 
 def split_open_record(chunk: Chunk, layout: FileLayout, is_example: RowPredicate) -> list[Chunk]:
@@ -187,14 +195,15 @@ def _find_last_line_end(data: bytes) -> int:
     return (data.rfind(b"\n") + 1) or (data.rfind(b"\r", 0, -1) + 1)
 
 
-def _parse_json_line(line: str) -> Values | str:
+def _parse_json_line(line: str, reader_version: int) -> Values | str:
     if line.startswith("["):
         return "expected one JSON object per line, not an array"
     try:
         pairs, end = _JSON_DECODER.raw_decode(line)
         if not isinstance(pairs, tuple) or end < len(line):
             return "expected one JSON object per line, and nothing else"
-        return {name: pairs[index][1] for name, index in find_columns(tuple([key for key, _ in pairs]))}
+        columns = find_columns(tuple([key for key, _ in pairs]), reader_version)
+        return {name: pairs[index][1] for name, index in columns}
     except json.JSONDecodeError as error:
         return f"expected one JSON object per line: {error.msg} (column {error.colno})"
     except RecursionError:
@@ -264,9 +273,12 @@ def _require_utf8(data: bytes) -> None:
 
 
 def _parse_partition_values(path: Path) -> dict[str, str]:
-    """Return the columns that Spark and pandas move into directory names, such as label=billing."""
+    """Return the columns that Spark and pandas move into directory names, such as label=billing.
+
+    Those above the target of a symbolic link count too, unless path itself has another value.
+    """
     values = {}
-    for part in path.absolute().parent.parts:
+    for part in *Path(os.path.realpath(path)).parent.parts, *path.absolute().parent.parts:
         key, separator, value = replace_invalid_bytes(part).partition("=")
         if separator and (name := normalize_column_name(key)) in ("task", "label"):
             values[name] = "" if value == _NULL_PARTITION else urllib.parse.unquote(value)

@@ -4,6 +4,7 @@ import functools
 from collections.abc import Callable
 
 from guildhall.errors import InvalidInputError
+from guildhall.formats.indexes import READER_VERSION
 
 COLUMN_NAMES = ("text", "task", "label")
 # A crash or an unfinished copy leaves such runs in place of parts of rows.
@@ -20,8 +21,11 @@ RowPredicate = Callable[[Values], bool]
 
 
 @functools.lru_cache(maxsize=64)
-def find_columns(names: tuple[str, ...]) -> tuple[tuple[str, int], ...]:
+def find_columns(names: tuple[str, ...], reader_version: int = READER_VERSION) -> tuple[tuple[str, int], ...]:
     """Return each of COLUMN_NAMES that is in names, with its index there. Raises InvalidInputError."""
+    if reader_version >= 3:
+        # A converter can leave the byte order mark of its input in the first name.
+        names = tuple(name.removeprefix("\ufeff") for name in names)
     indexes: dict[str, int] = {}
     for index, name in enumerate(map(normalize_column_name, names)):
         if name in COLUMN_NAMES and indexes.setdefault(name, index) != index:

@@ -73,7 +73,11 @@ class FileScan:
             # read_layout fails on a small compressed file while a stream is being appended to it.
             known_layout = self._state.layout if self._state.row_counts.valid else None
             layout = known_layout or read_layout(self._path)
-            file_size = None if layout.is_seekable else self._identify_content()
+            file_size = None
+            if not layout.is_seekable:
+                file_size = self._identify_content()
+                # A layout that predates the checksum could be that of a replaced file.
+                layout = known_layout or read_layout(self._path)
             chunks = read_chunks(self._path, layout, self._state.end or layout.start, file_size)
             is_example = functools.partial(parser.is_example, layout)
             for chunk in (part for each in chunks for part in split_open_record(each, layout, is_example)):
