@@ -3,7 +3,7 @@ import pytest
 from guildhall.accounting import events
 from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxSkillGain
-from guildhall.formats.wire.agent_messages import BackwardRequest, ForwardReply, Pong, VisitFailed
+from guildhall.formats.wire.agent_messages import BackwardRequest, ForwardReply, Hello, Pong, VisitFailed
 from guildhall.formats.wire.step_messages import StartEpoch, WorkerStatus
 from guildhall.worker.shard import FilterJob, Shard
 from guildhall.worker.visits import RequestForward, TrunkJob
@@ -245,6 +245,9 @@ def test_node_that_fails_while_it_is_not_in_use_delays_no_step(worker):
 
 
 def test_equal_nodes_supply_equally_many_visits(worker):
+    worker.append_change(events.NodeDataChanged("archive", "second", 100, "other data"))
+    worker.disconnect_agent(link := ("archive", "second"))
+    worker.connect_agent(link, *link, "archive-second", Hello("model", 100, "other data"))
     node_ids = [worker.run_step()["archive"].attempt.node.node_id for _ in range(3200)]
     assert node_ids.count("first") == pytest.approx(1600, rel=0.15)
 

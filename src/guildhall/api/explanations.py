@@ -11,7 +11,8 @@ from guildhall.schemas.pay_schemas import Cause, Explanation, Standing, describe
 from guildhall.transport.certificates import get_serial_expiry
 
 SKIP_CAUSES = {
-    "absent": "no node was connected. Start the agent, or run `guildhall node preflight` on its machine.",
+    "absent": "no node was connected, or only nodes with few of your rows. Start each agent, or run "
+    "`guildhall node preflight` on its machine.",
     "late": "no node answered the visit in time. Check the nodes' load and network connection.",
     "unresponsive": "its nodes have not answered in time since they missed a visit. Check their load and "
     "network connection.",

@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from guildhall.accounting.control import Member, Node
 from guildhall.accounting.entries import Entries
+from guildhall.accounting.quotas import DIGEST_SEPARATOR
 from guildhall.data.batch import Indexes
 from guildhall.data.hashing import derive_seed, hash_counter
 from guildhall.formats.versions import RECORD_FORMAT
@@ -18,15 +19,26 @@ _FIRST_REORDERED_RECORD_VERSION = 3
 def order_nodes(seed: int, order_index: int, member: Member) -> list[Node]:
     """Return the nodes that have data and a certificate, in the order in which a visit tries them.
 
-    Within any subset of them, each node is first with a probability proportional to its sample count.
+    Within any subset of them, each node is first with a probability proportional to its sample count. Of
+    nodes with the same rows, the oldest always precedes the others: alternating would repeat rows.
     """
     key = derive_seed("nodes", seed, order_index, member.index)
 
     def draw_exponential(node: Node) -> float:
         return -math.log((hash_counter(key, node.index) + 1) / 2**64) / node.sample_count
 
-    nodes = [node for node in member.nodes.values() if node.certificate_serials and node.sample_count]
-    return sorted(nodes, key=draw_exponential)
+    nodes = list_nodes_with_data(member)
+    oldest_nodes = {get_row_set_digest(node): node for node in reversed(nodes)}
+    return sorted(nodes, key=lambda node: draw_exponential(oldest_nodes[get_row_set_digest(node)]))
+
+
+def list_nodes_with_data(member: Member) -> list[Node]:
+    return [node for node in member.nodes.values() if node.certificate_serials and node.sample_count]
+
+
+def get_row_set_digest(node: Node) -> tuple[int, str]:
+    """Return a value that is equal for nodes that report the same rows, in any order."""
+    return node.sample_count, node.dataset_digest.rpartition(DIGEST_SEPARATOR)[2]
 
 
 def derive_visit_seed(seed: int, step: int, member_index: int) -> int:

@@ -5,6 +5,7 @@ results, the handlers and record_verdict until is_complete, finish_step, and adv
 steps the handlers do nothing, because no visit outlives its step.
 """
 
+import functools
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -15,6 +16,7 @@ from guildhall.accounting.skill_totals import MemberTotals, advance_member_total
 from guildhall.formats.wire.agent_messages import VisitReply
 from guildhall.formats.wire.step_messages import MemberState
 from guildhall.learning.verdict import Verdict
+from guildhall.worker.fallback import FallbackLimiter
 from guildhall.worker.plan import StepPlan
 from guildhall.worker.sessions import AgentSession, SessionRegistry
 from guildhall.worker.timers import Timers, TimerSettings
@@ -49,6 +51,7 @@ class Shard:
     def __init__(self, sessions: SessionRegistry, timer_settings: TimerSettings) -> None:
         self._sessions = sessions
         self._timer_settings = timer_settings
+        self._fallback_limiter = FallbackLimiter()
         # The state that a member's entries advance, by member_id.
         self._cursors: dict[str, dict[int, int]] = {}
         self._skill_totals: dict[str, MemberTotals] = {}
@@ -95,7 +98,11 @@ class Shard:
 
     def start_visit(self, member: Member, now: float) -> list[ShardAction]:
         request = create_visit_request(self._plan, member)
-        visit = Visit(request, self._compute_timers(request), self._sessions, self._cursors[member.member_id])
+        admit_fallback = functools.partial(
+            self._fallback_limiter.admit_visit, self._plan.control, member, request.quota
+        )
+        cursors = self._cursors[member.member_id]
+        visit = Visit(request, self._compute_timers(request), self._sessions, cursors, admit_fallback)
         self._running_visits[member.member_id] = visit
         return self._advance_visit(visit, visit.start_visit(now), now)
 

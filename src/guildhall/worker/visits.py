@@ -7,7 +7,7 @@ are dropped.
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -128,11 +128,17 @@ def _awaits_pong(attempt: Attempt) -> bool:
 class Visit:
     """Once is_finished, it has a gradient in completed_attempt, or else a skip_reason.
 
-    cursors has the first unused sample of each node, by node index.
+    cursors has the first unused sample of each node, by node index. If some nodes are unusable,
+    admit_fallback returns whether the given others may supply this visit.
     """
 
     def __init__(
-        self, request: VisitRequest, timers: Timers, sessions: SessionRegistry, cursors: Mapping[int, int]
+        self,
+        request: VisitRequest,
+        timers: Timers,
+        sessions: SessionRegistry,
+        cursors: Mapping[int, int],
+        admit_fallback: Callable[[Sequence[Node]], bool],
     ) -> None:
         self.request = request
         self.timers = timers
@@ -146,6 +152,9 @@ class Visit:
         visit_index = request.identity.step // request.period + request.member.index
         self._order_index, self._index_in_order = divmod(visit_index, VISITS_PER_ORDER)
         self._untried_nodes = order_nodes(request.node_order_seed, self._order_index, request.member)
+        self._node_count = len(self._untried_nodes)
+        self._admit_fallback = admit_fallback
+        self._is_fallback_admitted: bool | None = None
         self._attempts: list[Attempt] = []
         self._attempt_count = 0
 
@@ -156,8 +165,10 @@ class Visit:
     def start_visit(self, now: float) -> list[VisitAction]:
         self.start_time = now
         actions = self._start_attempt(Reason.ABSENT, now)
-        if self.skip_reason and (
-            sessions := list(filter(None, map(self._find_session, self._untried_nodes)))
+        if (
+            self.skip_reason
+            and self._is_fallback_admitted is not False
+            and (sessions := list(filter(None, map(self._find_session, self._untried_nodes))))
         ):
             self.skip_reason = min(map(self._find_exclusion_reason, sessions)) or Reason.UNRESPONSIVE
         if self._index_in_order == VISITS_PER_ORDER - PING_AHEAD_VISIT_COUNT:
@@ -336,6 +347,15 @@ class Visit:
             and not session.has_failed
             and not self._find_exclusion_reason(session)
         ]
+        if (
+            choices
+            and self._is_fallback_admitted is None
+            and len(choices) + len(self._attempts) < self._node_count
+        ):
+            usable_nodes = [node for node, _ in choices] + [attempt.node for attempt in self._attempts]
+            self._is_fallback_admitted = self._admit_fallback(usable_nodes)
+        if self._is_fallback_admitted is False:
+            return None, []
         least_seconds = min((session.ping_seconds for _, session in choices), default=0.0)
         limit_seconds = min(self.timers.hedge_seconds, least_seconds + self.timers.tolerance_seconds)
         pings: list[VisitAction] = []
