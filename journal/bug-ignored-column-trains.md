@@ -9,7 +9,10 @@
 **Fix.** Only lines with a valid label count. A TSV record is invalid if a wrong choice between its quoted and plain readings could turn an ignored
 column into text. Always preferring the quoted reading was rejected: in plain TSV, two stray quotes would put the notes between them into a text.
 
-The same tester's leads gave four smaller fixes. A CSV file that was empty when its layout was read is no longer read as plain text. A task is found
+The independent reviewer (a model) showed that the first fix let two stray quotes in an unquoted CSV file join notes into a text. Such a record is
+invalid again if its delimiters do not look like punctuation.
+
+The tester's leads gave four smaller fixes. A CSV file that was empty when its layout was read is no longer read as plain text. A task is found
 behind a symbolic link into a partition, and behind a byte order mark. An empty argument no longer enrolls the working directory.
 `tests/data/test_file_problems.py` and `tests/member/test_enrollment.py` cover these.
 

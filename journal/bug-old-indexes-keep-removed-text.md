@@ -10,6 +10,8 @@ Conversely, a second volume that was briefly unmounted reset the index, after wh
 **Fix.** An index can now lose its text and keep its order; verification then parses the files themselves. The indexer does that to unused indexes
 whose files have changed, and to its own after an hour without files. It keeps such a copy before a reset that a missing or empty directory caused.
 
+The independent reviewer (a model) showed that nothing was erased after consent was withdrawn, because no indexer runs then. The idle agent now does it.
+
 **Test.** `tests/data/test_index_cleanup.py`.
 
 **Cost.** Up to 8 copies of the row order, each about 1% of the data. Verifying with one decompresses a file up to each sample.

@@ -25,6 +25,9 @@ not cover them, so removing them was never noticed.
 
 Comparing the whole compressed file in a visit was rejected: a large log that grows every few seconds would make every visit late.
 
+The independent reviewer (a model) showed that the first fix missed a redaction of a very long row in the middle of a file that also grew.
+The comparison of such a file now includes every copied segment.
+
 **Tests.** `tests/agent/test_removed_rows.py` runs an agent process against a recording worker, also under seeded random appends, rewrites,
 removals, configuration changes and commands. See also `tests/data/test_copied_blocks.py` and `tests/member/test_node_data.py`.
 

@@ -152,3 +152,17 @@ def test_no_visit_that_is_requested_after_a_removal_uses_a_removed_row(tmp_path,
     assert member.removal_times
     for label, removal_time in member.removal_times.items():
         assert label not in worker.get_labels(removal_time)
+
+
+@pytest.mark.parametrize("changes", [{"disclosure": "protected"}, {"paths": []}], ids=str)
+def test_agent_that_cannot_train_erases_the_copy_of_a_deleted_file(tmp_path, node, worker, changes):
+    path = write_examples(tmp_path / "rows.jsonl.gz", create_examples(0))
+    node.save_config([path], disclosure="protected")
+    open_dataset(node.config.data, SPEC, node.config.data_directory)
+    catalog = open_catalog(node.config)
+    with node.run_agent():
+        wait_until(lambda: "sends nothing" in node.log_path.read_text())
+        assert catalog.has_copied_text
+        path.unlink()
+        node.save_config(**changes)
+        wait_until(lambda: catalog.is_text_erased)

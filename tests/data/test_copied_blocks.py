@@ -90,3 +90,14 @@ def test_long_pass_restarts_after_a_rewrite_but_not_after_an_append(tmp_path, mo
     poll_files(monkeypatch, catalog := open_catalog(path), iter(range(3)))
     assert max(sample_counts) == catalog.sample_count == (400 if is_append else 100)
     assert len(generations) == (1 if is_append else 2)
+
+
+def test_redaction_of_a_very_long_row_is_not_concealed_by_an_append(tmp_path, monkeypatch):
+    monkeypatch.setattr(formats, "CHUNK_BYTES", 2000)
+    monkeypatch.setattr(blocks, "MAX_REFERENCED_CHUNK_BYTES", 4000)
+    secret, redacted = (
+        Example(word.join(map(str, range(600))), "stars", "2") for word in (" secret ", " XXXXXX ")
+    )
+    open_files(path := write_examples(tmp_path / "a.jsonl", [*EXAMPLES[:100], secret, *EXAMPLES[100:399]]))
+    expected = [*EXAMPLES[:100], redacted, *EXAMPLES[100:]]
+    assert_samples(open_files(write_examples(path, expected)), expected)

@@ -90,3 +90,14 @@ def test_appended_leading_quote_does_not_hide_unlabelled_rows(tmp_path):
     open_files(path, spec=MASKED_SPEC)
     append_bytes(path, b'2\t"second\n3\tthird\n')
     assert open_files(path, spec=MASKED_SPEC).sample_count == 3
+
+
+@pytest.mark.parametrize("delimiter", ",;|")
+@pytest.mark.parametrize("directory_name", ["data", "task=stars/label=1"])
+def test_stray_quotes_do_not_join_ignored_csv_columns_into_a_text(tmp_path, delimiter, directory_name):
+    (directory := tmp_path / directory_name).mkdir(parents=True)
+    content = 'text,note\n"first,secret\nsecond,secret\nthird\na 12",secret\nlast,secret\n'
+    (directory / "a.csv").write_text(content.replace(",", delimiter))
+    *errors, document = stream_documents(directory / "a.csv", MASKED_SPEC)
+    assert ["a double quote joins 4 lines" in str(error) for error in errors] == [True] * 4
+    assert document.text == "last"

@@ -117,7 +117,7 @@ def _poll_files(catalog: Catalog) -> None:
             logged_version = version
             logged_problems = problems
         if catalog.generation != generation or time.monotonic() - cleanup_time >= CLEANUP_INTERVAL_SECONDS:
-            erase_removed_text(catalog)
+            erase_removed_text(catalog.directory.parent, catalog.spec, catalog.directory)
             cleanup_time = time.monotonic()
         time.sleep(POLL_INTERVAL_SECONDS + POLL_SECONDS_PER_FILE * len(catalog.files))
 

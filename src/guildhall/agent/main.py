@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import logging
+import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
@@ -15,6 +16,7 @@ from guildhall.agent.visits import VisitRunner, prepare_passes
 from guildhall.agent.warm_up import warm_up_agent
 from guildhall.config import AgentConfig
 from guildhall.data.consent import NO_CONSENT_REASON, get_disclosure
+from guildhall.data.index.cleanup import erase_removed_text
 from guildhall.data.sources import Dataset
 from guildhall.errors import GuildhallError
 from guildhall.models.disclosure import check_disclosure
@@ -28,6 +30,9 @@ from guildhall.system.runtime import configure_process, run_until_signal
 IDLE_WARNING_INTERVAL_SECONDS = 3600.0
 # The cause of an error may be outside the configuration file, such as a volume that is not mounted yet.
 RETRY_INTERVAL_SECONDS = 30.0
+# The interval between cleanups is this many seconds, plus the factor times the duration of the last one.
+IDLE_CLEANUP_SECONDS = 5.0
+IDLE_CLEANUP_FACTOR = 100
 
 logger = logging.getLogger(__name__)
 
@@ -101,11 +106,38 @@ async def _serve_saved_config(
     config_file: ConfigFile, computations: ComputationRunner, intercept_reply: ReplyInterceptor | None
 ) -> None:
     config = config_file.load_config()
+    try:
+        await _serve_config(config, config_file, computations, intercept_reply)
+    except GuildhallError:
+        await _erase_removed_text(config)
+        raise
+
+
+async def _erase_removed_text(config: AgentConfig) -> None:
+    """Replace the cleanup of the indexing process, which runs only while the node can train."""
+    await asyncio.to_thread(erase_removed_text, config.data_directory, config.model)
+
+
+async def _stay_idle(config: AgentConfig) -> None:
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(_log_periodically(NO_CONSENT_REASON))
+        while True:
+            start_time = time.monotonic()
+            await _erase_removed_text(config)
+            await asyncio.sleep(IDLE_CLEANUP_SECONDS + IDLE_CLEANUP_FACTOR * (time.monotonic() - start_time))
+
+
+async def _serve_config(
+    config: AgentConfig,
+    config_file: ConfigFile,
+    computations: ComputationRunner,
+    intercept_reply: ReplyInterceptor | None,
+) -> None:
     model = _prepare_model(config)
     if model is None:
         # Open no session: a visit reveals the text, and Hello already identifies the dataset.
         while True:
-            await run_until_renewal(config, _log_periodically(NO_CONSENT_REASON))
+            await run_until_renewal(config, _stay_idle(config))
     sample_seconds = warm_up_agent(model)
 
     async def serve_dataset(dataset: Dataset) -> None:

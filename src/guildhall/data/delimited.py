@@ -119,10 +119,23 @@ class DelimitedParser:
             is_ambiguous = cells is not None and self._may_disclose_column(lines, cells, is_plain)
             if not is_ambiguous:
                 return literal_rows if cells is None or is_plain else [cells]
+        elif cells is not None and not is_ambiguous:
+            is_ambiguous = self._has_columns_in_text(lines, cells)
         if is_ambiguous:
             cause = f"a double quote joins {len(lines)} lines that may be separate rows; {_QUOTING_ADVICE}"
             return [cause] * len(lines)
         return [f"has unbalanced double quotes; {_QUOTING_ADVICE}"] if cells is None else [cells]
+
+    def _has_columns_in_text(self, lines: list[bytes], cells: list[str]) -> bool:
+        """Return whether a CSV text may consist of unquoted rows, including their ignored columns."""
+        text_index = dict(self._columns)["text"]
+        if len(self._columns) == self._column_count or text_index >= len(cells):
+            return False
+        # In prose, a space or the end of the line follows a comma or semicolon.
+        pattern = r"\|" if self._delimiter == "|" else rf"{self._delimiter}\S"
+        text_lines = list(filter(None, cells[text_index].split("\n")))
+        row_count = sum(bool(re.search(pattern, line)) for line in text_lines)
+        return 0 < len(text_lines) - 1 <= 2 * row_count and self.joins_examples(lines, requires_label=False)
 
     def _may_disclose_column(self, lines: list[bytes], cells: list[str], is_plain: bool) -> bool:
         """Return whether is_plain is a guess that, if wrong, turns an ignored column into text."""

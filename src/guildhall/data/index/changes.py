@@ -87,8 +87,8 @@ def has_indexed_content(
 ) -> bool:
     """Return whether path, which now has signature, still begins with the content of its segments.
 
-    Of a seekable file that grew, only the first and last segment are compared. An edit between them
-    never reaches training, because each read compares the checksum of its block.
+    Of a seekable file that grew, only the first, the last and the copied segments are compared. An edit
+    of another never reaches training, because each read compares the checksum of its block.
     """
     if state.layout and not state.layout.is_seekable:
         return has_copied_content(path, state)
@@ -96,7 +96,7 @@ def has_indexed_content(
         if read_layout(path) != state.layout:
             return False
         if signature.size > state.signature.size:
-            segments = [segments[0], segments[-1]]
+            segments = [each for each in segments if each.is_copied or each in (segments[0], segments[-1])]
         return not _is_line_continued(path, state.end) and all(
             compute_checksum(path, segment.start, segment.end) == segment.checksum for segment in segments
         )

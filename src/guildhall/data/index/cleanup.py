@@ -9,6 +9,7 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+from guildhall.accounting.manifest import ModelSpec
 from guildhall.data.index.catalog import ERASED_TEXT_MARKER, INDEX_PREFIX, TEMPORARY_INDEX_PREFIX, Catalog
 from guildhall.data.index.changes import ChangeDetector, read_signatures
 from guildhall.data.index.hash_set import HashSet
@@ -51,16 +52,15 @@ def lock_directory(directory: Path, operation: int) -> Iterator[None]:
         os.close(descriptor)
 
 
-def erase_removed_text(own: Catalog) -> None:
-    """Erase the copied text of each unused index beside own, if one of its source files has changed."""
-    parent = own.directory.parent
-    for directory in set(parent.glob(f"*{INDEX_PREFIX}*/")) - {own.directory}:
+def erase_removed_text(data_directory: Path, spec: ModelSpec, used_directory: Path | None = None) -> None:
+    """Erase the copied text of each index without a running indexer if a source file has changed."""
+    for directory in set(data_directory.glob(f"*{INDEX_PREFIX}*/")) - {used_directory}:
         try:
             with (
                 contextlib.suppress(BlockingIOError),
                 lock_directory(directory, fcntl.LOCK_EX | fcntl.LOCK_NB),
             ):
-                catalog = Catalog(own.paths, own.spec, parent, name=directory.name)
+                catalog = Catalog([directory], spec, data_directory, name=directory.name)
                 if catalog.has_copied_text and _has_changed_source(catalog):
                     _write_tables(catalog, directory)
                     HashSet(directory, []).remove_unused_files()
