@@ -56,6 +56,7 @@ class VisitRequest:
     admits_protected_nodes: bool
     # Reason.NONE if the nodes that send shares may be visited.
     share_reason: Reason
+    prefers_shares: bool
 
 
 @dataclass(eq=False, slots=True)
@@ -118,6 +119,7 @@ def create_visit_request(plan: StepPlan, member: Member) -> VisitRequest:
         requires_local_visit=manifest.model.has_masked_task,
         admits_protected_nodes=message.admits_protected_nodes,
         share_reason=message.share_reason,
+        prefers_shares=message.prefers_shares,
     )
 
 
@@ -356,6 +358,8 @@ class Visit:
             self._is_fallback_admitted = self._admit_fallback(usable_nodes)
         if self._is_fallback_admitted is False:
             return None, []
+        if self.request.prefers_shares:
+            choices = [choice for choice in choices if choice[1].hello.sends_shares] or choices
         least_seconds = min((session.ping_seconds for _, session in choices), default=0.0)
         limit_seconds = min(self.timers.hedge_seconds, least_seconds + self.timers.tolerance_seconds)
         pings: list[VisitAction] = []
