@@ -1,0 +1,74 @@
+"""Members who are paid more or less than their contribution. See docs/pay-limits.md."""
+
+import numpy as np
+import pytest
+
+from guildhall.formats.wire.custodian_messages import Basis
+from guildhall.protection.projections import NORM_TOLERANCE_FACTOR, Projector, estimate_norm
+from guildhall.protection.shares import SEED_BYTES
+from guildhall.testing.checks.reference_weights import MemberMonth
+from tests.accounting.test_valuation import LEARNING_MONTH, create_month, settle_months
+from tests.learning import test_passes as passes
+from tests.learning.test_inspection import read_rows
+
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pay limits miss this case")
+
+# 61 exact rows that are reported as 610 get a larger discount than this from step 20 on.
+REPEAT_DISCOUNT = 700
+
+
+def read_repeated_rows(rows):
+    return read_rows(rows % 61)
+
+
+def create_noisy_reader(read_clean_rows):
+    """The noise has the size of the differences between rows with one label."""
+    generator = np.random.default_rng(0)
+
+    def read_noisy_rows(rows):
+        activations, labels = read_clean_rows(rows)
+        return activations + generator.standard_normal(activations.shape, np.float32), labels
+
+    return read_noisy_rows
+
+
+def test_repeats_are_discounted_despite_a_new_size_in_each_step():
+    assert (
+        passes.compute_small_discounts(1, range(610, 690), read_repeated_rows)[20:].mean() > REPEAT_DISCOUNT
+    )
+
+
+def test_repeats_are_discounted_despite_an_interruption_in_each_step():
+    discounts = passes.compute_small_discounts(1, [610] * 80, read_repeated_rows, steps_per_epoch=1)
+    assert discounts[20:].mean() > REPEAT_DISCOUNT
+
+
+def test_perturbed_repeats_are_discounted():
+    discounts = passes.compute_small_discounts(1, [610] * 80, create_noisy_reader(read_repeated_rows))
+    assert discounts[20:].mean() > REPEAT_DISCOUNT
+
+
+def test_hidden_copy_of_a_large_dataset_is_discounted():
+    discounts = passes.compute_sharing_discounts(dict.fromkeys(passes.MEMBER_IDS[:2], passes.LARGE_SIZE))
+    assert discounts[20:, 1].mean() > REPEAT_DISCOUNT
+
+
+def test_activations_that_are_forged_from_one_row_per_label_are_discounted():
+    _, first_rows = np.unique(read_rows(np.arange(100))[1], return_index=True)
+    forge_rows = create_noisy_reader(lambda rows: read_rows(first_rows[rows % len(first_rows)]))
+    assert (
+        passes.compute_small_discounts(1, [passes.LARGE_SIZE] * 80, forge_rows)[20:].mean() > REPEAT_DISCOUNT
+    )
+
+
+def test_protected_update_of_150_percent_of_the_norm_limit_is_refused():
+    update = np.random.default_rng(0).integers(-1000, 1000, 4096, np.int32)
+    max_norm = np.linalg.norm(update) / 1.5
+    projector = Projector(Basis(len(update), 0, bytes(SEED_BYTES), np.zeros(len(update), np.float32).data))
+    assert estimate_norm(projector.project_share(update).random_products) > NORM_TOLERANCE_FACTOR * max_norm
+
+
+def test_joiner_with_the_same_scores_in_the_same_steps_earns_the_same_per_sample():
+    # The founders scored about 800 in the first half of the month, and 200 in the second, like the joiner.
+    weights = settle_months(LEARNING_MONTH | create_month(joiner=MemberMonth(200, 500, 0, 50))).weights
+    assert weights["joiner"] / 500 == pytest.approx(weights["a"] / 1000, rel=0.1)
