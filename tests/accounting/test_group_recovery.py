@@ -27,9 +27,22 @@ def test_discount_ends_while_the_group_is_too_small(deviation, reason, format_ve
     entries["member_index"] = range(MEMBER_COUNT)
     entries["status"], entries["reason"] = Status.SKIPPED, reason
     for _ in range(200):
+        entries["discount"] = history.plan_discounts()
         history.standings.append(advance_standings(history.standings[-1], entries, format_version))
     assert initial_discounts[0] > 700
     assert history.plan_discounts() == ([0] * MEMBER_COUNT if is_lifted else initial_discounts)
+
+
+@pytest.mark.parametrize("discount", [0, 100])
+def test_members_without_a_group_cause_no_discount_of_another_member(discount):
+    history = History(update_norm=[0.01, 0.009, 0.0095, 0.011, 0])
+    history.add_steps(100)
+    entries = create_entries(MEMBER_COUNT)
+    entries["member_index"] = range(MEMBER_COUNT)
+    entries["reason"][1:], entries["discount"][1:] = Reason.SMALL_GROUP, discount
+    for _ in range(500):
+        history.standings.append(advance_standings(history.standings[-1], entries))
+    assert history.plan_discounts() == [0] * MEMBER_COUNT
 
 
 def test_step_may_skip_all_expensive_members_together():

@@ -70,13 +70,16 @@ def advance_standings(
 def _decay_idle_members(rows: NDArray[np.void], entries: Entries) -> None:
     """Discounts can keep a group below its minimum, and then no applied entry could ever lower them."""
     is_idle = (entries["reason"] == Reason.SMALL_GROUP) & (entries["sample_count"] == 0)
+    is_idle &= entries["discount"] > 0
     indexes = entries["member_index"][is_idle & (entries["member_index"] < len(rows))]
     if not len(indexes):
         return
     # Novelty is a ratio of recency to compared_count, so recency shrinks twice.
     for name in (*EVIDENCE_COLUMNS, "recency"):
         rows[name][indexes] *= IDLE_DECAY
-    rows["squared_encoder_norm"][indexes[rows["norm_ratios"][indexes, -1] > 1]] *= IDLE_DECAY
+    # A norm that fell below the median would lower it, and so raise every other member's ratio.
+    median_factors = 1 / np.square(rows["norm_ratios"][indexes, -1].clip(1))
+    rows["squared_encoder_norm"][indexes] *= np.maximum(median_factors, IDLE_DECAY)
 
 
 def _add_entries(rows: NDArray[np.void], applied: Entries) -> None:
