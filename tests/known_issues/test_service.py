@@ -11,7 +11,7 @@ from guildhall.accounting.profiles import MaxUpdateNorm
 from guildhall.api.overload import MAX_WAITING_READS, OverloadError, ReadAdmission
 from guildhall.ledger.control.record_budget import measure_change
 from guildhall.ledger.store.state import advance_state, encode_snapshot
-from tests.api.test_delayed_writes import VETO, Write, create_api
+from tests.api.test_delayed_writes import PAUSES, VETO, Write, create_api
 from tests.support.cluster import run_cluster
 from tests.support.coroutines import run_async
 from tests.support.replica_chain import Chain
@@ -73,3 +73,13 @@ async def test_flood_does_not_refuse_another_members_only_read():
     await asyncio.sleep(0)
     is_available.set()
     assert not isinstance((await reads)[-1], OverloadError)
+
+
+@expect_failure("a write without a ticket is ordered only by its arrival at the server")
+@run_async
+async def test_delayed_write_without_a_ticket_does_not_override_a_later_one():
+    api = await create_api()
+    send_delayed_pause = await api.prepare_request(PAUSES[0], has_ticket=False)
+    await api.complete_write(PAUSES[1])
+    with api.expect_no_write():
+        await send_delayed_pause()
