@@ -94,3 +94,8 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Warm-up and deadlines](warm-up-and-deadlines.md) | When a worker may train, limits that follow the model, and a budget for each member's delays |
 | [Model changes](model-changes.md) | One atomic commit up to a checkpoint, and which rules and weights carry over |
 | [Masked tokens](masked-tokens.md) | One mask per sample, a frozen output layer, and why it does not hide the tokens |
+
+## Bugs
+
+Each `bug-NAME.md` file describes one bug: who found it, its cause, the fix with its failed attempts, its test and its cost.
+[The cost of the fixes](cost-of-fixes-0.4.md) has their combined effect on the step rate.
