@@ -1,33 +1,20 @@
-import socket
-
 from msgspec.structs import replace
 
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profiles import MaxUpdateNorm
 from guildhall.cluster.local import LocalCluster
 from guildhall.cluster.spec import SyntheticValidation
-from guildhall.config import OrchestratorConfig, load_config
+from tests.support import fixed_sample_order
 from tests.support.cluster import run_cluster, wait_for_steps
 from tests.support.models import create_small_spec
 from tests.support.replay import RecordedRun, list_applied_entries
 from tests.support.training import create_training_spec, wait_for_entry, wait_for_members
-from tests.support.waiting import wait_until
-
-
-def is_listening(endpoint):
-    with socket.socket() as connection:
-        return connection.connect_ex((endpoint.host, endpoint.port)) == 0
 
 
 def train_without_agents(directory, spec, absent_names):
     with LocalCluster.create(directory, spec) as cluster:
-        # Sample orders depend on the epoch, and a leader that reaches no worker starts another epoch.
-        workers = load_config(
-            cluster.directory / "config/orchestrator-0.toml", OrchestratorConfig
-        ).topology.workers
-        cluster.start(name for name in cluster.list_names() if name not in (*absent_names, "orchestrator-0"))
-        wait_until(lambda: all(map(is_listening, workers)))
-        cluster.start(["orchestrator-0"])
+        names = [name for name in cluster.list_names() if name not in absent_names]
+        cluster.start(names, main_module=fixed_sample_order.__name__)
         wait_for_entry(cluster, "member-000")
         wait_for_steps(cluster, 30)
         return RecordedRun(cluster, spec)
