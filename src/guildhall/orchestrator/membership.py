@@ -126,7 +126,8 @@ class Membership:
             return (
                 f"the last {MAX_INVALID_UPDATE_COUNT} updates of every member were invalid, so the model has "
                 "diverged or all nodes are faulty; correct the policy and run "
-                "`guildhall model change --reset-weights`, or repair and restart the agents"
+                "`guildhall model change --reset-weights` with another model.seed, "
+                "or repair and restart the agents"
             )
         return None
 
