@@ -10,7 +10,7 @@ A discount changed only with an applied update, which the discount itself preven
 
 **Fix.** `plan_shares` decides from the kinds of ready node that each member has, and the others ask it.
 
-- Training pauses if it admits nobody. Members with `deny_all` and withheld members no longer count.
+- Training pauses if it admits nobody and no consenting node is connected. Members with `deny_all` and withheld members no longer count toward a group.
 - A member gets no period if that would cost another member its group.
 - Expensive members are visited in the same steps if more updates then have a group.
 - A member with both kinds of node uses the protected one if the shares need it.

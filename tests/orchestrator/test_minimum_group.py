@@ -116,3 +116,9 @@ def test_member_is_not_ready_while_it_is_withheld_or_lacks_a_custodian():
     apply_changes(membership, events.LedgerRestored())
     membership.update_routes(0.0)
     assert not membership.is_ready.any()
+
+
+@pytest.mark.xfail(strict=True, reason="a consenting node prevents the pause even if its member has deny_all")
+def test_training_pauses_if_the_only_consenting_member_has_deny_all():
+    edit = events.ProfileEdited("member-0", 1, (DenyAll(),))
+    assert create_membership(["members"] + ["operator"] * 4, edit).get_pause_reason(NOW)
