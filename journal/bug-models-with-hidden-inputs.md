@@ -13,9 +13,10 @@ The trials replace parameters of zeros with random values, because a new adapter
 dropout, whose masks depend on the batch's shape and would refuse honest models. Exports of a model that is now refused still open.
 
 The first attempt zeroed those rates in stored models too. The independent reviewer (a model) showed that their past visits could then not be recomputed.
+The same held for giving XLM a mask in every pass: without one it treats its padding token as padding. Only evaluations get that mask, so an absent mask is compared only in evaluation mode.
 
 **Tests.** `tests/models/test_conformance.py`, `tests/backends/test_post_norm.py`, `tests/backends/test_compiled.py` and
 `tests/integration/test_failed_compilation.py`.
 
-**Cost.** Building a model takes 16 more forward passes of up to three samples. On a step's path, each evaluation tests for a file, and every
+**Cost.** Building a model takes 13 more forward passes of up to three samples. On a step's path, each evaluation tests for a file, and every
 32nd float64 pass of the BERT kernels is followed by an eager pass over eight samples.

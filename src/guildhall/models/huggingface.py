@@ -65,9 +65,11 @@ class PretrainedEncoder(PostNormEncoder):
 
     def forward(self, tokens: Tensor, mask: Tensor | None) -> Tensor:
         # Without a mask, XLM infers one from the tokens, so its output would depend on the batch.
-        attention_mask = torch.ones_like(tokens, dtype=torch.bool) if mask is None else mask
+        # Visits are exempt, because members recompute those of earlier releases.
+        if mask is None and not self.training:
+            mask = torch.ones_like(tokens, dtype=torch.bool)
         try:
-            states = self.backbone(input_ids=tokens, attention_mask=attention_mask).last_hidden_state
+            states = self.backbone(input_ids=tokens, attention_mask=mask).last_hidden_state
         except (TypeError, ValueError) as error:
             # validate_module's first pass refuses an architecture such as T5, which needs a decoder's input.
             raise InvalidInputError(
