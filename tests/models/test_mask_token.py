@@ -50,3 +50,8 @@ def test_stored_model_keeps_its_mask_and_its_probes_do_not_carry_over_to_another
 def test_mask_outside_the_vocabulary_is_refused(stored_spec):
     with pytest.raises(InvalidInputError, match="mask_token_index=128"):
         get_mask_token(replace(stored_spec, options={"mask_token_index": 128}))
+
+
+@pytest.mark.xfail(strict=True, reason="a stored model keeps its mask token until a model change")
+def test_stored_model_masks_with_the_special_token(stored_spec):
+    assert SPECIAL_INDEX in encode_text(stored_spec).tokens

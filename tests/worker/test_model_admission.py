@@ -1,13 +1,18 @@
+import copy
+
 import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
 from guildhall.errors import IntegrityError
 from guildhall.formats.wire.agent_messages import Hello
+from guildhall.models.factory import build_model
+from guildhall.models.flat import FlatModel
 from guildhall.transport.tls import PeerIdentity
 from guildhall.worker.actions import Reject
 from guildhall.worker.admission import AgentAdmission
 from guildhall.worker.sessions import AgentSession, SessionRegistry
+from tests.support.models import create_small_spec
 from tests.support.worker import create_control
 
 OUTPUT, ROUNDED_OUTPUT, OTHER_OUTPUT = (1.0,), (1 + 1e-9,), (1 + 1e-5,)
@@ -50,3 +55,22 @@ def test_agent_must_show_that_it_has_the_model_code(control, precise_output, sen
 
     reasons = [action.reason for action in actions if isinstance(action, Reject)]
     assert ["precise_output" in reason for reason in reasons] == [True] * is_rejected
+
+
+@pytest.mark.xfail(strict=True, reason="a model that an earlier release recorded has no precise_output")
+def test_earlier_ledger_refuses_a_worker_with_scaled_logits():
+    model = build_model(create_small_spec())
+    module = copy.deepcopy(model.module)
+    module.trunk.register_forward_hook(lambda _layer, _inputs, logits: 2 * logits)
+    changed = FlatModel(module, model.spec)
+    manifest = replace(
+        create_model_control(UNSET).manifest,
+        model_digest=model.digest,
+        reference_output=model.reference_output,
+    )
+    admission = AgentAdmission(
+        SessionRegistry(), [], changed.digest, changed.reference_output, changed.precise_output
+    )
+
+    with pytest.raises(IntegrityError):
+        admission.verify_manifest(manifest)
