@@ -77,7 +77,7 @@ def test_restore_overrides_no_later_change(tmp_path):
         (tmp_path / "settled.txt").write_text(f"{month} = $12,500.00\r\n\r\n", "utf-16")
         with pytest.raises(ConflictError, match="may differ from the lost settlement"):
             treasurer.reconcile_payments({month: 1_250_000}, read_payments(tmp_path / "paid.csv"))
-        treasurer.reconcile_payments({month: 1_250_000}, [], accept_differences=True)
+        runner.replacements["paid.csv --yes"] = "paid.csv --accept-differences --yes"
         runner.run_section("Treasurer: reconcile")
         assert treasurer.list_payouts(month) == payouts
         unpaid_rows = read_rows((tmp_path / "payments.csv").read_bytes())

@@ -471,8 +471,10 @@ def test_missed_visit_costs_the_quota_of_its_whole_period(run_directory):
     evidence = load_with_period(run_directory, 0.2)
     entries = evidence.ledger.entries[:, 0]
     entries[["status", "reason", "period_exponent"]] = Status.APPLIED, Reason.NONE, 0
-    entries[["status", "reason", "period_exponent"]][32:48] = Status.SKIPPED, Reason.NOT_DUE, 4
-    entries["reason"][32] = Reason.LATE
+    # Only the timed interval counts, and the length of the warm-up before it varies.
+    step = next(step for step in Participation(evidence).steps if step % 16 == 0)
+    entries[["status", "reason", "period_exponent"]][step : step + 16] = Status.SKIPPED, Reason.NOT_DUE, 4
+    entries["reason"][step] = Reason.LATE
     (shortfall,) = list_shortfalls_of_first_member(evidence)
     assert shortfall.endswith("of its quota")
 

@@ -59,6 +59,9 @@ class _Member:
     sample_limit: int | None = None
     rules: Rules = ()
     period: int = 1
+    # The consecutive profile_cost entries, and the period and profile interval that they had.
+    cost_skip_count: int = 0
+    cost_schedule: tuple[int, int] = (1, 1)
     nodes: dict[str, _Node] = field(default_factory=dict)
 
 
@@ -100,6 +103,7 @@ class ReferenceSchedule:
         for index, reason, node_index, start, count, lag in entries[columns].tolist():
             member = members[index]
             found = list(self._check_reason(record.step, index, member, Reason(reason), count, is_aligned))
+            found += self._check_cost_skips(member, Reason(reason))
             if lag:
                 found.append((ScheduleRule.FRESHNESS, f"has {lag=}"))
             if count:
@@ -190,6 +194,19 @@ class ReferenceSchedule:
         if start != (cursor := self.cursors[node_index]):
             yield ScheduleRule.CURSOR, f"has sample_start={start}; the node's sample cursor is {cursor}"
         self.cursors[node_index] = start + count
+
+    def _check_cost_skips(self, member: _Member, reason: Reason) -> Iterator[Violation]:
+        """Either alignment is valid in one step, but a change between them delays a visit only once."""
+        if reason != Reason.PROFILE_COST:
+            if reason != Reason.NOT_DUE:
+                member.cost_skip_count = 0
+            return
+        interval = self._compute_profile_interval(member.rules)
+        if member.cost_schedule != (member.period, interval):
+            member.cost_skip_count, member.cost_schedule = 0, (member.period, interval)
+        member.cost_skip_count += 1
+        if member.cost_skip_count == 2 * interval:
+            yield ScheduleRule.REASON, f"has reason=profile_cost in {2 * interval} due steps in a row"
 
     def _compute_profile_interval(self, rules: Rules) -> int:
         sizes = (self._probe_sizes[rule.skill] for rule in rules if isinstance(rule, SkillRule))
