@@ -32,17 +32,6 @@ def create_noisy_reader(read_clean_rows):
     return read_noisy_rows
 
 
-def test_repeats_are_discounted_despite_a_new_size_in_each_step():
-    assert (
-        passes.compute_small_discounts(1, range(610, 690), read_repeated_rows)[20:].mean() > REPEAT_DISCOUNT
-    )
-
-
-def test_repeats_are_discounted_despite_an_interruption_in_each_step():
-    discounts = passes.compute_small_discounts(1, [610] * 80, read_repeated_rows, steps_per_epoch=1)
-    assert discounts[20:].mean() > REPEAT_DISCOUNT
-
-
 def test_perturbed_repeats_are_discounted():
     discounts = passes.compute_small_discounts(1, [610] * 80, create_noisy_reader(read_repeated_rows))
     assert discounts[20:].mean() > REPEAT_DISCOUNT

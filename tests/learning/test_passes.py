@@ -107,7 +107,7 @@ def test_size_does_not_explain_recurrences_of_fewer_rows(period):
     assert compute_small_discounts(period, [610] * 80, lambda rows: read_rows(rows % 61))[20:].min() > 700
 
 
-@pytest.mark.parametrize("steps_per_epoch", [3, 11])
+@pytest.mark.parametrize("steps_per_epoch", [1, 3, 11])
 def test_new_sample_order_of_an_epoch_causes_no_discount(steps_per_epoch):
     assert not compute_small_discounts(1, [310] * 80, steps_per_epoch=steps_per_epoch).any()
 
@@ -115,6 +115,21 @@ def test_new_sample_order_of_an_epoch_causes_no_discount(steps_per_epoch):
 def test_rows_that_recur_within_an_epoch_are_still_discounted():
     discounts = compute_small_discounts(1, [610] * 80, lambda rows: read_rows(rows % 61), steps_per_epoch=11)
     assert discounts[20:].min() > 700
+
+
+@pytest.mark.parametrize(
+    ("sizes", "steps_per_epoch"), [(range(610, 690), 80), ([610] * 80, 1)], ids=["size", "epoch"]
+)
+def test_repeats_are_discounted_despite_a_new_order_in_each_step(sizes, steps_per_epoch):
+    discounts = compute_small_discounts(
+        1, sizes, lambda rows: read_rows(rows % 61), steps_per_epoch=steps_per_epoch
+    )
+    assert discounts[20:].mean() > 700
+
+
+@pytest.mark.parametrize("period", [1, 4])
+def test_distinct_rows_that_grow_in_each_step_are_never_discounted(period):
+    assert not compute_small_discounts(period, range(310, 390)).any()
 
 
 @pytest.mark.parametrize("first_id", MEMBER_IDS[:2])
