@@ -15,4 +15,4 @@ cover two steps. The inspector is not replayed, so no format changed.
 **Cost.** One small matrix product per step, and one more untested step per leader. In the first 300 steps on CLINC150 with 60 members
 and seed 1, random labels earned 2% of a clean member's pay instead of 1%, and 61 repeated rows 35% as before.
 
-**Open.** The norm limit still has no minimum evidence, so one visit can cause a smaller discount.
+The norm limit had [a similar defect](bug-norm-discount-after-one-visit.md).

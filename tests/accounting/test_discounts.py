@@ -8,6 +8,7 @@ from guildhall.accounting.quotas import Allocation
 from guildhall.accounting.standings import AGREEMENT_SCALE, RECENCY_SCALE, advance_standings
 from guildhall.formats.entries import DISCOUNT_SCALE
 from guildhall.formats.standings import STANDING_LAG_STEPS, copy_rows
+from guildhall.formats.versions import RECORD_FORMAT
 
 MEMBER_COUNT = 5
 ALLOCATION = Allocation(np.arange(MEMBER_COUNT), {}, np.zeros(MEMBER_COUNT, np.int64))
@@ -30,7 +31,8 @@ DEVIATIONS = {
 class History:
     """standings is indexed by model version."""
 
-    def __init__(self, **columns):
+    def __init__(self, format_version=RECORD_FORMAT.version, **columns):
+        self._format_version = format_version
         self._columns = HONEST_COLUMNS | columns
         self.standings = [np.zeros(0)]
 
@@ -41,7 +43,7 @@ class History:
                 entries[name] = values
             for name, value in first_member_columns.items():
                 entries[name][0] = value
-            self.standings.append(advance_standings(self.standings[-1], entries))
+            self.standings.append(advance_standings(self.standings[-1], entries, self._format_version))
 
     def plan_discounts(self, steps_ahead=0):
         return compute_discounts(
@@ -133,3 +135,26 @@ def test_discounts_do_not_depend_on_the_pipeline_depth():
             history.plan_discounts(steps_ahead) == expected for steps_ahead in range(STANDING_LAG_STEPS)
         )
     assert len(observed) > 30
+
+
+def test_one_visit_is_too_little_evidence_for_a_norm_discount():
+    history = History(trunk_norm=0.005)
+    history.add_steps(1, update_norm=0.018)
+    history.add_steps(2, update_norm=0)
+    assert history.plan_discounts()[0] == 0
+    history.add_steps(6, update_norm=0.018)
+    assert history.plan_discounts()[0] == pytest.approx(250, abs=2)
+
+
+def test_one_visit_of_a_far_too_large_norm_is_discounted():
+    history = History(trunk_norm=0.005)
+    history.add_steps(1, update_norm=1)
+    history.add_steps(2, update_norm=0)
+    assert history.plan_discounts()[0] > 970
+
+
+def test_one_visit_of_an_earlier_release_keeps_its_norm_discount():
+    history = History(format_version=3, trunk_norm=0.005)
+    history.add_steps(1, update_norm=0.018)
+    history.add_steps(2, update_norm=0)
+    assert history.plan_discounts()[0] == 248

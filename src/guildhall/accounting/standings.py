@@ -34,6 +34,8 @@ NORM_ROUNDING_ERROR = 1e-5
 # The sums of a standing cover about this many of the member's latest applied, or compared, samples.
 NORM_HORIZON_SAMPLES = 500
 EVIDENCE_HORIZON_SAMPLES = 150
+# Samples with the median member's norms make up a standing that covers fewer than this many.
+MIN_NORM_SAMPLES = 32
 # A few hard samples dominate a converged model's norms, and a protected entry has no trunk part that cancels
 # them. See journal/protected-contributions.md.
 PROTECTED_NORM_HORIZON_SAMPLES = 4000
@@ -54,10 +56,12 @@ def advance_standings(
         _decay_idle_members(rows, entries)
     enrolled_indexes = entries["member_index"][entries["member_index"] < len(rows)]
     novelty_sums = rows["compared_count"] - rows["recency"] / RECENCY_SCALE
+    trunk_sums = rows["squared_trunk_norm"]
+    squared_ratios = _compare_with_median(rows["squared_encoder_norm"], trunk_sums, enrolled_indexes)
+    if format_version >= 4:
+        squared_ratios += (1 - squared_ratios) * (1 - trunk_sums / MIN_NORM_SAMPLES).clip(0)
     latest_values = {
-        "norm_ratios": np.sqrt(
-            _compare_with_median(rows["squared_encoder_norm"], rows["squared_trunk_norm"], enrolled_indexes)
-        ),
+        "norm_ratios": np.sqrt(squared_ratios),
         "novelty_deficits": 1 - _compare_with_median(novelty_sums, rows["compared_count"], enrolled_indexes),
         "agreement_deficits": 1 - _compute_agreement_ratios(rows),
     }
