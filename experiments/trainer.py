@@ -145,7 +145,7 @@ class Trainer:
         allocation = allocate_batch(self.control)
         quotas = allocation.quotas
         periods = {member_id: self.periods.get(member_id, 1) for member_id in quotas}
-        step_quotas = compute_step_quotas(np.array([*quotas.values()]), np.array([*periods.values()]), step)
+        step_quotas = compute_step_quotas(allocation.rotate_quotas(step), np.array([*periods.values()]), step)
         discounts = compute_discounts(self.control.pay_rules, allocation, self.checkpoint.standings)
         rules = (rule for member in self.control.list_enrolled_members() for rule in member.profile.rules)
         return StepPlan(

@@ -1,5 +1,7 @@
 from types import SimpleNamespace
 
+import numpy as np
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -23,11 +25,15 @@ def create_member(index, size, verified_size=None, digests=None):
     )
 
 
-def allocate_samples(members, pay_rules=DEFAULT_RULES, **policy):
+def create_allocation(members, pay_rules=DEFAULT_RULES, **policy):
     control = SimpleNamespace(
         policy=TrainingPolicy(**policy), pay_rules=pay_rules, list_enrolled_members=lambda: members
     )
-    allocation = allocate_batch(control)
+    return allocate_batch(control)
+
+
+def allocate_samples(members, pay_rules=DEFAULT_RULES, **policy):
+    allocation = create_allocation(members, pay_rules, **policy)
     return list(allocation.quotas.values()), allocation.size_discounts.tolist()
 
 
@@ -83,3 +89,23 @@ def test_quotas_stay_within_their_bounds(sizes, batch_size):
     for (size, is_verified), quota in zip(sizes, quotas, strict=True):
         assert 2 <= quota <= 32 if size else quota == 0
         assert is_verified or quota * active_count <= max(batch_size, 2 * active_count)
+
+
+@pytest.mark.parametrize("period", [1, 2, 16])
+@pytest.mark.parametrize(("member_count", "batch_size"), [(4, 42), (400, 1024)])
+def test_equal_members_have_equal_mean_quotas_whatever_their_order_of_admission(
+    member_count, batch_size, period
+):
+    members = [create_member(index, 1000, 1000) for index in range(member_count)]
+    allocation = create_allocation(members, target_batch_size=batch_size)
+    quotas = np.array([allocation.rotate_quotas(period * index) for index in range(64)])
+    assert set(quotas.sum(axis=1)) == {batch_size}
+    assert quotas.mean(axis=0) == pytest.approx(batch_size / member_count, abs=0.08)
+
+
+def test_rotation_spares_other_sizes_unverified_sizes_and_earlier_releases():
+    sizes = [(1000, None), (1000, 1000), (1000, 1000), (500, 500)]
+    members = [create_member(index, *each) for index, each in enumerate(sizes)]
+    allocation = create_allocation(members, target_batch_size=41)
+    assert {tuple(allocation.rotate_quotas(step)) for step in range(9)} == {(10, 13, 12, 6), (10, 12, 13, 6)}
+    assert {tuple(allocation.rotate_quotas(step, 3)) for step in range(9)} == {(10, 13, 12, 6)}

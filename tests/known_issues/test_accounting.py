@@ -13,8 +13,6 @@ from tests.accounting.test_dataset_priority import (
     apply_after_copy,
     create_report,
 )
-from tests.accounting.test_discounts import History
-from tests.accounting.test_quotas import allocate_samples, create_member
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in the README")
 
@@ -33,17 +31,3 @@ def test_resumption_by_a_member_stops_when_the_other_members_prove_to_be_offline
     train_steps(run, 1)
     set_reasons(run, Reason.LATE, 9)
     assert train_steps(run) == 0
-
-
-def test_one_visit_is_too_little_evidence_for_a_norm_discount():
-    history = History(trunk_norm=0.005)
-    history.add_steps(1, update_norm=0.018)
-    history.add_steps(2, update_norm=0)
-    assert history.plan_discounts()[0] == 0
-
-
-def test_equal_members_have_equal_quotas_whatever_their_order_of_admission():
-    quotas, _ = allocate_samples(
-        [create_member(index, 1000, 1000) for index in range(4)], target_batch_size=42
-    )
-    assert len(set(quotas)) == 1

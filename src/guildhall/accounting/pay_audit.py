@@ -140,9 +140,8 @@ class PayAuditor:
             raise IntegrityError(
                 f"step={record.step} has batch_size={record.batch_size}; expected {sum(quotas.values())}"
             )
-        step_quotas = compute_step_quotas(
-            np.fromiter(quotas.values(), np.int64), get_periods(entries), record.step
-        )
+        base_quotas = self._allocation.rotate_quotas(record.step, record.format_version)
+        step_quotas = compute_step_quotas(base_quotas, get_periods(entries), record.step)
         for row in np.flatnonzero(entries["sample_count"] > step_quotas):
             member_id = list(quotas)[row]
             raise IntegrityError(

@@ -2,6 +2,7 @@
 
 import functools
 import statistics
+from collections import defaultdict
 from dataclasses import dataclass
 
 import numpy as np
@@ -13,6 +14,7 @@ from guildhall.accounting.dataset_priority import DIGEST_SEPARATOR as DIGEST_SEP
 from guildhall.accounting.dataset_priority import list_first_reporters
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.formats.entries import DISCOUNT_SCALE
+from guildhall.formats.versions import RECORD_FORMAT
 
 # No other change affects the result of allocate_batch.
 QUOTA_CHANGES = (
@@ -26,17 +28,30 @@ QUOTA_CHANGES = (
 )
 # A member's rows count at most this many times as often as those of a median member with the equal share.
 MAX_RELATIVE_SAMPLING_RATE = 2
+# The golden ratio's fractional part in units of 2**-32. Its multiples are evenly spread at every period.
+_GOLDEN_RATIO_FRACTION = 0x9E3779B9
 
 
 @dataclass(frozen=True)
 class Allocation:
-    """Each field has one element per enrolled member, in index order."""
+    """Each enrolled member has one row, in index order."""
 
     member_indexes: NDArray[np.intp]
     # By member_id; 0 for a member without data. Their sum is the batch size.
     quotas: dict[str, int]
     # Nonzero where the size of the dataset justifies less than min_quota.
     size_discounts: NDArray[np.int64]
+    # Each group has the rows of members with one size, whose quotas differ only by rounding.
+    tied_groups: tuple[list[int], ...] = ()
+
+    def rotate_quotas(self, step: int, format_version: int = RECORD_FORMAT.version) -> NDArray[np.int64]:
+        """Return the quotas in step. They rotate within each of tied_groups, so their means are equal."""
+        quotas = np.fromiter(self.quotas.values(), np.int64)
+        if format_version >= 4:
+            for rows in self.tied_groups:
+                offset = (step * _GOLDEN_RATIO_FRACTION % 2**32) * len(rows) // 2**32
+                quotas[rows] = np.roll(quotas[rows], offset)
+        return quotas
 
 
 def allocate_batch(control: ControlState) -> Allocation:
@@ -62,7 +77,23 @@ def allocate_batch(control: ControlState) -> Allocation:
         member_indexes,
         dict(zip((member.member_id for member in members), quotas, strict=True)),
         size_discounts,
+        _find_tied_groups(sizes, max_quotas, quotas),
     )
+
+
+def _find_tied_groups(
+    sizes: list[int], max_quotas: list[int], quotas: tuple[int, ...]
+) -> tuple[list[int], ...]:
+    rows_by_size = defaultdict(list)
+    for row, size in enumerate(sizes):
+        rows_by_size[size].append(row)
+    groups = []
+    for rows in rows_by_size.values():
+        largest_quota = max(quotas[row] for row in rows)
+        group = [row for row in rows if max_quotas[row] >= largest_quota]
+        if any(quotas[row] < largest_quota for row in group):
+            groups.append(group)
+    return tuple(groups)
 
 
 def count_distinct_samples(members: list[Member]) -> list[int]:

@@ -68,7 +68,7 @@ class Planner:
         )
         periods[indexes] = self._choose_periods(step, base_quotas, discounts, step_seconds)
         self._period_exponents = np.log2(periods).astype(np.uint8).tobytes()
-        quotas[indexes] = compute_step_quotas(base_quotas, periods[indexes], step)
+        quotas[indexes] = compute_step_quotas(allocation.rotate_quotas(step), periods[indexes], step)
         min_local_seconds = max(MIN_LOCAL_SECONDS, MIN_LOCAL_STEP_FRACTION * estimate.step_seconds)
         self._update_alignment()
         reasons = _list_reasons(control, step, periods, estimate.find_slow_members(now), self._is_aligned)

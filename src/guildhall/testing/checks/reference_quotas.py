@@ -2,6 +2,7 @@
 
 import functools
 import heapq
+from fractions import Fraction
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,14 +14,31 @@ Integers = NDArray[np.int64]
 
 def compute_quotas(
     sizes: Integers, is_verified: NDArray[np.bool_], policy: TrainingPolicy, has_pay_rules: bool
-) -> Integers:
+) -> tuple[Integers, list[Integers]]:
+    """Return the quotas of step 0, and each group of member indexes within which they rotate."""
     max_quotas = np.full(len(sizes), policy.max_quota)
     if has_pay_rules and sizes.any():
         ranking = np.sort(sizes[sizes > 0])
         equal_share = np.clip(policy.target_batch_size // len(ranking), policy.min_quota, policy.max_quota)
         size_bounds = 2 * equal_share * sizes // ranking[(len(ranking) - 1) // 2]
         max_quotas = np.minimum(size_bounds, np.where(is_verified, policy.max_quota, equal_share))
-    return _apportion_samples(tuple(sizes.tolist()), tuple(max_quotas.tolist()), policy)
+    quotas = _apportion_samples(tuple(sizes.tolist()), tuple(max_quotas.tolist()), policy)
+    max_quotas = max_quotas.clip(policy.min_quota)
+    distinct_sizes, member_counts = np.unique(sizes, return_counts=True)
+    return quotas, [
+        np.flatnonzero((sizes == size) & (max_quotas >= quotas[sizes == size].max()))
+        for size in distinct_sizes[member_counts > 1]
+    ]
+
+
+def rotate_quotas(quotas: Integers, groups: list[Integers], step: int) -> Integers:
+    """Rotate each group by the fractional part of step times the golden ratio, which has 32 bits."""
+    fraction = Fraction(step * int(2**32 * (5**0.5 - 1) / 2), 2**32) % 1
+    rotated = quotas.copy()
+    for indexes in groups:
+        positions = (np.arange(len(indexes)) + int(fraction * len(indexes))) % len(indexes)
+        rotated[indexes[positions]] = quotas[indexes]
+    return rotated
 
 
 def compute_step_quota_bounds(quotas: Integers, periods: Integers, step: int) -> tuple[Integers, Integers]:

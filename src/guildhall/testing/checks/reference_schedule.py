@@ -17,7 +17,12 @@ from guildhall.accounting.entries import Entries, Reason, decode_entries
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profiles import DenyAll, Rules, SkillRule
 from guildhall.accounting.records import GENESIS_STEP, StepRecord
-from guildhall.testing.checks.reference_quotas import Integers, compute_quotas, compute_step_quota_bounds
+from guildhall.testing.checks.reference_quotas import (
+    Integers,
+    compute_quotas,
+    compute_step_quota_bounds,
+    rotate_quotas,
+)
 
 # These follow from restores and model changes, and precede every other reason.
 _WITHHOLDING_REASONS = {Reason.UNREVIEWED, Reason.UNCONFIRMED, Reason.MODEL_CHANGE}
@@ -73,6 +78,8 @@ class ReferenceSchedule:
         self.cursors: Counter[int] = Counter()
         # By member index. 0 for a member that is not enrolled or has no data.
         self.quotas: Integers = np.zeros(0, np.int64)
+        self._rotation_groups: list[Integers] = []
+        self._rotated_quotas = self.quotas
         self._members: dict[str, _Member] = {}
         # With their owners, by node index.
         self._nodes: list[tuple[_Member, _Node]] = []
@@ -86,10 +93,12 @@ class ReferenceSchedule:
         for event in record.events:
             self._apply_event(event)
         if not all(isinstance(event.change, events.ProfileEdited) for event in record.events):
-            self.quotas = self._compute_quotas()
+            self.quotas, self._rotation_groups = self._compute_quotas()
 
     def check_step(self, record: StepRecord, entries: Entries) -> list[Violation]:
         self.skip_step(record)
+        groups = self._rotation_groups if record.format_version >= 4 else []
+        self._rotated_quotas = rotate_quotas(self.quotas, groups, record.step)
         members = list(self._members.values())
         violations = list(self._check_periods(record, entries))
         periods = self._list_periods()
@@ -123,7 +132,7 @@ class ReferenceSchedule:
         is_overfilled = min_counts.sum() > record.batch_size
         is_underfilled = max_counts.sum() < record.batch_size
         # The members that could fill the batch can all leave in the middle of another member's period.
-        can_fill = (self.quotas[periods == 1] > 1).any() or not (record.step % periods).any()
+        can_fill = (self._rotated_quotas[periods == 1] > 1).any() or not (record.step % periods).any()
         if record.batch_size != self.quotas.sum() or is_overfilled or (can_fill and is_underfilled):
             message = (
                 f"step={record.step} has batch_size={record.batch_size}; the quotas sum to "
@@ -134,7 +143,7 @@ class ReferenceSchedule:
 
     def compute_quota_bounds(self, step: int) -> tuple[Integers, Integers]:
         """See compute_step_quota_bounds. step must be the one that check_step received last."""
-        return compute_step_quota_bounds(self.quotas, self._list_periods(), step)
+        return compute_step_quota_bounds(self._rotated_quotas, self._list_periods(), step)
 
     def _list_periods(self) -> Integers:
         return np.array([member.period for member in self._members.values()], np.int64)
@@ -279,7 +288,7 @@ class ReferenceSchedule:
             priorities += (report[1] for report in equal_reports)
         return priorities
 
-    def _compute_quotas(self) -> Integers:
+    def _compute_quotas(self) -> tuple[Integers, list[Integers]]:
         sizes = dict.fromkeys(self._members, 0)
         digests: set[str] = set()
         for member, node in sorted(self._nodes, key=lambda pair: pair[1].digest_sequence):
