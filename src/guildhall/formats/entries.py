@@ -14,6 +14,7 @@ from guildhall.formats.versions import ENTRIES_FORMAT
 FINGERPRINT_SIZE = 4
 DISCOUNT_SCALE = 1000
 MAX_TOTAL_RULE_COUNT = 4
+NOISE_NONCE_BYTES = 16
 
 ENTRY_DTYPE = np.dtype(
     [
@@ -68,9 +69,15 @@ ENTRY_DTYPE = np.dtype(
         # 1 if the path is that of a node that sends shares. Its update is then in fixed point, and
         # update_norm and score are estimates; see docs/privacy.md.
         ("is_protected", "u1"),
+        # 1 if the path is that of a node whose updates have noise; see protection.noise_keys for the nonce.
+        # The fingerprint, the score and the rules cover the noise. update_norm and trunk_norm do not.
+        ("has_noise", "u1"),
+        ("noise_nonce", "u1", (NOISE_NONCE_BYTES,)),
     ]
 )
+_VERSION_3_DTYPE = np.dtype(ENTRY_DTYPE.descr[: (ENTRY_DTYPE.names or ()).index("has_noise")])
 _VERSION_2_DTYPE = np.dtype(ENTRY_DTYPE.descr[: (ENTRY_DTYPE.names or ()).index("period_exponent")])
+_DTYPES_BY_VERSION = {2: _VERSION_2_DTYPE, 3: _VERSION_3_DTYPE}
 _VERSION_1_DTYPE = np.dtype(
     [
         ("member_index", "<u4"),
@@ -119,7 +126,7 @@ def decode_entries(data: bytes) -> Entries:
     if data.startswith(_MAGIC) and len(data) >= len(_HEADER):
         version = data[len(_MAGIC)]
         ENTRIES_FORMAT.check_version(version)
-        return _decode_columns(data[len(_HEADER) :], _VERSION_2_DTYPE if version == 2 else ENTRY_DTYPE)
+        return _decode_columns(data[len(_HEADER) :], _DTYPES_BY_VERSION.get(version, ENTRY_DTYPE))
     entries = _decode_columns(data, _VERSION_1_DTYPE)
     for name, value in _VERSION_1_VALUES.items():
         entries[name] = value

@@ -30,7 +30,7 @@ class StoredFormat:
 
 
 RECORD_FORMAT = StoredFormat("step record", 4)
-ENTRIES_FORMAT = StoredFormat("entry table", 3)
+ENTRIES_FORMAT = StoredFormat("entry table", 4)
 CHECKPOINT_FORMAT = StoredFormat("checkpoint", 2)
 SNAPSHOT_FORMAT = StoredFormat("snapshot", 4)
 EVENT_FORMAT = StoredFormat("control event", 4)
