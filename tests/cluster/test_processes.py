@@ -3,6 +3,7 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
 
 import psutil
 import pytest
@@ -10,6 +11,13 @@ import pytest
 from guildhall.cluster import processes
 from guildhall.cluster.processes import read_running_pid, terminate_process_groups, write_pid_file
 from tests.support.waiting import wait_until
+
+MAIN_THREAD_EXIT_SCRIPT = """
+import ctypes, os, threading
+
+threading.Thread(target=lambda: (os.read(0, 1), os._exit(0))).start()
+ctypes.CDLL(None).pthread_exit(None)
+"""
 
 
 @pytest.fixture
@@ -28,6 +36,16 @@ def test_zombie_is_not_running(tmp_path, parent):
     parent.kill()
     wait_until(lambda: psutil.Process(parent.pid).status() == psutil.STATUS_ZOMBIE)
     assert read_running_pid(tmp_path / "parent") is None
+
+
+def test_process_is_running_until_its_last_thread_exits(tmp_path):
+    """After SIGKILL, a thread in fsync can outlast the main thread, and keeps the locks and ports."""
+    with psutil.Popen([sys.executable, "-c", MAIN_THREAD_EXIT_SCRIPT], stdin=subprocess.PIPE) as process:
+        write_pid_file(tmp_path / "process", process.pid)
+        wait_until(lambda: process.status() == psutil.STATUS_ZOMBIE)
+        assert read_running_pid(tmp_path / "process") == process.pid
+        process.kill()
+        wait_until(lambda: read_running_pid(tmp_path / "process") is None)
 
 
 def test_reused_pid_is_not_running(tmp_path, parent):

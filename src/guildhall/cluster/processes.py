@@ -89,16 +89,18 @@ def _read_directory_identity(path: Path) -> str:
 
 
 def _read_identity(pid: int) -> str | None:
-    """Return the boot identifier and start tick of pid, or None if it is absent or a zombie.
+    """Return the boot identifier and start tick of pid, or None if all its threads have exited.
 
     Unlike a creation time in seconds since the epoch, this does not change when the clock is set.
     """
     try:
-        # proc(5): after the parenthesized command, the state has index 0 and the start tick index 19.
+        # proc(5) lists the fields that follow the parenthesized command.
         fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].decode().split()
     except (FileNotFoundError, ProcessLookupError):
         return None
-    return None if fields[0] in "ZX" else f"{_read_boot_id()}/{fields[19]}"
+    state, thread_count, start_tick = fields[0], int(fields[17]), fields[19]
+    # The state is the main thread's. The process holds its locks and ports until the last thread exits.
+    return None if state in "ZX" and thread_count <= 1 else f"{_read_boot_id()}/{start_tick}"
 
 
 @functools.cache
