@@ -48,6 +48,12 @@ async def test_second_restore_has_later_epochs_and_refuses_a_disk_of_the_first(c
     assert (await cluster.read_counter(), await read_epoch(cluster)) == (1, second_epoch)
     await cluster.wait_for_output(0, "Register failed")
     await cluster.wait_for_output(0, "the etcd member of ledger-0 is not serving: data_directory=")
+    # This replica already has a pause_reason when the cause becomes known.
+    cluster.kill_replicas(0, 1, 2)
+    cluster.start_replicas(0)
+    await cluster.wait_for_output(0, "start or reconnect")
+    await cluster.start_and_wait(1, 2)
+    await cluster.wait_for_output(0, "the etcd member of ledger-0 is not serving: data_directory=")
     with pytest.raises(UnavailableError):
         await cluster.create_gateway(0).run_transaction([], [])
     assert [read_log(directory) for directory in cluster.list_member_directories(0)] == expected_logs

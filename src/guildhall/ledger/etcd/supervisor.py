@@ -112,13 +112,14 @@ class EtcdSupervisor:
 
     async def _advance_clock(self) -> None:
         """Counting ticks instead of elapsed time keeps a pause of this process from expiring timeouts."""
+        previous_reason = None
         while True:
             request = self._guard.get_request(self._config.name)
             self._guard.handle_response(self._config.name, request, self._guard.handle_request(request))
-            previous_reason = self._guard.pause_reason
             self._guard.advance_time(self._tick_seconds)
             if self._guard.pause_reason not in (None, previous_reason):
                 logger.warning("%s", self._guard.pause_reason)
+            previous_reason = self._guard.pause_reason
             await asyncio.sleep(self._tick_seconds)
 
     async def _maintain_disk_reserve(self) -> None:
