@@ -14,6 +14,7 @@ from guildhall.cluster.local import LocalCluster, create_local_host, reserve_dis
 from guildhall.cluster.spec import create_synthetic_spec
 from guildhall.config import LedgerConfig, WorkerConfig, load_config
 from guildhall.errors import UnavailableError
+from guildhall.testing.faults.processes import has_exited
 from tests.support.cluster import create_test_spec, wait_for_steps
 from tests.support.commands import run_guildhall
 from tests.support.waiting import wait_until
@@ -31,13 +32,6 @@ with LocalCluster(pathlib.Path(sys.argv[1])) as cluster:
 
 def get_pids(cluster):
     return {process.name: process.pid for process in cluster.list_processes()}
-
-
-def has_exited(process):
-    try:
-        return process.status() == psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return True
 
 
 @pytest.mark.parametrize(

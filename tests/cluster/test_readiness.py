@@ -13,6 +13,7 @@ from guildhall.ledger.data_directory import lock_data_directory
 from tests.support import blocked_repair
 from tests.support.cluster import create_test_spec, run_cluster, wait_for_steps
 from tests.support.commands import run_guildhall
+from tests.support.signals import suspend_processes
 from tests.support.waiting import wait_until
 
 
@@ -76,7 +77,7 @@ def test_status_fails_while_two_etcd_members_hang(tmp_path):
         wait_until(lambda: fetch_problems(cluster) == [None] * 3)
         for name in ("ledger-1", "ledger-2"):
             (etcd_process,) = psutil.Process(cluster.get_pid(name)).children()
-            etcd_process.suspend()
+            suspend_processes(etcd_process)
         option = ("--config", cluster.get_config_path("ledger-0"))
         result = run_guildhall("ledger", "status", "--json", *option, expected_exit_code=1)
         assert "the etcd member of ledger-1 is not serving" in result.stdout

@@ -1,5 +1,4 @@
 import multiprocessing
-import os
 import pickle
 import resource
 import signal
@@ -13,6 +12,7 @@ from hypothesis import strategies as st
 
 from guildhall.dataplane.arena import ALIGNMENT, MIN_MAPPING_BYTES, Arena, ExpiredHandleError, Shared
 from guildhall.errors import GuildhallError
+from tests.support.signals import suspend_processes
 
 FORK = multiprocessing.get_context("fork")
 
@@ -113,7 +113,7 @@ def test_forked_child_does_not_release_the_slots_of_its_parent(arena):
 
 def test_paused_owner_does_not_block_a_reader(owner):
     process, handle = owner
-    os.kill(process.pid, signal.SIGSTOP)
+    suspend_processes(psutil.Process(process.pid))
 
     assert Shared(handle).value.tolist() == [0, 1, 2]
 

@@ -23,6 +23,7 @@ from guildhall.scoring.queue import ScoringQueue
 from guildhall.scoring.supervisor import supervise_scorers
 from guildhall.system.computation_runner import ComputationRunner
 from tests.support.coroutines import run_async
+from tests.support.signals import kill_processes, suspend_processes
 from tests.support.waiting import wait_until
 
 TIMEOUT_SECONDS = 20
@@ -101,11 +102,6 @@ def exhaust_first_scorer_memory(_, marker_path, allocate):
     return "result"
 
 
-def kill_process(pid):
-    os.kill(pid, signal.SIGKILL)
-    wait_until(lambda: psutil.Process(pid).status() == psutil.STATUS_ZOMBIE)
-
-
 def spin_in_background(_):
     while "IS_BACKGROUND" in os.environ:
         pass
@@ -164,7 +160,7 @@ async def test_only_scorer_is_replaced_if_it_is_paused_while_idle(tmp_path):
     async with start_queue(tmp_path) as queue:
         pid = await queue.run_job(Priority.NORMAL, get_pid)
 
-        os.kill(pid, signal.SIGSTOP)
+        suspend_processes(psutil.Process(pid))
 
         assert await queue.run_job(Priority.NORMAL, get_pid) != pid
 
@@ -177,7 +173,7 @@ async def test_job_is_repeated_if_its_scorer_exits_before_the_result_is_read(tmp
         # The event loop reads no reply until the scorer has answered, started the next job and exited.
         queue.run_job(Priority.NORMAL, append_line, tmp_path / "log", "next")
         wait_until((tmp_path / "log").exists)
-        kill_process(pid)
+        kill_processes(psutil.Process(pid))
 
         assert (await job).value[0] == await queue.run_job(Priority.NORMAL, get_pid) != pid
 

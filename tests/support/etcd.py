@@ -25,7 +25,8 @@ from guildhall.testing.faults.processes import send_signal
 from guildhall.transport.tls import create_tls_context
 from tests.support.certificates import CertificateFactory
 from tests.support.docs import REPOSITORY_DIRECTORY
-from tests.support.waiting import wait_until, wait_until_async
+from tests.support.signals import kill_processes, suspend_processes
+from tests.support.waiting import wait_until_async
 
 COUNTER_KEY = "counter"
 
@@ -91,16 +92,20 @@ class EtcdCluster:
                 command = [sys.executable, "-m", __name__, config_path]
                 self.processes[index] = psutil.Popen(command, stderr=log, cwd=REPOSITORY_DIRECTORY)
 
-    def signal_replica(self, index, signal_number):
-        """Signal the supervisor and its etcd process, and return them."""
-        self.processes[index].suspend()
-        processes = [*self.processes[index].children(), self.processes[index]]
-        send_signal(processes, signal_number)
-        return processes
+    def _suspend_supervisors(self, indexes):
+        """Return the etcd processes and their supervisors, which can then start no other."""
+        supervisors = [self.processes[index] for index in indexes]
+        suspend_processes(*supervisors)
+        return [process for supervisor in supervisors for process in (*supervisor.children(), supervisor)]
+
+    def suspend_replicas(self, *indexes):
+        suspend_processes(*self._suspend_supervisors(indexes))
+
+    def resume_replicas(self, *indexes):
+        send_signal(self._suspend_supervisors(indexes), signal.SIGCONT)
 
     def kill_replicas(self, *indexes):
-        killed = [process for index in indexes for process in self.signal_replica(index, signal.SIGKILL)]
-        wait_until(lambda: all(map(has_exited, killed)))
+        kill_processes(*self._suspend_supervisors(indexes))
         for index in indexes:
             self.processes.pop(index).wait()
 
@@ -118,11 +123,9 @@ class EtcdCluster:
 
     @contextlib.contextmanager
     def pause_replicas(self, *indexes):
-        for index in indexes:
-            self.signal_replica(index, signal.SIGSTOP)
+        self.suspend_replicas(*indexes)
         yield
-        for index in indexes:
-            self.signal_replica(index, signal.SIGCONT)
+        self.resume_replicas(*indexes)
 
     @contextlib.contextmanager
     def fill_disks(self, *indexes):
@@ -217,13 +220,6 @@ async def retry_until_available(send_request):
             return await send_request()
 
     return await wait_until_async(attempt_request)
-
-
-def has_exited(process):
-    try:
-        return process.status() == psutil.STATUS_ZOMBIE and process.num_threads() == 1
-    except psutil.NoSuchProcess:
-        return True
 
 
 def copy_directory(source, destination):

@@ -32,7 +32,7 @@ from guildhall.transport.tls import create_tls_context
 from tests.support.certificates import CertificateFactory
 from tests.support.members import run_agent_process
 from tests.support.models import create_small_spec
-from tests.support.waiting import wait_until
+from tests.support.waiting import is_listening, wait_until
 
 # A reply has the label of each sample, so a label identifies a group of rows.
 SPEC = replace(create_small_spec(), tasks=(Task("group", tuple(map(str, range(256)))),))
@@ -121,6 +121,7 @@ def run_recording_worker(certificates, name="worker-0"):
         thread = threading.Thread(target=loop.run_until_complete, args=[asyncio.wait([task])])
         thread.start()
         try:
+            wait_until(lambda: is_listening(worker.endpoint))
             yield worker
         finally:
             loop.call_soon_threadsafe(task.cancel)

@@ -2,6 +2,7 @@
 
 import asyncio
 import inspect
+import socket
 import time
 
 POLL_INTERVAL_SECONDS = 0.05
@@ -27,6 +28,11 @@ async def wait_until_async(predicate, timeout_seconds=120):
             return result
         _check_deadline(deadline, predicate, timeout_seconds)
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+
+def is_listening(endpoint):
+    with socket.socket() as client_socket:
+        return client_socket.connect_ex((endpoint.host, endpoint.port)) == 0
 
 
 def _check_deadline(deadline, predicate, timeout_seconds):

@@ -16,7 +16,7 @@ from guildhall.formats.wire.protocols import WireProtocol
 from guildhall.transport import listener
 from guildhall.transport.connection import Channel, ConnectionClosedError, open_connection, serve_connections
 from tests.support.coroutines import run_async
-from tests.support.waiting import wait_until, wait_until_async
+from tests.support.waiting import is_listening, wait_until, wait_until_async
 
 DESCRIPTOR_LIMIT = 128
 FILE_COUNT = 8
@@ -44,11 +44,6 @@ def run_server(link):
     uvloop.run(
         serve_connections(link.endpoint.host, link.endpoint.port, link.server_context, channels, open_files)
     )
-
-
-def is_listening(endpoint):
-    with socket.socket() as client_socket:
-        return client_socket.connect_ex((endpoint.host, endpoint.port)) == 0
 
 
 @pytest.fixture

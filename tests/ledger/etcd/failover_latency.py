@@ -1,7 +1,6 @@
 """Measures the slowest transaction of several clients while one replica fails and returns."""
 
 import asyncio
-import signal
 import statistics
 import tempfile
 import time
@@ -31,7 +30,7 @@ async def inject_fault(cluster, fault, role):
     leader_index = await cluster.find_leader()
     index = leader_index if role == "leader" else (leader_index + 1) % len(cluster.indexes)
     if fault == "kill":
-        cluster.signal_replica(index, signal.SIGKILL)
+        await asyncio.to_thread(cluster.kill_replicas, index)
         await asyncio.sleep(FAULT_SECONDS)
         cluster.start_replicas(index)
     else:

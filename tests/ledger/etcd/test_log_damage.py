@@ -186,7 +186,8 @@ async def test_ledger_restarts_after_etcd_has_purged_the_first_segment(cluster):
     expected = await write_keys(cluster, 600)
     await wait_until_async(lambda: not any(path.exists() for path in first_segments))
     cluster.kill_replicas(0, 1, 2)
-    assert all(read_log(cluster.list_member_directories(index)[-1]).entries for index in cluster.indexes)
+    for index in cluster.indexes:
+        assert read_log(cluster.list_member_directories(index)[-1]).position.index > 600
     await cluster.start_and_wait(0, 1, 2)
     assert (await cluster.run_transaction([], [Get("a", "z")])).values == expected
 

@@ -17,11 +17,11 @@ from guildhall.ledger.etcd.bootstrap import write_bootstrap
 from guildhall.ledger.etcd.raft_log import SNAPSHOT_PATH, WAL_PATH, read_log
 from guildhall.ledger.etcd.verification import _read_revision_sums
 from guildhall.ledger.keyspace.transactions import Delete, Get, Put
+from guildhall.testing.faults.processes import has_exited
 from tests.support.etcd import (
     COUNTER_KEY,
     copy_directory,
     create_replica_endpoint,
-    has_exited,
     retry_until_available,
     with_etcd_cluster,
 )
@@ -51,6 +51,22 @@ def hide_marker_record(database):
         rows[index:-1] = rows[index + 1 :] + np.array([0, 16, 0, 0])
         struct.pack_into("<H", data, page + 10, element_count - 1)
     database.write_bytes(data)
+
+
+async def extend_only_the_leaders_log(cluster):
+    """Return the leader's directory with every replica suspended, or None if it had lost its leadership."""
+    leader = await cluster.find_leader()
+    followers = [index for index in cluster.indexes if index != leader]
+    cluster.suspend_replicas(*followers)
+    with pytest.raises(UnavailableError):
+        await cluster.create_gateway(leader, 1).run_transaction([], [Put("uncommitted", b"")])
+    cluster.suspend_replicas(leader)
+    directories = [cluster.list_member_directories(index)[-1] for index in (leader, *followers)]
+    leader_position, *other_positions = (read_log(directory).position for directory in directories)
+    if leader_position > max(other_positions):
+        return directories[0]
+    cluster.resume_replicas(*cluster.indexes)
+    return None
 
 
 async def list_members(cluster, index):
@@ -214,18 +230,10 @@ async def test_hidden_record_in_the_database_of_the_only_longest_log_is_recovere
     # Enough records that bbolt stores them in a page of their own.
     await cluster.run_transaction([], [Put(f"key-{index}", b"value") for index in range(30)])
     await create_snapshots(cluster)
-    leader = await cluster.find_leader()
-    followers = [index for index in cluster.indexes if index != leader]
-    for index in followers:
-        cluster.signal_replica(index, signal.SIGSTOP)
-    with pytest.raises(UnavailableError):
-        await cluster.create_gateway(leader, 1).run_transaction([], [Put("uncommitted", b"")])
-    cluster.kill_replicas(*followers, leader)
-    directories = [cluster.list_member_directories(index)[-1] for index in (leader, *followers)]
-    longest_position, *other_positions = (read_log(directory).position for directory in directories)
-    assert longest_position > max(other_positions)
+    directory = await wait_until_async(lambda: extend_only_the_leaders_log(cluster))
+    cluster.kill_replicas(0, 1, 2)
 
-    hide_marker_record(directories[0] / SNAPSHOT_PATH / "db")
+    hide_marker_record(directory / SNAPSHOT_PATH / "db")
     await cluster.start_and_wait(0, 1, 2)
     assert (await cluster.run_transaction([], [Get("marker")])).values["marker"].value == MARKER
 
@@ -328,7 +336,7 @@ async def test_replica_returns_from_a_long_pause_as_another_is_paused(cluster):
     with cluster.pause_replicas(2):
         await asyncio.sleep(LONG_PAUSE_SECONDS)
         await cluster.increment_counter()
-        cluster.signal_replica(1, signal.SIGSTOP)
+        cluster.suspend_replicas(1)
     await cluster.increment_counter()
     assert await cluster.read_counter() == 2
 

@@ -31,6 +31,8 @@ class HookState(ctypes.Structure):
     # The process that installed the hooks.
     pid: int
     breakpoint: int
+    # The process or scorer that last reached a breakpoint.
+    stopping_pid: int
     clock_offset_seconds: float
     skewed_read_count: int
     is_scoring_paused: bool
@@ -38,6 +40,7 @@ class HookState(ctypes.Structure):
     _fields_ = (
         ("pid", ctypes.c_int64),
         ("breakpoint", ctypes.c_int64),
+        ("stopping_pid", ctypes.c_int64),
         ("clock_offset_seconds", ctypes.c_double),
         ("skewed_read_count", ctypes.c_int64),
         ("is_scoring_paused", ctypes.c_bool),
@@ -45,6 +48,7 @@ class HookState(ctypes.Structure):
 
     def stop_if_armed(self, phase: Breakpoint) -> None:
         if self.breakpoint == phase:
+            self.stopping_pid = os.getpid()
             self.breakpoint = Breakpoint.NONE
             signal.raise_signal(signal.SIGSTOP)
 

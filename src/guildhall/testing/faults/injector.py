@@ -92,6 +92,11 @@ class FaultInjector:
         stopped_names = [name for name, state in states.items() if not state.breakpoint]
         for state in states.values():
             state.breakpoint = Breakpoint.NONE
+        # A process clears its breakpoint before it stops, and an earlier SIGCONT would be lost.
+        pids = [states[name].stopping_pid for name in stopped_names]
+        deadline = read_clock() + processes.STOP_TIMEOUT_SECONDS
+        while any(map(processes.can_execute, pids)) and read_clock() < deadline:
+            await asyncio.sleep(processes.POLL_INTERVAL_SECONDS)
         return stopped_names
 
     async def detect_unexpected_exits(self) -> None:

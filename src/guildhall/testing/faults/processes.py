@@ -35,8 +35,24 @@ def send_signal(processes: Iterable[psutil.Process], signal_number: signal.Signa
 
 
 def is_stopped(process: psutil.Process) -> bool:
+    """Return whether every thread has stopped. Process.status covers only the main thread."""
     with contextlib.suppress(psutil.NoSuchProcess):
-        return process.status() == psutil.STATUS_STOPPED
+        statuses = {psutil.Process(thread.id).status() for thread in process.threads()}
+        return statuses == {psutil.STATUS_STOPPED}
+    return False
+
+
+def has_exited(process: psutil.Process) -> bool:
+    """Return whether every thread has exited, and so the descriptors are closed."""
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.status() == psutil.STATUS_ZOMBIE and process.num_threads() == 1
+    return True
+
+
+def can_execute(pid: int) -> bool:
+    """Return False once SIGSTOP or SIGKILL has taken effect in every thread of pid."""
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return not (is_stopped(process := psutil.Process(pid)) or has_exited(process))
     return False
 
 
