@@ -1,11 +1,18 @@
-# A wrong payment file can lower a payout after a restore (open)
+# A wrong payment file lowered a payout after a restore
 
 **Found by** the independent reviewer of the later fixes (a model). The month that was open at the backup was settled after the
 reconciliation. A wrong payment with `--accept-differences` then lowered another member's requested payout to 0.
 
-**Cause.** That month may have lost steps and a settlement, and the ledger cannot tell a wrong payment from a forgotten one.
+**Cause.** Every month that may have lost steps accepted other amounts, although only a lost settlement can have paid them.
 
-**Failed attempt.** Refusing differences once a month had an ordinary settlement also refused true payments that the treasurer had
-forgotten, so the transfers would have exceeded the revenue. Release 0.3.0 accepts both, and that is the smaller fault.
+**Fix.** Other amounts require that the treasurer states a lost settlement of that month by its revenue, in this or an earlier
+reconciliation. A true payment that was forgotten is recorded in that way, and the refusal says so.
 
-**Test.** `tests/known_issues/test_restores.py`, as an expected failure.
+**Failed attempt.** Refusing all differences once a month had an ordinary settlement also refused forgotten payments, so the
+transfers would have exceeded the revenue.
+
+**Limit.** A wrong file beside a stated lost settlement is the same request on the same ledger as a true one, so no check can separate them.
+
+**Tests.** `tests/ledger/test_reconciliation.py`. `tests/known_issues/test_restores.py` shows the limit.
+
+**Cost.** A forgotten payment of another amount needs `--settled`, which release 0.3.0 did not require.

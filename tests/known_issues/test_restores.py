@@ -14,7 +14,7 @@ pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a kno
 
 
 @run_async
-async def test_wrong_payment_does_not_lower_a_payout_of_the_month_that_was_open_at_the_backup():
+async def test_wrong_payment_for_a_falsely_stated_lost_settlement_does_not_lower_a_payout():
     ledger = MemoryLedger()
     await ledger.commit_step({"alder": 5, "birch": 3, "cedar": 2})
     await ledger.restore_from_dump()
@@ -22,7 +22,7 @@ async def test_wrong_payment_does_not_lower_a_payout_of_the_month_that_was_open_
     await ledger.treasury.settle_month(FIRST_MONTH, 1000, end_early=True)
     payout = await ledger.treasury.request_payout(FIRST_MONTH, "birch")
     with contextlib.suppress(ConflictError):
-        await ledger.treasury.reconcile_payments({}, create_payments(alder=1000), True)
+        await ledger.treasury.reconcile_payments({FIRST_MONTH: 1000}, create_payments(alder=1000), True)
     assert await ledger.treasury.request_payout(FIRST_MONTH, "birch") == payout
 
 

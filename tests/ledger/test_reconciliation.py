@@ -89,8 +89,19 @@ async def test_forgotten_payment_is_recorded_after_an_ordinary_settlement():
     treasury = (await create_restored_ledger()).treasury
     await treasury.reconcile_payments({}, [], False)
     await treasury.settle_month(FIRST_MONTH, 1000)
-    await treasury.reconcile_payments({}, create_payments(alder=750), True)
+    await treasury.reconcile_payments(REVENUES, create_payments(alder=750), True)
     assert (await treasury.request_payout(FIRST_MONTH, "birch")).amount_cents == 150
+
+
+@run_async
+async def test_wrong_payment_lowers_no_payout_of_a_month_without_a_lost_settlement():
+    treasury = (await create_restored_ledger()).treasury
+    await treasury.reconcile_payments({}, [], False)
+    await treasury.settle_month(FIRST_MONTH, 1000)
+    await treasury.reconcile_payments({}, create_payments(cedar=200), True)
+    with pytest.raises(ConflictError, match="no lost settlement"):
+        await treasury.reconcile_payments({}, create_payments(alder=800), True)
+    assert (await treasury.request_payout(FIRST_MONTH, "birch")).amount_cents == 300
 
 
 @run_async

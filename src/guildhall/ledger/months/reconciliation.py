@@ -20,6 +20,7 @@ class MonthReconciliation:
     table: PayoutTable
     # One for each distinct payment of the request.
     paid_payouts: list[Payout]
+    may_have_lost_steps: bool
 
     @property
     def differences(self) -> list[Payout]:
@@ -42,11 +43,15 @@ class MonthReconciliation:
         is_repetition = set(self.differences) <= set(self.table.payouts)
         may_differ = self.table.allows_differences or is_repetition
         if (differences := self.differences) and not (accept_differences and may_differ):
-            remedy = (
-                "set accept_differences if the restore lost steps of that month"
-                if may_differ
-                else "the payment files and adjustments, because that month has lost no step"
-            )
+            if may_differ:
+                remedy = "set accept_differences if the restore lost steps of that month"
+            elif self.may_have_lost_steps:
+                remedy = (
+                    "the payment files, because no lost settlement of that month is recorded. If it was also "
+                    "settled before the restore, state its revenue too (--settled), with accept_differences"
+                )
+            else:
+                remedy = "the payment files and adjustments, because that month has lost no step"
             first = differences[0]
             raise ConflictError(
                 f"{len(differences)} payments differ from their settlement: payout_id={first.payout_id} has "

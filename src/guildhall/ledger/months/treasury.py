@@ -271,7 +271,9 @@ class Treasury:
             current.start_step > restored_step and not restore.needs_reconciliation
         )
         is_earlier = month < (lost_months.first_month or month) or (current.end_step or 0) < restored_step
-        if not (is_earlier or is_later):
+        may_have_lost_steps = not (is_earlier or is_later)
+        # Only a lost settlement can have paid other amounts, and the request states one by its revenue.
+        if may_have_lost_steps and revenue_cents is not None:
             table = table._replace(allows_differences=True)
         if current.is_settled:
             settlement = await self._read_settlement(month)
@@ -288,9 +290,8 @@ class Treasury:
             settlement = await self._recompute_settlement(view, current, revenue_cents, log, payments)
         for payment in payments:
             view.control.get_member(payment.member_id)
-        return MonthReconciliation(
-            settlement, log, table, create_paid_payouts(settlement, table.payouts, payments)
-        )
+        paid_payouts = create_paid_payouts(settlement, table.payouts, payments)
+        return MonthReconciliation(settlement, log, table, paid_payouts, may_have_lost_steps)
 
     async def _recompute_settlement(
         self,
