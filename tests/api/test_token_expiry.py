@@ -5,7 +5,7 @@ import pytest
 
 from guildhall.accounting import events
 from guildhall.accounting.control import apply_events
-from guildhall.accounting.profiles import DenyAll, MaxSkillGain
+from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxTotalSkillGain
 from guildhall.accounting.tokens import SECONDS_PER_DAY, create_token_change, hash_token
 from guildhall.api.access import authenticate_token, authorize_change
 from guildhall.schemas.problems import AuthenticationError
@@ -72,3 +72,15 @@ def test_expired_member_token_can_only_tighten_the_profile():
     ):
         with pytest.raises(AuthenticationError, match="expired at"):
             authorize_change(control, hash_token("secret"), change)
+
+
+def test_expired_member_token_cannot_discard_a_total():
+    rule = MaxTotalSkillGain("billing", 0.5)
+    control = create_control(
+        events.SkillRegistered("billing", "1" * 64, 64, "alder"),
+        events.ProfileEdited("alder", 1, (rule,)),
+        create_token_change("secret", "member", "alder", validity_days=-1),
+    )
+    authorize_change(control, hash_token("secret"), events.ProfileEdited("alder", 2, (rule, DenyAll())))
+    with pytest.raises(AuthenticationError, match="keep the existing rules"):
+        authorize_change(control, hash_token("secret"), events.ProfileEdited("alder", 2, (DenyAll(),)))

@@ -57,7 +57,8 @@ def authorize_change(control: ControlState, token_sha256: str, change: Change) -
 def _create_expiry_error(token: TokenIssued) -> AuthenticationError:
     remedies = {
         "operator": "run `guildhall token recover`",
-        "member": "it can only make the profile stricter; ask the operator for a new token",
+        "member": "it can only make the profile stricter, so keep the existing rules beside new ones, "
+        "or ask the operator for a new token",
         "enrollment": "issue another with `guildhall token issue enrollment`",
     }
     remedy = remedies.get(token.role, "ask the operator for a new token")

@@ -4,7 +4,7 @@ from msgspec.structs import asdict
 
 from guildhall.accounting import events
 from guildhall.accounting.control import ControlState
-from guildhall.accounting.profiles import DenyAll, Rule
+from guildhall.accounting.profiles import DenyAll, Rule, list_total_rules
 
 
 def is_finite_restriction(control: ControlState, change: events.Change) -> bool:
@@ -31,7 +31,11 @@ def is_tighter_profile(control: ControlState, change: events.Change) -> bool:
 
 def is_veto(control: ControlState, change: events.Change) -> bool:
     """Return whether change is an edit after which the profile allows less than before."""
-    return isinstance(change, events.ProfileEdited) and (
+    if not isinstance(change, events.ProfileEdited):
+        return False
+    # Removing such a rule discards its total, even under deny_all, so the rule would later allow more.
+    total_rules = tuple(list_total_rules(control.get_member(change.member_id).profile.rules))
+    return _implies_rules(change.rules, total_rules) and (
         is_finite_restriction(control, change) or is_tighter_profile(control, change)
     )
 
