@@ -285,3 +285,32 @@ def test_member_sees_an_adjustment_and_a_paused_month_in_money(cluster, clients,
     assert "is settled with" in run_command(
         "explain", "--month", month, "--revenue", "5", *member_options, expected_exit_code=1
     )
+
+
+@pytest.mark.parametrize(
+    ("command", "method_name", "assignments"),
+    [
+        ("training policy", "set_policy", ("max_period=4", "probe_sample_budget=600")),
+        ("training retention --yes", "set_retention", ("keep_latest=54321", "keep_every=7")),
+        ("pay adopt", "schedule_pay_rules", ("max_rate_percent=321", "settlement_rule=monthly")),
+    ],
+)
+def test_concurrent_commands_keep_each_others_keys(
+    run_command, monkeypatch, command, method_name, assignments
+):
+    write_setting = getattr(Client, method_name)
+
+    def write_after_other_command(*arguments):
+        monkeypatch.setattr(Client, method_name, write_setting)
+        run_command(*command.split(), assignments[0])
+        return write_setting(*arguments)
+
+    def write_twice(*arguments):
+        write_setting(*arguments)
+        return write_setting(*arguments)
+
+    monkeypatch.setattr(Client, method_name, write_after_other_command)
+    assert "have changed since" in run_command(*command.split(), assignments[1], expected_exit_code=1)
+    # A retry after a lost response is no conflict.
+    monkeypatch.setattr(Client, method_name, write_twice)
+    assert set(assignments) <= set(run_command(*command.split(), assignments[1]).split())

@@ -1,6 +1,7 @@
 """PUT /pay-rules while a month ends."""
 
 from types import SimpleNamespace
+from unittest.mock import ANY
 
 import pytest
 
@@ -14,7 +15,9 @@ from tests.support.coroutines import run_async
 from tests.support.memory_ledger import FIRST_MONTH, MemoryLedger
 
 EARLIER_RULES, LATER_RULES = PayRules(max_rate_percent=150), PayRules(max_rate_percent=250)
-EXPECTED_INFO = PayRulesInfo(current=EARLIER_RULES, scheduled=LATER_RULES, first_scheduled_month="2027-03")
+EXPECTED_INFO = PayRulesInfo(
+    current=EARLIER_RULES, scheduled=LATER_RULES, first_scheduled_month="2027-03", version=ANY
+)
 
 
 async def create_context():

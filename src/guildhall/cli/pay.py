@@ -32,7 +32,7 @@ def adopt_rules(client: Client, assignments: AssignmentsArgument = None) -> None
     info = _fill_settlement_rules(client.get_pay_rules())
     rules = info.scheduled or info.current or PayRules(settlement_rule="smoothed")
     rules = apply_assignments(rules, assignments or [])
-    _print_rules(client.schedule_pay_rules(rules))
+    _print_rules(client.schedule_pay_rules(rules, info.version))
 
 
 @app.command("standings")

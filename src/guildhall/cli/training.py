@@ -40,9 +40,10 @@ def resume_training(client: Client) -> None:
 @pass_client
 def configure_policy(client: Client, assignments: AssignmentsArgument = None) -> None:
     """Show or change the training policy, for example: learning_rate=0.001 task_weights.TASK=2."""
-    policy = client.get_cooperative().policy
+    cooperative = client.get_cooperative()
+    policy = cooperative.policy
     if assignments:
-        policy = client.set_policy(apply_assignments(policy, assignments))
+        policy = client.set_policy(apply_assignments(policy, assignments), cooperative.policy_version)
     print_fields(policy)
 
 
@@ -52,12 +53,13 @@ def configure_retention(
     client: Client, assignments: AssignmentsArgument = None, is_confirmed: YesOption = False
 ) -> None:
     """Show or change which model versions are kept, for example: keep_latest=1000. null keeps all."""
-    retention = client.get_cooperative().retention
+    cooperative = client.get_cooperative()
+    retention = cooperative.retention
     if assignments:
         retention = apply_assignments(retention, assignments)
         if retention.keep_latest is not None and not is_confirmed:
             typer.confirm("Permanently delete the model versions that this policy does not keep?", abort=True)
-        client.set_retention(retention)
+        client.set_retention(retention, cooperative.retention_version)
     print_fields(retention)
 
 

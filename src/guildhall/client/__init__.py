@@ -81,11 +81,13 @@ class Client:
     def set_paused(self, is_paused: bool) -> schemas.PauseState:
         return self._call("PUT", "/training/pause", schemas.PauseState, schemas.PauseState(is_paused))
 
-    def set_policy(self, policy: TrainingPolicy) -> TrainingPolicy:
-        return self._call("PUT", "/training/policy", TrainingPolicy, policy)
+    def set_policy(self, policy: TrainingPolicy, base_version: str | None = None) -> TrainingPolicy:
+        """Raises ConflictError if base_version is no longer the cooperative's policy_version."""
+        return self._call("PUT", "/training/policy", TrainingPolicy, policy, base_version=base_version)
 
-    def set_retention(self, retention: RetentionPolicy) -> RetentionPolicy:
-        return self._call("PUT", "/training/retention", RetentionPolicy, retention)
+    def set_retention(self, retention: RetentionPolicy, base_version: str | None = None) -> RetentionPolicy:
+        """Raises ConflictError if base_version is no longer the cooperative's retention_version."""
+        return self._call("PUT", "/training/retention", RetentionPolicy, retention, base_version=base_version)
 
     # Models and steps
 
@@ -231,9 +233,9 @@ class Client:
     def get_pay_rules(self) -> PayRulesInfo:
         return self._call("GET", "/pay-rules", PayRulesInfo)
 
-    def schedule_pay_rules(self, rules: PayRules) -> PayRulesInfo:
-        """Adopt rules when the next month opens."""
-        return self._call("PUT", "/pay-rules", PayRulesInfo, rules)
+    def schedule_pay_rules(self, rules: PayRules, base_version: str | None = None) -> PayRulesInfo:
+        """Adopt rules when the next month opens. Raises ConflictError if base_version is outdated."""
+        return self._call("PUT", "/pay-rules", PayRulesInfo, rules, base_version=base_version)
 
     def list_standings(self) -> list[Standing]:
         return self._call("GET", "/standings", list[Standing])

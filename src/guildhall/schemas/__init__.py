@@ -152,6 +152,9 @@ class Cooperative(Struct, frozen=True, kw_only=True):
     workers: tuple[Endpoint, ...]
     # The first version that manifest describes.
     first_model_version: int = 0
+    # Each is the base_version for a change of that policy.
+    policy_version: str | None = None
+    retention_version: str | None = None
 
     @property
     def currency(self) -> Currency:

@@ -22,6 +22,8 @@ class PayRulesInfo(Struct, frozen=True, kw_only=True):
     current: PayRules | None
     scheduled: PayRules | None
     first_scheduled_month: str | None
+    # The base_version for a change of the rules.
+    version: str | None = None
 
 
 class AdjustmentRequest(Struct, frozen=True, forbid_unknown_fields=True):

@@ -6,6 +6,7 @@ from guildhall.accounting.manifest import RetentionPolicy, TrainingPolicy
 from guildhall.api.access import ALL_ROLES, READERS
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup
+from guildhall.api.setting_versions import compute_setting_version, require_base_version
 from guildhall.api.tickets import Ticket
 from guildhall.ledger.control.admission import ChangeAdmission
 from guildhall.ledger.replication.replica_messages import ReplicaStatus
@@ -68,6 +69,8 @@ async def get_cooperative(context: RequestContext) -> schemas.Cooperative:
         member_count=len(control.list_enrolled_members()),
         workers=context.services.topology.workers,
         first_model_version=control.first_model_version,
+        policy_version=compute_setting_version(control.policy),
+        retention_version=compute_setting_version(control.retention),
     )
 
 
@@ -94,19 +97,31 @@ async def set_paused(context: RequestContext, body: schemas.PauseState) -> schem
 
 
 @group.add_operation("PUT", "/v1/training/policy", ("operator",))
-async def set_policy(context: RequestContext, body: TrainingPolicy) -> TrainingPolicy:
-    """Replace the training policy from the next step that begins. An omitted field takes its default."""
+async def set_policy(
+    context: RequestContext, body: TrainingPolicy, base_version: str | None = None
+) -> TrainingPolicy:
+    """Replace the training policy from the next step that begins. An omitted field takes its default.
+
+    A change gets 409 if base_version is given and is not the cooperative's policy_version.
+    """
     control = context.view.control
     body.validate_task_names(control.manifest.model, control.policy.task_weights)
     if body != control.policy:
+        require_base_version(control.policy, base_version)
         await context.append_change(events.PolicyChanged(body))
     return body
 
 
 @group.add_operation("PUT", "/v1/training/retention", ("operator",))
-async def set_retention(context: RequestContext, body: RetentionPolicy) -> RetentionPolicy:
-    """Replace the retention policy. Replicas permanently delete the model versions that it does not keep."""
+async def set_retention(
+    context: RequestContext, body: RetentionPolicy, base_version: str | None = None
+) -> RetentionPolicy:
+    """Replace the retention policy. Replicas permanently delete the model versions that it does not keep.
+
+    A change gets 409 if base_version is given and is not the cooperative's retention_version.
+    """
     if body != context.view.control.retention:
+        require_base_version(context.view.control.retention, base_version)
         await context.append_change(events.RetentionChanged(body))
     return body
 

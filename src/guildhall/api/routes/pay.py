@@ -5,6 +5,7 @@ from datetime import UTC, datetime
 
 from msgspec.structs import replace
 
+from guildhall.accounting.control import ControlState
 from guildhall.accounting.months import Month, get_started_month
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.api.access import PROFILE_READERS, READERS
@@ -12,6 +13,7 @@ from guildhall.api.context import RequestContext
 from guildhall.api.explanations import explain_earnings
 from guildhall.api.operations import OperationGroup, UrlNumber
 from guildhall.api.routes.credit import get_entries
+from guildhall.api.setting_versions import compute_setting_version, require_base_version
 from guildhall.api.standings import describe_standings
 from guildhall.errors import ConflictError, ExpiredError, InvalidInputError, UnavailableError
 from guildhall.ledger.months.pay_schedule import schedule_next_pay_rules
@@ -32,12 +34,20 @@ async def get_pay_rules(context: RequestContext) -> PayRulesInfo:
         current=control.pay_rules,
         scheduled=schedule.rules if schedule else None,
         first_scheduled_month=schedule.first_month if schedule else None,
+        version=compute_setting_version(_get_latest_rules(control)),
     )
 
 
 @group.add_operation("PUT", "/v1/pay-rules", ("operator",))
-async def schedule_pay_rules(context: RequestContext, body: PayRules) -> PayRulesInfo:
-    """Adopt pay rules when the next month opens, instead of any scheduled for that month."""
+async def schedule_pay_rules(
+    context: RequestContext, body: PayRules, base_version: str | None = None
+) -> PayRulesInfo:
+    """Adopt pay rules when the next month opens, instead of any scheduled for that month.
+
+    A change gets 409 if base_version is given and is not the version of the pay rules.
+    """
+    if body != (latest_rules := _get_latest_rules(context.view.control)):
+        require_base_version(latest_rules, base_version)
     await schedule_next_pay_rules(context.ledger.metadata, body, context.append_change)
     await context.refresh_view()
     return await get_pay_rules(context)
@@ -97,6 +107,10 @@ async def get_breakdown(
     return await context.services.breakdowns.create_breakdown(
         view, started_month, member, revenue_cents, names_subjects=context.caller.role in PROFILE_READERS
     )
+
+
+def _get_latest_rules(control: ControlState) -> PayRules | None:
+    return control.scheduled_pay_rules.rules if control.scheduled_pay_rules else control.pay_rules
 
 
 async def _resolve_revenue(context: RequestContext, month: Month, revenue_cents: int | None) -> int:
