@@ -3,13 +3,30 @@
 import numpy as np
 import pytest
 
+from experiments.step_recovery import Training
+from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.data.synthetic import create_validation_set
 from guildhall.formats.wire.custodian_messages import Basis
+from guildhall.learning.curvature import (
+    CURVATURE_DIRECTION_COUNT,
+    compute_curvature_direction,
+    score_products,
+    stack_directions,
+)
+from guildhall.learning.evaluation import LossEvaluator
+from guildhall.learning.scoring import compute_score
+from guildhall.learning.step_scoring import evaluate_part
+from guildhall.learning.traversal import EncoderPass, run_visit
+from guildhall.learning.update import build_update, compute_scale
+from guildhall.learning.validation_pool import combine_parts, split_draw
+from guildhall.models.factory import build_model
 from guildhall.protection.projections import NORM_TOLERANCE_FACTOR, Projector, estimate_norm
 from guildhall.protection.shares import SEED_BYTES
 from guildhall.testing.checks.reference_weights import MemberMonth
 from tests.accounting.test_valuation import LEARNING_MONTH, create_month, settle_months
 from tests.learning import test_passes as passes
 from tests.learning.test_inspection import read_rows
+from tests.support.models import STANDIN_SPEC, create_small_spec
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pay limits miss this case")
 
@@ -61,3 +78,49 @@ def test_joiner_with_the_same_scores_in_the_same_steps_earns_the_same_per_sample
     # The founders scored about 800 in the first half of the month, and 200 in the second, like the joiner.
     weights = settle_months(LEARNING_MONTH | create_month(joiner=MemberMonth(200, 500, 0, 50))).weights
     assert weights["joiner"] / 500 == pytest.approx(weights["a"] / 1000, rel=0.1)
+
+
+def test_distinct_texts_from_50_forms_are_not_discounted_as_repeats():
+    model = build_model(STANDIN_SPEC)
+    samples = create_validation_set(model.spec, 0, 3 * passes.LARGE_SIZE)
+    weights = model.initial_weights[: model.encoder_parameter_count]
+    control = passes.report_sizes(dict.fromkeys(passes.MEMBER_IDS, passes.LARGE_SIZE))
+
+    def compute_discount(form_count):
+        def read_visit(member_index, rows):
+            batch = samples[member_index * passes.LARGE_SIZE + rows]
+            if member_index == 0:
+                forms = samples[rows % form_count]
+                batch.tokens[:, :-4], batch.labels[:] = forms.tokens[:, :-4], forms.labels
+            return EncoderPass(model, weights, batch, 0).activations, batch.labels
+
+        return passes.compute_step_discounts([control] * 80, read_visit)[-1, 0]
+
+    if compute_discount(form_count=passes.LARGE_SIZE):
+        pytest.fail("texts that share no form are discounted")
+    assert compute_discount(form_count=50) == 0
+
+
+def test_nine_of_ten_protected_scores_are_within_a_tenth_of_the_direct_score():
+    model, policy = build_model(create_small_spec()), TrainingPolicy()
+    samples = create_validation_set(model.spec, 0, 1152)
+    draw = samples[:256]
+    training = Training(model, policy, draw)
+    for _ in range(30):
+        training.run_step(samples[256:512], 32)
+    weights, scale = training.weights, compute_scale(policy, training.second_moment)
+    evaluation = combine_parts([evaluate_part(model, draw[rows], weights) for rows in split_draw(len(draw))])
+    evaluator, errors = LossEvaluator(model, draw), []
+    for start in range(512, len(samples), 32):
+        gradient = run_visit(model, weights, samples[start : start + 32])
+        update = build_update(gradient, scale, policy, policy.learning_rate, 32, 256)
+        directions = [
+            compute_curvature_direction(model, weights, draw, evaluation.losses, None, start + index)
+            for index in range(CURVATURE_DIRECTION_COUNT)
+        ]
+        score = score_products(stack_directions(evaluation, directions) @ np.float64(update)).score
+        direct_score = compute_score(
+            evaluator.compute_loss(weights), evaluator.compute_loss(weights + update)
+        )
+        errors.append(abs(score / direct_score - 1))
+    assert np.quantile(errors, 0.9) <= 0.1
