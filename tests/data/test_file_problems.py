@@ -2,6 +2,7 @@
 
 import csv
 import errno
+import functools
 import gzip
 import os
 import random
@@ -13,7 +14,7 @@ from msgspec.structs import replace
 
 from guildhall.data import formats
 from guildhall.data.examples import Document, Example, read_examples, stream_documents
-from guildhall.data.index import blocks, file_scan, indexer
+from guildhall.data.index import blocks, file_scan, indexer, writer
 from guildhall.data.index.report import list_problems
 from tests.data.test_file_dataset import (
     EXAMPLES,
@@ -109,6 +110,27 @@ def test_spark_quote_before_a_line_break_does_not_end_the_text(tmp_path, monkeyp
     escaped_text = text.replace('"', '\\"')
     path.write_text(f'task,label,text\nstars,1,"{escaped_text}"\nstars,1,"next"\n')
     assert [example.text for example in read_examples(path, TEXT_SPEC)] == [text, "next"]
+
+
+@pytest.mark.parametrize("delimiter", [",", "\t"])
+@pytest.mark.parametrize("text", ["open C:\\share\\", "open C:\\new\\table"])
+def test_spark_escapes_nothing_in_an_unquoted_text(tmp_path, delimiter, text):
+    rows = [("task", "label", "text", "note"), ("stars", "1", text, r'"said \"private\" twice"')]
+    path = tmp_path / ("rows.csv" if delimiter == "," else "rows.tsv")
+    path.write_text("".join(delimiter.join(row) + "\n" for row in rows))
+    assert [example.text for example in read_examples(path, TEXT_SPEC)] == [text]
+
+
+def test_earlier_index_with_an_ignored_column_in_a_text_is_rebuilt(tmp_path, monkeypatch):
+    (path := tmp_path / "rows.csv").write_text(
+        f'task,label,text,note\nstars,1,C:\\,"\\"{"private " * 200}\\""\n'
+    )
+    with monkeypatch.context() as patch:
+        patch.setattr(blocks, "ExampleParser", functools.partial(blocks.ExampleParser, reader_version=2))
+        for module in file_scan, writer:
+            patch.setattr(module, "READER_VERSION", 2)
+        assert open_files(path).sample_count > 1
+    assert open_files(path).sample_count == 1
 
 
 def test_backslashes_in_standard_csv_are_text(tmp_path, monkeypatch):

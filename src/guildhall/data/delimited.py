@@ -108,7 +108,7 @@ class DelimitedParser:
 
     def _split_record(self, lines: list[bytes]) -> Sequence[list[str] | str]:
         """Return the cells of each row in record, or the reason why each cannot be parsed."""
-        cells = _split_quoted_cells(decode_line(b"\n".join(lines)), self._delimiter)
+        cells = _split_quoted_cells(decode_line(b"\n".join(lines)), self._delimiter, self._reader_version)
         if cells is not None and len(lines) <= 1 and len(cells) >= self._column_count:
             return [cells]
         literal_rows = [decode_line(line).split(self._delimiter) for line in lines]
@@ -178,10 +178,18 @@ def _has_label(values: Values) -> bool:
     return bool(str(values.get("label", "")).strip())
 
 
-def _split_quoted_cells(record: str, delimiter: str) -> list[str] | None:
+def _split_quoted_cells(
+    record: str, delimiter: str, reader_version: int = READER_VERSION
+) -> list[str] | None:
     csv.field_size_limit(sys.maxsize)
     # Spark writes \" where RFC 4180 has "".
     for escape in (None, "\\") if '\\"' in record else (None,):
+        if escape and reader_version >= 3:
+            # Spark escapes only within quotes, but the csv module applies escapechar in every cell.
+            cell_pattern = rf'(?s) *"(?:[^"\\]++|\\.|"")*+"|([^{re.escape(delimiter)}]+)'
+            record = re.sub(
+                cell_pattern, lambda cell: cell[1].replace("\\", r"\\") if cell[1] else cell[0], record
+            )
         try:
             return next(
                 csv.reader(

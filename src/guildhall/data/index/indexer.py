@@ -22,6 +22,7 @@ from guildhall.data.index.file_scan import FileScan
 from guildhall.data.index.hash_set import HashSet
 from guildhall.data.index.writer import IndexWriter, lock_index, reset_index
 from guildhall.data.paths import list_data_files
+from guildhall.data.rows import find_columns
 from guildhall.errors import InvalidInputError
 from guildhall.formats.indexes import CATALOG_FILE, READER_VERSION, FileState, Progress, Signature
 from guildhall.system.limits import count_available_cores
@@ -106,11 +107,14 @@ class Indexer:
         reset_index(catalog)
 
     def _has_outdated_segments(self) -> bool:
-        """Before reader version 3, unlabelled text could come from an ignored column or an excluded task."""
+        """Before reader version 3, text could come from an ignored column or an excluded task."""
         catalog = self._catalog
         segments = itertools.takewhile(lambda segment: segment.reader_version < 3, catalog.segments)
-        return catalog.spec.has_masked_task and any(
+        return any(
             layout.format == "delimited" or (segment.is_copied and layout.format != "text")
+            if catalog.spec.has_masked_task
+            else layout.format == "delimited"
+            and len(layout.header) > len(find_columns(layout.header, segment.reader_version))
             for segment in segments
             if (layout := catalog.files[segment.file_index].layout)
         )
