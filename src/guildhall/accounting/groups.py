@@ -1,7 +1,8 @@
 """The minimum group: how much a step must apply so that its sum hides each member's words from the others.
 
 A step is withheld if it is below the minimum and includes a protected update, which is one from a node that
-has not consented to disclosure to members. See journal/minimum-group.md.
+has not consented to disclosure to members. Only those updates have noise, so only they count toward the
+minimum. See journal/minimum-group.md and journal/bug-words-in-model-versions.md.
 """
 
 from collections.abc import Iterable
@@ -20,6 +21,9 @@ MIN_SAMPLE_COUNT = 1024
 UNMEASURED_MIN_SAMPLE_COUNT = 2048
 # For adapters on more layers than by default. The input of the first layer is the token embeddings.
 EARLY_ADAPTER_MIN_SAMPLE_COUNT = 8192
+# The standard deviation of a whole batch's noise per element, relative to the step's learning rate. The
+# second moment includes the noise, and would diverge from 1 on. Recorded steps depend on this value.
+NOISE_LEVEL = 0.9
 _DEFAULT_LAYER_COUNT = 3
 _MINILM_NAME = "sentence-transformers/all-MiniLM-L6-v2"
 _MINILM_OPTIONS = {"adapted_layer_count": _DEFAULT_LAYER_COUNT, "pretrained_dropout": False}
@@ -31,9 +35,11 @@ class GroupCounts(NamedTuple):
     """Sums over the updates that passed their rules. Integers, so that all hosts and the leader agree."""
 
     sample_count: int = 0
-    # See count_masking_samples.
+    # Of the protected updates; see count_masking_samples.
     masking_count: int = 0
     protected_update_count: int = 0
+    # See compute_noise_weight.
+    noise_weight: int = 0
 
     def is_withheld(self, spec: ModelSpec) -> bool:
         return self.protected_update_count > 0 and self.masking_count < get_min_sample_count(spec)
@@ -70,6 +76,12 @@ def count_masking_samples(spec: ModelSpec, sample_counts: ArrayLike, discounts: 
     factors = np.square(DISCOUNT_SCALE - np.asarray(discounts, np.int64))
     counts = np.asarray(sample_counts, np.int64) * factors // DISCOUNT_SCALE**2
     return int(np.minimum(counts, get_min_sample_count(spec) // MIN_MEMBER_COUNT).sum())
+
+
+def compute_noise_weight(sample_counts: ArrayLike, discounts: ArrayLike) -> int:
+    """Return the variance of these updates' noise. An undiscounted sample contributes DISCOUNT_SCALE**2."""
+    factors = np.square(DISCOUNT_SCALE - np.asarray(discounts, np.int64))
+    return int((np.asarray(sample_counts, np.int64) * factors).sum())
 
 
 def withhold_entries(entries: Entries) -> None:

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from guildhall.accounting.entries import Entries, Status
+from guildhall.accounting.groups import compute_noise_weight
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.standings import advance_standings
 from guildhall.errors import InvalidInputError
@@ -30,6 +31,8 @@ class MomentTransition:
     learning_rate: float
     applied_sample_count: int
     batch_size: int
+    # The result of compute_noise_weight for the applied updates that have noise.
+    noise_weight: int = 0
 
 
 class UpdateNorms(NamedTuple):
@@ -122,7 +125,10 @@ def advance_checkpoint(
     format_version: int = RECORD_FORMAT.version,
 ) -> Checkpoint:
     """Return the checkpoint after the step that turned weights into next_weights."""
-    transition = MomentTransition(policy, learning_rate, count_applied_samples(entries), batch_size)
+    has_noise = (entries["status"] == Status.APPLIED) & (entries["has_noise"] > 0)
+    noise_weight = compute_noise_weight(count_used_samples(entries) * has_noise, entries["discount"])
+    sample_count = count_applied_samples(entries)
+    transition = MomentTransition(policy, learning_rate, sample_count, batch_size, noise_weight)
     second_moment = advance_second_moment(checkpoint.second_moment, weights, next_weights, transition)
     return dataclasses.replace(
         advance_planner_state(checkpoint, entries, format_version), second_moment=second_moment
@@ -153,7 +159,10 @@ def advance_second_moment(
     rate = transition.policy.second_moment_rate
     step_sizes = np.float32(transition.learning_rate) * compute_scale(transition.policy, second_moment)
     squared_gradient = np.square((next_weights - weights) / step_sizes)
-    decay = np.float32(1 - rate * transition.applied_sample_count / transition.batch_size)
+    # A step with noise counts only the samples that have it. The noise then settles at the same multiple of
+    # the summed gradient, whatever the vetoes, the discounts and the share of updates without noise.
+    sample_count = transition.noise_weight / DISCOUNT_SCALE**2 or transition.applied_sample_count
+    decay = np.float32(1 - rate * sample_count / transition.batch_size)
     next_moment: Vector = decay * second_moment + np.float32(rate) * squared_gradient
     np.minimum(next_moment, MAX_SECOND_MOMENT, out=next_moment)
     return next_moment
