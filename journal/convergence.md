@@ -61,7 +61,7 @@ These cases remain:
 
 - A task that falls more than twice as fast as another rises, in relative terms, keeps training running.
 - After a veto that is added near the optimum, or after a model change, training pauses only when no task improves.
-- If the only member with some task goes offline, that task's rise can pause training, and its return does not resume it.
+- If the only member with some task goes offline, that task's rise can pause training until it returns.
 - A vetoed task that the model forgets can keep the best version at one from before the veto.
 
 ## Resumption waits for the members

@@ -3,9 +3,9 @@
 import pytest
 
 from guildhall.accounting import events
-from guildhall.accounting.attendance import MAX_FAILURE_COUNT
+from guildhall.accounting.attendance import MAX_FAILURE_COUNT, OUTAGE_TIMEOUT_SECONDS
 from guildhall.accounting.entries import Reason, Status, create_entries, encode_entries
-from tests.accounting.test_progress import MEMBER_ID, Run, compute_overfitting_loss
+from tests.accounting.test_progress import MEMBER_ID, Run, compute_improving_loss, compute_overfitting_loss
 
 MEMBER_COUNT = 10
 
@@ -117,3 +117,97 @@ def test_new_data_does_not_wait_for_members_that_took_no_part(run):
     train_steps(run)
     run.append_changes(events.NodeDataChanged(MEMBER_ID, "extra", 101, "appended"))
     assert train_steps(run) >= 200
+
+
+def test_resumption_by_a_member_stops_when_the_other_members_prove_to_be_offline():
+    run = create_run()
+    set_reasons(run, Reason.NONE, 0)
+    train_steps(run)
+    run.append_changes(events.NodeDataChanged("member-0", "extra", 101, "appended"))
+    train_steps(run, 1)
+    set_reasons(run, Reason.LATE, 9)
+    assert train_steps(run) == 0
+
+
+def append_rows(run, report_count):
+    """Return the number of steps that run while the first member reports new data after every 100 steps."""
+    version = run.version
+    for _ in range(report_count):
+        sequence = run.control.sequence
+        run.append_changes(events.NodeDataChanged(MEMBER_ID, "extra", 100 + sequence, str(sequence)))
+        train_steps(run, 100)
+    return run.version - version
+
+
+def test_resumption_continues_with_a_majority_and_keeps_its_remaining_steps(run):
+    set_reasons(run, Reason.NONE, 0)
+    train_steps(run)
+    append_rows(run, 1)
+    set_reasons(run, Reason.ABSENT, 5)
+    assert "when 1 more of the members" in run.pause_reason
+    set_reasons(run, Reason.ABSENT, 4)
+    assert train_steps(run) >= 100
+
+
+@pytest.mark.parametrize("reason", [Reason.UNCONFIRMED, Reason.NO_CUSTODIAN, Reason.ABSENT])
+def test_only_member_in_an_outage_cannot_postpone_the_first_pause(run, reason):
+    set_reasons(run, Reason.NONE, 0)
+    train_steps(run, 50)
+    set_reasons(run, reason, 9)
+    assert append_rows(run, 30) < 500
+
+
+def test_first_member_after_new_held_out_samples_cannot_resume_alone(run):
+    """A model change resets the progress in the same way."""
+    set_reasons(run, Reason.NONE, 0)
+    train_steps(run)
+    run.append_changes(events.HeldOutSetReplaced("1" * 64), events.PauseChanged(False))
+    set_reasons(run, Reason.ABSENT, 9)
+    run.timestamp -= OUTAGE_TIMEOUT_SECONDS
+    train_steps(run)
+    assert append_rows(run, 3) == 0
+
+
+def test_outage_does_not_pause_a_model_that_improves(run):
+    for missing_count in 0, *[9] * 9:
+        set_reasons(run, Reason.ABSENT, missing_count)
+        run.append_changes(events.NodeDataChanged(MEMBER_ID, "extra", 101 + run.version, str(run.version)))
+        assert not run.train_until(run.version + 100, compute_improving_loss, compute_improving_loss)
+
+
+def test_return_from_an_outage_does_not_await_members_that_had_left_before_it(run):
+    set_reasons(run, Reason.ABSENT, 3)
+    train_steps(run, 150)
+    set_reasons(run, Reason.UNCONFIRMED, 9)
+    solitary_count = train_steps(run)
+    set_reasons(run, Reason.UNCONFIRMED, 3)
+    assert train_steps(run) >= 9 * solitary_count
+
+
+@pytest.mark.parametrize("has_timed_out", [False, True])
+@pytest.mark.parametrize("missing_count", [3, 9])
+def test_members_that_never_return_from_an_outage_are_awaited_until_the_timeout(
+    run, missing_count, has_timed_out
+):
+    run.timestamp -= OUTAGE_TIMEOUT_SECONDS * has_timed_out
+    set_reasons(run, Reason.NONE, 0)
+    train_steps(run, 50)
+    set_reasons(run, Reason.UNCONFIRMED, 9)
+    solitary_count = train_steps(run)
+    set_reasons(run, Reason.UNCONFIRMED, missing_count)
+    if missing_count == 9:
+        assert append_rows(run, 3) == 300 * has_timed_out
+    else:
+        assert train_steps(run) // solitary_count == 9 * has_timed_out
+
+
+def test_operator_resumes_without_a_majority_and_removal_ends_the_wait(run):
+    set_reasons(run, Reason.NONE, 0)
+    train_steps(run)
+    append_rows(run, 1)
+    set_reasons(run, Reason.ABSENT, 9)
+    assert run.progress.can_be_paused(run.control)
+    run.append_changes(events.PauseChanged(False))
+    assert 200 <= append_rows(run, 10) <= 232
+    run.append_changes(*(events.MemberRemoved(f"member-{index}") for index in range(1, MEMBER_COUNT)))
+    assert append_rows(run, 10) == 1000

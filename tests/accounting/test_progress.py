@@ -1,6 +1,7 @@
 """The best version and the pause on convergence, on loss curves whose right answer is known."""
 
 import math
+import time
 
 import numpy as np
 import pytest
@@ -38,6 +39,7 @@ class Run:
         self.control = self.committed_control = replace(control, manifest=manifest, skills=skills)
         self.progress, self.version, self._pending_events = Progress(), 0, []
         self.is_ready, self.entries = np.zeros(0, bool), GENESIS.entries
+        self.timestamp = time.time()
 
     @property
     def pause_reason(self):
@@ -60,6 +62,7 @@ class Run:
             record = replace(
                 GENESIS,
                 step=self.version,
+                timestamp=self.timestamp,
                 events=tuple(self._pending_events),
                 task_losses=losses,
                 entries=self.entries,

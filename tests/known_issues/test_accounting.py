@@ -2,7 +2,6 @@
 
 import pytest
 
-from guildhall.accounting import events
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.quotas import count_distinct_samples
 from tests.accounting.test_attendance import create_run, set_reasons, train_steps
@@ -23,11 +22,9 @@ def test_copy_that_is_first_reported_at_a_model_change_does_not_displace_a_resiz
     assert count_distinct_samples(control.list_enrolled_members())[2] == 600
 
 
-def test_resumption_by_a_member_stops_when_the_other_members_prove_to_be_offline():
+def test_only_member_in_an_outage_trains_no_more_than_members_that_never_return():
     run = create_run()
     set_reasons(run, Reason.NONE, 0)
-    train_steps(run)
-    run.append_changes(events.NodeDataChanged("member-0", "extra", 101, "appended"))
-    train_steps(run, 1)
-    set_reasons(run, Reason.LATE, 9)
-    assert train_steps(run) == 0
+    shared_count = train_steps(run, 50)
+    set_reasons(run, Reason.ABSENT, 9)
+    assert train_steps(run) <= shared_count / 9

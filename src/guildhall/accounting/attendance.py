@@ -1,5 +1,6 @@
 """Which members miss steps against their will. A plateau without them says nothing of their data. No I/O."""
 
+import time
 from collections.abc import Iterable
 
 import numpy as np
@@ -12,6 +13,8 @@ from guildhall.accounting.entries import Entries, Reason, Status
 LONG_ABSENCE_STEP_COUNT = 100
 # A connected member that fails in this many steps after the convergence no longer delays the pause.
 MAX_FAILURE_COUNT = 32
+# Once most members have been missing for this long, they may have left for good.
+OUTAGE_TIMEOUT_SECONDS = 14 * 86_400
 
 
 def _create_reason_table(reasons: Iterable[Reason]) -> NDArray[np.bool_]:
@@ -38,13 +41,22 @@ class Absence(Struct, frozen=True, array_like=True):
         return model_version - self.first_step >= LONG_ABSENCE_STEP_COUNT
 
 
+class Outage(Struct, frozen=True, array_like=True):
+    """Consecutive steps that at least half of the members missed. timestamp is that of first_step."""
+
+    first_step: int
+    timestamp: float
+
+
 class Attendance(Struct, frozen=True):
     # By member index.
     absences: dict[int, Absence] = {}
     # The steps with an applied update since most members last took part.
     minority_step_count: int = 0
+    # None if most members took part in the last step.
+    outage: Outage | None = None
 
-    def add_entries(self, step: int, entries: Entries, has_converged: bool) -> "Attendance":
+    def add_entries(self, step: int, timestamp: float, entries: Entries, has_converged: bool) -> "Attendance":
         indexes, reasons = entries["member_index"], entries["reason"]
         is_missed = _IS_UNAVAILABLE[reasons] | _IS_FAILURE[reasons]
         if self.absences:
@@ -56,11 +68,23 @@ class Attendance(Struct, frozen=True):
             absences[index] = Absence(
                 absence.first_step, absence.failure_count + has_failed if has_converged else 0
             )
-        minority_step_count = 0
+        minority_step_count, outage = 0, None
         if absences and 2 * len(absences) >= np.count_nonzero(~_IS_ABSTENTION[reasons]):
             minority_step_count = self.minority_step_count + bool((entries["status"] == Status.APPLIED).any())
+            outage = self.outage or Outage(step, timestamp)
         # Replicas hold hundreds of consecutive states, which then share the table.
-        return Attendance(self.absences if absences == self.absences else absences, minority_step_count)
+        absences = self.absences if absences == self.absences else absences
+        return Attendance(absences, minority_step_count, outage)
+
+    def has_outage_timed_out(self) -> bool:
+        """Reads this process's clock, so the replay of records must not depend on the result."""
+        return self.outage is not None and time.time() - self.outage.timestamp >= OUTAGE_TIMEOUT_SECONDS
+
+    def list_outage_members(self) -> set[int]:
+        """Return the indexes of the members that miss the outage, but had no long absence before it."""
+        if (outage := self.outage) is None:
+            return set()
+        return {index for index, absence in self.absences.items() if not absence.is_long(outage.first_step)}
 
     def list_present_members(self, entries: Entries) -> set[int]:
         """Return the indexes of the members that take part, including those that are not due."""

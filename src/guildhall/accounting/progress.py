@@ -45,8 +45,11 @@ class Progress(Struct, frozen=True, kw_only=True):
     resume_sequence: int = 0
     # The members that took part when training last converged; see _list_active_members.
     active_member_indexes: tuple[int, ...] = ()
-    # Only records of format version 4 or later change it.
+    # Only records of format version 4 or later change the remaining fields.
     attendance: Attendance = Attendance()
+    # The model version at which training would have paused without the members' changes and returns. Each
+    # later step needs a majority of the members. A new best version or the operator's resumption clears it.
+    quorum_version: int | None = None
 
     @property
     def retained_versions(self) -> frozenset[int]:
@@ -54,15 +57,24 @@ class Progress(Struct, frozen=True, kw_only=True):
 
     def has_converged(self, control: ControlState) -> bool:
         """control may include events that no committed record embeds yet."""
-        return control.resume_sequence == self.resume_sequence and self.can_be_paused(control)
+        return (
+            control.resume_sequence == self.resume_sequence
+            and self.can_be_paused(control)
+            and bool(self.convergence and self.convergence.has_converged)
+        )
 
     def can_be_paused(self, control: ControlState) -> bool:
-        """Return whether training has converged, and neither a step nor the operator has resumed it."""
+        """Return whether training has converged or reached quorum_version since the operator resumed it."""
         return (
             control.policy.pause_on_convergence
             and control.operator_resume_sequence <= self.resume_sequence
             and self.convergence is not None
-            and self.convergence.has_converged
+            and (
+                self.convergence.has_converged
+                or (
+                    self.quorum_version is not None and self.convergence.latest_version >= self.quorum_version
+                )
+            )
         )
 
 
@@ -91,6 +103,8 @@ def advance_progress(
     else:
         best = progress.best.add_measurement(version, losses)
         convergence = progress.convergence.add_measurement(version, losses)
+        if best.version == version:
+            progress = replace(progress, quorum_version=None)
         if convergence.has_converged and not progress.convergence.has_converged:
             progress = replace(progress, active_member_indexes=_list_active_members(progress, record))
     return replace(progress, best=best, convergence=convergence)
@@ -98,14 +112,24 @@ def advance_progress(
 
 def _record_attendance(progress: Progress, record: StepRecord) -> Progress:
     entries, previous, convergence = decode_entries(record.entries), progress.attendance, progress.convergence
-    attendance = previous.add_entries(record.step, entries, bool(convergence and convergence.has_converged))
-    if convergence and attendance.has_returned_member(previous, record.step, entries):
+    has_converged = bool(convergence and convergence.has_converged)
+    attendance = previous.add_entries(record.step, record.timestamp, entries, has_converged)
+    if attendance.has_returned_member(previous, record.step, entries):
         missed_step_count = 0 if attendance.minority_step_count else previous.minority_step_count
         step_count = min(CATCH_UP_FACTOR * missed_step_count, MAX_CATCH_UP_STEP_COUNT)
-        convergence = convergence.resume_training().extend_training(
-            record.step, max(MIN_PLATEAU_STEP_COUNT, step_count)
-        )
-    return replace(progress, attendance=attendance, convergence=convergence)
+        progress = _resume_training(progress, record, max(MIN_PLATEAU_STEP_COUNT, step_count))
+    return replace(progress, attendance=attendance)
+
+
+def _resume_training(progress: Progress, record: StepRecord, step_count: int) -> Progress:
+    if (previous := progress.convergence) is None:
+        return progress
+    convergence, quorum_version = previous.resume_training(), progress.quorum_version
+    if record.format_version >= 4:
+        convergence = convergence.extend_training(record.step, step_count)
+        if quorum_version is None and convergence.remaining_step_count > previous.remaining_step_count:
+            quorum_version = previous.latest_version + previous.remaining_step_count
+    return replace(progress, convergence=convergence, quorum_version=quorum_version)
 
 
 def _list_active_members(progress: Progress, record: StepRecord) -> tuple[int, ...]:
@@ -131,22 +155,34 @@ def describe_convergence(
     """
     if not (progress.best and progress.convergence and progress.can_be_paused(control)):
         return None
-    cause = (
-        f"the model has not improved for {progress.convergence.plateau_step_count:,} steps, and its best "
-        f"version is {progress.best.version}"
+    convergence, attendance, best_version = progress.convergence, progress.attendance, progress.best.version
+    has_converged, version = convergence.has_converged, convergence.latest_version
+    step_count = convergence.plateau_step_count if has_converged else version - best_version
+    cause = f"the model has not improved for {step_count:,} steps, and its best version is {best_version}"
+    ready_indexes, active_indexes = (
+        set(np.flatnonzero(is_ready).tolist()),
+        set(progress.active_member_indexes),
     )
+    has_timed_out = attendance.has_outage_timed_out()
+    outage_indexes = set() if has_timed_out else attendance.list_outage_members()
+    # A member that has missed every step of the ledger delays no other member's change.
+    quorum_indexes = {index for index in outage_indexes if attendance.absences[index].first_step}
     pending_count = control.sequence - progress.control_sequence
-    attendance, member_indexes = progress.attendance, set(progress.active_member_indexes)
     if progress.has_converged(control) and pending_count < MAX_PENDING_EVENTS_IN_PAUSE:
-        awaited_indexes = attendance.list_awaited_members(progress.convergence.latest_version)
-        if awaited_indexes.isdisjoint(np.flatnonzero(is_ready).tolist()):
+        if attendance.list_awaited_members(version).isdisjoint(ready_indexes):
             return (
                 f"{cause}; training resumes when data or a task is added, or with `guildhall training resume`"
             )
-        if attendance.minority_step_count:
-            # Otherwise each member that returns would add steps that most members miss.
-            member_indexes.update(attendance.absences)
-    if missing_count := _count_missing_members(member_indexes, control, is_ready):
+        # Otherwise each member that returns would add steps that most members miss.
+        active_indexes |= outage_indexes
+    eligible_indexes = _list_eligible_members(control)
+    quorum_indexes = (quorum_indexes | active_indexes | ready_indexes) & eligible_indexes
+    missing_count = len(quorum_indexes) // 2 + bool(quorum_indexes) - len(quorum_indexes & ready_indexes)
+    if has_converged and not has_timed_out:
+        active_indexes &= eligible_indexes
+        min_count = math.ceil(MIN_CONNECTED_SHARE * len(active_indexes))
+        missing_count = max(missing_count, min_count - len(active_indexes & ready_indexes))
+    if missing_count > 0:
         return (
             f"{cause}; a change is waiting, so training resumes when {missing_count:,} more of the members "
             "have connected, or with `guildhall training resume`"
@@ -154,17 +190,13 @@ def describe_convergence(
     return None
 
 
-def _count_missing_members(
-    member_indexes: set[int], control: ControlState, is_ready: NDArray[np.bool_]
-) -> int:
-    """Return how many more of member_indexes must connect to reach MIN_CONNECTED_SHARE."""
-    expected_indexes = {
+def _list_eligible_members(control: ControlState) -> set[int]:
+    """Return the indexes of the members that have data and allow training on it."""
+    return {
         member.index
         for member in control.list_enrolled_members()
         if member.sample_count and DenyAll() not in member.profile.rules
-    }.intersection(member_indexes)
-    ready_indexes = expected_indexes.intersection(np.flatnonzero(is_ready).tolist())
-    return max(0, math.ceil(MIN_CONNECTED_SHARE * len(expected_indexes)) - len(ready_indexes))
+    }
 
 
 def _apply_events(
@@ -173,13 +205,15 @@ def _apply_events(
     has_other_samples = get_held_out_samples(control) != get_held_out_samples(parent_control)
     if has_other_samples or events.has_model_change(record.events):
         return Progress(
-            earlier_best_versions=tuple(sorted(progress.retained_versions)), attendance=progress.attendance
+            earlier_best_versions=tuple(sorted(progress.retained_versions)),
+            active_member_indexes=progress.active_member_indexes if record.format_version >= 4 else (),
+            attendance=progress.attendance,
         )
+    if control.resume_sequence != progress.resume_sequence:
+        progress = _resume_training(progress, record, MIN_PLATEAU_STEP_COUNT)
+        if control.operator_resume_sequence > progress.resume_sequence:
+            progress = replace(progress, quorum_version=None)
     if convergence := progress.convergence:
-        if control.resume_sequence != progress.resume_sequence:
-            convergence = convergence.resume_training()
-            if record.format_version >= 4:
-                convergence = convergence.extend_training(record.step, MIN_PLATEAU_STEP_COUNT)
         for event in record.events:
             if task_indexes := _list_restricted_tasks(parent_control, event.change):
                 convergence = convergence.restrict_tasks(task_indexes)
