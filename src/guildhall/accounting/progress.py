@@ -103,10 +103,10 @@ def advance_progress(
     else:
         best = progress.best.add_measurement(version, losses)
         convergence = progress.convergence.add_measurement(version, losses)
-        if best.version == version:
-            progress = replace(progress, quorum_version=None)
         if convergence.has_converged and not progress.convergence.has_converged:
             progress = replace(progress, active_member_indexes=_list_active_members(progress, record))
+        if best.version == version:
+            progress = replace(progress, quorum_version=None)
     return replace(progress, best=best, convergence=convergence)
 
 
