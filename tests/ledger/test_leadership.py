@@ -5,6 +5,8 @@ import pytest
 from guildhall.accounting.events import MemberAdmitted
 from guildhall.accounting.records import Head
 from guildhall.errors import ConflictError, FencedError, UnavailableError
+from guildhall.ledger.keyspace import keys
+from guildhall.ledger.keyspace.transactions import Put
 from guildhall.ledger.training.leadership import Leadership, LeaderStatus
 from tests.support.coroutines import run_async
 from tests.support.faulty_store import FAULTS, InterleavingStore, retry_until_available
@@ -30,6 +32,14 @@ async def commit_first_step(ledger, incarnations):
 async def elect_standby(store):
     standby = Leadership(store, "orchestrator-1")
     return await standby.acquire_epoch(await standby.read_leader())
+
+
+@run_async
+async def test_no_step_begins_after_a_reported_rollback():
+    ledger = await create_ledger()
+    await ledger.store.run_transaction([], [Put(keys.ROLLBACK, b"entries are lost")])
+    with pytest.raises(UnavailableError, match="entries are lost"):
+        await begin_step(ledger, 0)
 
 
 @pytest.mark.parametrize("names", [("a", "b", "c"), ("a", "a", "a")])

@@ -8,6 +8,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, replace
 
 from guildhall.config import ReplicaEndpoint, Topology
+from guildhall.ledger.etcd.commit_position import CommitPosition
 from guildhall.ledger.etcd.generations import derive_member_id, get_first_term, split_cluster_id
 from guildhall.ledger.etcd.guard import Guard, Inspect, Register, RunMember
 from guildhall.ledger.etcd.membership import MAX_STEP_COUNT, AddMember, plan_replacement_step
@@ -41,6 +42,7 @@ class Disk:
     log: tuple[int, ...] = ()
     promised_generation: int = 0
     ledger_id: int = BOOTSTRAP_DIGEST
+    commit_position: CommitPosition | None = None
 
 
 class Node:
@@ -107,11 +109,17 @@ class Node:
                 self._assign_ledger_id(task.ledger_id)
             position = get_position(self.disk.log, self.disk.ledger_id)
             digest = BOOTSTRAP_DIGEST if self.disk.log == BOOTSTRAP_LOG else None
-            self.guard.handle_report(Report(position, error, bootstrap_digest=digest))
+            report = Report(
+                position, error, bootstrap_digest=digest, commit_position=self.disk.commit_position
+            )
+            self.guard.handle_report(report)
         elif isinstance(task, Register | RunMember):
             ledger_id, generation = split_cluster_id(task.cluster_id)
             if isinstance(task, Register) and self.disk.log == BOOTSTRAP_LOG:
                 self._assign_ledger_id(ledger_id)
+            if position := self.disk.commit_position:
+                is_lost = position.is_lost_in_generation(task.cluster_id, task.seed_position)
+                assert not is_lost, "an entry was lost according to a commit position"
             is_same_ledger = not self.disk.log or self.disk.ledger_id == ledger_id
             if is_same_ledger and self._promise_generation(generation):
                 yield from (
@@ -162,6 +170,9 @@ class Node:
         ticks_since_commit = REQUEST_TIMEOUT_TICKS
         while self.member and not self.simulation.is_removal_reported(self):
             ticks_since_commit = 0 if self.simulation.commit_entry(self) else ticks_since_commit + 1
+            if not ticks_since_commit:
+                index = get_position(self.member_log, self.disk.ledger_id).index
+                self.disk = replace(self.disk, commit_position=CommitPosition(task.cluster_id, index))
             self.guard.handle_probe(ticks_since_commit < REQUEST_TIMEOUT_TICKS)
             yield
 

@@ -156,10 +156,10 @@ def test_restore_keeps_the_versions_that_the_ledger_expired_after_they_were_copi
         await replicas.commit_steps(40)
         metadata = copy.copy(replicas.metadata)
 
-        async def train_and_read_view():
+        async def train_and_read_view(**options):
             if list((tmp_path / "backup").rglob("weights-16.*")):
                 await replicas.commit_steps(16)
-            return await replicas.metadata.read_view()
+            return await replicas.metadata.read_view(**options)
 
         metadata.read_view = train_and_read_view
         await backup.create_backup(metadata, replicas.client, tmp_path / "backup")

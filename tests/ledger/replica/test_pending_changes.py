@@ -105,7 +105,7 @@ def test_model_that_a_restore_lost_is_no_pending_repair_while_a_replica_is_down(
 
 
 def test_replica_that_cannot_read_etcd_reports_a_pending_repair(tmp_path, monkeypatch):
-    async def fail_read():
+    async def fail_read(**_):
         raise UnavailableError("etcd does not answer")
 
     async def run_scenario(replicas):

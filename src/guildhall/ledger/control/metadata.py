@@ -11,7 +11,7 @@ from guildhall.accounting.epochs import get_generation
 from guildhall.accounting.events import Change, Event
 from guildhall.accounting.months import Month
 from guildhall.accounting.records import Head
-from guildhall.errors import GuildhallError, RateLimitError
+from guildhall.errors import GuildhallError, RateLimitError, UnavailableError
 from guildhall.ledger.control import control_log
 from guildhall.ledger.control.admission import ChangeAdmission, Precondition, get_member_id, normalize_change
 from guildhall.ledger.control.record_budget import RecordBudget, check_budget, measure_change
@@ -58,6 +58,8 @@ class LedgerView(Struct, frozen=True):
     heartbeat_revision: int = 0
     revision: int = 0
     calendar_revision: int = 0
+    # The value of keys.ROLLBACK.
+    rollback_reason: str | None = None
 
     @property
     def open_month(self) -> str:
@@ -130,9 +132,15 @@ class MetadataStore:
         self._appends.close()
         self._reads.close()
 
-    async def read_view(self) -> LedgerView:
-        """Return a linearizable view. Callers that wait at the same time share one transaction."""
-        return await self._reads.submit_request(None)
+    async def read_view(self, *, allow_rollback: bool = False) -> LedgerView:
+        """Return a linearizable view. Callers that wait at the same time share one transaction.
+
+        Unless allow_rollback is set, raises UnavailableError if the ledger is known to have lost entries.
+        """
+        view = await self._reads.submit_request(None)
+        if view.rollback_reason and not allow_rollback:
+            raise UnavailableError(view.rollback_reason)
+        return view
 
     async def append_change(
         self,
@@ -202,6 +210,7 @@ class MetadataStore:
             heartbeat_revision=leader.heartbeat_revision,
             revision=state.revision,
             calendar_revision=state.calendar_revision,
+            rollback_reason=keys.get_rollback_reason(result),
         )
         return [view] * len(requests)
 

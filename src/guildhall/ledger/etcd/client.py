@@ -13,6 +13,7 @@ from guildhall.config import TlsConfig, Topology
 from guildhall.errors import GuildhallError, InvalidInputError, UnavailableError
 from guildhall.ledger.etcd.failover import LeaderFailover
 from guildhall.ledger.etcd.gateway import Gateway, create_session, get_client_url
+from guildhall.ledger.etcd.rollback import RollbackDetector
 from guildhall.ledger.keyspace.transactions import Condition, Operation, TransactionResult
 from guildhall.system.task_set import TaskSet
 from guildhall.transport.hedging import HedgedRequest
@@ -58,6 +59,7 @@ class EtcdClient:
         self._session: aiohttp.ClientSession | None = None
         self._members: list[_Member] = []
         self._tasks = TaskSet()
+        self._rollbacks = RollbackDetector(topology.quorum_size)
         # The estimate of the member that answered last, and the time of the first hedge since then.
         self._recent_latency_seconds = 0.0
         self._stall_start_time: float | None = None
@@ -174,9 +176,10 @@ class EtcdClient:
         return None
 
     async def _run_attempt(self, member: _Member, transaction: _Transaction) -> TransactionResult:
-        start_time = time.monotonic()
+        start_time, earlier_header = time.monotonic(), self._rollbacks.latest_header
         try:
-            result = await member.gateway.run_transaction(*transaction)
+            header, result = await member.gateway.commit_transaction(*transaction)
+            await self._rollbacks.verify_commit(member.gateway, header, earlier_header)
         except GuildhallError:
             member.is_suspected = True
             raise

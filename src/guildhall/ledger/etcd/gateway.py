@@ -129,10 +129,16 @@ class Gateway:
         self, conditions: Sequence[Condition], success: Sequence[Operation], failure: Sequence[Operation] = ()
     ) -> TransactionResult:
         """Run a transaction through the Raft log. Raises IntegrityError if a returned value is corrupt."""
+        _, result = await self.commit_transaction(conditions, success, failure)
+        return result
+
+    async def commit_transaction(
+        self, conditions: Sequence[Condition], success: Sequence[Operation], failure: Sequence[Operation]
+    ) -> tuple[ResponseHeader, TransactionResult]:
+        """Like run_transaction, but also return the header that identifies the member."""
         if all(isinstance(operation, Get) for operation in (*success, *failure)):
             failure = (*failure, LOG_BARRIER)
-        _, result = await self._post_transaction(conditions, success, failure, is_local=False)
-        return result
+        return await self._post_transaction(conditions, success, failure, is_local=False)
 
     async def read_locally(
         self, conditions: Sequence[Condition], success: Sequence[Operation], failure: Sequence[Operation]

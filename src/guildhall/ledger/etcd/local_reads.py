@@ -84,6 +84,7 @@ class LocalReadClient(EtcdClient):
     ) -> TransactionResult:
         """Read the values from the leader, which is rarely behind, and only the revision from the others."""
         self._local_start_time = time.monotonic()
+        earlier_header = self._rollbacks.latest_header
         gateways = [member.gateway for member in self._rank_members()]
         claim_read = Get(CLAIM_KEY)
         answers = await asyncio.gather(
@@ -99,8 +100,13 @@ class LocalReadClient(EtcdClient):
         if other_claims or (claim and int(claim.value) in {header.member_id for header in headers}):
             raise UnavailableError("an etcd member may have been replaced")
         revisions = [header.revision for header in headers]
-        if revisions[0] == max(revisions):
+        latest_index = revisions.index(max(revisions))
+        if not self._rollbacks.accept_header(headers[latest_index], earlier_header):
+            raise UnavailableError(
+                f"every etcd member is behind the earlier revision={earlier_header.revision}"
+            )
+        if latest_index == 0:
             return results[0]
         # The member's revision cannot decrease, and a successor serves only once it has caught up.
-        _, result = await gateways[revisions.index(max(revisions))].read_locally(conditions, success, failure)
+        _, result = await gateways[latest_index].read_locally(conditions, success, failure)
         return result

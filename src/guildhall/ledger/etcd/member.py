@@ -14,6 +14,7 @@ import msgspec
 from guildhall.config import LedgerConfig, ReplicaEndpoint
 from guildhall.errors import ConflictError, IntegrityError, UnavailableError
 from guildhall.ledger.etcd.bootstrap import DIGEST_KEY
+from guildhall.ledger.etcd.commit_position import CommitPosition, read_commit_position, write_commit_position
 from guildhall.ledger.etcd.gateway import FIRST_KEY, Gateway, create_session, format_address, get_client_url
 from guildhall.ledger.etcd.generations import split_cluster_id
 from guildhall.ledger.etcd.guard import MAX_BACKOFF_FACTOR, Inspect, Register, RunMember
@@ -22,6 +23,7 @@ from guildhall.ledger.etcd.messages import Report
 from guildhall.ledger.etcd.process import SNAPSHOT_ENTRY_COUNT, create_member_options, run_etcd
 from guildhall.ledger.etcd.quota import deactivate_space_alarms
 from guildhall.ledger.etcd.raft_log import RaftLog, create_seed_log, is_publication_in_snapshot
+from guildhall.ledger.etcd.rollback import report_rollback
 from guildhall.ledger.etcd.storage import MemberStorage
 from guildhall.ledger.etcd.verification import isolate_log, verify_database
 from guildhall.ledger.etcd.wal_end import WalEndRecorder
@@ -55,8 +57,12 @@ class MemberRunner:
         self._storage = MemberStorage(config.data_directory)
         # The member whose start stalled. Its successor is not checked, so that slow starts cannot loop.
         self._stalled_task: RunMember | None = None
+        self._commit_position = read_commit_position(config.data_directory)
 
     async def inspect_storage(self, task: Inspect) -> Report:
+        return msgspec.structs.replace(await self._inspect_log(task), commit_position=self._commit_position)
+
+    async def _inspect_log(self, task: Inspect) -> Report:
         log = await self._run_on_disk(self._storage.read_log)
         try:
             await self._run_on_disk(self._storage.prepare_generation, task.round_id.generation)
@@ -80,6 +86,7 @@ class MemberRunner:
                 stored = (await gateway.run_transaction((), [Get(DIGEST_KEY)])).values.get(DIGEST_KEY)
                 if stored and int(stored.value) == log.bootstrap_digest:
                     log = await self._assign_ledger_id(ledger_id)
+            await self._check_seed_position(task, gateway)
             self._confirm_ledger(log, ledger_id)
             await self._run_on_disk(self._storage.prepare_generation, generation)
             await _check_peer_port(task.peer, task.timeout_seconds)
@@ -109,6 +116,7 @@ class MemberRunner:
             has_committed = asyncio.Event()
             gateway = Gateway(session, url, MAINTENANCE_TIMEOUT_SECONDS)
             tasks.create_task(self._maintain_member(gateway, directory, has_committed))
+            tasks.create_task(self._record_commit_position(gateway, has_committed))
             tasks.create_task(
                 self._detect_stalled_start(task, directory, has_committed, handle_stalled_start)
             )
@@ -121,6 +129,13 @@ class MemberRunner:
     async def _assign_ledger_id(self, ledger_id: int) -> RaftLog | None:
         await self._run_on_disk(self._storage.assign_ledger_id, ledger_id)
         return await self._run_on_disk(self._storage.read_log)
+
+    async def _check_seed_position(self, task: Register, gateway: Gateway) -> None:
+        """Pause a ledger that recovered without entries of this replica, whose log may be their only copy."""
+        position, seed = self._commit_position, task.seed_position
+        if position and seed and position.is_lost_in_generation(task.cluster_id, seed):
+            evidence = f"it recovered up to index={seed.index}, and {self._replica.name} has {position.index}"
+            raise ConflictError(await report_rollback(gateway, evidence))
 
     def _confirm_ledger(self, log: RaftLog | None, ledger_id: int) -> None:
         """Raise ConflictError if log is of another ledger, since a new member would replace that log."""
@@ -152,6 +167,18 @@ class MemberRunner:
         finally:
             task.cancel()
             await record_end()
+
+    async def _record_commit_position(self, gateway: Gateway, has_committed: asyncio.Event) -> None:
+        # Until then, a seed's commit index includes entries that no majority holds.
+        await has_committed.wait()
+        while True:
+            # After a failure, the previous position is still a valid lower bound.
+            with contextlib.suppress(OSError, UnavailableError):
+                status = await gateway.read_status()
+                position = CommitPosition(status.header.cluster_id, status.commit_index)
+                self._commit_position = position
+                await self._run_on_disk(write_commit_position, self._config.data_directory, position)
+            await asyncio.sleep(WAL_END_INTERVAL_SECONDS)
 
     async def _inspect_database(self, log: RaftLog, generation: int) -> Report:
         directory = await self._run_on_disk(self._storage.create_scratch_directory, isolate_log(log))

@@ -5,6 +5,7 @@ from enum import Enum
 from msgspec import Struct
 
 from guildhall.config import ReplicaEndpoint
+from guildhall.ledger.etcd.commit_position import CommitPosition
 from guildhall.ledger.etcd.generations import LogPosition
 
 
@@ -32,6 +33,8 @@ class Report(Struct, frozen=True):
     is_torn: bool = False
     # Bootstrap.digest if position is of generation 0.
     bootstrap_digest: int | None = None
+    # The latest commit that the replica has observed, even if its log is lost.
+    commit_position: CommitPosition | None = None
 
 
 class Phase(Enum):
@@ -54,6 +57,8 @@ class Status(Struct, frozen=True, kw_only=True):
     report: Report | None
     is_coordinating: bool
     replicas: tuple[ReplicaEndpoint, ...]
+    # The end of the log from which cluster_id was seeded.
+    seed_position: LogPosition | None = None
 
 
 class GetStatus(Struct, frozen=True, tag=True):
@@ -87,6 +92,7 @@ class StartGeneration(Struct, frozen=True, tag=True):
     cluster_id: int
     seed_name: str
     replicas: tuple[ReplicaEndpoint, ...]
+    seed_position: LogPosition | None = None
 
 
 GuardRequest = GetStatus | JoinRound | AssignLedgerId | ConfirmRound | StartGeneration

@@ -55,8 +55,7 @@ def choose_seed(topology: Topology, reports: Mapping[str, Report]) -> tuple[str,
     if len(positions) < topology.quorum_size:
         remedy = "initialize or restore" if positions and not used_names else "restore a backup on"
         exception = "" if positions else "; only a new deployment needs `guildhall host init` instead"
-        absent_names = _join_names(_get_other_names(topology, reports))
-        first_remedy = f"first start or reconnect {absent_names}; otherwise " if absent_names else ""
+        first_remedy = _format_first_remedy(topology, reports)
         raise RecoveryBlockedError(
             f"a safe recovery needs this ledger's data on {topology.quorum_size} replicas, but it is absent "
             f"or corrupt on {needed_names}: {first_remedy}reattach their disks, or {remedy} every replica"
@@ -74,6 +73,7 @@ def choose_seed(topology: Topology, reports: Mapping[str, Report]) -> tuple[str,
         raise RecoveryBlockedError(
             f"a new ledger needs every replica, initialized identically: initialize and start {needed_names}"
         )
+    _check_commit_positions(topology, reports, last_position)
     errors = {name: report.storage_error for name, report in reports.items() if report.storage_error}
     seed_names = {name for name, position in positions.items() if position == last_position} - errors.keys()
     min_working_count = len(topology.replicas) if is_new else topology.quorum_size
@@ -81,6 +81,26 @@ def choose_seed(topology: Topology, reports: Mapping[str, Report]) -> tuple[str,
         causes = _join_names(f"{name} ({error})" for name, error in errors.items())
         raise RecoveryBlockedError(f"recovery needs working storage on {causes}")
     return min(seed_names), last_position
+
+
+def _format_first_remedy(topology: Topology, reports: Mapping[str, Report]) -> str:
+    absent_names = _join_names(_get_other_names(topology, reports))
+    return f"first start or reconnect {absent_names}; otherwise " if absent_names else ""
+
+
+def _check_commit_positions(topology: Topology, reports: Mapping[str, Report], position: LogPosition) -> None:
+    """Detect damage beyond the tolerance. Within it, the latest position includes every committed entry."""
+    observer_names = [
+        name
+        for name, report in reports.items()
+        if report.commit_position and report.commit_position.is_missing_from(position)
+    ]
+    if observer_names:
+        raise RecoveryBlockedError(
+            f"every usable log lacks entries that were committed on {_join_names(observer_names)}: "
+            f"{_format_first_remedy(topology, reports)}reattach the current disks, "
+            "or restore a backup on every replica"
+        )
 
 
 def _check_torn_logs(topology: Topology, reports: Mapping[str, Report], names: Collection[str]) -> None:
@@ -219,6 +239,8 @@ class RecoveryRound:
             self._reports.clear()
             return
         cluster_id = create_cluster_id(position.ledger_id, self._round_id.generation)
-        self._decision = StartGeneration(self._round_id, cluster_id, seed_name, self._topology.replicas)
+        self._decision = StartGeneration(
+            self._round_id, cluster_id, seed_name, self._topology.replicas, position
+        )
         self._nonces = {name: self._nonces[name] for name in self._reports}
         self._unconfirmed_names = set(self._reports)

@@ -9,9 +9,9 @@ import os
 from pathlib import Path
 
 from guildhall.errors import IntegrityError
-from guildhall.ledger.etcd.checksums import append_checksum, remove_checksum
+from guildhall.ledger.etcd.checksums import overwrite_checksummed_file, remove_checksum
 from guildhall.ledger.etcd.wal import FRAME_HEADER, WAL_PATH, WalOffset, decode_frame_header, decode_record
-from guildhall.system.durable_files import PRIVATE_FILE_MODE, sync_directory
+from guildhall.system.durable_files import sync_directory
 
 WAL_END_FILE_NAME = "wal-end.v1"
 
@@ -26,11 +26,9 @@ def read_wal_end(member_directory: Path) -> WalOffset:
 
 
 def write_wal_end(member_directory: Path, end: WalOffset) -> None:
-    """The log must be durable up to end. The content has a constant size, so one write replaces it."""
-    path = member_directory / WAL_END_FILE_NAME
-    path.touch(PRIVATE_FILE_MODE)
-    with path.open("r+b") as file:
-        file.write(append_checksum(WAL_END_FILE_NAME, f"{end.segment_name} {end.offset:020d}".encode()))
+    """The log must be durable up to end."""
+    content = f"{end.segment_name} {end.offset:020d}".encode()
+    overwrite_checksummed_file(member_directory / WAL_END_FILE_NAME, content)
 
 
 class WalEndRecorder:

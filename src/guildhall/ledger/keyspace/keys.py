@@ -21,6 +21,8 @@ LEADER = FRONTIER + "leader"
 NEXT_STEP = FRONTIER + "next-step"
 # The sequence of the last control event.
 SEQUENCE = FRONTIER + "sequence"
+# Exists once a client has detected lost entries. The value is the reason for the resulting pause.
+ROLLBACK = FRONTIER + "rollback"
 CALENDAR = PREFIX + "calendar"
 EVENTS = PREFIX + "events/"
 INCARNATIONS = PREFIX + "incarnations/"
@@ -81,6 +83,11 @@ def get_required(result: TransactionResult, key: str) -> KeyValue:
     return result.values[key]
 
 
+def get_rollback_reason(result: TransactionResult) -> str | None:
+    stored = result.values.get(ROLLBACK)
+    return stored.value.decode() if stored else None
+
+
 def decode_number(result: TransactionResult, key: str) -> int:
     return int(get_required(result, key).value)
 
@@ -107,7 +114,8 @@ def create_initial_keys(head: Head, first_month: str) -> dict[str, bytes]:
 
 def create_restored_keys(dumped_keys: Mapping[str, bytes]) -> dict[str, bytes]:
     """Return the keys that continue a dump in a new etcd cluster: next generation, no leader, HEAD last."""
-    return {key: value for key, value in sorted(dumped_keys.items()) if key not in (HEAD, LEADER)} | {
+    omitted_keys = (HEAD, LEADER, ROLLBACK)
+    return {key: value for key, value in sorted(dumped_keys.items()) if key not in omitted_keys} | {
         EPOCH: encode_number(get_restored_epoch(int(dumped_keys[EPOCH]))),
         NEXT_STEP: encode_number(decode_head(dumped_keys[HEAD]).model_version),
         HEAD: dumped_keys[HEAD],

@@ -124,7 +124,7 @@ def _create_history_error(backup_directory: Path, loss: str) -> ConflictError:
 async def _read_latest_state(
     metadata: MetadataStore, replicas: ReplicaClient
 ) -> tuple[LedgerView, LedgerState]:
-    view = await metadata.read_view()
+    view = await metadata.read_view(allow_rollback=True)
     return view, await replicas.get_state(view.head, view.head.model_version)
 
 

@@ -84,6 +84,7 @@ class ReplicaServer:
         self._has_unknown_request_head = False
         self._is_view_current = False
         self._catch_up_failure: str | None = None
+        self._rollback_reason: str | None = None
 
     async def run(self, port: int) -> None:
         """Recover from disk, then serve on port until cancelled."""
@@ -203,6 +204,7 @@ class ReplicaServer:
             seconds_until_full=self._capacity.estimate_seconds_until_full(),
             pause_reason=self._capacity.get_pause_reason(time.monotonic())
             or self._get_etcd_pause_reason()
+            or self._rollback_reason
             or self._catch_up_failure,
             clock_time=time.time(),
             pending_repair_count=self._count_pending_repairs(),
@@ -276,10 +278,11 @@ class ReplicaServer:
             # Deleting by the previous view leaves readers with a slightly old head one interval to finish.
             if retention := self._history.retention:
                 await asyncio.to_thread(self._sweeper.delete_expired_blobs, retention)
-            view = await self._metadata.read_view()
+            view = await self._metadata.read_view(allow_rollback=True)
         except (GuildhallError, OSError):
             self._is_view_current = False
             raise
+        self._rollback_reason = view.rollback_reason
         self._adopt_etcd_head(view.head)
         if state := self._history.get_committed_state():
             # Any version that this replica has not committed yet can be the best one, so none may expire.

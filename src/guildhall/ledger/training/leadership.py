@@ -123,13 +123,15 @@ class Leadership:
         Raises FencedError if epoch is over.
         """
         next_step = keys.encode_number(step + 1)
-        reads = [Get(keys.EPOCH), control_log.create_event_read(after_sequence)]
+        reads = [Get(keys.EPOCH), Get(keys.ROLLBACK), control_log.create_event_read(after_sequence)]
         result = await self._store.run_transaction(
             [_create_fence(epoch), ValueCondition(keys.NEXT_STEP, next_step, "LESS")],
             [Put(keys.NEXT_STEP, next_step), *reads],
             reads,
         )
         _verify_epoch(result, epoch)
+        if reason := keys.get_rollback_reason(result):
+            raise UnavailableError(reason)
         return result.revision, control_log.decode_events(result)
 
     async def read_events(self, after_sequence: int) -> tuple[Event, ...]:

@@ -1,0 +1,117 @@
+"""Rollbacks beyond the tolerance, which a replica's disk or a running process can still prove."""
+
+import shutil
+from unittest.mock import AsyncMock
+
+import pytest
+from msgspec.structs import replace
+
+from guildhall.errors import UnavailableError
+from guildhall.ledger.etcd.commit_position import CommitPosition, read_commit_position
+from guildhall.ledger.etcd.gateway import ResponseHeader
+from guildhall.ledger.etcd.generations import create_cluster_id
+from guildhall.ledger.etcd.recovery import RecoveryBlockedError, choose_seed
+from guildhall.ledger.etcd.rollback import RollbackDetector
+from guildhall.ledger.keyspace import keys
+from guildhall.ledger.keyspace.transactions import Get
+from tests.ledger.etcd.test_recovery import LOST, SHORT, TOPOLOGY
+from tests.support.coroutines import run_async
+from tests.support.etcd import retry_until_available, with_etcd_cluster
+from tests.support.waiting import wait_until_async
+
+
+def create_position(generation, index, ledger_id=7):
+    return CommitPosition(create_cluster_id(ledger_id, generation), index)
+
+
+async def save_disks_and_commit(cluster, *indexes):
+    """Save the disks of indexes, and commit an entry that the position of every replica includes."""
+    with cluster.pause_replicas(*cluster.indexes):
+        for index in indexes:
+            cluster.save_disk(index)
+    await cluster.increment_counter()
+    await cluster.wait_until_serving(*cluster.indexes)
+    status = await retry_until_available(cluster.create_gateway(0).read_status)
+
+    def has_recorded_commit():
+        positions = [read_commit_position(cluster.get_data_directory(index)) for index in cluster.indexes]
+        return all(position and position.index >= status.commit_index for position in positions)
+
+    await wait_until_async(has_recorded_commit)
+
+
+async def read_rollback_reason(cluster):
+    gateway = cluster.create_gateway(0)
+    result = await retry_until_available(lambda: gateway.run_transaction([], [Get(keys.ROLLBACK)]))
+    return keys.get_rollback_reason(result)
+
+
+def test_recovery_needs_a_log_with_every_reported_commit_of_its_ledger():
+    def choose_seed_name(position):
+        return choose_seed(TOPOLOGY, {"a": replace(LOST, commit_position=position), "b": SHORT, "c": SHORT})[
+            0
+        ]
+
+    for position in (None, create_position(1, 5), create_position(9, 99, ledger_id=8)):
+        assert choose_seed_name(position) == "b"
+    for position in (create_position(1, 6), create_position(2, 5)):
+        with pytest.raises(RecoveryBlockedError, match="lacks entries that were committed on a: reattach"):
+            choose_seed_name(position)
+
+
+def test_outdated_status_of_a_peer_does_not_show_a_loss():
+    position, cluster_ids = create_position(3, 9), (create_cluster_id(7, number) for number in (2, 3, 4))
+    is_lost = [position.is_lost_in_generation(cluster_id, SHORT.position) for cluster_id in cluster_ids]
+    assert is_lost == [False, False, True]
+
+
+@run_async
+async def test_only_a_majority_with_a_lower_revision_of_the_same_ledger_pauses_it():
+    detector, gateway = RollbackDetector(quorum_size=2), AsyncMock()
+
+    async def verify_commit(member_id, revision, ledger_id=7, earlier_header=None):
+        header = ResponseHeader(create_cluster_id(ledger_id, 1), member_id, revision)
+        await detector.verify_commit(gateway, header, earlier_header or detector.latest_header)
+
+    await verify_commit(1, 100, ledger_id=8)
+    await verify_commit(1, 10)
+    earlier_header = detector.latest_header
+    await verify_commit(1, 20)
+    # A delayed answer may be older than a concurrent one.
+    await verify_commit(2, 15, earlier_header=earlier_header)
+    for member_id, expected_write_count in ((3, 0), (3, 0), (2, 1)):
+        with pytest.raises(UnavailableError, match="revision=19 is lower than the earlier revision=20"):
+            await verify_commit(member_id, 19)
+        assert gateway.run_transaction.await_count == expected_write_count
+
+
+@with_etcd_cluster()
+async def test_two_old_disks_and_a_lost_log_wait_for_that_log(cluster):
+    await save_disks_and_commit(cluster, 0, 1)
+    cluster.kill_replicas(0, 1, 2)
+    cluster.restore_disk(0)
+    cluster.restore_disk(1)
+    cluster.save_disk(2)
+    shutil.rmtree(cluster.get_data_directory(2) / "etcd")
+    cluster.start_replicas(0, 1, 2)
+    await cluster.wait_for_output(0, "lacks entries that were committed on ledger-2")
+    cluster.kill_replicas(2)
+    cluster.restore_disk(2)
+    cluster.start_replicas(2)
+    assert await cluster.read_counter() == 1
+    assert await read_rollback_reason(cluster) is None
+
+
+@with_etcd_cluster(replica_count=5)
+async def test_replica_that_missed_a_recovery_from_old_disks_pauses_the_ledger_and_keeps_its_log(cluster):
+    await save_disks_and_commit(cluster, 0, 1, 2, 3)
+    cluster.kill_replicas(*cluster.indexes)
+    expected_directories = cluster.list_member_directories(4)
+    for index in range(4):
+        cluster.restore_disk(index)
+    await cluster.start_and_wait(0, 1, 2, 3)
+    assert await read_rollback_reason(cluster) is None
+    cluster.start_replicas(4)
+    await cluster.wait_for_output(4, "has lost committed entries")
+    assert "ledger-4" in await read_rollback_reason(cluster)
+    assert cluster.list_member_directories(4) == expected_directories
