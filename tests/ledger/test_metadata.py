@@ -11,6 +11,8 @@ from guildhall.errors import ConflictError, FencedError, InvalidInputError, Unav
 from guildhall.ledger.control.control_log import RETAINED_EVENT_COUNT
 from guildhall.ledger.control.metadata import MetadataStore
 from guildhall.ledger.keyspace import keys
+from guildhall.ledger.keyspace.transactions import Put, RevisionCondition
+from guildhall.ledger.keyspace.write_guard import StaleReadError, WriteGuard
 from guildhall.testing.memory_store import MemoryStore
 from tests.support.coroutines import run_async
 from tests.support.faulty_store import FAULTS, InterleavingStore
@@ -282,3 +284,20 @@ async def test_contending_writers_under_random_faults(seed):
         verify_successor(parent, record.parent_hash, record)
     for server in servers:
         assert (await server.read_view()).control == ledger.control
+
+
+@run_async
+async def test_each_caller_receives_its_own_refusal_when_a_retried_batch_accepts_nothing():
+    ledger = MemoryLedger()
+    await ledger.metadata.read_view()
+    await MetadataStore(ledger.store, ledger.replicas.get_control_state).append_change(
+        MemberAdmitted("first")
+    )
+    await ledger.store.run_transaction([], [Put("ticket", b"")])
+    guard = WriteGuard((RevisionCondition("ticket", 0),))
+    errors = await asyncio.gather(
+        ledger.metadata.append_change(MemberAdmitted("first"), has_read_view=True),
+        ledger.metadata.append_change(MemberAdmitted("other"), has_read_view=True, guard=guard),
+        return_exceptions=True,
+    )
+    assert list(map(type, errors)) == [ConflictError, StaleReadError]

@@ -1,6 +1,5 @@
 """API tokens. A token is renewed by issuing a new one, storing it, and then revoking the old one."""
 
-import contextlib
 from typing import Annotated
 
 from msgspec import Meta
@@ -61,9 +60,12 @@ async def revoke_token(
         _require_management(context.caller, token)
         if token == context.caller and token.role == "operator":
             raise ConflictError("an operator token cannot revoke itself; issue another one and use that")
-        # A concurrent request can revoke the token first.
-        with contextlib.suppress(NotFoundError):
+        try:
             await context.append_change(TokenRevoked(token_sha256))
+        except NotFoundError:
+            # A concurrent request can revoke the token first.
+            if token_sha256 in _get_revocable_tokens((await context.refresh_view()).control):
+                raise
 
 
 def _get_revocable_tokens(control: ControlState) -> dict[str, TokenIssued]:

@@ -253,7 +253,7 @@ class MetadataStore:
             refusals = _find_refusals(state, appends, stale_reads)
             accepted = {index: append for index, append in enumerate(appends) if index not in refusals}
             if not accepted:
-                return list(refusals.values())
+                return _order_outcomes(refusals, ())
             previous_state = self._state
             step_slack = max(self._min_step_slack, min(self._recent_step_slack, _MAX_STEP_SLACK))
             events, result = await control_log.append_events(
@@ -269,12 +269,19 @@ class MetadataStore:
                 self._keep_newer_state(state, previous_state)
             # A refusal can depend on an earlier change of the batch, so it is final only after the append.
             if events is not None:
-                remaining = iter(events)
-                return [refusals.get(index) or next(remaining) for index in range(len(appends))]
+                return _order_outcomes(refusals, events)
             for index, append in accepted.items():
                 if error := append.guard.find_stale_read(result):
                     stale_reads[index] = error
         raise RateLimitError(f"other writers preceded this change {_MAX_APPEND_ATTEMPTS} times; retry it")
+
+
+def _order_outcomes(
+    refusals: Mapping[int, GuildhallError], events: Sequence[Event]
+) -> list[Event | GuildhallError]:
+    """Return the outcome of each append by its index. events belong to the indexes without a refusal."""
+    remaining = iter(events)
+    return [refusals.get(index) or next(remaining) for index in range(len(refusals) + len(events))]
 
 
 def _combine_guards(guards: Sequence[WriteGuard]) -> WriteGuard:
