@@ -20,18 +20,28 @@ FILES = {
     "explicit.csv": "text,task,label\nwithout a task,,\n",
     "prose.txt": "plain text\n",
 }
+JSON_FILES = {
+    "default.jsonl": '{"text": "labelled", "label": "positive"}\n{"text": "its null label is omitted"}\n',
+    "explicit.jsonl": '{"text": "without a task", "task": ""}\n',
+}
 
 
 def create_config(directory, names):
     for name in names:
-        (directory / name).write_text(FILES[name])
+        (directory / name).write_text((FILES | JSON_FILES)[name])
     source = FileSource(paths=tuple(directory / name for name in names))
     return SimpleNamespace(name="node", model=SPEC, data=source, data_directory=directory / "index")
 
 
 @pytest.mark.parametrize(
     ("names", "excluded_tasks", "expected_count"),
-    [(FILES, (), 4), (FILES, (0,), 2), (["default.csv"], (0,), 0)],
+    [
+        (FILES, (), 4),
+        (FILES, (0,), 2),
+        (["default.csv"], (0,), 0),
+        (JSON_FILES, (), 3),
+        (JSON_FILES, (0,), 1),
+    ],
 )
 def test_excluded_default_task_includes_its_rows_with_a_blank_label(
     tmp_path, names, excluded_tasks, expected_count

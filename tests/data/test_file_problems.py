@@ -143,6 +143,18 @@ def test_backslashes_in_standard_csv_are_text(tmp_path, monkeypatch):
     assert [example.text for example in read_examples(path, TEXT_SPEC)] == list(map(str.strip, texts))
 
 
+@pytest.mark.parametrize("name", ["part.csv", "part.csv.gz"])
+def test_rows_follow_a_renamed_partition_behind_a_link(tmp_path, name):
+    (partition := tmp_path / "label=1").mkdir()
+    content = b"text,task\nreview,stars\n"
+    (partition / name).write_bytes(gzip.compress(content) if name.endswith(".gz") else content)
+    (link := tmp_path / "current").symlink_to(partition)
+    assert_samples(open_files(link), [Example("review", "stars", "1")])
+    link.unlink()
+    link.symlink_to(partition.rename(tmp_path / "label=2"))
+    assert_samples(open_files(link), [Example("review", "stars", "2")])
+
+
 def test_task_is_kept_behind_a_link_or_a_byte_order_mark(tmp_path):
     labels = TEXT_SPEC.tasks[1].labels
     spec = replace(

@@ -80,7 +80,9 @@ class ExampleParser:
         try:
             columns = {**layout.partition_values, **values}
             document = self.resolve_example(example := _create_example(columns))
-            if "label" in columns and "task" not in columns and not example.label.strip():
+            # Spark and other writers of JSON omit the key of a null label.
+            may_have_label = "label" in columns or layout.format == "json"
+            if may_have_label and "task" not in columns and not example.label.strip():
                 return msgspec.structs.replace(document, lacks_default_label=True)
             if isinstance(label := values.get("label"), (float, Decimal)):
                 self._labels[document.task_index].require_unambiguous_number(label)

@@ -96,7 +96,7 @@ def read_layout(path: Path) -> FileLayout:
             f"expected a file whose extension is one of {', '.join(FORMATS)}; "
             f"one of {', '.join(CODECS)} may follow that of a text file"
         )
-    layout = FileLayout(file_format, CODECS.get(path.suffix.lower()), _parse_partition_values(path))
+    layout = FileLayout(file_format, CODECS.get(path.suffix.lower()), parse_partition_values(path))
     if file_format == "parquet":
         return layout
     with _convert_read_errors(layout), path.open("rb") as file, _open_stream(file, layout) as stream:
@@ -272,7 +272,7 @@ def _require_utf8(data: bytes) -> None:
         raise InvalidInputError(f"is binary, or has the UTF-16 or UTF-32 encoding; {advice}")
 
 
-def _parse_partition_values(path: Path) -> dict[str, str]:
+def parse_partition_values(path: Path) -> dict[str, str]:
     """Return the columns that Spark and pandas move into directory names, such as label=billing.
 
     Those above the target of a symbolic link count too, unless path itself has another value.

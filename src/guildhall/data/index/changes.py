@@ -8,7 +8,7 @@ import zlib
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
-from guildhall.data.formats import CHUNK_BYTES, read_layout
+from guildhall.data.formats import CHUNK_BYTES, parse_partition_values, read_layout
 from guildhall.data.index.catalog import read_signature
 from guildhall.data.paths import FileListing, list_data_files
 from guildhall.errors import GuildhallError, InvalidInputError
@@ -52,12 +52,17 @@ class ChangeDetector:
         """Return a file with segments that is not in signatures, or has changed other than by appends."""
         get_segments = functools.cache(lambda: group_segments(segments))
         for file_index, state in files.items():
-            signature = signatures.get(state.path)
-            is_verified = self._verified_files.get(state.path) == (signature, state)
-            if not state.end or signature == state.signature or is_verified:
+            if not state.end:
                 continue
-            path = Path(os.fsdecode(state.path))
-            if not signature or not has_indexed_content(path, signature, state, get_segments()[file_index]):
+            path, signature = Path(os.fsdecode(state.path)), signatures.get(state.path)
+            # A symbolic link can lead to the same file in a renamed partition.
+            if not signature or (
+                state.layout and state.layout.partition_values != parse_partition_values(path)
+            ):
+                return path
+            if signature == state.signature or self._verified_files.get(state.path) == (signature, state):
+                continue
+            if not has_indexed_content(path, signature, state, get_segments()[file_index]):
                 return path
             self._verified_files[state.path] = signature, state
         return None
