@@ -38,6 +38,8 @@ from guildhall.errors import (
 from guildhall.formats.entries import MAX_TOTAL_RULE_COUNT
 
 MAX_NODES_PER_MEMBER = 64
+# Revoked nodes included, because entries refer to them and every snapshot stores them.
+MAX_NODE_IDS_PER_MEMBER = 256
 MAX_SKILLS_PER_MEMBER = 32
 # Bounds the delay of a step that evaluates the profile. schedule.py bounds how often that occurs.
 MAX_PROBE_SAMPLES_PER_PROFILE = 8192
@@ -476,13 +478,19 @@ def _enroll_node(state: ControlState, change: events.NodeEnrolled) -> ControlSta
         if token is None or (token.role, token.member_id) != ("enrollment", member.member_id):
             raise PermissionDeniedError(f"no unused enrollment token matches member_id={member.member_id!r}")
         state = _remove_token(state, token.token_sha256)
+    active_ids = [node.node_id for node in member.nodes.values() if node.certificate_serials]
+    if change.certificate_serials and len({change.node_id, *active_ids}) > MAX_NODES_PER_MEMBER:
+        raise InvalidInputError(f"member_id={member.member_id!r} has {MAX_NODES_PER_MEMBER} nodes, the limit")
     if node := member.nodes.get(change.node_id):
         # A renewal lists the current serial before the new one, and must not undo a concurrent revocation.
         if not set(change.certificate_serials[:-1]) <= set(node.certificate_serials):
             raise ConflictError(f"the certificate of node_id={node.node_id!r} was revoked or replaced")
         return _replace_node(state, member, replace(node, certificate_serials=change.certificate_serials))
-    if len(member.nodes) >= MAX_NODES_PER_MEMBER:
-        raise InvalidInputError(f"member_id={member.member_id!r} has {MAX_NODES_PER_MEMBER} nodes, the limit")
+    if len(member.nodes) >= MAX_NODE_IDS_PER_MEMBER:
+        raise InvalidInputError(
+            f"member_id={member.member_id!r} has used {MAX_NODE_IDS_PER_MEMBER} node IDs, the limit; "
+            "enroll with the node_id of a revoked node"
+        )
     node = Node(change.node_id, state.node_count, change.certificate_serials)
     return _replace_node(replace(state, node_count=state.node_count + 1), member, node)
 
