@@ -17,7 +17,7 @@ from guildhall.accounting.profiles import (
     MaxTotalSkillGain,
     MaxUpdateNorm,
 )
-from tests.support.chromium import TIMEOUT_MS, launch_chromium, requires_chromium, submit_token
+from tests.support.chromium import TIMEOUT_MS, click_element, launch_chromium, requires_chromium, submit_token
 from tests.support.cluster import create_test_spec, wait_for_status
 from tests.support.waiting import wait_until
 
@@ -106,13 +106,13 @@ def wait_for_entry(clients, member_id, start_step, predicate=lambda entry: True)
 
 
 def select_member(page, member_id):
-    page.locator("#members").get_by_role("link", name=member_id).click()
+    click_element(page.locator("#members").get_by_role("link", name=member_id))
 
 
 def select_step(page, step):
     expect(page.locator("#step table")).to_be_visible()
     page.get_by_label("Step number").fill(str(step))
-    page.get_by_role("button", name="Show").click()
+    click_element(page.get_by_role("button", name="Show"))
 
 
 def patch_response(page, url_pattern, update_body):
@@ -154,7 +154,7 @@ def wait_for_refresh(page):
 
 def submit_revenue(page, text):
     page.get_by_label("Expected revenue in KWD").fill(text)
-    page.get_by_role("button", name="Preview").click()
+    click_element(page.get_by_role("button", name="Preview"))
 
 
 def test_auditor_sees_training_health_and_every_member(cluster, clients, page):
@@ -261,7 +261,7 @@ def test_member_sees_only_itself_and_its_vetoes(cluster, clients, page):
     expect(page.locator("#step tbody tr")).to_have_count(1)
     expect(page.get_by_role("region", name="Members")).to_be_hidden()
     assert "member-000" not in page.content()
-    page.locator(".timeline .vetoed").last.click()
+    click_element(page.locator(".timeline .vetoed").last)
     expect(page.get_by_label("Step number")).not_to_have_value("")
 
 
@@ -280,7 +280,7 @@ def test_veto_names_the_rule_of_the_version_that_decided(cluster, clients, page)
     expect(cause).to_contain_text("Rule 1: max_skill_gain skill=insurance-risk limit=0.000001.")
     measurement = re.search(r"improved the skill insurance-risk by (\S+),", cause.inner_text())[1]
     assert float(measurement) == pytest.approx(entry.measurement, rel=1e-3)
-    page.get_by_role("link", name=f"Profile version {receipt.version}").click()
+    click_element(page.get_by_role("link", name=f"Profile version {receipt.version}"))
     expect(page.locator("#profile")).to_contain_text("Rule 0: max_skill_gain skill=sentiment limit=1000")
     expect(page.locator("#profile")).to_contain_text(f"Replaced by version {successor.version}")
 
@@ -353,7 +353,7 @@ def test_steps_between_visits_are_not_shown_as_losses(cluster, page):
     expect(page.locator("#entries")).to_contain_text("Period 4: the member is far away")
     expect(page.locator("#explanation")).to_contain_text("75 lay between visits, which costs nothing.")
     expect(page.locator("#explanation")).not_to_contain_text("skipped")
-    page.get_by_role("link", name="Step 5: between visits").click()
+    click_element(page.get_by_role("link", name="Step 5: between visits"))
     expect(page.locator("#step .badge")).to_have_text("between visits")
     expect(page.locator("#step")).to_contain_text("Period 4")
 
@@ -367,7 +367,7 @@ def test_outage_hides_technical_messages(cluster, page):
     page.route("**/v1/history", lambda route: route.fulfill(status=503, json={"detail": "no etcd quorum"}))
     expect(alert).to_contain_text("The service is temporarily unavailable.")
     assert "etcd" not in alert.inner_text()
-    page.get_by_text("Details for the operator").click()
+    click_element(page.get_by_text("Details for the operator"))
     assert "no etcd quorum" in alert.inner_text()
 
 
@@ -411,7 +411,7 @@ def test_every_status_and_reason_is_explained(cluster, page):
     select_member(page, "newcomer")
     expect(get_row(page, "step", "newcomer")).to_contain_text("No node had usable data.")
     expect(page.locator("#explanation")).to_contain_text("The member has no node with a certificate.")
-    page.get_by_text("What the terms mean").click()
+    click_element(page.get_by_text("What the terms mean"))
     expect(page.get_by_text("One of the member's own rules rejected the update.")).to_be_visible()
     for name, reasons in ("SKIP_CAUSES", SKIP_REASONS), ("RULE_TEXTS", VETO_REASONS.values()):
         keys = page.evaluate("async name => Object.keys((await import('./wording.js'))[name])", name)
@@ -458,7 +458,7 @@ def test_large_settlement_is_searchable_and_a_refresh_keeps_the_focus(cluster, p
 def test_breakdown_of_a_settled_month_adds_up_to_the_amount(cluster, clients, page, settlement):
     breakdown = clients["auditor"].get_breakdown(settlement.month, "newcomer")
     submit_token(page, cluster.admin.read_token("auditor"))
-    page.locator("#settlement").get_by_role("link", name="newcomer").click()
+    click_element(page.locator("#settlement").get_by_role("link", name="newcomer"))
     expect(page.locator("#breakdown dt")).to_have_text(f"For {settlement.month}, newcomer receives")
     assert breakdown.lines
     for line in breakdown.lines:
@@ -528,7 +528,7 @@ def test_preview_and_breakdown_show_one_amount_that_preview_refreshes(cluster, c
     assert_equal_amounts("member-003")
     clients["operator"].adjust_member(month, "member-000", 0, "Second decision")
     with page.expect_request("**/breakdowns/member-003?*", timeout=20_000):
-        page.get_by_role("button", name="Preview").click()
+        click_element(page.get_by_role("button", name="Preview"))
     expect(page.locator("#settlement")).not_to_contain_text("First decision")
     assert_equal_amounts("member-003")
 
@@ -579,7 +579,7 @@ def test_departed_member_keeps_its_status_and_history(cluster, clients, page):
     expect(get_row(page, "members", "west-harbor-clinic")).to_contain_text("departed")
     select_member(page, "west-harbor-clinic")
     expect(page.locator("#member .badge")).to_have_text("departed")
-    page.get_by_role("link", name=f"Step {last_step}: skipped").click()
+    click_element(page.get_by_role("link", name=f"Step {last_step}: skipped"))
     expect(get_row(page, "step", "west-harbor-clinic")).to_contain_text("skipped")
 
 
@@ -613,7 +613,7 @@ def test_revocation_and_sign_out_remove_all_data(cluster, clients, page):
     expect(page.get_by_role("alert")).to_contain_text("The token was refused")
     submit_token(page, cluster.admin.read_token("auditor"))
     expect(page.locator("#dashboard")).to_be_visible()
-    page.get_by_role("button", name="Sign out").click()
+    click_element(page.get_by_role("button", name="Sign out"))
     expect(page.get_by_label("API token")).to_be_visible()
     assert "member-000" not in page.content()
 

@@ -8,6 +8,7 @@ from guildhall.accounting.profiles import DenyAll
 from guildhall.client import statements
 from tests.accounting.test_reports import read_rows
 from tests.support.cluster import wait_for_status, wait_for_steps
+from tests.support.training import wait_for_entry
 
 MEMBER_ID = "member-000"
 
@@ -16,6 +17,8 @@ MEMBER_ID = "member-000"
 def settlement(cluster, clients):
     """That of a month in which the member vetoed every update, after one in which it trained."""
     treasurer = clients["treasurer"]
+    for member_id in MEMBER_ID, "member-001":
+        wait_for_entry(cluster, member_id, lambda entry: entry.status == "applied")
     effective_step = clients[MEMBER_ID].edit_profile(MEMBER_ID, 0, [DenyAll()]).effective_step
     treasurer.end_month(
         wait_for_status(cluster, lambda status: status.model_version > effective_step).open_month

@@ -31,6 +31,12 @@ def launch_chromium():
         browser.close()
 
 
+def click_element(locator):
+    """Locator.click is lost if a panel loads, and moves the element, between mousedown and mouseup."""
+    locator.click(trial=True)
+    locator.evaluate("element => { element.focus({ focusVisible: false }); element.click(); }")
+
+
 def submit_token(page, token):
     page.get_by_label("API token").fill(token)
     page.get_by_role("button", name="Sign in").click()

@@ -16,8 +16,8 @@ class Link:
     def __init__(self, directory):
         self.certificates = CertificateFactory(directory)
         self.endpoint = Endpoint(name="server", host="127.0.0.1", port=allocate_ports(1)[0])
-        server_tls = self.certificates.create_service_tls("server", "ledger")
-        self.server_context = create_tls_context(server_tls, is_server=True)
+        self.server_tls = self.certificates.create_service_tls("server", "ledger")
+        self.server_context = create_tls_context(self.server_tls, is_server=True)
         self.client_context = self.create_client_context("client", "api")
 
     def create_client_context(self, name, role):

@@ -13,8 +13,10 @@ import pytest
 import uvloop
 
 from guildhall.formats.wire.protocols import WireProtocol
+from guildhall.system.runtime import exit_with_parent
 from guildhall.transport import listener
 from guildhall.transport.connection import Channel, ConnectionClosedError, open_connection, serve_connections
+from guildhall.transport.tls import create_tls_context
 from tests.support.coroutines import run_async
 from tests.support.waiting import is_listening, wait_until, wait_until_async
 
@@ -37,20 +39,21 @@ async def open_files(connection):
     await connection.receive_message()
 
 
-def run_server(link):
-    os.closerange(3, resource.getrlimit(resource.RLIMIT_NOFILE)[0])
+def run_server(endpoint, tls, min_handshake_seconds):
+    exit_with_parent()
+    listener.MIN_HANDSHAKE_SECONDS = min_handshake_seconds
     resource.setrlimit(resource.RLIMIT_NOFILE, (DESCRIPTOR_LIMIT, DESCRIPTOR_LIMIT))
     channels = dict.fromkeys(["api", "agent"], CHANNEL)
-    uvloop.run(
-        serve_connections(link.endpoint.host, link.endpoint.port, link.server_context, channels, open_files)
-    )
+    context = create_tls_context(tls, is_server=True)
+    uvloop.run(serve_connections(endpoint.host, endpoint.port, context, channels, open_files))
 
 
 @pytest.fixture
-def server(link, monkeypatch, request):
+def server(link, request):
     """The parameter is MIN_HANDSHAKE_SECONDS. By default no handshake is cancelled, however slow it is."""
-    monkeypatch.setattr(listener, "MIN_HANDSHAKE_SECONDS", getattr(request, "param", TIMEOUT_SECONDS))
-    process = multiprocessing.get_context("fork").Process(target=run_server, args=(link,))
+    arguments = link.endpoint, link.server_tls, getattr(request, "param", TIMEOUT_SECONDS)
+    # A fork would inherit objects whose finalizers close descriptor numbers that the server has reused.
+    process = multiprocessing.get_context("spawn").Process(target=run_server, args=arguments)
     process.start()
     try:
         wait_until(lambda: is_listening(link.endpoint))
