@@ -8,7 +8,8 @@
 
 **Fix.** A worker withdraws its routes after 5 s without a leader. While all routes that an agent receives are empty, it asks another worker every 10 s.
 Naming all workers instead was rejected, because every agent would then connect to every worker during any long election.
+Agents before 0.4.0 do not search, so a worker without a leader names one worker to each of them every 20 s, in rotation.
 
 **Tests.** `tests/agent/test_connector.py` and `tests/worker/test_agent_routes.py`.
 
-**Cost.** While there is no leader at all, each agent makes one more handshake per 10 s. Agents of earlier releases do not search.
+**Cost.** While there is no leader at all, each agent makes one more handshake per 10 s. An older agent can need a minute to find a healthy worker.

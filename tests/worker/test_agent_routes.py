@@ -1,7 +1,15 @@
+from unittest.mock import AsyncMock
+
 from msgspec.structs import replace
 
-from guildhall.formats.wire.agent_messages import Route
+from guildhall.accounting.entries import decode_entries
+from guildhall.agent import visits
+from guildhall.agent.connector import Connector
+from guildhall.formats.wire.agent_messages import Hello, Route
 from guildhall.formats.wire.step_messages import SessionKey
+from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
+from guildhall.testing.simulator.loop import Scheduler
+from guildhall.testing.simulator.network import Partition
 from guildhall.worker.core import ROUTE_EXPIRY_SECONDS
 from guildhall.worker.sessions import AgentSession
 from tests.support.worker import ARCHIVE_LINKS
@@ -16,6 +24,20 @@ def test_worker_without_a_leader_withdraws_its_routes_once(worker):
     assert worker.list_actions(Route) == []
     worker.advance_time(2 * ROUTE_EXPIRY_SECONDS)
     assert [action.message for action in worker.list_actions(Route)] == [Route(())] * len(ARCHIVE_LINKS)
+
+
+def test_agents_before_0_4_0_leave_a_worker_that_no_leader_reaches(monkeypatch):
+    def has_complete_step():
+        return any(not decode_entries(each.entries)["reason"].any() for each in cluster.checker.records[-1:])
+
+    monkeypatch.setattr(Connector, "_search_route", AsyncMock())
+    monkeypatch.setattr(visits, "Hello", lambda *values, precise_output, **fields: Hello(*values, **fields))
+    shape = ClusterShape(member_count=6, nodes_per_member=1, client_count=0, min_step_interval_seconds=1)
+    with simulate_cluster(Scheduler(seed=0), shape) as cluster:
+        leaders = frozenset(cluster.list_hosts("orchestrator"))
+        cluster.network.add_partition(Partition(leaders, frozenset({"worker-0"})), 1000)
+        assert not cluster.scheduler.run_until(has_complete_step, 15)
+        assert cluster.scheduler.run_until(has_complete_step, 45)
 
 
 def test_preflight_receives_the_session_keys(worker):

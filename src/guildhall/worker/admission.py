@@ -1,5 +1,6 @@
 """Which agents may keep a session on a worker, and the routes that they are sent. No I/O."""
 
+import zlib
 from collections.abc import Container, Iterable, Iterator
 
 from guildhall.accounting.control import ControlState
@@ -71,6 +72,16 @@ class AgentAdmission:
             for session in self._sessions.by_link.values()
             if routes.get(session.peer.member_id) != previous_routes.get(session.peer.member_id)
         ]
+
+    def redirect_older_agents(self, round_index: int) -> list[Send | Reject]:
+        """Agents before 0.4.0 send no precise_output, and never leave a worker that sends an empty route."""
+        endpoints = list(self._endpoints.values())
+        sends: list[Send | Reject] = []
+        for session in self._sessions.by_link.values():
+            if len(endpoints) > 1 and not session.hello.precise_output:
+                index = (zlib.crc32(session.peer.name.encode()) + round_index) % len(endpoints)
+                sends.append(Send(session.link, Route((endpoints[index],))))
+        return sends
 
     def _send_route(self, session: AgentSession, session_keys: tuple[SessionKey, ...] | None = None) -> Send:
         names = self._routes.get(session.peer.member_id, ())
