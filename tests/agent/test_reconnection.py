@@ -1,10 +1,15 @@
 """An agent process resumes after its workers move, and after a configuration that it cannot use."""
 
+import asyncio
 import contextlib
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
+from guildhall.agent import renewal
+from guildhall.agent.known_workers import get_known_workers
+from guildhall.config import Endpoint
 from tests.data.test_file_dataset import write_examples
 from tests.support.file_node import FileNode, create_examples, run_recording_worker
 from tests.support.waiting import wait_until
@@ -29,6 +34,16 @@ def test_moved_worker_is_found_after_a_change_of_the_data_and_after_a_restart(no
             new_worker.wait_for_labels({1})
         with node.run_agent():
             new_worker.wait_for_labels({1})
+
+
+def test_renewal_also_dials_a_learned_worker(node, monkeypatch):
+    moved_worker = Endpoint(name="moved", host="127.0.0.1", port=1)
+    get_known_workers(node.config).add_workers([moved_worker])
+    monkeypatch.setattr("random.choice", lambda workers: workers[-1])
+    monkeypatch.setattr(renewal, "connect_to_worker", connect := Mock(side_effect=ConnectionRefusedError))
+    with pytest.raises(ConnectionRefusedError):
+        asyncio.run(renewal.renew_certificate(node.config))
+    assert connect.call_args.args[0] == moved_worker
 
 
 def test_agent_waits_for_the_correction_of_an_unusable_configuration(node, tmp_path):

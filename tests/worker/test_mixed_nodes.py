@@ -15,3 +15,4 @@ def test_worker_visits_the_protected_node_if_the_plan_prefers_shares(node_id):
     worker.start_step(share_reason=0, prefers_shares=True)
     requests = [action for action in worker.actions if isinstance(action, RequestForward)]
     assert [request.attempt.session.link for request in requests] == [link]
+    assert worker.sessions.build_status(1, worker.core.control).mixed_member_ids == {"archive"}
