@@ -2,9 +2,11 @@
 
 import pytest
 
+from guildhall.accounting.convergence import MIN_PLATEAU_STEP_COUNT
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.testing.simulator import model
-from guildhall.testing.simulator.run import run_seed
+from guildhall.testing.simulator.cluster import ClusterShape
+from guildhall.testing.simulator.run import run_scenario, run_seed
 
 
 @pytest.mark.parametrize("seed", range(8))
@@ -14,3 +16,10 @@ def test_default_policy_keeps_every_guarantee(seed, monkeypatch):
 
     monkeypatch.setattr(model, "TrainingPolicy", create_policy)
     assert run_seed(seed).violation is None
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_pause_on_convergence_outlasts_faults_and_ends_on_request(seed):
+    result = run_scenario(seed, ClusterShape(has_convergence_pause=True))
+    assert result.violation is None
+    assert result.step_count > MIN_PLATEAU_STEP_COUNT

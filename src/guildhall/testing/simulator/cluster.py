@@ -1,14 +1,17 @@
 """The simulated cluster: production orchestrators, workers and replicas, with agents and clients."""
 
+import asyncio
 import contextlib
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
 from msgspec.structs import replace
 
+from guildhall.accounting.control import ControlState
+from guildhall.accounting.events import Change
 from guildhall.accounting.manifest import ScoringMethod
 from guildhall.accounting.pay_rules import SettlementRule
 from guildhall.config import (
@@ -42,7 +45,7 @@ from guildhall.testing.simulator.client import SimulatedClient
 from guildhall.testing.simulator.disks import Disk
 from guildhall.testing.simulator.environment import virtualize_environment
 from guildhall.testing.simulator.etcd import SimulatedEtcdClient
-from guildhall.testing.simulator.loop import Scheduler
+from guildhall.testing.simulator.loop import Scheduler, ViolationError
 from guildhall.testing.simulator.network import REGION_ROUND_TRIP_SECONDS, Network, Process
 from guildhall.testing.simulator.worker import ObservedArena, SimulatedQueue
 from guildhall.transport.tls import PeerIdentity, create_tls_context
@@ -55,6 +58,7 @@ _TLS = TlsConfig(ca_file=Path(), certificate_file=Path(), key_file=Path())
 _SEQUENTIAL_JOB_COUNT = 4
 # The replicas create many small files, which takes a tenth of a seed's time on a disk.
 MEMORY_DIRECTORY = "/dev/shm"
+APPEND_TIMEOUT_SECONDS = 30.0
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -88,6 +92,8 @@ class ClusterShape:
     scorer_failure_probability: float = 0.0
     # After the other faults, a replica fails at a segment boundary and misses several segments.
     has_long_absence: bool = False
+    # At the end, training continues until it pauses on convergence, and further faults follow.
+    has_convergence_pause: bool = False
 
     def list_identities(self) -> Iterator[PeerIdentity]:
         counts = {
@@ -166,6 +172,24 @@ class SimulatedCluster:
         store = SimulatedEtcdClient(process, self.store, self.checker.check_write)
         replicas = ReplicaClient(self.topology, _TLS)
         return store, MetadataStore(store, replicas.get_control_state), replicas
+
+    def append_changes(self, list_changes: Callable[[ControlState], Iterable[Change]]) -> None:
+        """Advance the time until another client has appended them. The ledger must be available."""
+        process = Process(PeerIdentity("operator", "api", "", "0"), self.network)
+        is_finished = False
+
+        async def run_client() -> None:
+            nonlocal is_finished
+            _, metadata, _ = self.connect_ledger(process)
+            for change in list_changes((await metadata.read_view()).control):
+                await metadata.append_change(change)
+            is_finished = True
+            await asyncio.Future()
+
+        process.start_main(run_client)
+        if not self.scheduler.run_until(lambda: is_finished, APPEND_TIMEOUT_SECONDS):
+            raise ViolationError(f"the changes were not appended within {APPEND_TIMEOUT_SECONDS} s")
+        process.kill_process()
 
     def _create_topology(self) -> Topology:
         replicas = tuple(

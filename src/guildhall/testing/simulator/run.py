@@ -7,6 +7,7 @@ from dataclasses import dataclass, replace
 
 from guildhall.testing.simulator.absences import inject_long_absence
 from guildhall.testing.simulator.cluster import ClusterShape, SimulatedCluster, simulate_cluster
+from guildhall.testing.simulator.convergence import check_convergence_pause
 from guildhall.testing.simulator.faults import (
     MAX_ROUND_TRIP_SECONDS,
     PAIRS,
@@ -24,6 +25,7 @@ ROUND_COUNT = 6
 MAX_ROUND_SECONDS = 3.0
 DEGRADED_PROBABILITY = 0.3
 LONG_ABSENCE_PROBABILITY = 0.15
+CONVERGENCE_PAUSE_PROBABILITY = 0.02
 # Some rounds first wait for steps to commit, so that faults meet a full pipeline, and members with periods.
 WARM_UP_PROBABILITY = 0.3
 WARM_UP_STEP_COUNT = 8
@@ -68,6 +70,8 @@ def run_scenario(
         try:
             _inject_faults(cluster, injector)
             check_liveness(cluster)
+            if shape.has_convergence_pause:
+                check_convergence_pause(cluster, injector)
         except ViolationError as error:
             logger.exception("seed=%d failed", seed)
             violation = str(error)
@@ -109,6 +113,7 @@ def draw_shape(seed: int) -> ClusterShape:
         scorer_failure_probability=generator.choice((0.0, 0.005)),
         settlement_rule=generator.choice(("monthly", "smoothed")),
         has_long_absence=generator.random() < LONG_ABSENCE_PROBABILITY,
+        has_convergence_pause=generator.random() < CONVERGENCE_PAUSE_PROBABILITY,
     )
 
 
