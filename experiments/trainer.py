@@ -253,6 +253,7 @@ def _create_message(plan: StepPlan) -> StartStep:
         local_flags=bytes(len(members)),
         visit_seconds=(0.0,) * len(members),
         round_trip_seconds=(0.0,) * len(members),
+        visit_sizes=(0,) * len(members),
     )
 
 

@@ -9,9 +9,7 @@
 **Fix.** The leader begins no step once the last 64 updates of every member that can contribute were invalid, and names the remedies.
 Any control event, change of the connected nodes or new leader restarts the count, so the pause needs no applied update to end.
 
-A loss that one member's update makes undefined still aborts the step without naming that member.
-`tests/testing/simulator/test_undefined_loss.py` shows it.
-
-**Test.** `test_training_pauses_until_a_change_only_if_every_member_stays_invalid` in `tests/orchestrator/test_stalled_training.py`.
+**Test.** `test_training_pauses_until_a_change_only_if_every_member_stays_invalid` in `tests/orchestrator/test_stalled_training.py`,
+and `test_diverged_model_begins_no_step_until_the_next_change`, which also covers the pipeline.
 
 **Cost.** Two array operations per step on the leader.

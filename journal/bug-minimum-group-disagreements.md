@@ -10,9 +10,9 @@ A discount changed only with an applied update, which the discount itself preven
 
 **Fix.** `plan_shares` decides from the kinds of ready node that each member has, and the others ask it.
 
-- Training pauses if it admits nobody and no consenting node is connected. Members with `deny_all` and withheld members no longer count toward a group.
-- A member gets no period if that would cost another member its group.
-- Expensive members are visited in the same steps if more updates then have a group.
+- Training pauses if it admits nobody. Members with `deny_all` and withheld members no longer count toward a group.
+- A member gets no period if that would cost any visit its group, counting only the expensive members that each step visits.
+- Expensive members are visited in the same steps if more updates then have a group at the current discounts.
 - A member with both kinds of node uses the protected one if the shares need it.
 - The evidence against a member shrinks by 1/32 in each step that lacks a group to visit it in.
 

@@ -45,5 +45,9 @@ class IntegrityError(GuildhallError):
     """Stored or received data violates a ledger invariant."""
 
 
+class UndefinedLossError(IntegrityError):
+    """The model's loss is not finite at the evaluated weights."""
+
+
 class UnsupportedFormatError(GuildhallError):
     """Data has a format version that this release cannot read. It is intact, so nothing may repair it."""

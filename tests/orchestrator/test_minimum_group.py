@@ -10,7 +10,7 @@ from guildhall.accounting import events
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain
 from guildhall.formats.weights import Checkpoint
 from guildhall.formats.wire.step_messages import SessionKey, WorkerStatus
-from guildhall.orchestrator.durations import MIN_VISIT_COUNT, Visits
+from guildhall.orchestrator.durations import ROUND_TRIP_COUNT, Visits
 from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.plans import Planner
 from guildhall.orchestrator.workers import WorkerPool
@@ -58,6 +58,21 @@ def build_plans(membership, steps):
     return [planner.build_plan(step, step, (step, state), NOW) for step in steps]
 
 
+def record_distant_members(membership, distant_count, visit_count=ROUND_TRIP_COUNT):
+    indexes = np.arange(len(membership.control.members))
+    ones, round_trips = np.ones_like(indexes), np.where(indexes < distant_count, 0.5, 0.001)
+    membership.pool.durations.add_members(len(indexes))
+    for _ in range(visit_count):
+        visits = Visits(indexes, 0 * ones, ones, 32 * ones, round_trips + 0.1, round_trips)
+        membership.pool.durations.record_step(visits, 0.7)
+
+
+def create_expensive_profiles(indexes):
+    """Each of these members is visited in every fourth step."""
+    edits = [events.ProfileEdited(f"member-{index}", 1, (MaxSkillGain("skill"),)) for index in indexes]
+    return events.SkillRegistered("skill", "1" * 64, 1024), *edits
+
+
 def test_training_pauses_if_neither_kind_of_node_reaches_the_minimum():
     membership = create_membership(["protected"] * 20 + ["operator"] * 20)
     assert "must reach that minimum by themselves" in membership.get_pause_reason(NOW)
@@ -89,22 +104,14 @@ def test_mixed_members_send_shares_only_if_the_group_needs_them(pure_count, pref
 @pytest.mark.parametrize(("protected_count", "has_periods"), [(36, False), (140, True)])
 def test_distant_members_get_periods_only_if_the_others_keep_their_group(protected_count, has_periods):
     membership = create_membership(["protected"] * protected_count + ["members"] * 36)
-    indexes = np.arange(protected_count + 36)
-    ones, round_trips = np.ones_like(indexes), np.where(indexes < 12, 0.5, 0.001)
-    membership.pool.durations.add_members(len(indexes))
-    for _ in range(MIN_VISIT_COUNT):
-        visits = Visits(indexes, 0 * ones, ones, 32 * ones, round_trips + 0.1, round_trips)
-        membership.pool.durations.record_step(visits, 0.7)
+    record_distant_members(membership, 12)
     (plan,) = build_plans(membership, [1024])
     assert any(plan.period_exponents) == has_periods
 
 
 @pytest.mark.parametrize(("member_count", "expected_counts"), [(40, [40, 0, 0, 0]), (62, [32] * 4)])
 def test_expensive_members_are_visited_together_only_if_their_group_needs_it(member_count, expected_counts):
-    edits = [events.ProfileEdited(f"member-{index}", 1, (MaxSkillGain("skill"),)) for index in range(40)]
-    membership = create_membership(
-        ["protected"] * member_count, events.SkillRegistered("skill", "1" * 64, 1024), *edits
-    )
+    membership = create_membership(["protected"] * member_count, *create_expensive_profiles(range(40)))
     plans = build_plans(membership, range(4))
     assert [plan.reasons.count(0) for plan in plans] == expected_counts
     assert plans[0].session_key == SESSION_KEY
@@ -118,7 +125,39 @@ def test_member_is_not_ready_while_it_is_withheld_or_lacks_a_custodian():
     assert not membership.is_ready.any()
 
 
-@pytest.mark.xfail(strict=True, reason="a consenting node prevents the pause even if its member has deny_all")
 def test_training_pauses_if_the_only_consenting_member_has_deny_all():
     edit = events.ProfileEdited("member-0", 1, (DenyAll(),))
     assert create_membership(["members"] + ["operator"] * 4, edit).get_pause_reason(NOW)
+
+
+def test_training_pauses_while_every_connected_member_has_deny_all():
+    membership = create_membership(["members"] * 2, events.ProfileEdited("member-0", 1, (DenyAll(),)))
+    assert "deny_all" in apply_changes(membership, events.ProfileEdited("member-1", 1, (DenyAll(),)))
+    assert apply_changes(membership, events.ProfileEdited("member-0", 2, ())) is None
+
+
+@pytest.mark.parametrize(("cheap_count", "has_periods"), [(29, False), (50, True)])
+def test_periods_beside_expensive_profiles_leave_every_step_its_group(cheap_count, has_periods):
+    profiles = create_expensive_profiles(range(cheap_count, cheap_count + 12))
+    membership = create_membership(["protected"] * (cheap_count + 12) + ["members"] * 60, *profiles)
+    record_distant_members(membership, 4)
+    plans = build_plans(membership, range(1024, 1040))
+    assert [plan.session_key for plan in plans] == [SESSION_KEY] * 16
+    assert any(plans[0].period_exponents) == has_periods
+
+
+def test_expensive_members_are_visited_together_if_discounts_require_it(monkeypatch):
+    membership = create_membership(["protected"] * 62, *create_expensive_profiles(range(40)))
+    discounts = iter([0] * 8 + [100] * 24)
+    monkeypatch.setattr("guildhall.orchestrator.plans.compute_discounts", lambda *_: next(discounts))
+    plans = build_plans(membership, range(32))
+    assert all(plan.session_key for plan in plans[:8])
+    assert [plan.reasons.count(0) for plan in plans[16:] if plan.session_key] == [62] * 4
+
+
+@pytest.mark.parametrize(("visit_count", "has_periods"), [(3, False), (7, False), (8, True)])
+def test_short_congestion_after_a_takeover_gives_no_member_a_period(visit_count, has_periods):
+    membership = create_membership(["members"] * 100)
+    record_distant_members(membership, 4, visit_count)
+    (plan,) = build_plans(membership, [1024])
+    assert any(plan.period_exponents) == has_periods

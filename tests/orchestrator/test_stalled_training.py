@@ -1,6 +1,7 @@
 """A wrong estimate of the visits heals, and a model that accepts no update pauses training."""
 
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -8,8 +9,10 @@ import pytest
 from guildhall.accounting import events
 from guildhall.accounting.entries import Reason, create_entries
 from guildhall.accounting.profiles import MaxSkillGain
+from guildhall.formats.weights import Checkpoint
+from guildhall.formats.wire.step_messages import ShardUpdate
 from guildhall.orchestrator.durations import DurationEstimate, Visits
-from guildhall.orchestrator.step import PendingStep
+from guildhall.orchestrator.step import PendingStep, PlannerState
 from guildhall.worker.timers import TimerSettings
 from tests.orchestrator.test_minimum_group import NOW, apply_changes, build_plans, create_membership
 
@@ -20,10 +23,12 @@ def run_visits(estimate, sample_counts, required_seconds):
     """Record one step of two members, and return the timeouts that the worker gave them."""
     estimate.add_members(2)
     settings = TimerSettings(1.0, 10.0, 0.001)
-    settings.start_step(SimpleNamespace(typical_visit_seconds=estimate.typical_visit_seconds, batch_size=64))
-    expected = estimate.estimate_visit_seconds(ONES)
+    settings.start_step(SimpleNamespace(**vars(estimate), batch_size=64))
     timeouts = np.array(
-        [settings.compute_timers(each, 0.001, is_local=True, period=1).timeout_seconds for each in expected]
+        [
+            settings.compute_timers(seconds, 0.001, size, is_local=True, period=1).timeout_seconds
+            for seconds, size in zip(estimate.estimate_visit_seconds(ONES), sample_counts * ONES, strict=True)
+        ]
     )
     seconds, round_trips = np.minimum(required_seconds, timeouts), 0.001 * (required_seconds < timeouts)
     estimate.record_step(
@@ -32,13 +37,25 @@ def run_visits(estimate, sample_counts, required_seconds):
     return timeouts
 
 
-def test_timeouts_recover_after_every_visit_has_missed_them():
+def test_no_visit_misses_its_timeout_after_an_increase_of_the_quotas():
     estimate = DurationEstimate()
     for _ in range(5):
         run_visits(estimate, 32, 1.0)
-    timeouts = [run_visits(estimate, 2048, 64.0).min() for _ in range(6)]
-    assert timeouts[0] < 64 < timeouts[-1]
+    assert min(run_visits(estimate, 2048, 64.0).min() for _ in range(6)) > 64
     assert not estimate.overrun_seconds.any()
+
+
+@pytest.mark.parametrize("measured_seconds", [1.0, 8.0])
+def test_timeouts_recover_after_all_nodes_have_become_thirty_times_slower(measured_seconds):
+    estimate = DurationEstimate()
+    run_visits(estimate, 32, measured_seconds)
+    timeouts = [run_visits(estimate, 32, 30 * measured_seconds).min() for _ in range(4)]
+    assert timeouts[0] < 30 * measured_seconds < timeouts[-1]
+
+
+def test_timeouts_recover_under_a_leader_that_has_measured_no_visit():
+    estimate = DurationEstimate()
+    assert max(run_visits(estimate, 2048, 100.0).min() for _ in range(4)) > 100
 
 
 def test_nodes_that_never_answer_raise_the_timeouts_only_to_a_bound():
@@ -58,11 +75,15 @@ def test_excluded_samples_of_one_member_do_not_make_another_slow(used_count):
 def test_size_of_a_visit_has_a_protected_nodes_probes_and_no_excluded_samples():
     edits = [events.ProfileEdited(f"member-{index}", 1, (MaxSkillGain("skill"),)) for index in range(3)]
     membership = create_membership(["protected"] * 32, events.SkillRegistered("skill", "1" * 64, 256), *edits)
-    step = PendingStep(*build_plans(membership, [0]), SimpleNamespace(control=membership.control), {}, ())
+    (plan,) = build_plans(membership, [0])
+    assert plan.visit_sizes[:4] == (288, 288, 288, 32)
+    step = PendingStep(plan, SimpleNamespace(control=membership.control), {"worker": range(4)}, ())
     entries = create_entries(4)
     entries["member_index"], entries["is_protected"] = range(4), [1, 0, 1, 1]
     entries["excluded_count"] = [0, 0, 32, 10]
-    assert step._count_processed_samples(entries).tolist() == [288, 32, 0, 22]
+    step.record_update("worker", ShardUpdate(plan.key, entries.tobytes(), b"", (1,) * 4, (0.1,) * 4, 0))
+    parent = PlannerState(Checkpoint(np.zeros(0, np.float32), np.zeros(0, np.int64)), membership.control, {})
+    assert step.reduce_shards(parent, Mock()).quotas.tolist() == [288, 32, 0, 22]
 
 
 @pytest.mark.parametrize("other_reason", [Reason.INVALID, Reason.NOT_DUE, Reason.NONE])

@@ -106,6 +106,7 @@ class WorkerHarness:
             "learning_rate": 0.1,
             "validation_draw": None,
             "quotas": (QUOTA,) * member_count,
+            "visit_sizes": (QUOTA,) * member_count,
             "discounts": (0,) * member_count,
             "period_exponents": bytes(member_count),
             "local_flags": bytes(member_count),

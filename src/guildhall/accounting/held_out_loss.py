@@ -6,7 +6,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from guildhall.errors import IntegrityError
+from guildhall.errors import UndefinedLossError
 
 
 class HeldOutLoss(Struct, frozen=True, array_like=True):
@@ -18,9 +18,9 @@ class HeldOutLoss(Struct, frozen=True, array_like=True):
 def summarize_losses(
     sample_losses: NDArray[np.float64], task_indexes: NDArray[np.integer], task_count: int
 ) -> HeldOutLoss:
-    """Both arrays have one element per sample. Raises IntegrityError unless every loss is finite."""
+    """Both arrays have one element per sample. Raises UndefinedLossError unless every loss is finite."""
     if not math.isfinite(loss := float(sample_losses.mean())):
-        raise IntegrityError(f"validation {loss=} is not finite")
+        raise UndefinedLossError(f"validation {loss=} is not finite")
     sums = np.bincount(task_indexes, sample_losses, task_count)
     sample_counts = np.bincount(task_indexes, minlength=task_count)
     return HeldOutLoss(loss, tuple((sums / np.maximum(sample_counts, 1)).tolist()))

@@ -16,7 +16,8 @@ Integers = NDArray[np.int64]
 
 # The estimates use this many of a member's latest visits, and of the latest steps.
 RECENT_COUNT = 5
-# A member's round trip is the least of this many, because a congested link delays several in a row.
+# A member's round trip is the least of this many, because a congested link delays several in a row. A member
+# of period 1 keeps it until it has this many.
 ROUND_TRIP_COUNT = 8
 # Fewer visits, such as the first ones on a new connection, say too little about a member's distance.
 MIN_VISIT_COUNT = 3
@@ -36,8 +37,10 @@ MAX_ROUND_TRIP_SECONDS = 2.0
 MAX_ALLOWANCE_COUNT = 3.0
 # A member with slow nodes is visited so rarely that its overruns take this fraction of the time.
 MAX_OVERRUN_SHARE = 0.15
-# Timeouts alone raise the typical visit at most to this, or in proportion to larger quotas.
+# Timeouts alone raise the typical visit at most to this, or to this multiple of the last measured one. A
+# leader that has measured none takes the first value for it.
 MAX_PRESUMED_VISIT_SECONDS = 10.0
+MAX_PRESUMED_SLOWDOWN = 16
 
 
 class Visits(NamedTuple):
@@ -52,14 +55,31 @@ class Visits(NamedTuple):
     round_trip_seconds: Floats
     # 1 for a local visit, and 2 for a split one.
     round_trip_counts: Integers | int = 1
+    # Of the nodes that completed the visits. None means that each member has one node.
+    node_indexes: Integers | None = None
+
+
+class NodeRoundTrips:
+    """The latest round trips of each node, by node index."""
+
+    def __init__(self) -> None:
+        # A farther node is thus known before its visits can count as its member's spikes.
+        self._history = np.zeros((0, MIN_SPIKE_COUNT))
+
+    def record_round_trips(self, indexes: Integers, seconds: Floats) -> Floats:
+        """Return the least round trip of each of these nodes, or 0 while its history is incomplete."""
+        if (missing_count := int(indexes.max()) + 1 - len(self._history)) > 0:
+            self._history = np.pad(self._history, ((0, missing_count), (0, 0)))
+        return np.asarray(_append_column(self._history, indexes, seconds).min(axis=1))
 
 
 class DurationEstimate:
     """Outlives epochs. Its arrays are indexed by member index, and 0 stands for an unknown value."""
 
     def __init__(self) -> None:
-        # The median over the latest step's visits.
+        # The medians over the latest step's visits. See StartStep.visit_sizes.
         self.typical_visit_seconds = 0.0
+        self.typical_visit_size = 0.0
         self.round_trip_seconds = np.zeros(0)
         # Whether round_trip_seconds rests on enough visits to change the member's period.
         self.is_distance_known = np.zeros(0, bool)
@@ -69,9 +89,14 @@ class DurationEstimate:
         # Without the round trip, and for a visit of period 1.
         self._work_seconds = np.zeros(0)
         self._typical_work_seconds = 0.0
-        self._seconds_per_sample = 0.0
+        # The typical visit of the latest step in which one completed, scaled to typical_visit_size.
+        self._measured_seconds = MAX_PRESUMED_VISIT_SECONDS
         self._queued_work_seconds = 0.0
         self._round_trip_history = np.zeros((0, ROUND_TRIP_COUNT))
+        self._node_round_trips = NodeRoundTrips()
+        # For each visit in _round_trip_history: the index of its node, and the least round trip of that node.
+        self._node_history = np.zeros((0, ROUND_TRIP_COUNT))
+        self._distance_history = np.zeros((0, ROUND_TRIP_COUNT))
         self._work_history = np.zeros((0, RECENT_COUNT))
         self._overrun_history = np.zeros((0, HISTORY_LENGTH))
         self._spike_history = np.zeros((0, HISTORY_LENGTH))
@@ -94,6 +119,11 @@ class DurationEstimate:
         seconds = self.round_trip_seconds
         return np.where((seconds > 0) & (seconds < MAX_ROUND_TRIP_SECONDS), seconds, np.inf)
 
+    def estimate_distances(self, periods: Integers) -> Floats:
+        """Return the round trips that may change periods, and NaN for a member that keeps its period."""
+        is_known = np.where(periods > 1, self.is_distance_known, self._round_trip_history[:, 0] > 0)
+        return np.where(is_known & (self.step_seconds > 0), self.round_trip_seconds, np.nan)
+
     def estimate_visit_seconds(self, periods: Integers) -> Floats:
         work_seconds = np.maximum(self._work_seconds * periods, self._queued_work_seconds)
         return np.asarray((self.round_trip_seconds + work_seconds) * (self._work_seconds > 0))
@@ -106,7 +136,7 @@ class DurationEstimate:
         self._visit_times[is_visited] = now
 
     def reset_round_trips(self, member_indexes: Integers) -> None:
-        """Keep their periods for MIN_VISIT_COUNT visits, by when step_seconds includes their work again."""
+        """Keep their periods for several visits, by when step_seconds includes their work again."""
         self._round_trip_history[member_indexes] = 0
         self.is_distance_known[member_indexes] = False
 
@@ -117,7 +147,10 @@ class DurationEstimate:
             return
         is_measured = visits.round_trip_seconds > 0
         if is_measured.any():
-            self._record_round_trips(indexes[is_measured], visits.round_trip_seconds[is_measured])
+            node_indexes = indexes if visits.node_indexes is None else visits.node_indexes
+            self._record_round_trips(
+                indexes[is_measured], node_indexes[is_measured], visits.round_trip_seconds[is_measured]
+            )
         round_trips = self.round_trip_seconds[indexes]
         work_seconds = np.maximum(visits.visit_seconds - round_trips, 1e-6)
         self._record_typical_visit(visits, work_seconds, is_measured)
@@ -134,6 +167,7 @@ class DurationEstimate:
         overruns = visits.visit_seconds - transit_seconds * visits.round_trip_counts - allowances
         # A round trip that is only sometimes long never counts as distance, but delays steps all the same.
         steady_seconds = _find_minima(self._round_trip_history[indexes, -MIN_VISIT_COUNT:])
+        steady_seconds = np.maximum(steady_seconds, round_trips)
         spikes = visits.round_trip_seconds - steady_seconds - allowances
         self.overrun_seconds[indexes] = np.maximum(
             _record_excess(self._overrun_history, indexes, overruns, MIN_VISIT_COUNT),
@@ -148,24 +182,33 @@ class DurationEstimate:
         self, visits: Visits, work_seconds: Floats, is_measured: NDArray[np.bool_]
     ) -> None:
         """A visit without samples says nothing about the others. If all of those time out, timeouts grow."""
-        has_samples = visits.quotas > 0
+        has_samples, sizes = visits.quotas > 0, visits.quotas / visits.periods
         if (is_included := is_measured & has_samples).any():
             self.typical_visit_seconds = _compute_quantile(visits.visit_seconds[is_included])
             self._typical_work_seconds = _compute_quantile(work_seconds[is_included])
             self._queued_work_seconds = _compute_quantile(work_seconds[is_included], QUEUEING_QUANTILE)
-            self._seconds_per_sample = self._typical_work_seconds / _compute_quantile(
-                visits.quotas[is_included]
-            )
+            self._measured_seconds = self.typical_visit_seconds
+            self.typical_visit_size = _compute_quantile(sizes[is_included])
         elif has_samples.any():
-            scaled_seconds = self._seconds_per_sample * _compute_quantile(visits.quotas[has_samples])
-            max_seconds = max(MAX_PRESUMED_VISIT_SECONDS, scaled_seconds)
+            size = max(self.typical_visit_size, _compute_quantile(sizes[has_samples]))
+            growth = size / (self.typical_visit_size or size)
+            self.typical_visit_size = size
+            self._measured_seconds *= growth
+            max_seconds = max(MAX_PRESUMED_VISIT_SECONDS, MAX_PRESUMED_SLOWDOWN * self._measured_seconds)
             seconds = min(_compute_quantile(work_seconds[has_samples]), max_seconds)
-            self.typical_visit_seconds = max(self.typical_visit_seconds, seconds)
-            self._typical_work_seconds = max(self._typical_work_seconds, seconds)
+            self.typical_visit_seconds = max(growth * self.typical_visit_seconds, seconds)
+            self._typical_work_seconds = max(growth * self._typical_work_seconds, seconds)
 
-    def _record_round_trips(self, indexes: Integers, seconds: Floats) -> None:
+    def _record_round_trips(self, indexes: Integers, node_indexes: Integers, seconds: Floats) -> None:
+        """A member whose recent visits used several nodes is as distant as the farthest of them."""
         history = _append_column(self._round_trip_history, indexes, seconds)
-        self.round_trip_seconds[indexes] = _find_minima(history).clip(max=MAX_ROUND_TRIP_SECONDS)
+        nodes = _append_column(self._node_history, indexes, node_indexes.astype(np.float64))
+        distances = self._node_round_trips.record_round_trips(node_indexes, seconds)
+        rows = _append_column(self._distance_history, indexes, distances)
+        is_same_node = nodes == nodes[:, -1:]
+        self._distance_history[indexes] = rows = np.where(is_same_node, rows[:, -1:], rows)
+        seconds = np.maximum(_find_minima(history), rows.max(axis=1) * ~is_same_node.all(axis=1))
+        self.round_trip_seconds[indexes] = seconds.clip(max=MAX_ROUND_TRIP_SECONDS)
         self.is_distance_known[indexes] = history[:, -MIN_VISIT_COUNT] > 0
 
     def _compute_allowances(self, visits: Visits, work_seconds: Floats) -> Floats:

@@ -189,9 +189,12 @@ class Membership:
         is_connected = has_data & (nodes.has_plain_node | nodes.has_share_node)
         if not is_connected.any():
             return "no member has a connected agent with data"
-        if self._can_contribute.any() or nodes.has_consenting_node[has_data].any():
+        if self._can_contribute.any():
             return None
-        if not nodes.session_key and not nodes.has_plain_node[has_data].any():
+        is_visited = is_connected & (self.visit_quotas > 0)
+        if not is_visited.any():
+            return "every connected member has deny_all, or awaits a review or its own confirmation"
+        if not nodes.session_key and not nodes.has_plain_node[is_visited].any():
             return (
                 'all connected nodes have disclosure="protected", and the workers reach no common custodian'
             )
@@ -201,7 +204,7 @@ class Membership:
             f"but hiding their words from each other takes {describe_minimum_group(spec)}, and no node "
             'consents to less with disclosure="members"'
         )
-        if nodes.has_share_node[has_data].any() and nodes.has_plain_node[has_data].any():
+        if nodes.has_share_node[is_visited].any() and nodes.has_plain_node[is_visited].any():
             reason += '. The nodes with disclosure="protected" ' + (
                 "must reach that minimum by themselves, or else the others must"
                 if nodes.session_key

@@ -4,6 +4,7 @@ import math
 from collections import deque
 
 from guildhall.config import OrchestratorConfig
+from guildhall.formats.wire.step_messages import StartStep
 
 # Depth delays profile edits and increases the cost of a rollback, so it is limited to this much work.
 TARGET_LATENCY_SECONDS = 1.5
@@ -44,6 +45,12 @@ class Pacer:
 
     def record_result_interval(self, interval_seconds: float) -> None:
         self._result_intervals[-1] = max(self._result_intervals[-1], interval_seconds)
+
+    def record_plan(self, plan: StartStep) -> None:
+        """After a large increase of the quotas, the next result takes much longer than the recent ones."""
+        if plan.typical_visit_size:
+            size_factor = max(plan.visit_sizes) / plan.typical_visit_size
+            self.record_result_interval(size_factor * plan.typical_visit_seconds)
 
     def record_begin(self, now: float) -> None:
         self._begin_time = now

@@ -28,6 +28,8 @@ from guildhall.schemas import WarmUp
 
 # The weights of a commit group exceed this count only if it consists of one step.
 MAX_GROUP_PARAMETERS = 4 << 20
+# After an undefined loss, this many steps wait for their scores, so that no update causes another abort.
+SCORES_FIRST_STEP_COUNT = 1024
 
 logger = logging.getLogger(__name__)
 
@@ -142,6 +144,8 @@ class Pipeline:
             case messages.WorkerStatus():
                 self._pool.record_status(name, message, self.committed.epoch, now)
             case messages.EpochFailed() if message.epoch == self.membership.epoch and is_training:
+                if message.is_loss_undefined:
+                    self._pool.scores_first_end_step = self.next_step + SCORES_FIRST_STEP_COUNT
                 self.fail_worker(message.peer_name or name, message.reason, now)
             case messages.ShardUpdate() | messages.ShardScores() if is_training:
                 if step := next((step for step in self._pending if step.key == message.key), None):
@@ -251,6 +255,7 @@ class Pipeline:
         )
         if not self._pending:
             self._progress_time = now
+        self._pacer.record_plan(plan)
         backends = (self._pool.statuses[name].backend for name in membership.shards)
         self._pending.append(PendingStep(plan, pin, membership.shards, backends))
         self._next_pin = None

@@ -10,7 +10,6 @@ from guildhall.accounting.discounts import compute_discounts
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.schedule import (
     compute_max_periods,
-    compute_profile_interval,
     compute_step_quotas,
     find_reason_without_visit,
 )
@@ -18,11 +17,12 @@ from guildhall.accounting.validation_draw import create_draw
 from guildhall.formats.wire.step_messages import AssignMembers, MemberState, StartStep, StepKey
 from guildhall.learning.update import get_learning_rate
 from guildhall.orchestrator.durations import Integers
+from guildhall.orchestrator.group_schedule import ALIGNMENT_STEP_COUNT, GroupSchedule
 from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.periods import choose_periods
 from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.step import PlannerState
-from guildhall.protection.planning import Flags, ReadyNodes, plan_shares
+from guildhall.protection.planning import Flags, plan_shares
 
 # A local visit saves a round trip but moves more bytes. It is used from this round trip on, if that is also
 # this fraction of a step.
@@ -30,8 +30,6 @@ MIN_LOCAL_SECONDS = 0.025
 MIN_LOCAL_STEP_FRACTION = 0.2
 # Stands in for the step's duration until one is measured. It only scales the periods that are kept.
 UNKNOWN_STEP_SECONDS = 1.0
-# The steps over which the two ways to schedule expensive profiles are compared.
-ALIGNMENT_STEP_COUNT = 16
 
 
 class Planner:
@@ -44,9 +42,7 @@ class Planner:
         self._estimate = membership.pool.durations
         self._period_exponents = period_exponents
         self._draw_generator = draw_generator
-        self._is_aligned = False
-        # Membership replaces its nodes whenever they or the control state change.
-        self._alignment_nodes: ReadyNodes | None = None
+        self._schedule: GroupSchedule | None = None
 
     def build_plan(
         self, step: int, committed_version: int, reduced: tuple[int, PlannerState], now: float
@@ -57,7 +53,6 @@ class Planner:
         indexes = allocation.member_indexes
         estimate = self._estimate
         estimate.add_members(len(control.members))
-        step_seconds = estimate.step_seconds or UNKNOWN_STEP_SECONDS
         reduced_version, reduced_state = reduced
 
         base_quotas = np.fromiter(allocation.quotas.values(), np.int64)
@@ -66,12 +61,12 @@ class Planner:
         discounts[indexes] = compute_discounts(
             control.pay_rules, allocation, reduced_state.checkpoint.standings, step - reduced_version
         )
-        periods[indexes] = self._choose_periods(step, base_quotas, discounts, step_seconds)
+        schedule = self._update_schedule(step, discounts)
+        periods[indexes] = self._choose_periods(step, base_quotas, discounts, schedule)
         self._period_exponents = np.log2(periods).astype(np.uint8).tobytes()
         quotas[indexes] = compute_step_quotas(allocation.rotate_quotas(step), periods[indexes], step)
         min_local_seconds = max(MIN_LOCAL_SECONDS, MIN_LOCAL_STEP_FRACTION * estimate.step_seconds)
-        self._update_alignment()
-        reasons = _list_reasons(control, step, periods, estimate.find_slow_members(now), self._is_aligned)
+        reasons = _list_reasons(control, step, periods, estimate.find_slow_members(now), schedule.is_aligned)
         is_visited = np.frombuffer(reasons, np.uint8) == Reason.NONE
         estimate.record_plan(is_visited, now)
         nodes = self._membership.nodes
@@ -101,69 +96,41 @@ class Planner:
             session_key=shares.session_key,
             share_reason=shares.reason,
             prefers_shares=shares.prefers_shares,
+            visit_sizes=tuple(((quotas + schedule.probe_counts) * is_visited // periods).tolist()),
+            typical_visit_size=estimate.typical_visit_size,
+            scores_first=step < self._membership.pool.scores_first_end_step,
         )
 
-    def _find_contributors(self, quotas: Integers, discounts: Integers) -> Flags:
-        """Return which members could contribute to a step with quotas. All arrays are by member index."""
+    def _update_schedule(self, step: int, discounts: Integers) -> GroupSchedule:
+        """Discounts change in most steps, so they are considered only once per ALIGNMENT_STEP_COUNT."""
         membership = self._membership
-        spec, visit_quotas = membership.control.manifest.model, quotas * (membership.visit_quotas > 0)
-        return plan_shares(spec, membership.nodes, visit_quotas, discounts).can_contribute
-
-    def _update_alignment(self) -> None:
-        """Visit the members with expensive profiles in the same steps if more updates then have a group."""
-        membership = self._membership
-        if membership.nodes is self._alignment_nodes:
-            return
-        self._alignment_nodes, control = membership.nodes, membership.control
-        intervals = np.array(
-            [compute_profile_interval(control, each.profile.rules) for each in control.members.values()]
-        )
-        zeros = np.zeros_like(intervals)
-
-        def count_updates(offsets: Integers) -> int:
-            is_due = (np.arange(ALIGNMENT_STEP_COUNT)[:, None] + offsets) % intervals == 0
-            return sum(
-                int(self._find_contributors(each, zeros).sum()) for each in is_due * membership.visit_quotas
-            )
-
-        self._is_aligned = bool((intervals > 1).any()) and count_updates(zeros) > count_updates(
-            np.arange(len(zeros))
-        )
+        if self._schedule is None or membership.nodes is not self._schedule.nodes:
+            self._schedule = GroupSchedule(membership)
+        elif step % ALIGNMENT_STEP_COUNT:
+            return self._schedule
+        self._schedule.update_alignment(discounts)
+        return self._schedule
 
     def _choose_periods(
-        self, step: int, quotas: Integers, discounts: Integers, step_seconds: float
+        self, step: int, quotas: Integers, discounts: Integers, schedule: GroupSchedule
     ) -> Integers:
         """No member gets a period that would leave another one without its minimum group."""
         control = self._membership.control
-        estimate = self._estimate
         indexes = self._membership.allocation.member_indexes
         exponents = np.frombuffer(self._period_exponents.ljust(len(control.members), b"\0"), np.uint8)
-        previous_periods = np.left_shift(1, exponents[indexes], dtype=np.int64)
-        is_known = estimate.is_distance_known & (estimate.step_seconds > 0)
-        round_trips = np.where(is_known, estimate.round_trip_seconds, np.nan)[indexes]
+        all_periods = np.left_shift(1, exponents, dtype=np.int64)
+        previous_periods = all_periods[indexes]
+        round_trips = self._estimate.estimate_distances(all_periods)[indexes]
+        step_seconds = self._estimate.step_seconds or UNKNOWN_STEP_SECONDS
         max_periods = compute_max_periods(control.policy, quotas, step)
         if (needs_group := self._membership.nodes.needs_group[indexes]).any():
             for is_limited in needs_group, ~needs_group:
                 # Every period can change in step 0, so these are the periods that the members would reach.
                 targets = choose_periods(0, quotas, previous_periods, round_trips, step_seconds, max_periods)
-                if self._keeps_minimum_group(quotas, targets, discounts):
+                if schedule.keeps_minimum_group(quotas, targets, discounts):
                     break
                 max_periods[is_limited] = 1
         return choose_periods(step, quotas, previous_periods, round_trips, step_seconds, max_periods)
-
-    def _keeps_minimum_group(self, base_quotas: Integers, periods: Integers, discounts: Integers) -> bool:
-        """Return whether each member that can contribute without periods still can in all its due steps."""
-        if (longest_period := int(periods.max(initial=1))) == 1:
-            return True
-        contributors = self._find_contributors(self._membership.visit_quotas, discounts)
-        quotas = np.zeros_like(discounts)
-        for exponent in range(longest_period.bit_length()):
-            quotas[self._membership.allocation.member_indexes] = compute_step_quotas(
-                base_quotas, periods, 1 << exponent
-            )
-            if (contributors & (quotas > 0) & ~self._find_contributors(quotas, discounts)).any():
-                return False
-        return True
 
 
 def _list_reasons(

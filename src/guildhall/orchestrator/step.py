@@ -145,6 +145,7 @@ class PendingStep:
             visit_seconds=visit_seconds[rows],
             round_trip_seconds=round_trips[rows],
             round_trip_counts=np.where(np.frombuffer(self._plan.local_flags, bool)[member_indexes], 1, 2),
+            node_indexes=entries["node_index"][rows].astype(np.int64),
         )
 
     def _count_processed_samples(self, entries: Entries) -> Integers:

@@ -51,6 +51,8 @@ class WorkerPool:
         self.inspector_cache = InspectorCache()
         self.slow_hosts = SlowHostDetector()
         self.warm_up = WarmUpTracker()
+        # StartStep.scores_first is set before this step.
+        self.scores_first_end_step = 0
         # The reasons of the last two aborts since a step was committed.
         self.failure_reasons: deque[str] = deque(maxlen=2)
         self._failure_timeout_seconds = failure_timeout_seconds

@@ -14,7 +14,7 @@ from typing import Any
 from guildhall.backends.periodic_check import defer_checks
 from guildhall.dataplane.arena import Arena, ExpiredHandleError, Shared
 from guildhall.dataplane.descriptors import open_descriptor
-from guildhall.errors import GuildhallError, InvalidInputError
+from guildhall.errors import GuildhallError, InvalidInputError, UndefinedLossError
 from guildhall.formats.wire.peer_messages import SharedDescriptor
 from guildhall.models.flat import FlatModel
 from guildhall.scoring.pipes import JOB_RECORD, REPLY_HEADER, Job, Reply, decode_job_record
@@ -27,12 +27,17 @@ EPOLLEXCLUSIVE = 1 << 28
 # A reply must not exceed PIPE_BUF, or it could interleave with another scorer's.
 MAX_ERROR_CHARACTERS = 500
 # The types that submitters distinguish. Any other exception arrives as a GuildhallError.
-RELAYED_ERRORS = (InvalidInputError, ExpiredHandleError)
+RELAYED_ERRORS = (InvalidInputError, ExpiredHandleError, UndefinedLossError)
 
 # Runs once in each scorer of urgent jobs, before its first one.
 WarmUp = Callable[[FlatModel], None]
 
 logger = logging.getLogger(__name__)
+
+
+def create_relayed_error(error: Exception) -> Exception:
+    error_type = next((each for each in RELAYED_ERRORS if isinstance(error, each)), GuildhallError)
+    return error_type(repr(error)[:MAX_ERROR_CHARACTERS])
 
 
 def run_scorer(
@@ -81,8 +86,7 @@ class _Scorer:
             shared_job.verify()
             if not isinstance(error, GuildhallError):
                 logger.exception("job=%s failed", job.function.__name__)
-            error_type = next((each for each in RELAYED_ERRORS if isinstance(error, each)), GuildhallError)
-            reply = Reply(token, None, error_type(repr(error)[:MAX_ERROR_CHARACTERS]))
+            reply = Reply(token, None, create_relayed_error(error))
         # The submitter has exited, or is paused with a full pipe and will repeat the job.
         with contextlib.suppress(OSError):
             self._send_reply(job.reply_pipe, reply)

@@ -1,10 +1,13 @@
 """Scores a shard's applied updates on the host's scorers."""
 
 import asyncio
-from collections.abc import Sequence
+import contextlib
+import math
+from collections.abc import Mapping, Sequence
 
 from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.models import ModelState
+from guildhall.errors import UndefinedLossError
 from guildhall.formats.weights import Vector
 from guildhall.learning.step_scoring import UpdateScore
 from guildhall.scoring import jobs
@@ -39,7 +42,31 @@ async def score_updates(
             for start in range(0, len(updates), job_size)
         )
     )
+    _verify_inputs(parent, shared)
+    return [score for scores in results for score in scores]
+
+
+async def score_valid_updates(
+    scoring: ScoringService,
+    parent: Shared[ModelState],
+    shared: jobs.SharedBaseline,
+    updates: Mapping[int, Shared[Vector]],
+) -> dict[int, UpdateScore]:
+    """Omit each update whose loss is undefined. Raises UndefinedLossError if that of parent is."""
+    if not math.isfinite(baseline_loss := shared.baseline.value.loss):
+        raise UndefinedLossError(f"{baseline_loss=} is not finite")
+    scores = {}
+
+    async def score_update(index: int) -> None:
+        with contextlib.suppress(UndefinedLossError):
+            (scores[index],) = await score_updates(scoring, parent, shared, [updates[index]])
+
+    await asyncio.gather(*map(score_update, updates))
+    _verify_inputs(parent, shared)
+    return scores
+
+
+def _verify_inputs(parent: Shared[ModelState], shared: jobs.SharedBaseline) -> None:
     parent.verify()
     shared.samples.verify()
     shared.baseline.verify()
-    return [score for scores in results for score in scores]

@@ -162,6 +162,7 @@ class Shard:
         timers = self._timer_settings.compute_timers(
             self._plan.message.visit_seconds[request.member.index],
             self._plan.message.round_trip_seconds[request.member.index],
+            self._plan.message.visit_sizes[request.member.index],
             is_local=request.prefers_local_visit or request.requires_local_visit,
             period=request.period,
         )

@@ -1,8 +1,8 @@
 """The two timers of a request to a node: after the first it is hedged, and after the second it fails. No I/O.
 
-Both scale with the leader's estimate of the visit's duration, so they hold for any model. With a slow
-model, a step would then wait seconds for each absent node. So a node is pinged during a long request, which
-also fails once the node is silent.
+Both scale with the leader's estimate of the visit's duration, so they hold for any model, and the timeout
+also with the visit's size. With a slow model, a step would then wait seconds for each absent node. So a node
+is pinged during a long request, which also fails once the node is silent.
 """
 
 import math
@@ -14,7 +14,8 @@ from guildhall.formats.wire.step_messages import StartStep
 LOCAL_HEDGE_FACTOR = 1.25
 SPLIT_HEDGE_FACTOR = 1.0
 HEDGE_MARGIN_SECONDS = 0.005
-# A request fails once it exceeds the expected visit by this many typical visits, or by min_deadline_seconds.
+# A request fails once it exceeds the expected visit by min_deadline_seconds, and by this many typical visits
+# of its size.
 TIMEOUT_FACTOR = 3.0
 # Stands in for the round trip of a member without an estimate.
 UNKNOWN_ROUND_TRIP_SECONDS = 0.25
@@ -54,6 +55,7 @@ class TimerSettings:
         self._max_deadline_seconds = max_deadline_seconds
         self._sample_seconds = sample_seconds
         self._typical_seconds = 0.0
+        self._typical_size = math.inf
         self._is_takeover = False
 
     def start_step(self, plan: StartStep) -> None:
@@ -61,6 +63,7 @@ class TimerSettings:
         self._is_takeover = self.is_measured and not plan.typical_visit_seconds
         if self.is_measured:
             self._typical_seconds = plan.typical_visit_seconds or self._typical_seconds
+            self._typical_size = plan.typical_visit_size or self._typical_size
         else:
             self._typical_seconds = plan.batch_size * self._sample_seconds
 
@@ -69,20 +72,23 @@ class TimerSettings:
         self._typical_seconds = elapsed_seconds
 
     def compute_timers(
-        self, expected_seconds: float, round_trip_seconds: float, *, is_local: bool, period: int
+        self, expected_seconds: float, round_trip_seconds: float, size: int, *, is_local: bool, period: int
     ) -> Timers:
-        """The first two are the member's elements of StartStep.visit_seconds and round_trip_seconds."""
+        """The first three are the member's visit_seconds, round_trip_seconds and visit_sizes in StartStep."""
         typical_seconds = self._typical_seconds
+        size_factor = max(1.0, size / self._typical_size)
+        scaled_seconds = size_factor * typical_seconds
         expected_seconds = expected_seconds or typical_seconds + UNKNOWN_ROUND_TRIP_SECONDS
         hedge_factor = LOCAL_HEDGE_FACTOR if is_local else SPLIT_HEDGE_FACTOR
-        timeout_seconds = max(self._max_deadline_seconds, (1 + TIMEOUT_FACTOR) * typical_seconds)
+        timeout_seconds = max(self._max_deadline_seconds, (1 + TIMEOUT_FACTOR) * scaled_seconds)
         if self.is_measured:
-            slack_seconds = max(self._min_deadline_seconds, TIMEOUT_FACTOR * typical_seconds)
+            slack_seconds = max(self._min_deadline_seconds, TIMEOUT_FACTOR * scaled_seconds)
             timeout_seconds = min(timeout_seconds, expected_seconds + slack_seconds)
         hedge_seconds = hedge_factor * expected_seconds + HEDGE_MARGIN_SECONDS
         if self._is_takeover and period == 1:
             hedge_seconds = min(hedge_seconds, TAKEOVER_HEDGE_FACTOR * typical_seconds + HEDGE_MARGIN_SECONDS)
-        silence_seconds = self._min_deadline_seconds + SILENCE_ROUND_TRIP_COUNT * round_trip_seconds
+        transfer_seconds = SILENCE_ROUND_TRIP_COUNT * size_factor * round_trip_seconds
+        silence_seconds = self._min_deadline_seconds + transfer_seconds
         if REQUEST_PING_INTERVAL_SECONDS + silence_seconds >= timeout_seconds:
             silence_seconds = math.inf
         tolerance_seconds = 2 * typical_seconds + MIN_TOLERANCE_SECONDS

@@ -16,7 +16,7 @@ from guildhall.dataplane.collective import Collective
 from guildhall.dataplane.host import HostGroup
 from guildhall.dataplane.models import ModelKey, ModelState, ModelStore
 from guildhall.dataplane.peers import PeerNetwork
-from guildhall.errors import GuildhallError, IntegrityError
+from guildhall.errors import GuildhallError, IntegrityError, UndefinedLossError
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire import step_messages as messages
 from guildhall.learning.step_scoring import UpdateScore
@@ -25,7 +25,7 @@ from guildhall.protection.links import CustodianLinks
 from guildhall.scoring.jobs import SharedBaseline, SharedProbe
 from guildhall.scoring.probe_exchange import ProbeExchange
 from guildhall.scoring.rules import RuleEvaluator
-from guildhall.scoring.scores import score_updates
+from guildhall.scoring.scores import score_updates, score_valid_updates
 from guildhall.scoring.service import ScoringService
 from guildhall.system.computation_runner import ComputationRunner
 from guildhall.worker.collection import GradientCollector
@@ -167,13 +167,13 @@ class EpochTrainer:
         receive_probe = functools.cache(lambda skill: self._start_task(self._receive_probe(plan.step, skill)))
         evaluator = RuleEvaluator(components.scoring, parent, receive_probe)
         shares = None
+        start_baseline = functools.cache(lambda: self._start_baseline(plan, parent))
         if plan.message.session_key:
-            # Shares are scored before their sum is released, so that no custodian can fail between the two.
-            baseline = self._start_baseline(plan, parent)
             services = ShareServices(
                 components.scoring.model, components.custodians, components.peers, components.runner
             )
-            shares = ShareCollector(plan.message, plan.control, services, self._peer_names, baseline)
+            # Shares are scored before their sum is released, so that no custodian can fail between the two.
+            shares = ShareCollector(plan.message, plan.control, services, self._peer_names, start_baseline())
             members = map(plan.control.members.__getitem__, self.shard.member_ids)
             await shares.load_probes(plan.filter_visited_members(members), receive_probe)
         updates = ShardUpdates(plan, parent.value, evaluator.evaluate_rules, components.passes, shares)
@@ -183,8 +183,14 @@ class EpochTrainer:
         decisions = await self._collector.collect_step(plan)
         self._collector = None
         evaluator.verify_inputs()
+        scores: dict[int, UpdateScore] = {}
+        if plan.message.scores_first:
+            baseline = (await start_baseline()).value
+            scores = await score_valid_updates(components.scoring, parent, baseline, updates.applied)
+            updates.discard_updates(decisions, updates.applied.keys() - scores.keys())
         if shares:
             await updates.release_shares(decisions)
+            scores |= shares.scores
         if coordinator:
             # Probes that no update has awaited would otherwise accumulate over steps.
             await probe_sharing
@@ -194,11 +200,10 @@ class EpochTrainer:
         # The host's cores would be idle from here until the next model arrives.
         self._plans.popleft()
         self._send_entries(plan, updates, decisions, counts)
-        if not shares:
-            baseline = self._start_baseline(plan, parent)
+        baseline_task = start_baseline()
         next_model = self._start_task(self._receive_model(plan.step + 1))
-        share_scores = shares.scores if shares else {}
-        self._start_task(self._send_scores(plan, parent, updates.applied, share_scores, baseline, next_model))
+        unscored_updates = {index: each for index, each in updates.applied.items() if index not in scores}
+        self._start_task(self._send_scores(plan, parent, unscored_updates, scores, baseline_task, next_model))
         model = await next_model
         self.shard.advance_skill_totals(decisions, is_withheld=model.value.is_withheld)
         return model
@@ -233,7 +238,7 @@ class EpochTrainer:
         plan: StepPlan,
         parent: Shared[ModelState],
         updates: dict[int, Shared[Vector]],
-        share_scores: dict[int, UpdateScore],
+        known_scores: dict[int, UpdateScore],
         shared_baseline: asyncio.Future[Shared[SharedBaseline]],
         next_model: asyncio.Future[Shared[ModelState]],
     ) -> None:
@@ -242,7 +247,7 @@ class EpochTrainer:
         results = await score_updates(
             self._components.scoring, parent, baseline, list(updates.values()), has_other_hosts
         )
-        scores = dict(zip(updates, results, strict=True)) | share_scores
+        scores = dict(zip(updates, results, strict=True)) | known_scores
         # The leader asks for a step to be stored once it has all scores, so the model must be here by then.
         model = await next_model
         message = messages.ShardScores(
@@ -281,5 +286,6 @@ class EpochTrainer:
         if not self._is_stopped:
             details = None if isinstance(error, GuildhallError) else error
             logger.error("epoch=%d failed: %s", self._epoch, error, exc_info=details)
-            self._send_to_leader(messages.EpochFailed(self._epoch, str(error), peer_name))
+            is_loss_undefined = isinstance(error, UndefinedLossError)
+            self._send_to_leader(messages.EpochFailed(self._epoch, str(error), peer_name, is_loss_undefined))
             self.stop_training()

@@ -1,7 +1,7 @@
 """The tensors of one step on one worker: its members' updates, their sum and their entries."""
 
 import logging
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from typing import cast
 
 import numpy as np
@@ -103,6 +103,25 @@ class ShardUpdates:
             self._applied_attempts.append(attempt)
             np.add(self.total.value, update.value, out=self.total.value)
         return verdict
+
+    def discard_updates(self, decisions: Sequence[Decision], member_indexes: Set[int]) -> None:
+        """Skip these members, whose updates make the loss undefined. Call this before release_shares."""
+        if not member_indexes:
+            return
+        for decision in decisions:
+            if (member := decision.member).index in member_indexes:
+                logger.warning(
+                    "step=%d skips member_id=%s: the validation loss at its update is not finite",
+                    self._plan.step,
+                    member.member_id,
+                )
+                decision.verdict = Verdict(Status.SKIPPED, Reason.INVALID)
+                del self.applied[member.index], self._results[member.index]
+                self._applied_attempts.remove(cast(Attempt, decision.attempt))
+        # A subtraction would leave their rounding errors in total.
+        self.total.value.fill(0)
+        for update in self.applied.values():
+            np.add(self.total.value, update.value, out=self.total.value)
 
     def count_group(self) -> GroupCounts:
         attempts = self._applied_attempts

@@ -154,3 +154,25 @@ def test_member_whose_route_becomes_longer_gets_a_period_without_a_skip():
 
     reasons = {decode_entries(record.entries)["reason"][0] for record in cluster.checker.records[10:]}
     assert reasons == {Reason.NONE, Reason.NOT_DUE}
+
+
+@pytest.mark.parametrize("protected_member_count", [0, 4])
+def test_distant_standby_of_an_unreliable_nearby_node_is_not_slow(protected_member_count, monkeypatch):
+    def run_steps(step_count):
+        version = cluster.checker.model_version + step_count
+        assert cluster.scheduler.run_until(lambda: cluster.checker.model_version >= version, 60)
+
+    monkeypatch.setattr("guildhall.testing.simulator.agent.OLD_RELEASE_PROBABILITY", 0)
+    shape = ClusterShape(member_count=4, protected_member_count=protected_member_count, client_count=0)
+    with simulate_cluster(Scheduler(seed=0), shape) as cluster:
+        cluster.has_random_failures = False
+        cluster.network.access_latencies["member-0-node-1"] = 0.4
+        run_steps(10)
+        for _ in range(8):
+            cluster.processes["member-0-node-0"].kill_process()
+            run_steps(3)
+            cluster.start_process("member-0-node-0")
+            run_steps(4)
+
+    reasons = {decode_entries(record.entries)["reason"][0] for record in cluster.checker.records[10:]}
+    assert reasons <= {Reason.NONE, Reason.NOT_DUE}

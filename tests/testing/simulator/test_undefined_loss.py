@@ -1,22 +1,21 @@
 """A custom model's loss can be undefined at one member's finite update."""
 
-import contextlib
 import math
+from unittest.mock import patch
 
 import pytest
 
+from guildhall.accounting import events
+from guildhall.accounting.entries import Reason, decode_entries
+from guildhall.errors import InvalidInputError
 from guildhall.learning.scoring import compute_score
 from guildhall.scoring import jobs
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
-from guildhall.testing.simulator.loop import Scheduler, ViolationError
+from guildhall.testing.simulator.loop import Scheduler
 from guildhall.worker.updates import ShardUpdates
 
-KNOWN_FAILURE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a failed score aborts the step without naming the member"
-)
 
-
-@pytest.mark.parametrize("member_index", [None, pytest.param(0, marks=KNOWN_FAILURE)])
+@pytest.mark.parametrize("member_index", [None, 0])
 def test_training_continues_beside_a_member_whose_updates_make_the_loss_undefined(monkeypatch, member_index):
     filter_gradient, score_updates = ShardUpdates.filter_gradient, jobs.score_updates
     undefined_updates = set()
@@ -34,9 +33,19 @@ def test_training_continues_beside_a_member_whose_updates_make_the_loss_undefine
 
     monkeypatch.setattr(ShardUpdates, "filter_gradient", record_update)
     monkeypatch.setattr(jobs, "score_updates", score_with_undefined_loss)
-    with (
-        simulate_cluster(Scheduler(seed=0), ClusterShape(client_count=0)) as cluster,
-        contextlib.suppress(ViolationError),
-    ):
+    with simulate_cluster(Scheduler(seed=0), ClusterShape(client_count=0)) as cluster:
         cluster.scheduler.advance_time(8)
     assert cluster.checker.model_version >= 10
+    expected_reasons = [Reason.INVALID if index == member_index else Reason.NONE for index in range(3)]
+    for record in cluster.checker.records[-8:]:
+        assert decode_entries(record.entries)["reason"].tolist() == expected_reasons
+
+
+def test_diverged_model_begins_no_step_until_the_next_change():
+    with simulate_cluster(Scheduler(seed=0), ClusterShape(client_count=0)) as cluster:
+        with patch("guildhall.worker.updates.create_update", side_effect=InvalidInputError("overflow")):
+            cluster.scheduler.advance_time(40)
+        assert 64 <= cluster.checker.model_version < 75
+        assert "diverged" in cluster.get_leader().status.pause_reason
+        cluster.append_changes(lambda _: [events.PauseChanged(False)])
+        assert cluster.scheduler.run_until(lambda: cluster.checker.model_version > 80, 10)

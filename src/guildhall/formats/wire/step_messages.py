@@ -118,6 +118,8 @@ class StartStep(Message, frozen=True):
     visit_seconds: tuple[float, ...]
     # The member's round trip, transfers included, or infinity if that is unknown.
     round_trip_seconds: tuple[float, ...]
+    # At most how many samples the member's node processes per step of its period, its own probes included.
+    visit_sizes: tuple[int, ...]
     # Whether the nodes that need the minimum group may be visited.
     admits_protected_nodes: bool = True
     # The nodes that send shares are visited with this key. Without one, they are skipped for share_reason.
@@ -125,6 +127,10 @@ class StartStep(Message, frozen=True):
     share_reason: Reason = Reason.NO_CUSTODIAN
     # Whether the shares reach the minimum group only if each member that has such a node uses it.
     prefers_shares: bool = False
+    # The size for which typical_visit_seconds holds, or 0 if that is unknown.
+    typical_visit_size: float = 0.0
+    # Whether updates are scored before they are summed. One whose loss is undefined is then invalid.
+    scores_first: bool = False
 
 
 class StoreSteps(Message, frozen=True):
@@ -220,6 +226,7 @@ class EpochFailed(Message, frozen=True):
     reason: str
     # Set if the cause is the lost connection to this worker.
     peer_name: str | None = None
+    is_loss_undefined: bool = False
 
 
 class StoreResult(Message, frozen=True):

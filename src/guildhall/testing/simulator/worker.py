@@ -12,6 +12,7 @@ from guildhall.errors import GuildhallError
 from guildhall.formats.weights import Vector
 from guildhall.scoring.pipes import Priority
 from guildhall.scoring.queue import ScoringQueue
+from guildhall.scoring.scorer import create_relayed_error
 from guildhall.testing.simulator.backend import get_flat_model
 from guildhall.testing.simulator.network import Process
 
@@ -88,4 +89,4 @@ class SimulatedQueue(ScoringQueue):
             # Like a scorer, the job receives only handles, which keep no slot allocated.
             result.set_result(function(get_flat_model(), *pickle.loads(pickle.dumps(arguments))))
         except GuildhallError as error:
-            result.set_exception(GuildhallError(repr(error)))
+            result.set_exception(create_relayed_error(error))
