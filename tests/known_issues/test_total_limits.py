@@ -13,9 +13,7 @@ from guildhall.accounting.profiles import MaxTotalSkillGain
 from guildhall.testing.workload.cooperative import create_cluster_spec
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the probe's task is not omitted"
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the probe's task is not omitted")
 def test_updates_are_still_applied_when_all_members_limit_one_skill():
     """With skill = TASK, 90% of the same updates are applied."""
     skill = "other-name"
