@@ -140,6 +140,22 @@ def test_regeneration_moves_no_process_name_to_another_host(tmp_path):
     assert len(names) == sum(role != "agent" for host in hosts for role in host.roles)
 
 
+def test_regeneration_keeps_a_worker_address_that_the_agents_know(tmp_path):
+    def move_hosts(*names):
+        hosts = (
+            replace(host, address=f"new-{host.address}") if host.name in names else host
+            for host in INVENTORY.hosts
+        )
+        return replace(INVENTORY, hosts=tuple(hosts))
+
+    generate_deployment(tmp_path / "first", SPEC, INVENTORY)
+    inventory = move_hosts("compute-a", "compute-b")
+    with pytest.raises(InvalidInputError, match="keeps no worker's address"):
+        regenerate_deployment(tmp_path / "second", SPEC, inventory, tmp_path / "first")
+    regenerate_deployment(tmp_path / "second", SPEC, move_hosts("compute-a"), tmp_path / "first")
+    regenerate_deployment(tmp_path / "third", SPEC, inventory, tmp_path / "second")
+
+
 def test_new_authorities_leave_no_earlier_key_or_certificate(tmp_path):
     def read_credentials(directory):
         return {path.read_bytes() for path in directory.rglob("*") if path.suffix in (".key", ".crt", ".pem")}

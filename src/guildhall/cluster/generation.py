@@ -61,10 +61,19 @@ def regenerate_deployment(
     """
     previous = admin.AdminDirectory(previous_directory / admin.ADMIN_DIRECTORY)
     placement = place_processes(spec, inventory, previous=_load_previous_services(previous.directory))
-    replicas = previous.load_operator_config().topology.replicas
-    if placement.topology.replicas != replicas:
+    topology = previous.load_operator_config().topology
+    if placement.topology.replicas != (replicas := topology.replicas):
         addresses = ", ".join(f"{replica.name} at {replica.host}:{replica.port}" for replica in replicas)
         raise InvalidInputError(f"the inventory must keep the replicas unchanged: {addresses}")
+    worker_addresses = {(worker.host, worker.port) for worker in placement.topology.workers}
+    # New authorities require a new enrollment, which gives each node the new addresses.
+    if not new_authorities and worker_addresses.isdisjoint(
+        (each.host, each.port) for each in topology.workers
+    ):
+        raise InvalidInputError(
+            "the inventory keeps no worker's address and port, so agents could not learn the new ones; "
+            "keep one worker, and move it in a second change"
+        )
     if placement.agents:
         raise InvalidInputError(
             f"member_id={placement.agents[0].member_id!r} has nodes, which only a new deployment can generate"

@@ -17,7 +17,10 @@ POLL_INTERVAL_SECONDS = 0.2
 async def check_replicas_may_stop(config: ServiceConfig, names: Collection[str]) -> None:
     """Raise ConflictError if a quorum of replicas runs, and fewer are ready without those in names."""
     # The etcd members cannot show that the ledger is paused already, because none serves in an election.
-    if remedy := await _find_remedy(config, names, lambda state: state.status is not None):
+    # The store of another release refuses this program, but its member answers.
+    if remedy := await _find_remedy(
+        config, names, lambda state: bool(state.status or state.is_member_serving)
+    ):
         raise ConflictError(
             f"stopping {', '.join(names)} would leave the ledger fewer than {config.topology.quorum_size} "
             f"ready replicas: {remedy}, or pass --force to `down`"
