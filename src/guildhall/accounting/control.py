@@ -267,7 +267,7 @@ def _apply_change(state: ControlState, event: events.Event) -> ControlState:
         case events.SampleLimitChanged(member_id, limit):
             return _replace_member(state, replace(state.get_member(member_id), max_sample_count=limit))
         case events.NodeEnrolled():
-            return _enroll_node(state, change)
+            return _enroll_node(state, change, event.format_version)
         case events.NodeDataChanged():
             return _change_node_data(state, change, event)
         case events.ProfileEdited(member_id, version, rules):
@@ -468,7 +468,7 @@ def _remove_token(state: ControlState, token_sha256: str) -> ControlState:
     return state
 
 
-def _enroll_node(state: ControlState, change: events.NodeEnrolled) -> ControlState:
+def _enroll_node(state: ControlState, change: events.NodeEnrolled, format_version: int) -> ControlState:
     member = state.get_member(change.member_id)
     # The nodes of a departed member can still be revoked, because a readmission would use them at once.
     if change.certificate_serials or change.node_id not in member.nodes:
@@ -485,6 +485,9 @@ def _enroll_node(state: ControlState, change: events.NodeEnrolled) -> ControlSta
         # A renewal lists the current serial before the new one, and must not undo a concurrent revocation.
         if not set(change.certificate_serials[:-1]) <= set(node.certificate_serials):
             raise ConflictError(f"the certificate of node_id={node.node_id!r} was revoked or replaced")
+        if state.restore.step is not None and len(change.certificate_serials) == 1 and format_version >= 4:
+            indexes = tuple(sorted({*state.restore.enrolled_node_indexes, node.index}))
+            state = replace(state, restore=replace(state.restore, enrolled_node_indexes=indexes))
         return _replace_node(state, member, replace(node, certificate_serials=change.certificate_serials))
     if len(member.nodes) >= MAX_NODE_IDS_PER_MEMBER:
         raise InvalidInputError(

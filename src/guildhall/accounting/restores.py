@@ -18,6 +18,8 @@ class RestoreState(Struct, frozen=True, kw_only=True):
     suspended_tokens: dict[str, TokenIssued] = {}
     # No month is settled and no payout is listed until TreasuryReconciled.
     needs_reconciliation: bool = False
+    # The nodes that were enrolled again since then, which replaced any certificate that the restore lost.
+    enrolled_node_indexes: tuple[int, ...] = ()
 
     def require_reconciliation(self) -> None:
         if self.needs_reconciliation:

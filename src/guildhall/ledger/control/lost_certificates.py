@@ -13,6 +13,8 @@ def is_lost_certificate(control: ControlState, member_id: str, node_id: str, ser
     node = member.nodes.get(node_id) if member else None
     if control.restore.step is None or node is None or serial in node.certificate_serials:
         return False
+    if node.index in control.restore.enrolled_node_indexes:
+        return False
     if not node.certificate_serials or (expiry_time := get_serial_expiry(serial)) is None:
         return False
     return all(
