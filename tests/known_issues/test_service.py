@@ -1,14 +1,11 @@
 """Open bugs of the service. Each test asserts the promised behavior."""
 
-import asyncio
-
 import pytest
 from msgspec.structs import replace
 
 from guildhall.accounting.events import TokenIssued
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profiles import MaxUpdateNorm
-from guildhall.api.overload import MAX_WAITING_READS, OverloadError, ReadAdmission
 from guildhall.ledger.control.record_budget import measure_change
 from guildhall.ledger.store.state import advance_state, encode_snapshot
 from tests.api.test_delayed_writes import PAUSES, VETO, Write, create_api
@@ -60,19 +57,6 @@ def test_record_budget_covers_the_growth_of_snapshots():
 
     token = TokenIssued("0123456789abcdef" * 4, "member", "member-0")
     assert measure_snapshots(token) - measure_snapshots() <= measure_change(token)
-
-
-@expect_failure("the reads of many members can fill a server's whole queue")
-@run_async
-async def test_flood_does_not_refuse_another_members_only_read():
-    is_available = asyncio.Event()
-    admission = ReadAdmission(is_available.wait)
-    # Each flooding member has 4 pending reads.
-    pending_counts = [*(1 + index % 4 for index in range(MAX_WAITING_READS)), 1]
-    reads = asyncio.gather(*map(admission.read_view, pending_counts), return_exceptions=True)
-    await asyncio.sleep(0)
-    is_available.set()
-    assert not isinstance((await reads)[-1], OverloadError)
 
 
 @expect_failure("a write without a ticket is ordered only by its arrival at the server")

@@ -8,6 +8,7 @@ from guildhall.api.anonymous import REFUSAL_DELAY_SECONDS
 from guildhall.errors import UnavailableError
 from guildhall.ledger.control.metadata import LedgerView
 
+# A caller's only pending read is admitted beyond this, so the number of members bounds the excess.
 MAX_WAITING_READS = 512
 # Once half of the queue is in use, the rest is for callers with at most this many pending reads.
 MAX_READS_PER_CALLER_UNDER_OVERLOAD = 4
@@ -45,7 +46,8 @@ class ReadAdmission:
     async def read_view(self, caller_pending_count: int) -> LedgerView:
         """Return a linearizable view once the read may run, or raise OverloadError."""
         has_few_pending_reads = caller_pending_count <= MAX_READS_PER_CALLER_UNDER_OVERLOAD
-        if self._waiting_count >= (MAX_WAITING_READS if has_few_pending_reads else MAX_WAITING_READS // 2):
+        max_waiting_count = MAX_WAITING_READS if has_few_pending_reads else MAX_WAITING_READS // 2
+        if caller_pending_count > 1 and self._waiting_count >= max_waiting_count:
             raise OverloadError(f"the server is overloaded: waiting_read_count={self._waiting_count}")
         self._waiting_count += 1
         try:
