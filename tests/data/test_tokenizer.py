@@ -59,17 +59,27 @@ def test_stored_model_without_a_revision_keeps_its_tokens():
     assert load_tokenizer(TEXT_SPEC).digest != load_tokenizer(pin_revision(TEXT_SPEC)).digest
 
 
-def test_only_a_new_cooperative_or_an_explicit_change_gets_revision_2():
+def test_only_a_new_cooperative_or_an_explicit_change_gets_the_latest_revision():
     new_model = complete_new_model(TEXT_SPEC)
-    assert new_model.revision == "2"
+    assert new_model.revision == "3"
     assert complete_existing_model(TEXT_SPEC, previous=new_model) == new_model
     assert complete_existing_model(TEXT_SPEC, previous=TEXT_SPEC) == TEXT_SPEC
-    assert complete_existing_model(replace(TEXT_SPEC, revision="2"), previous=TEXT_SPEC) == new_model
+    assert complete_existing_model(replace(TEXT_SPEC, revision="3"), previous=TEXT_SPEC) == new_model
+    stored_model = replace(new_model, revision="2")
+    assert complete_existing_model(TEXT_SPEC, previous=stored_model) == stored_model
 
 
 def test_unknown_revision_is_refused():
-    with pytest.raises(InvalidInputError, match=r"has the revisions \['1', '2'\]"):
-        load_tokenizer(replace(TEXT_SPEC, revision="3"))
+    with pytest.raises(InvalidInputError, match=r"has the revisions \['1', '2', '3'\]"):
+        load_tokenizer(replace(TEXT_SPEC, revision="4"))
+
+
+def test_words_do_not_depend_on_the_unicode_version_of_python():
+    # Planes 4 to 13 are unassigned, and those after 14 are for private use.
+    code_points = (*range(0x40000), *range(0xE0000, 0xE1000))
+    text = " ".join(f"a{chr(code_point)}\N{COMBINING DOT BELOW}b" for code_point in code_points)
+    words = load_tokenizer(pin_revision(TEXT_SPEC))._find_words(text)
+    assert zlib.crc32(" ".join(words).encode(errors="replace")) == 3964709939
 
 
 @given(strategies.text(strategies.characters(max_codepoint=127)) | strategies.text())

@@ -96,6 +96,10 @@ class FileDataset:
         if is_default_excluded and passage.lacks_default_label:
             return None
         samples = load_tokenizer(self._catalog.spec).split_text(passage.text)
+        if len(samples) < sample_counts[passage_index]:
+            # Before revision 3, the hashing tokenizer depends on the Unicode version of Python.
+            self._catalog.invalidate_generation(self.generation)
+            raise DatasetChangedError("a text has fewer tokens than when it was indexed")
         tokens = samples[index - previous_count - int(sample_ends[passage_index])]
         return tokens, passage.task_index, passage.label_index
 

@@ -113,7 +113,38 @@ class MarkAwareHashingTokenizer(HashingTokenizer):
         return _compile_word_pattern().findall(text)
 
 
-_HASHING_TOKENIZERS = {"1": HashingTokenizer, "2": MarkAwareHashingTokenizer}
+class Unicode14HashingTokenizer(MarkAwareHashingTokenizer):
+    """Revision 3: a character that Python 3.11 does not know is one token in every version of Python."""
+
+    digest = "hashing-3"
+    # The characters that Unicode 15.0 to 16.0 added. Python 3.14 has Unicode 16.0.
+    _NEW_CHARACTER_PATTERN = re.compile(
+        r"([\u0897\u0cf3\u0ece\u1b4e-\u1b4f\u1b7f\u1c89-\u1c8a\u2427-\u2429\u2ffc-\u2fff\u31e4-\u31e5"
+        r"\u31ef\ua7cb-\ua7cd\ua7da-\ua7dc\U000105c0-\U000105f3\U00010d40-\U00010d65\U00010d69-\U00010d85"
+        r"\U00010d8e-\U00010d8f\U00010ec2-\U00010ec4\U00010efc-\U00010eff\U0001123f-\U00011241"
+        r"\U00011380-\U00011389\U0001138b\U0001138e\U00011390-\U000113b5\U000113b7-\U000113c0\U000113c2"
+        r"\U000113c5\U000113c7-\U000113ca\U000113cc-\U000113d5\U000113d7-\U000113d8\U000113e1-\U000113e2"
+        r"\U000116d0-\U000116e3\U00011b00-\U00011b09\U00011bc0-\U00011be1\U00011bf0-\U00011bf9"
+        r"\U00011f00-\U00011f10\U00011f12-\U00011f3a\U00011f3e-\U00011f5a\U0001342f\U00013439-\U00013455"
+        r"\U00013460-\U000143fa\U00016100-\U00016139\U00016d40-\U00016d79\U00018cff\U0001b132\U0001b155"
+        r"\U0001cc00-\U0001ccf9\U0001cd00-\U0001ceb3\U0001d2c0-\U0001d2d3\U0001df25-\U0001df2a"
+        r"\U0001e030-\U0001e06d\U0001e08f\U0001e4d0-\U0001e4f9\U0001e5d0-\U0001e5fa\U0001e5ff\U0001f6dc"
+        r"\U0001f774-\U0001f776\U0001f77b-\U0001f77f\U0001f7d9\U0001f8b2-\U0001f8bb\U0001f8c0-\U0001f8c1"
+        r"\U0001fa75-\U0001fa77\U0001fa87-\U0001fa89\U0001fa8f\U0001faad-\U0001faaf\U0001fabb-\U0001fabf"
+        r"\U0001fac6\U0001face-\U0001facf\U0001fada-\U0001fadc\U0001fadf\U0001fae8-\U0001fae9"
+        r"\U0001faf7-\U0001faf8\U0001fbcb-\U0001fbef\U0002b739\U0002ebf0-\U0002ee5d\U00031350-\U000323af])"
+    )
+
+    def _find_words(self, text: str) -> list[str]:
+        if text.isascii():
+            return super()._find_words(text)
+        words = []
+        for index, part in enumerate(self._NEW_CHARACTER_PATTERN.split(text)):
+            words += [part] if index % 2 else super()._find_words(part)
+        return words
+
+
+_HASHING_TOKENIZERS = {"1": HashingTokenizer, "2": MarkAwareHashingTokenizer, "3": Unicode14HashingTokenizer}
 
 
 @functools.cache
@@ -143,7 +174,7 @@ def pin_revision(spec: ModelSpec) -> ModelSpec:
     if name == "hashing":
         # Every ledger stores revision 1 as an absent revision.
         return replace(
-            spec, revision=UNSET if spec.revision == "1" else _check_revision(spec.revision or "2")
+            spec, revision=UNSET if spec.revision == "1" else _check_revision(spec.revision or "3")
         )
     if not Path(name).is_dir():
         return replace(spec, revision=_import_huggingface(name).resolve_commit(name, spec.revision or None))
