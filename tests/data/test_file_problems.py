@@ -43,7 +43,9 @@ def test_unused_column_may_have_a_name_in_another_encoding(directory):
 def test_partition_name_in_another_encoding_affects_only_its_files(directory):
     (partition := directory / os.fsdecode(b"label=\xe4")).mkdir()
     (partition / "part.csv").write_text("text,task\nreview,stars\n")
-    assert_samples(open_files(directory), EXAMPLES[1:])
+    # Only a file with valid rows has its partition stored in the index.
+    write_examples(partition / "labelled.csv", EXAMPLES[:1])
+    assert_samples(open_files(directory), EXAMPLES)
     [problem] = list_problems(open_catalog(directory))
     assert "part.csv: refused: 1 of 1 rows are invalid" in problem
 
@@ -61,13 +63,14 @@ def test_parquet_label_without_a_python_value_affects_only_its_file(directory, c
     assert "times.parquet" in str(error)
 
 
-def test_unexpected_error_is_a_problem_of_its_file(directory, monkeypatch):
-    def index_chunk(spec, layout, chunk):
+@pytest.mark.parametrize("function", [blocks.index_chunk, formats.read_chunks])
+def test_unexpected_error_is_a_problem_of_its_file(directory, monkeypatch, function):
+    def fail_on_csv(source, layout, *arguments):
         if layout.format == "delimited":
             raise RuntimeError("secret")
-        return blocks.index_chunk(spec, layout, chunk)
+        return function(source, layout, *arguments)
 
-    monkeypatch.setattr(file_scan, "index_chunk", index_chunk)
+    monkeypatch.setattr(file_scan, function.__name__, fail_on_csv)
     path = write_examples(directory / "other.csv", EXAMPLES[:1])
     assert_samples(open_files(directory), EXAMPLES[1:])
     assert list_problems(open_catalog(directory)) == [f"{path}: refused: reading it raised RuntimeError"]
