@@ -15,4 +15,6 @@ The independent reviewer (a model) showed that nothing was erased after consent 
 **Test.** `tests/data/test_index_cleanup.py`.
 
 **Cost.** Up to 8 copies of the row order, each about 1% of the data. Verifying with one decompresses a file up to each sample.
-Indexes of release 0.1.0 do not name their files, so only their owner can delete them.
+
+**Release 0.1.0.** Its indexes do not name their files, but their directories are digests of the paths. The agent keeps those whose file is configured and unchanged.
+Of the others only the size remains, from which verification knows how many rows to parse again.

@@ -166,3 +166,24 @@ def test_agent_that_cannot_train_erases_the_copy_of_a_deleted_file(tmp_path, nod
         path.unlink()
         node.save_config(**changes)
         wait_until(lambda: catalog.is_text_erased)
+
+
+def test_nodes_with_one_data_directory_and_first_path_serve_their_own_files(tmp_path, node, worker):
+    shared, first, second = (
+        write_examples(tmp_path / f"{each}.jsonl", create_examples(each)) for each in range(3)
+    )
+    node.save_config([shared, first])
+    existing_directory = open_catalog(node.config).directory
+    other = FileNode(tmp_path / "other")
+    other.save_config(name="other", tls=other.certificates.create_agent_tls("clinic", "other")[0])
+    with node.run_agent(), run_recording_worker(other.certificates) as other_worker:
+        worker.wait_for_labels({0, 1})
+        generation = open_catalog(node.config).generation
+        other.save_config(
+            [shared, second], workers=(other_worker.endpoint,), data_directory=node.config.data_directory
+        )
+        with other.run_agent():
+            other_worker.wait_for_labels({0, 2})
+            assert open_catalog(node.config).generation == generation
+    assert open_catalog(node.config).directory == existing_directory
+    assert (worker.get_labels(0), other_worker.get_labels(0)) == ({0, 1}, {0, 2})

@@ -3,15 +3,20 @@
 import fcntl
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from guildhall.config import FileSource
 from guildhall.data import formats
 from guildhall.data.index import blocks, cleanup, indexer
+from guildhall.data.sources import DatasetChangedError
+from guildhall.data.tokenizer import HashingTokenizer
+from guildhall.data.version_1_index import Version1Dataset, write_version_1_indexes
 from guildhall.member.node_data import find_recorded_dataset
 from tests.agent.test_datasets import poll_files
 from tests.data.test_file_dataset import EXAMPLES, assert_samples, open_catalog, open_files, write_examples
 from tests.support.models import TEXT_SPEC
+from tests.support.waiting import wait_until
 
 
 @pytest.fixture
@@ -36,7 +41,10 @@ def has_bytes(directory, data):
 
 def assert_recorded_order(volume, digest):
     config = SimpleNamespace(
-        data=FileSource(paths=(volume,)), model=TEXT_SPEC, data_directory=volume.with_name("cache")
+        name="node",
+        data=FileSource(paths=(volume,)),
+        model=TEXT_SPEC,
+        data_directory=volume.with_name("cache"),
     )
     assert open_files(volume).digest != digest
     assert_samples(find_recorded_dataset(config, len(EXAMPLES), digest), EXAMPLES)
@@ -70,3 +78,42 @@ def test_row_order_survives_the_absence_of_one_of_two_volumes(tmp_path, volume):
     moved = volume.rename(tmp_path / "moved")
     assert open_files(volume, write_examples(tmp_path / "other.jsonl", EXAMPLES[:1])).sample_count == 1
     assert_recorded_order(moved.rename(volume), digest)
+
+
+@pytest.mark.parametrize("change", ["deleted", "rewritten", "unlisted"])
+def test_index_of_release_0_1_loses_the_tokens_of_a_removed_file(tmp_path, monkeypatch, change):
+    paths = [write_examples(tmp_path / f"{name}.jsonl", EXAMPLES[:3]) for name in ("kept", "removed")]
+    write_version_1_indexes(paths, TEXT_SPEC, tmp_path / "cache", sample_count=6)
+    if change == "deleted":
+        paths[1].unlink()
+    elif change == "rewritten":
+        # File times advance in ticks of some milliseconds.
+        index_time_ns = max(path.stat().st_mtime_ns for path in tmp_path.glob("cache/*/*.index"))
+        wait_until(lambda: write_examples(paths[1], EXAMPLES[5:9]).stat().st_ctime_ns > index_time_ns)
+    poll_files(monkeypatch, open_catalog(*paths[: 1 if change == "unlisted" else 2]), iter([]))
+    sample_counts = [Version1Dataset([path], TEXT_SPEC, tmp_path / "cache", 3).sample_count for path in paths]
+    assert sample_counts == [3, 0]
+    assert sum(bool(path.stat().st_size) for path in tmp_path.glob(f"cache/{'?' * 64}/*")) == 1
+
+
+def test_erased_index_of_release_0_1_still_identifies_the_rows_of_files_that_have_grown(tmp_path):
+    paths = [write_examples(tmp_path / f"{start}.jsonl", EXAMPLES[start : start + 3]) for start in (0, 10)]
+    write_version_1_indexes(paths, TEXT_SPEC, directory := tmp_path / "cache", sample_count=6)
+    digest = Version1Dataset(paths, TEXT_SPEC, directory, 6).digest
+    write_examples(paths[0], EXAMPLES[:5])
+    cleanup.erase_removed_text(directory, TEXT_SPEC, paths=())
+    assert not list(directory.glob("*/*.index"))
+    config = SimpleNamespace(
+        name="node", data=FileSource(paths=tuple(paths)), model=TEXT_SPEC, data_directory=directory
+    )
+    assert_samples(find_recorded_dataset(config, 6, digest), EXAMPLES[:3] + EXAMPLES[10:13])
+
+
+def test_index_whose_token_counts_are_from_another_python_version_is_rebuilt(tmp_path, monkeypatch):
+    path = write_examples(tmp_path / "rows.jsonl", EXAMPLES[:3])
+    with monkeypatch.context() as patch:
+        patch.setattr(HashingTokenizer, "count_samples", lambda self, text: 2)
+        dataset = open_files(path)
+    with pytest.raises(DatasetChangedError, match="fewer tokens"):
+        dataset.read_batch(np.arange(6))
+    assert_samples(open_files(path), EXAMPLES[:3])

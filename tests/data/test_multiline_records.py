@@ -75,7 +75,7 @@ def test_earlier_index_is_rebuilt_and_its_entries_still_verify(tmp_path, monkeyp
     expected = earlier.read_batch(range(3)).tokens.tolist()
     assert open_files(path, spec=MASKED_SPEC).sample_count == 1
     config = SimpleNamespace(
-        data=FileSource(paths=(path,)), model=MASKED_SPEC, data_directory=tmp_path / "cache"
+        name="node", data=FileSource(paths=(path,)), model=MASKED_SPEC, data_directory=tmp_path / "cache"
     )
     assert find_recorded_dataset(config, 3, earlier.digest).read_batch(range(3)).tokens.tolist() == expected
 
@@ -90,6 +90,15 @@ def test_appended_leading_quote_does_not_hide_unlabelled_rows(tmp_path):
     open_files(path, spec=MASKED_SPEC)
     append_bytes(path, b'2\t"second\n3\tthird\n')
     assert open_files(path, spec=MASKED_SPEC).sample_count == 3
+
+
+def test_lines_of_an_unfinished_csv_cell_do_not_train_as_rows(tmp_path):
+    path = write_rows(tmp_path / "rows.csv", [["text", "note"], ["first", ""]])
+    open_files(path, spec=MASKED_SPEC)
+    append_bytes(path, b'second,"private\nname, address\nphone, diagnosis\n')
+    assert open_files(path, spec=MASKED_SPEC).sample_count == 1
+    append_bytes(path, b'end"\n')
+    assert open_files(path, spec=MASKED_SPEC).sample_count == 2
 
 
 @pytest.mark.parametrize("delimiter", ",;|")

@@ -12,6 +12,7 @@ from guildhall.config import AgentConfig, FileSource
 from guildhall.data.file_dataset import FileDataset
 from guildhall.data.index.catalog import Catalog
 from guildhall.data.index.changes import ChangeDetector, DatasetChangedError
+from guildhall.data.index.ownership import claim_index
 from guildhall.data.sources import Dataset, open_dataset
 
 CATALOG_POLL_SECONDS = 0.25
@@ -31,10 +32,10 @@ async def serve_datasets(config: AgentConfig, serve_dataset: DatasetServer) -> N
     if not isinstance(config.data, FileSource):
         await serve_dataset(open_dataset(config.data, config.model, config.data_directory))
         return
-    catalog = Catalog(config.data.paths, config.model, config.data_directory)
+    catalog = claim_index(config.data.paths, config.model, config.data_directory, config.name)
     detector = ChangeDetector()
     async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(supervise_indexer(config, config.data))
+        tasks.create_task(supervise_indexer(config, config.data, catalog.directory.name))
         while True:
             try:
                 await _serve_current_state(catalog, detector, serve_dataset)

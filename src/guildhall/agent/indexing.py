@@ -51,14 +51,14 @@ class GrowthSchedule:
         self._growth_time = now
 
 
-async def supervise_indexer(config: AgentConfig, source: FileSource) -> None:
+async def supervise_indexer(config: AgentConfig, source: FileSource, index_name: str) -> None:
     """Keep the indexing process running until cancelled. A new one resumes at the last commit."""
     while True:
         process = await asyncio.create_subprocess_exec(
             sys.executable, "-P", "-m", __name__, stdin=asyncio.subprocess.PIPE
         )
         try:
-            await process.communicate(pickle.dumps((config, source, os.getpid())))
+            await process.communicate(pickle.dumps((config, source, index_name, os.getpid())))
         finally:
             with contextlib.suppress(ProcessLookupError):
                 process.kill()
@@ -66,12 +66,12 @@ async def supervise_indexer(config: AgentConfig, source: FileSource) -> None:
         await asyncio.sleep(RESTART_DELAY_SECONDS)
 
 
-def _run_indexer(config: AgentConfig, source: FileSource, parent_pid: int) -> None:
+def _run_indexer(config: AgentConfig, source: FileSource, index_name: str, parent_pid: int) -> None:
     exit_with_parent(parent_pid)
     configure_process(config.name)
     os.nice(NICENESS)
     try:
-        catalog = Catalog(source.paths, config.model, config.data_directory)
+        catalog = Catalog(source.paths, config.model, config.data_directory, name=index_name)
         catalog.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         with lock_directory(catalog.directory, fcntl.LOCK_SH):
             _poll_files(catalog)
@@ -117,7 +117,7 @@ def _poll_files(catalog: Catalog) -> None:
             logged_version = version
             logged_problems = problems
         if catalog.generation != generation or time.monotonic() - cleanup_time >= CLEANUP_INTERVAL_SECONDS:
-            erase_removed_text(catalog.directory.parent, catalog.spec, catalog.directory)
+            erase_removed_text(catalog.directory.parent, catalog.spec, catalog.paths, catalog.directory)
             cleanup_time = time.monotonic()
         time.sleep(POLL_INTERVAL_SECONDS + POLL_SECONDS_PER_FILE * len(catalog.files))
 

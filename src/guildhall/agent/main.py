@@ -14,7 +14,7 @@ from guildhall.agent.service import AgentService, ReplyInterceptor
 from guildhall.agent.shares import ShareRunner
 from guildhall.agent.visits import VisitRunner, prepare_passes
 from guildhall.agent.warm_up import warm_up_agent
-from guildhall.config import AgentConfig
+from guildhall.config import AgentConfig, FileSource
 from guildhall.data.consent import NO_CONSENT_REASON, get_disclosure
 from guildhall.data.index.cleanup import erase_removed_text
 from guildhall.data.sources import Dataset
@@ -115,7 +115,8 @@ async def _serve_saved_config(
 
 async def _erase_removed_text(config: AgentConfig) -> None:
     """Replace the cleanup of the indexing process, which runs only while the node can train."""
-    await asyncio.to_thread(erase_removed_text, config.data_directory, config.model)
+    paths = config.data.paths if isinstance(config.data, FileSource) else ()
+    await asyncio.to_thread(erase_removed_text, config.data_directory, config.model, paths)
 
 
 async def _stay_idle(config: AgentConfig) -> None:

@@ -6,6 +6,7 @@ checksummed record per row, followed by the SHA-256 of those records.
 
 import hashlib
 import itertools
+import logging
 import os
 import zlib
 from collections.abc import Sequence
@@ -24,6 +25,10 @@ _DIGEST_BYTES = 32
 _CHECKSUM_BYTES = 4
 _TRAILER_BYTES = _DIGEST_BYTES + _CHECKSUM_BYTES
 _BATCH_COLUMNS = ("tokens", "lengths", "tasks", "labels")
+# Replaces an index whose tokens were erased. It is empty, and its stem is the former size in bytes.
+_ERASED_SUFFIX = ".erased"
+
+logger = logging.getLogger(__name__)
 
 
 class Version1Dataset:
@@ -63,23 +68,55 @@ class Version1Dataset:
 
 
 def write_version_1_indexes(
-    paths: Sequence[Path], spec: ModelSpec, directory: Path, sample_count: int
+    paths: Sequence[Path],
+    spec: ModelSpec,
+    directory: Path,
+    sample_count: int,
+    original_directory: Path | None = None,
 ) -> None:
-    """Index the first sample_count valid rows of paths, which omits rows appended to the last file."""
+    """Index the first sample_count valid rows of paths, which omits rows appended to the last file.
+
+    With original_directory, each file is also limited to the number of rows that its index there had.
+    """
     for path in filter(Path.is_file, paths):
         index_directory = _get_index_directory(directory, path)
         index_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         documents = (
             each for each in stream_documents(path, spec, reader_version=1) if isinstance(each, Document)
         )
+        max_row_count = _count_records(original_directory, path, spec) if original_directory else sample_count
         digest = hashlib.sha256()
         with (index_directory / "rebuilt.index").open("wb") as stream:
-            for document in itertools.islice(documents, sample_count):
+            for document in itertools.islice(documents, min(sample_count, max_row_count)):
                 record = _encode_record(spec, document)
                 digest.update(record)
                 stream.write(record)
                 sample_count -= 1
             stream.write(_append_checksum(digest.digest()))
+
+
+def erase_version_1_tokens(paths: Sequence[Path], directory: Path) -> None:
+    """Keep only the size of each index in directory, unless its file is in paths and has not changed."""
+    sources = {_get_index_directory(directory, path): path for path in paths}
+    for index_path in directory.glob("[0-9a-f]" * 2 * _DIGEST_BYTES + "/*.index"):
+        try:
+            source, status = sources.get(index_path.parent), index_path.stat()
+            if not (source and source.is_file() and source.stat().st_ctime_ns <= status.st_mtime_ns):
+                erased_path = index_path.with_name(f"{status.st_size}{_ERASED_SUFFIX}")
+                erased_path.touch()
+                index_path.unlink()
+                logger.info("erased the tokens in %s, because its file has changed", index_path.parent)
+        except OSError as error:
+            logger.warning("cannot erase removed text from %s: %s", index_path.parent, error)
+
+
+def _count_records(directory: Path, path: Path, spec: ModelSpec) -> int:
+    index_directory = _get_index_directory(directory, path)
+    sizes = itertools.chain(
+        (each.stat().st_size for each in index_directory.glob("*.index")),
+        (int(each.stem) for each in index_directory.glob(f"*{_ERASED_SUFFIX}")),
+    )
+    return max(0, next(sizes, 0) - _TRAILER_BYTES) // _create_record_dtype(spec).itemsize
 
 
 def _get_index_directory(directory: Path, path: Path) -> Path:

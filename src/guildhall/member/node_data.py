@@ -34,7 +34,7 @@ def open_catalog(config: AgentConfig) -> Catalog:
             f"data_directory={directory} belongs to uid={owner_id}; run this command as that user, "
             "so that it has the same access as the agent"
         )
-    return Catalog(_get_paths(config), config.model, directory, is_read_only=True)
+    return Catalog(_get_paths(config), config.model, directory, node_id=config.name, is_read_only=True)
 
 
 def index_current_files(config: AgentConfig, process_count: int = 1) -> Catalog:
@@ -108,9 +108,11 @@ def _list_candidates(config: AgentConfig, sample_count: int, digest: str) -> Ite
         _update_catalog(catalog)
         if sample_count <= catalog.sample_count:
             yield FileDataset(catalog, sample_count)
-    write_version_1_indexes(paths, config.model, catalog.directory, sample_count)
-    # Its memory maps outlive the directory.
-    yield Version1Dataset(paths, config.model, catalog.directory, sample_count)
+    for name, original_directory in ("original-rows", config.data_directory), ("first-rows", None):
+        directory = catalog.directory / name
+        write_version_1_indexes(paths, config.model, directory, sample_count, original_directory)
+        # Its memory maps outlive the directory.
+        yield Version1Dataset(paths, config.model, directory, sample_count)
 
 
 def _list_catalogs(config: AgentConfig, sample_count: int, digest: str) -> Iterator[Catalog]:

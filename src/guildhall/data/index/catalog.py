@@ -27,6 +27,8 @@ INDEX_PREFIX = "index-"
 TEMPORARY_INDEX_PREFIX = "temporary-index-"
 # An empty file in an index whose copied blocks were erased. Only verification can use that index.
 ERASED_TEXT_MARKER = "text-erased"
+# With a digest of a node's name, an empty file in the index that this node has claimed.
+_OWNER_PREFIX = "node-"
 
 
 class Catalog:
@@ -47,9 +49,10 @@ class Catalog:
         data_directory: Path,
         *,
         name: str = "",
+        node_id: str = "",
         is_read_only: bool = False,
     ) -> None:
-        """name selects a subdirectory of data_directory other than the agent's. Opening writes nothing."""
+        """name selects a subdirectory of data_directory other than node_id's. Opening writes nothing."""
         if not paths:
             raise InvalidInputError("paths is empty; expected one or more files, directories or patterns")
         self.paths = paths
@@ -61,6 +64,8 @@ class Catalog:
         digest = compute_sha256(self.encoding + os.fsencode(paths[0].absolute()))
         self.directory = data_directory / (name or INDEX_PREFIX + digest[:16])
         try:
+            if node_id:
+                self.directory = _find_node_directory(self.directory, node_id)
             check_index_version(self.directory)
             self._begin_generation(b"")
             self.read_commits()
@@ -116,6 +121,18 @@ class Catalog:
         self.segments = []
         self.hash_files = []
         self.progress = Progress()
+
+
+def get_owner_marker(node_id: str) -> str:
+    return _OWNER_PREFIX + compute_sha256(node_id.encode())[:16]
+
+
+def _find_node_directory(directory: Path, node_id: str) -> Path:
+    """Return directory, unless another node with the same first path has claimed it."""
+    marker = get_owner_marker(node_id)
+    separate_directory = directory.with_name(f"{directory.name}-{marker}")
+    has_other_owner = any(path.name != marker for path in directory.glob(f"{_OWNER_PREFIX}*"))
+    return separate_directory if has_other_owner or separate_directory.exists() else directory
 
 
 def read_signature(path: Path | bytes) -> Signature:

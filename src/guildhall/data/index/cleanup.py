@@ -6,7 +6,7 @@ import logging
 import os
 import shutil
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from guildhall.accounting.manifest import ModelSpec
@@ -14,6 +14,7 @@ from guildhall.data.index.catalog import ERASED_TEXT_MARKER, INDEX_PREFIX, TEMPO
 from guildhall.data.index.changes import ChangeDetector, read_signatures
 from guildhall.data.index.hash_set import HashSet
 from guildhall.data.paths import FileListing
+from guildhall.data.version_1_index import erase_version_1_tokens
 from guildhall.errors import GuildhallError
 from guildhall.formats.indexes import BLOCKS_FILE, CATALOG_FILE, mark_index_directory
 from guildhall.system.durable_files import replace_file_atomically
@@ -52,8 +53,11 @@ def lock_directory(directory: Path, operation: int) -> Iterator[None]:
         os.close(descriptor)
 
 
-def erase_removed_text(data_directory: Path, spec: ModelSpec, used_directory: Path | None = None) -> None:
+def erase_removed_text(
+    data_directory: Path, spec: ModelSpec, paths: Sequence[Path], used_directory: Path | None = None
+) -> None:
     """Erase the copied text of each index without a running indexer if a source file has changed."""
+    erase_version_1_tokens(paths, data_directory)
     for directory in set(data_directory.glob(f"*{INDEX_PREFIX}*/")) - {used_directory}:
         try:
             with (
