@@ -138,7 +138,7 @@ class Unicode14HashingTokenizer(MarkAwareHashingTokenizer):
     def _find_words(self, text: str) -> list[str]:
         if text.isascii():
             return super()._find_words(text)
-        words = []
+        words: list[str] = []
         for index, part in enumerate(self._NEW_CHARACTER_PATTERN.split(text)):
             words += [part] if index % 2 else super()._find_words(part)
         return words
