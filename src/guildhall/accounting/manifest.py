@@ -100,6 +100,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     reference_output: ReferenceOutput = ()
     # Covers the model's code in float64, with its gradient and dropout rates. UNSET before release 0.4.0.
     precise_output: ReferenceOutput | UnsetType = UNSET
+    # For API servers, which tokenize uploads but build no model. UNSET before release 0.4.0.
+    tokenizer_digest: str | UnsetType = UNSET
     # Trainable parameters. The flat vector concatenates them in sorted name order.
     parameter_shapes: dict[str, tuple[int, ...]]
     # Keys the sample permutations, dropout masks and fingerprint projections.

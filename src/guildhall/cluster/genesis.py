@@ -21,6 +21,7 @@ from guildhall.data.examples import Example, encode_documents, encode_examples, 
 from guildhall.data.held_out import MAX_HELD_OUT_SAMPLES, split_held_out_set
 from guildhall.data.sources import open_dataset
 from guildhall.data.synthetic import create_probe, create_validation_set
+from guildhall.data.tokenizer import load_tokenizer
 from guildhall.errors import InvalidInputError
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.step_scoring import choose_held_out_interval
@@ -79,6 +80,7 @@ def create_manifest(spec: CooperativeSpec, model: FlatModel) -> Manifest:
         model_digest=model.digest,
         reference_output=model.reference_output,
         precise_output=model.precise_output,
+        tokenizer_digest=load_tokenizer(spec.model).digest,
         parameter_shapes=model.parameter_shapes,
         seed=spec.seed,
         first_month=spec.first_month or current_month,

@@ -21,7 +21,8 @@ from guildhall.api.operations import OperationGroup, UrlNumber
 from guildhall.data.batch import Batch, count_labels, count_shared_samples, decode_batch, encode_batch
 from guildhall.data.examples import Example, encode_examples, encode_truncated_examples
 from guildhall.data.held_out import remove_held_out_samples
-from guildhall.errors import ConflictError, InvalidInputError, NotFoundError
+from guildhall.data.tokenizer import load_tokenizer
+from guildhall.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from guildhall.ledger.control.admission import ChangeAdmission, normalize_change
 
 group = OperationGroup("datasets")
@@ -256,8 +257,14 @@ async def _tokenize_examples(
 ) -> Batch:
     if len(examples) > max_sample_count:
         raise InvalidInputError(f"sample_count={len(examples)} exceeds {max_sample_count=}")
-    model = context.view.control.manifest.model
-    return await asyncio.to_thread(encode_examples, model, examples, max_sample_count)
+    manifest = context.view.control.manifest
+    digest = (await asyncio.to_thread(load_tokenizer, manifest.model)).digest
+    if manifest.tokenizer_digest not in (digest, msgspec.UNSET):
+        raise UnavailableError(
+            f"this API server's tokenizer has {digest=} instead of {manifest.tokenizer_digest!r}; "
+            "the operator must correct the tokenizer's files and restart the server"
+        )
+    return await asyncio.to_thread(encode_examples, manifest.model, examples, max_sample_count)
 
 
 async def _require_disjoint(description: str, first: Batch, second: Batch) -> None:

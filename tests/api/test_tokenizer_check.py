@@ -1,0 +1,45 @@
+import functools
+
+import pytest
+
+from guildhall.accounting.manifest import Manifest
+from guildhall.cluster.genesis import create_manifest
+from guildhall.data.tokenizer import load_tokenizer
+from guildhall.models.factory import build_model
+from tests.api.test_delayed_writes import Write, create_api, create_upload
+from tests.support import memory_ledger
+from tests.support.cluster import create_test_spec
+from tests.support.coroutines import run_async
+
+
+@pytest.mark.parametrize(("recorded_digest", "expected_status"), [("hashing-1", 200), ("other", 503)])
+@pytest.mark.parametrize("path", ["skills/{name}", "validation-set", "held-out-set"])
+@run_async
+async def test_server_tokenizes_only_with_the_recorded_tokenizer(
+    monkeypatch, path, recorded_digest, expected_status
+):
+    monkeypatch.setattr(
+        memory_ledger, "Manifest", functools.partial(Manifest, tokenizer_digest=recorded_digest)
+    )
+    api = await create_api()
+    body = create_upload("upload") | ({"allow_small_probe": True} if "skills" in path else {})
+    send_request = await api.prepare_request(Write(f"PUT /v1/{path}", "operator", body))
+    assert (await send_request()).status_code == expected_status
+
+
+def test_new_manifest_records_its_tokenizer():
+    spec = create_test_spec(1, 1)
+    assert (
+        create_manifest(spec, build_model(spec.model)).tokenizer_digest == load_tokenizer(spec.model).digest
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="earlier releases recorded no tokenizer_digest")
+@run_async
+async def test_server_of_an_earlier_ledger_refuses_a_changed_tokenizer(monkeypatch):
+    api = await create_api()
+    monkeypatch.setattr(load_tokenizer(api.ledger.control.manifest.model), "digest", "other")
+    send_request = await api.prepare_request(
+        Write("PUT /v1/held-out-set", "operator", create_upload("upload"))
+    )
+    assert (await send_request()).status_code == 503
