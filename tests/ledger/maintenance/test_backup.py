@@ -225,3 +225,21 @@ def test_export_has_the_best_version_and_follows_two_retention_changes_in_a_paus
         await assert_exports_and_backs_up(replicas, replicas.directory, [3, *range(32, 41)])
 
     run_with_replicas(tmp_path / "original", run_scenario, chain)
+
+
+def test_restarted_majority_backs_up_without_a_version_that_the_restore_lacked(tmp_path, backup_directory):
+    corrupt_file(next(backup_directory.rglob("weights-3.*")))
+    restore_replicas(backup_directory, tmp_path / "restored")
+
+    async def run_restored(replicas):
+        async def is_majority_complete():
+            statuses = (await replicas.client.get_statuses()).values()
+            return sum(bool(status) and not status.pending_repair_count for status in statuses) == 2
+
+        await replicas.wait_until_identical()
+        await replicas.stop_replicas(*REPLICA_NAMES)
+        await replicas.start_replicas(*REPLICA_NAMES[:2])
+        await wait_until_async(is_majority_complete)
+        assert await create_backup(replicas.metadata, replicas.client, tmp_path / "next") == replicas.head
+
+    run_with_replicas(tmp_path / "restored", run_restored)

@@ -53,8 +53,6 @@ class History:
         self.retention: Retention | None = None
         # The model version of the latest restore, whose backup may have lacked any earlier one.
         self._restored_version = 0
-        # Blobs from before the restore that every peer lacked when this replica tried to copy them.
-        self.lost_blobs: set[tuple[int, BlobKind]] = set()
         self._pending_assets: frozenset[str] = frozenset()
         self._get_cached_step = functools.lru_cache(CACHED_STEP_COUNT)(self.decode_step)
         self.get_summary = functools.lru_cache(CACHED_SEGMENT_COUNT)(self.read_summary)
@@ -80,8 +78,9 @@ class History:
         return self.retention is not None and not self.retention.is_retained(model_version)
 
     def mark_blob_lost(self, model_version: int, kind: BlobKind) -> None:
+        """Record that every peer lacks the blob, if it is from before the restore."""
         if model_version < self._restored_version:
-            self.lost_blobs.add((model_version, kind))
+            self.store.set_blob_lost(model_version, kind, is_lost=True)
 
     def list_assets(self) -> frozenset[str]:
         state = self.get_committed_state()

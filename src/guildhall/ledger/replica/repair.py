@@ -181,11 +181,11 @@ class Repairer:
         try:
             await self._writer.copy_blob(self._get_head(), record, kind)
         except ExpiredError:
-            self._history.mark_blob_lost(model_version, kind)
+            await asyncio.to_thread(self._history.mark_blob_lost, model_version, kind)
         except UnavailableError:
             # The unreachable peer lacked the blob too. The next scrub asks again.
-            if (model_version, kind) not in self._history.lost_blobs:
+            if not await asyncio.to_thread(self._store.is_blob_lost, model_version, kind):
                 raise
         else:
-            self._history.lost_blobs.discard((model_version, kind))
+            await asyncio.to_thread(self._store.set_blob_lost, model_version, kind, is_lost=False)
         self._queue.damaged_blobs.discard((model_version, kind))

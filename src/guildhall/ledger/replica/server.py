@@ -162,7 +162,7 @@ class ReplicaServer:
             if (
                 isinstance(request, messages.GetBlob)
                 and peer.role != messages.REPLICA_ROLE
-                and (request.model_version, request.kind) in self._history.lost_blobs
+                and self._store.is_blob_lost(request.model_version, request.kind)
             ):
                 raise create_lost_blob_error(error) from None
             raise

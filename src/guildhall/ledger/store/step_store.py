@@ -3,6 +3,7 @@
 store/segments/INDEX/records         one frame per step record
 store/segments/INDEX/snapshot        the state after the segment, written once its last step is committed
 store/segments/INDEX/KIND-VERSION    weights and checkpoints
+store/segments/INDEX/*.lost          empty; marks a blob that every replica lacked after a restore
 store/assets/SHA256                  validation sets and probes
 """
 
@@ -46,6 +47,7 @@ Prefix = TypeVar("Prefix", SnapshotSummary, LedgerState)
 
 RECORDS_FILE = "records"
 SNAPSHOT_FILE = "snapshot"
+LOST_SUFFIX = ".lost"
 
 
 class StepStore:
@@ -175,6 +177,16 @@ class StepStore:
 
     def has_blob_file(self, model_version: int, kind: BlobKind) -> bool:
         return self._get_blob_path(model_version, kind).exists()
+
+    def is_blob_lost(self, model_version: int, kind: BlobKind) -> bool:
+        return self._get_blob_path(model_version, kind).with_suffix(LOST_SUFFIX).exists()
+
+    def set_blob_lost(self, model_version: int, kind: BlobKind, *, is_lost: bool) -> None:
+        path = self._get_blob_path(model_version, kind).with_suffix(LOST_SUFFIX)
+        if not is_lost:
+            self._files.delete_file(path)
+        elif not path.exists():
+            self._files.replace_file(path, b"")
 
     def write_blob(self, record: StepRecord, kind: BlobKind, data: bytes) -> None:
         path = self._get_blob_path(record.model_version, kind)
