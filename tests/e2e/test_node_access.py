@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 import ssl
 from datetime import UTC, datetime, timedelta
 
@@ -100,6 +101,8 @@ def test_running_agent_obeys_each_saved_configuration(cluster, tmp_path):
     withdrawals = {
         "to consent, set disclosure": consenting_text.replace('"members"', '"protected"'),
         "until its configuration is corrected": consenting_text.replace('"members"', "protected"),
+        "home directory": re.sub(r'ca_file = "', 'ca_file = "~no-such-user/', consenting_text),
+        "idna": re.sub(r'host = "', 'host = "worker..', consenting_text),
     }
     with run_agent_process(config_path, tmp_path / "log") as agent:
         for expected_message, text in withdrawals.items():

@@ -97,8 +97,13 @@ async def _retry_service(service: Callable[[], Awaitable[None]]) -> None:
         try:
             with raise_first_error():
                 await service()
-        except (GuildhallError, OSError) as error:
-            logger.warning("this node sends nothing until its configuration is corrected: %s", error)
+        # The libraries that read a configured path, host or model each have their own error types.
+        except Exception as error:
+            logger.warning(
+                "this node sends nothing until its configuration is corrected: %s",
+                error,
+                exc_info=not isinstance(error, (GuildhallError, OSError)),
+            )
             await asyncio.sleep(RETRY_INTERVAL_SECONDS)
 
 
