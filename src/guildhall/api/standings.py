@@ -14,12 +14,13 @@ MIN_REPORTED_SHARE = 0.3
 MIN_COMPARED_COUNT = 30
 
 
-def describe_standings(control: ControlState, standings: FlatRows) -> list[Standing]:
+def describe_standings(control: ControlState, standings: FlatRows, step: int) -> list[Standing]:
     """Return one element per enrolled member. Findings do not require adopted pay rules."""
     members = control.list_enrolled_members()
     member_ids = list(control.members)
     rules = control.pay_rules or PayRules()
     allocation = allocate_batch(control)
+    quotas = allocation.rotate_quotas(step).tolist()
     distinct_counts = count_distinct_samples(members)
     discounts = compute_discounts(control.pay_rules, allocation, standings).tolist()
     rows = copy_rows(standings, len(member_ids))
@@ -41,7 +42,7 @@ def describe_standings(control: ControlState, standings: FlatRows) -> list[Stand
         }
         standing = Standing(
             member_id=member.member_id,
-            quota=allocation.quotas[member.member_id],
+            quota=quotas[position],
             discount=discounts[position],
             norm_ratio=norm_ratio,
             novelty_ratio=novelty_ratio,

@@ -63,7 +63,9 @@ async def list_standings(context: RequestContext) -> list[Standing]:
         raise UnavailableError(
             f"model_version={view.head.model_version} expired while this request was delayed"
         ) from error
-    standings = await asyncio.to_thread(describe_standings, view.control, checkpoint.standings)
+    standings = await asyncio.to_thread(
+        describe_standings, view.control, checkpoint.standings, view.head.model_version
+    )
     if (member_id := context.caller.member_id) is None:
         return standings
     return [replace(each, copied_member_id=None) for each in standings if each.member_id == member_id]
