@@ -12,7 +12,8 @@ And each change to the distant node counted as a spike of the member's round tri
 **Fixes.** A member of period 1 keeps it until eight round trips are known. The leader also keeps each node's round trips,
 and a member whose last eight visits used several nodes is as distant as the farthest of them.
 
-The campaigns were not repeated. Their healthy members that were `late` may have had [larger visits](bug-deadlines-never-recovered.md) than the typical one, which is not confirmed.
+The campaigns were not repeated. A new leader gave [large visits](bug-deadlines-never-recovered.md), such as protected ones with probes, the timeout of a typical one,
+which may explain their healthy members that were `late`. Simulated restarts of leaders and of stalling workers skipped nobody.
 
 **Tests.** `test_short_congestion_after_a_takeover_gives_no_member_a_period` and `test_distant_standby_of_an_unreliable_nearby_node_is_not_slow`.
 

@@ -99,3 +99,11 @@ def test_ping_may_wait_for_the_transfers_of_a_slow_link():
     decisions = worker.run_step(**SLOW_MODEL | {"round_trip_seconds": (1.5,) * 4})
 
     assert [decision.attempt.key.attempt for decision in decisions] == [0] * 4
+
+
+def test_large_visit_is_not_late_in_the_first_step_of_a_new_leader():
+    worker, sizes = SlowAgentHarness([0.25, 0.25, 0.25, 3], ping_seconds=0.01), (32, 32, 32, 384)
+    measured = {"typical_visit_seconds": 0.5, "typical_visit_size": 32, "visit_seconds": (0.5, 0.5, 0.5, 6)}
+
+    for fields in (measured, UNMEASURED):
+        assert [each.verdict for each in worker.run_step(**fields, visit_sizes=sizes)] == [PASSED] * 4

@@ -6,10 +6,11 @@ from unittest.mock import patch
 import pytest
 
 from guildhall.accounting import events
-from guildhall.accounting.entries import Reason, decode_entries
+from guildhall.accounting.entries import Reason, Status, decode_entries
 from guildhall.errors import InvalidInputError
 from guildhall.learning.scoring import compute_score
 from guildhall.scoring import jobs
+from guildhall.scoring.evaluations import HostEvaluations
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.loop import Scheduler
 from guildhall.worker.updates import ShardUpdates
@@ -39,6 +40,30 @@ def test_training_continues_beside_a_member_whose_updates_make_the_loss_undefine
     expected_reasons = [Reason.INVALID if index == member_index else Reason.NONE for index in range(3)]
     for record in cluster.checker.records[-8:]:
         assert decode_entries(record.entries)["reason"].tolist() == expected_reasons
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a protected update is never evaluated alone")
+def test_training_continues_beside_a_protected_member_whose_updates_make_the_loss_undefined(monkeypatch):
+    filter_gradient, compute_loss = ShardUpdates.filter_gradient, HostEvaluations.compute_held_out_loss
+    undefined_keys = set()
+
+    async def record_step(self, job):
+        verdict = await filter_gradient(self, job)
+        if job.member.index == 4 and verdict.status == Status.APPLIED:
+            undefined_keys.add((self._plan.message.key.epoch, self._plan.step))
+        return verdict
+
+    async def compute_undefined_loss(self, control, step, model):
+        if (cluster.get_leader().epoch, step) in undefined_keys:
+            compute_score(1.0, math.nan)
+        return await compute_loss(self, control, step, model)
+
+    monkeypatch.setattr(ShardUpdates, "filter_gradient", record_step)
+    monkeypatch.setattr(HostEvaluations, "compute_held_out_loss", compute_undefined_loss)
+    shape = ClusterShape(member_count=5, protected_member_count=4, worker_count=1, client_count=0)
+    with simulate_cluster(Scheduler(seed=0), shape) as cluster:
+        cluster.scheduler.advance_time(8)
+    assert cluster.checker.model_version >= 10
 
 
 def test_diverged_model_begins_no_step_until_the_next_change():
