@@ -88,10 +88,13 @@ def install_custodian_hook(recorder: Recorder) -> None:
                 recorder.save_record(step, "basis", directions=rows, fingerprint_seed=basis.fingerprint_seed)
         for share in job.request.shares:
             if (index := share.context.member_index) < TARGET_COUNT:
+                seeds = open_seed(share.sealed_seed, job.private_key, step, share.context)
                 recorder.save_record(
                     step,
                     f"custodian-{index}",
-                    seed=bytearray(open_seed(share.sealed_seed, job.private_key, step, share.context)),
+                    seed=bytearray(seeds.mask),
+                    noise_seed=bytearray(seeds.noise),
+                    noise_deviation=share.context.noise_deviation,
                     random_seed=bytearray(random_seeds[job.worker_name]),
                     random_products=share.random_products,
                 )

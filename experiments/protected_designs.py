@@ -51,6 +51,15 @@ def decode_window(corpus: Corpus, weights: Vector, gradients: list[Vector]) -> d
     return results
 
 
+def accumulate_evidence(
+    maximums: dict[DecoderKey, Tensor], corpus: Corpus, weights: Vector, gradients: list[Vector]
+) -> None:
+    """Replace each of maximums by the run's maximum evidence up to each step of the next window."""
+    for key, evidence in decode_window(corpus, weights, gradients).items():
+        previous = maximums[key][-1] if key in maximums else evidence[0]
+        maximums[key] = evidence.cummax(0).values.maximum(previous)
+
+
 def compute_recalls(corpus: Corpus, evidence: Tensor) -> list[float]:
     """Return the listed fractions of the targets' unique tokens and of the absent members'.
 
@@ -110,9 +119,7 @@ def measure_design(
                     "best_version": training.best and training.best.version,
                     "best": evaluate_weights(evaluator, training.best_weights),
                 }
-        for key, evidence in decode_window(corpus, middle_weights, gradients).items():
-            previous = maximums[key][-1] if key in maximums else evidence[0]
-            maximums[key] = evidence.cummax(0).values.maximum(previous)
+        accumulate_evidence(maximums, corpus, middle_weights, gradients)
         for index, report in reports.items():
             recalls = {" ".join(key): compute_recalls(corpus, each[index]) for key, each in maximums.items()}
             print(json.dumps({**report, "recalls": recalls}), flush=True)

@@ -29,7 +29,9 @@ from guildhall.accounting.manifest import ModelSpec
 from guildhall.data.batch import decode_batch
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire.custodian_messages import Basis
+from guildhall.formats.wire.step_messages import StepKey
 from guildhall.models.factory import build_model
+from guildhall.protection.noise import expand_noise_units
 from guildhall.protection.projections import Floats, Projector
 from guildhall.protection.shares import expand_mask
 from guildhall.system.runtime import configure_allocator
@@ -158,18 +160,22 @@ def read_views(directory: Path, indexes: Iterable[int]) -> dict[ViewKey, Floats]
     )
     gram_matrix = rows @ rows.T
     views = {(SUM_VIEW, 0): np.load(directory / "sum.npz")["units"]}
+    step, epoch = map(int, directory.name.split("-"))
     for index in indexes:
         worker, custodian = (
             dict(np.load(directory / f"{role}-{index}.npz")) for role in ("worker", "custodian")
         )
         mask = expand_mask(custodian["seed"].tobytes(), length)
+        # Together, the two parties have the update without its noise.
         units = worker["share"] + mask
+        noise_seed, deviation = custodian["noise_seed"].tobytes(), float(custodian["noise_deviation"])
+        noise = expand_noise_units(noise_seed, StepKey(epoch, step), index, length, deviation)
         projector = Projector(
             Basis(length, fingerprint_seed, custodian["random_seed"].tobytes(), directions.data)
         )
         random_products = custodian["random_products"] + projector.project_share(mask).random_products
         # A record that is paired with the wrong basis would decode to nothing, and so look private.
-        np.testing.assert_allclose(worker["products"], rows @ units, atol=1)
+        np.testing.assert_allclose(worker["products"], rows @ (units + noise), atol=1)
         np.testing.assert_allclose(random_products, projector.project_share(units).random_products, atol=1)
         # The random rows are nearly orthogonal.
         blocks = (projector.block_factors * random_products) @ projector.block.T

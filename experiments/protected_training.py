@@ -34,7 +34,7 @@ DECOY_TOKEN_FRACTION = 0.5
 
 
 class Design(Struct, frozen=True, forbid_unknown_fields=True):
-    """The defaults are the product's behavior. journal/protected-contributions.md has the measurements."""
+    """The defaults are consenting nodes' behavior. journal/protected-contributions.md has the results."""
 
     # A parameter is frozen if its name contains one of these strings.
     frozen_names: tuple[str, ...] = ()

@@ -27,6 +27,7 @@ from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.data.batch import Batch
 from guildhall.formats.weights import Vector
+from guildhall.formats.wire.step_messages import StepKey
 from guildhall.learning.traversal import run_visit
 from guildhall.learning.update import (
     MomentTransition,
@@ -37,6 +38,7 @@ from guildhall.learning.update import (
 )
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
+from guildhall.protection.noise import add_noise, compute_noise_deviation
 
 ModelName = Literal["standin", "minilm", "minilm-all-layers"]
 MINILM_FIELDS: dict[str, Any] = {
@@ -65,8 +67,10 @@ class Training:
         # Those of the latest step's members, which the ledger records.
         self.fingerprints: list[Vector] = []
 
-    def run_step(self, batch: Batch, quota: int) -> Tensor:
-        """Each run of quota rows of batch is one member's visit.
+    def run_step(
+        self, batch: Batch, quota: int, noise_generator: np.random.Generator | None = None
+    ) -> Tensor:
+        """Each run of quota rows of batch is one member's visit. With noise_generator, each has noise.
 
         Returns a multiple of the summed gradient, inferred from values that every member can download.
         """
@@ -76,6 +80,9 @@ class Training:
         for start in range(0, len(batch), quota):
             gradient = run_visit(self.model, self.weights, batch[start : start + quota])
             update = build_update(gradient, scale, self.policy, self.policy.learning_rate, quota, len(batch))
+            if noise_generator:
+                deviation = compute_noise_deviation(self.policy.learning_rate, len(batch), quota, 0)
+                add_noise(update, noise_generator.bytes(32), StepKey(0, 0), start // quota, deviation)
             self.fingerprints.append(self.fingerprinter.compute_fingerprint(update))
             total += update
         next_weights = self.weights + total

@@ -10,9 +10,12 @@ from guildhall.data.synthetic import SyntheticDataset
 from guildhall.errors import PermissionDeniedError
 from guildhall.formats.wire import agent_messages as messages
 from guildhall.models.factory import build_model
+from guildhall.protection.noise import compute_noise_deviation
 from guildhall.transport.certificates import Authority
 from tests.support.models import create_small_spec
 from tests.support.protection import AUTHORITY, CUSTODIAN_KEY
+
+NOISE_KEY = b"noise key"
 
 
 @pytest.fixture(scope="module")
@@ -23,7 +26,7 @@ def model():
 @pytest.fixture
 def runner(model):
     dataset = SyntheticDataset(SyntheticSource(seed=0, sample_count=10_000), model.spec)
-    return ShareRunner(model, dataset, "", 0.0, CUSTODIAN_KEY)
+    return ShareRunner(model, dataset, "", 0.0, CUSTODIAN_KEY, NOISE_KEY)
 
 
 def create_request(model, rules=(), authority=AUTHORITY):
@@ -43,6 +46,7 @@ def create_request(model, rules=(), authority=AUTHORITY):
         skill_totals={},
         probes={},
         backend="",
+        supports_noise=True,
     )
 
 
@@ -60,7 +64,22 @@ def test_node_refuses_a_visit_that_would_repeat_too_many_of_its_rows(model, row_
     request = create_request(model)
     request = replace(request, forward=replace(request.forward, sample_count=sample_count))
     with pytest.raises(PermissionDeniedError, match=f"this node has {row_count:,}"):
-        ShareRunner(model, dataset, "", 0.0, CUSTODIAN_KEY).run_request(request)
+        ShareRunner(model, dataset, "", 0.0, CUSTODIAN_KEY, NOISE_KEY).run_request(request)
+
+
+def test_protected_node_refuses_a_service_that_adds_no_noise(model, runner):
+    with pytest.raises(PermissionDeniedError, match="without noise"):
+        runner.run_request(replace(create_request(model), supports_noise=False))
+
+
+def test_rules_decide_on_the_update_with_noise_that_is_new_in_each_reply(model, runner):
+    request = replace(create_request(model, rules=(MaxUpdateNorm(0),)), clip_factor=1e-9)
+
+    first, second = runner.run_request(request), runner.run_request(request)
+
+    expected_norm = compute_noise_deviation(0.003, 64, 8, 0) * model.parameter_count**0.5
+    assert first.measurement == pytest.approx(expected_norm, rel=0.1)
+    assert first.noise_nonce != second.noise_nonce
 
 
 def test_protected_node_refuses_another_custodian(model, runner):

@@ -13,6 +13,7 @@ from guildhall.learning.update import (
     create_second_moment,
     get_learning_rate,
 )
+from guildhall.protection.noise import compute_noise_deviation
 from tests.support.centralized import CentralizedOptimizer
 
 POLICY = TrainingPolicy()
@@ -70,6 +71,25 @@ def test_second_moment_decays_by_the_applied_samples_only():
     second_moment = advance_second_moment(WEIGHTS + update, [Status.APPLIED, Status.VETOED])
     assert second_moment.dtype == np.float32
     assert second_moment == pytest.approx(optimizer.second_moment, 1e-5)
+
+
+@pytest.mark.parametrize(
+    ("noisy_count", "consenting_count", "discount"),
+    [(4096, 0, 0), (1024, 0, 0), (1024, 3072, 0), (4096, 0, 500)],
+)
+def test_noise_settles_at_the_same_multiple_of_the_gradient_in_every_group(
+    noisy_count, consenting_count, discount
+):
+    entries, checkpoint, generator = create_entries(2), CHECKPOINT, np.random.default_rng(0)
+    entries["status"], entries["sample_count"] = Status.APPLIED, [noisy_count, consenting_count]
+    entries["has_noise"][0], entries["discount"][0] = 1, discount
+    deviation = compute_noise_deviation(0.003, 4096, noisy_count, discount)
+    for _ in range(3000):
+        gradient, noise = generator.standard_normal((2, len(WEIGHTS)), np.float32)
+        update = -0.003 * compute_scale(POLICY, checkpoint.second_moment) * gradient
+        weights = WEIGHTS + update + deviation * noise
+        checkpoint = advance_checkpoint(checkpoint, POLICY, WEIGHTS, weights, entries, 0.003, 4096)
+    assert (deviation / 0.003) ** 2 * checkpoint.second_moment.mean() == pytest.approx(0.81 / 0.19, rel=0.1)
 
 
 def test_step_without_applied_updates_leaves_the_second_moment_unchanged():

@@ -6,10 +6,19 @@ from guildhall.custodian.core import CustodianCore
 from guildhall.errors import ConflictError, InvalidInputError, PermissionDeniedError
 from guildhall.formats.wire.custodian_messages import ReleaseSum, ShareContext
 from guildhall.formats.wire.step_messages import StepKey
-from guildhall.protection.projections import MAX_DIRECTION_COUNT
+from guildhall.protection.noise import expand_noise_units
+from guildhall.protection.projections import MAX_DIRECTION_COUNT, Projector
 from guildhall.protection.sealing import verify_session_key
 from guildhall.transport.certificates import Authority
-from tests.support.protection import AUTHORITY, CUSTODIAN_KEY, STEP, Submission, check_shares, create_basis
+from tests.support.protection import (
+    AUTHORITY,
+    CUSTODIAN_KEY,
+    NOISE_SEED,
+    STEP,
+    Submission,
+    check_shares,
+    create_basis,
+)
 
 UPDATES = np.random.default_rng(0).integers(-1000, 1000, (3, 600))
 
@@ -32,6 +41,22 @@ def test_sum_is_released_once_and_no_later_request_reopens_its_step():
         check_shares(core, replace(request, shares=request.shares[:2]))
 
 
+def test_noise_enters_the_products_and_the_sum_but_not_the_norm():
+    submission = Submission(UPDATES, max_norm=np.linalg.norm(UPDATES, axis=1).max(), noise_deviation=1e5)
+    noisy_updates = UPDATES + [expand_noise_units(NOISE_SEED, STEP, index, 600, 1e5) for index in range(3)]
+    noiseless = Submission(UPDATES)
+    expected_norms = [result.norm for result in check_shares(noiseless.core, noiseless.request)]
+
+    results = check_shares(submission.core, submission.request)
+
+    assert [result.norm for result in results] == pytest.approx(expected_norms)
+    for result, projection, update in zip(results, submission.projections, noisy_updates, strict=True):
+        expected = Projector(submission.basis).project_share(update).products
+        assert projection.products + result.products == pytest.approx(expected)
+    total = release_sum(submission.core, 0, 1, 2) + np.sum(submission.shares, 0, np.int64)
+    assert (total == noisy_updates.sum(0)).all()
+
+
 def test_request_for_a_subset_releases_nothing_and_ends_the_step():
     submission = Submission(UPDATES)
     check_shares(submission.core, submission.request)
@@ -50,7 +75,15 @@ def test_group_below_the_minimum_is_refused():
         release_sum(submission.core, 0, 1, 2)
 
 
-@pytest.mark.parametrize("context", [ShareContext(0, 1, 1), ShareContext(0, 9, 2), ShareContext(9, 1, 2)])
+@pytest.mark.parametrize(
+    "context",
+    [
+        ShareContext(0, 1, 1, 0.0),
+        ShareContext(0, 9, 2, 0.0),
+        ShareContext(9, 1, 2, 0.0),
+        ShareContext(0, 1, 2, 1.0),
+    ],
+)
 def test_share_with_another_context_than_the_nodes_is_refused_alone(context):
     submission = Submission(UPDATES)
     first, *others = submission.request.shares

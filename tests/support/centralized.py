@@ -40,6 +40,9 @@ class CentralizedOptimizer:
     def compute_update(self, step, gradient, sample_count, batch_size):
         return self._create_step(step).compute_update(gradient, sample_count, batch_size)
 
+    def compute_noise(self, record, row, noise_key):
+        return self._create_step(record.step).compute_noise(record, row, noise_key)
+
     def record_step(self, step, total_update, applied_fraction):
         self.second_moment = self._create_step(step).advance_second_moment(total_update, applied_fraction)
 

@@ -9,13 +9,14 @@ from guildhall.formats.wire.agent_messages import ShareReply
 from guildhall.formats.wire.custodian_messages import Basis, CheckShares, SealedShare, ShareContext
 from guildhall.formats.wire.step_messages import StepKey
 from guildhall.protection.projections import Projector
-from guildhall.protection.sealing import format_custodian_key, seal_seed, verify_session_key
+from guildhall.protection.sealing import ShareSeeds, format_custodian_key, seal_seed, verify_session_key
 from guildhall.protection.shares import split_update
 from guildhall.transport.certificates import Authority
 
 AUTHORITY = Authority.create("custodian")
 CUSTODIAN_KEY = format_custodian_key(AUTHORITY.key.public_key())
 STEP = StepKey(epoch=1, step=5)
+NOISE_SEED = bytes(32)
 FAULTY_MEMBER_ID = "member-001"
 # The faulty member applies one of these to each reply, in turn. The last closes its connection.
 CORRUPTIONS = (
@@ -42,17 +43,17 @@ def check_shares(core, request):
 class Submission:
     """The shares of updates, which are in units. Each counts for 1 toward min_count."""
 
-    def __init__(self, updates, min_count=2, max_norm=1e9, core=None, step=STEP):
+    def __init__(self, updates, min_count=2, max_norm=1e9, core=None, step=STEP, noise_deviation=0.0):
         self.core = core or CustodianCore(AUTHORITY.key)
         self.basis = create_basis(np.random.default_rng(0).standard_normal((3, len(updates[0]))))
         public_key = verify_session_key(self.core.session_key, CUSTODIAN_KEY)
         self.shares, self.projections, sealed_shares = [], [], []
         for index, update in enumerate(updates):
             share, seed = split_update(np.asarray(update, np.int32))
-            context = ShareContext(index, 1, min_count)
+            context = ShareContext(index, 1, min_count, noise_deviation)
             self.shares.append(share)
             self.projections.append(projection := Projector(self.basis).project_share(share))
-            sealed_seed = seal_seed(seed, public_key, step, context)
+            sealed_seed = seal_seed(ShareSeeds(seed, NOISE_SEED), public_key, step, context)
             sealed_shares.append(
                 SealedShare(context, sealed_seed, tuple(projection.random_products), max_norm)
             )

@@ -4,18 +4,22 @@ import numpy as np
 import pytest
 
 from guildhall.accounting.export_format import read_export
+from guildhall.config import AgentConfig, load_config
 from guildhall.data.batch import Batch, decode_batch
 from guildhall.data.sources import open_dataset
 from guildhall.data.tokenizer import pin_revision
+from guildhall.formats.entries import decode_entries
 from guildhall.formats.weights import decode_weights
 from guildhall.learning.planner import derive_permutation_seed, get_sample_indexes
 from guildhall.learning.validation_pool import select_samples
 from guildhall.models.factory import build_model
+from guildhall.protection.noise_keys import read_noise_key
 from guildhall.protection.shares import compute_unit
 from guildhall.testing.checks.ledger import ExportedLedger
 from guildhall.testing.checks.reference_curvature import ProtectedScoring
 from guildhall.testing.checks.reference_schedule import replay_schedule
 from guildhall.testing.checks.reference_training import (
+    compute_applied_fraction,
     compute_score,
 )
 from tests.support.centralized import (
@@ -36,7 +40,7 @@ class RecordedRun:
 
     def __init__(self, cluster, spec):
         self.spec = spec
-        # Filled by verify_steps: each protected entry's estimate, and the score of an unprotected one.
+        # Filled by verify_steps: each protected entry's estimate, and the exact decrease of the loss.
         self.protected_scores = []
         self.reference = CentralizedModel(build_model(spec.model))
         with cluster.create_client("auditor") as client:
@@ -58,6 +62,12 @@ class RecordedRun:
             node_id: open_dataset(source, pin_revision(spec.model), cluster.directory / "replay-cache")
             for member in spec.members
             for node_id, source in member.get_node_sources().items()
+        }
+        self._noise_keys = {
+            node_id: read_noise_key(load_config(cluster.get_config_path(node_id), AgentConfig))
+            for member in spec.members
+            if member.disclosure in ("protected", "operator")
+            for node_id in member.get_node_sources()
         }
 
     def list_entries(self, member_id=None):
@@ -94,9 +104,8 @@ class RecordedRun:
                 assert not change.any()
                 continue
             assert compute_relative_error(change, expected_change) < STEP_TOLERANCE, f"step={step.step}"
-            optimizer.record_step(
-                step.step, change, len(self.read_samples(applied_entries)) / step.batch_size
-            )
+            rows = decode_entries(self._records[step.step + 1].entries)
+            optimizer.record_step(step.step, change, compute_applied_fraction(rows, step.batch_size))
 
     def _compute_score(self, step, update):
         """Every step must have drawn the whole pool. A sampled score uses the step's recorded subset."""
@@ -120,6 +129,12 @@ class RecordedRun:
         gradient = reference.sum_gradients(weights, batch)
         update = optimizer.compute_update(step.step, gradient, len(batch), step.batch_size)
         update *= 1 - entry.discount / 1000
+        if noise_key := self._noise_keys.get(entry.path[0].node_id):
+            record = self._records[step.step + 1]
+            row = decode_entries(record.entries)[step.entries.index(entry)]
+            noise = optimizer.compute_noise(record, row, noise_key)
+            assert noise.any(), entry
+            update += noise
         rules = self._rules[entry.member_id, entry.profile_version]
         if entry.status == "vetoed":
             recorded_rules = [rules[entry.rule_index]]
@@ -138,7 +153,8 @@ class RecordedRun:
             assert (
                 scoring.find_other_score(update, entry.score * 1e-9, SCORE_TOLERANCE, rounding_error) is None
             ), entry
-            self.protected_scores.append((entry.score * 1e-9, expected_score))
+            exact_score = CentralizedBaseline(reference, weights, samples).measure_gain(update)
+            self.protected_scores.append((entry.score * 1e-9, exact_score))
             return update
         assert entry.score * 1e-9 == pytest.approx(expected_score, abs=SCORE_TOLERANCE), entry
         return update

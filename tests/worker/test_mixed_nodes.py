@@ -10,7 +10,11 @@ def test_worker_visits_the_protected_node_if_the_plan_prefers_shares(node_id):
     worker, link = WorkerHarness(["archive"]), "protected link"
     worker.silent_links.add(link)
     worker.connect_agent(
-        link, "archive", node_id, f"archive-{node_id}", Hello("model", 100, "data", sends_shares=True)
+        link,
+        "archive",
+        node_id,
+        f"archive-{node_id}",
+        Hello("model", 100, "data", sends_shares=True, supports_noise=True),
     )
     worker.start_step(share_reason=0, prefers_shares=True)
     requests = [action for action in worker.actions if isinstance(action, RequestForward)]

@@ -48,13 +48,26 @@ def test_worker_must_have_the_precise_output_that_the_ledger_records():
     ],
 )
 def test_agent_must_show_that_it_has_the_model_code(control, precise_output, sends_shares, is_rejected):
-    hello = Hello("model", 100, "data", sends_shares=sends_shares, precise_output=precise_output)
+    hello = Hello(
+        "model", 100, "data", sends_shares=sends_shares, precise_output=precise_output, supports_noise=True
+    )
     session = AgentSession("link", PeerIdentity("first", "agent", "archive", "archive-first"), hello)
 
     actions = create_admission().admit_agent(session, control)
 
     reasons = [action.reason for action in actions if isinstance(action, Reject)]
     assert ["precise_output" in reason for reason in reasons] == [True] * is_rejected
+
+
+@pytest.mark.parametrize("sends_shares", [False, True])
+def test_agent_without_noise_support_is_refused_only_if_it_sends_shares(sends_shares):
+    hello = Hello("model", 100, "data", sends_shares=sends_shares)
+    session = AgentSession("link", PeerIdentity("first", "agent", "archive", "archive-first"), hello)
+
+    actions = create_admission().admit_agent(session, create_model_control(UNSET))
+
+    reasons = [action.reason for action in actions if isinstance(action, Reject)]
+    assert ["no noise seed" in reason for reason in reasons] == [True] * sends_shares
 
 
 @pytest.mark.xfail(strict=True, reason="a model that an earlier release recorded has no precise_output")

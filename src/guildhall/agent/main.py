@@ -22,6 +22,7 @@ from guildhall.errors import GuildhallError
 from guildhall.models.disclosure import check_disclosure
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
+from guildhall.protection.noise_keys import ensure_noise_key
 from guildhall.protection.shares import describe_row_shortage
 from guildhall.system.computation_runner import ComputationRunner
 from guildhall.system.exception_groups import raise_first_error
@@ -68,9 +69,12 @@ def _prepare_model(config: AgentConfig) -> FlatModel | None:
 def _create_runner(
     config: AgentConfig, model: FlatModel, dataset: Dataset, sample_seconds: float
 ) -> VisitRunner:
-    if get_disclosure(config) == "protected":
-        return ShareRunner(model, dataset, config.region, sample_seconds, config.custodian_key or "")
-    return VisitRunner(model, dataset, config.region, sample_seconds)
+    if (disclosure := get_disclosure(config)) == "members":
+        return VisitRunner(model, dataset, config.region, sample_seconds)
+    noise_key = ensure_noise_key(config)
+    if disclosure == "operator":
+        return VisitRunner(model, dataset, config.region, sample_seconds, noise_key)
+    return ShareRunner(model, dataset, config.region, sample_seconds, config.custodian_key or "", noise_key)
 
 
 async def _follow_config(config_file: ConfigFile, intercept_reply: ReplyInterceptor | None) -> None:

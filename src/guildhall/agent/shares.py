@@ -29,7 +29,9 @@ from guildhall.learning.traversal import run_visit
 from guildhall.learning.update import build_update, discount_update
 from guildhall.learning.verdict import Verdict
 from guildhall.models.flat import FlatModel
-from guildhall.protection.sealing import seal_seed, verify_session_key
+from guildhall.protection.noise import add_noise, compute_noise_deviation
+from guildhall.protection.noise_keys import create_noise_seed
+from guildhall.protection.sealing import ShareSeeds, seal_seed, verify_session_key
 from guildhall.protection.shares import (
     compute_unit,
     describe_row_shortage,
@@ -45,11 +47,18 @@ class ShareRunner(VisitRunner):
     """Answers only a ShareRequest whose session key the pinned custodian_key has signed."""
 
     def __init__(
-        self, model: FlatModel, dataset: Dataset, region: str, sample_seconds: float, custodian_key: str
+        self,
+        model: FlatModel,
+        dataset: Dataset,
+        region: str,
+        sample_seconds: float,
+        custodian_key: str,
+        noise_key: bytes,
     ) -> None:
         super().__init__(model, dataset, region, sample_seconds)
         self.hello = replace(self.hello, can_run_trunk=True, sends_shares=True)
         self._custodian_key = custodian_key
+        self._share_noise_key = noise_key
         self._backend = get_backend(model).description
 
     def estimate_seconds(self, request: VisitRequest) -> float:
@@ -62,6 +71,11 @@ class ShareRunner(VisitRunner):
     def run_request(self, request: VisitRequest) -> ShareReply:
         if not isinstance(request, ShareRequest):
             raise PermissionDeniedError(f'disclosure="protected" forbids answering {type(request).__name__}')
+        if not request.supports_noise:
+            raise PermissionDeniedError(
+                "the service would release this update without noise; the operator and the custodian must "
+                "upgrade to release 0.4.0 or later"
+            )
         public_key = verify_session_key(request.session_key, self._custodian_key)
         forward, spec = request.forward, self._model.spec
         if shortage := describe_row_shortage(spec, self.hello.sample_count, forward.sample_count):
@@ -72,21 +86,33 @@ class ShareRunner(VisitRunner):
             return ShareReply(forward.visit, row_count=0)
         weights = self._join_weights(forward)
         update = self._build_update(request, weights, batch)
-        # The rules decide on the rounded update, because that is the one that is applied.
-        units = round_update(update, compute_unit(request.learning_rate, request.batch_size))
+        unit = compute_unit(request.learning_rate, request.batch_size)
+        units = round_update(update, unit)
+        # The rules decide on the rounded update with its noise, because that is the one that is applied. The
+        # custodian adds the same noise to its share.
+        noise = create_noise_seed(self._share_noise_key)
+        deviation = compute_noise_deviation(
+            request.learning_rate, request.batch_size, len(batch), request.discount
+        )
+        add_noise(update, noise.seed, step, request.member_index, deviation, unit)
         verdict = self._evaluate_rules(request, weights, update, batch)
         if verdict.status != Status.APPLIED:
             measurement = verdict.measurement if verdict.status == Status.VETOED else None
-            return ShareReply(forward.visit, len(batch), verdict.rule_index, measurement)
+            return ShareReply(
+                forward.visit, len(batch), verdict.rule_index, measurement, noise_nonce=noise.nonce
+            )
         masking_count = count_masking_samples(spec, len(batch), request.discount)
-        context = ShareContext(request.member_index, masking_count, get_min_sample_count(spec))
+        context = ShareContext(
+            request.member_index, masking_count, get_min_sample_count(spec), deviation / unit
+        )
         share, seed = split_update(units)
         return ShareReply(
             forward.visit,
             len(batch),
             skill_gains=verdict.skill_gains,
             share=share.data,
-            sealed_seed=seal_seed(seed, public_key, step, context),
+            sealed_seed=seal_seed(ShareSeeds(seed, noise.seed), public_key, step, context),
+            noise_nonce=noise.nonce,
         )
 
     def _build_update(self, request: ShareRequest, weights: Vector, batch: Batch) -> Vector:

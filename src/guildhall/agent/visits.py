@@ -17,6 +17,7 @@ from guildhall.formats.wire.agent_messages import (
     ForwardReply,
     ForwardRequest,
     Hello,
+    NoiseSeed,
     ShareReply,
     ShareRequest,
     VisitKey,
@@ -26,6 +27,7 @@ from guildhall.learning.exclusion import omit_tasks
 from guildhall.learning.traversal import EncoderPass, run_local_visit
 from guildhall.learning.vectors import is_finite
 from guildhall.models.flat import FlatModel
+from guildhall.protection.noise_keys import create_noise_seed
 from guildhall.transport.tensors import view_tensor
 
 # A larger trunk stays on the workers, because the node would receive all of it in every visit.
@@ -50,9 +52,15 @@ class VisitRunner:
     """A node is visited once per step, so a forward pass supersedes the previous one."""
 
     def __init__(
-        self, model: FlatModel, dataset: Dataset, region: str, sample_seconds: float = math.inf
+        self,
+        model: FlatModel,
+        dataset: Dataset,
+        region: str,
+        sample_seconds: float = math.inf,
+        noise_key: bytes | None = None,
     ) -> None:
-        """sample_seconds is the result of warm_up_agent."""
+        """sample_seconds is the result of warm_up_agent. noise_key is set for disclosure="operator"."""
+        self._noise_key = noise_key
         self._sample_seconds = sample_seconds
         self.hello = Hello(
             model.digest,
@@ -62,6 +70,7 @@ class VisitRunner:
             region=region,
             can_run_trunk=can_run_trunk(model),
             precise_output=model.precise_output,
+            supports_noise=True,
         )
         self._model = model
         self._has_masked_task = model.spec.has_masked_task
@@ -116,7 +125,16 @@ class VisitRunner:
             raise InvalidInputError("a request without trunk_weights would disclose the masked tokens")
         forward_pass = EncoderPass(self._model, weights, batch, request.dropout_seed)
         self._forward_passes = {request.visit: forward_pass}
-        return ForwardReply(request.visit, forward_pass.activations.data, batch.tasks.data, batch.labels.data)
+        return ForwardReply(
+            request.visit,
+            forward_pass.activations.data,
+            batch.tasks.data,
+            batch.labels.data,
+            noise=self._create_noise_seed(),
+        )
+
+    def _create_noise_seed(self) -> NoiseSeed | None:
+        return create_noise_seed(self._noise_key) if self._noise_key else None
 
     def _run_local(self, request: ForwardRequest, weights: Vector, batch: Batch) -> ForwardReply:
         activations, gradient = run_local_visit(self._model, weights, batch, request.dropout_seed)
@@ -130,6 +148,7 @@ class VisitRunner:
             labels=batch.labels[rows].data,
             encoder_gradient=gradient[:encoder_size].data,
             trunk_gradient=gradient[encoder_size:].data if len(rows) < len(batch) else None,
+            noise=self._create_noise_seed(),
         )
 
     def _run_backward(self, request: BackwardRequest) -> BackwardReply:

@@ -4,6 +4,9 @@ import asyncio
 import itertools
 from collections.abc import Iterable, Iterator
 
+import numpy as np
+from numpy.typing import NDArray
+
 from guildhall.accounting.control import Member
 from guildhall.accounting.entries import Entries, Reason, Status
 from guildhall.schemas import Entry, Visit
@@ -32,6 +35,8 @@ _PATH_COLUMNS = [
     "excluded_count",
     "exclusion_version",
     "is_protected",
+    "has_noise",
+    "noise_nonce",
 ]
 
 
@@ -94,6 +99,8 @@ def _describe_path(
     excluded_count: int,
     exclusion_version: int,
     is_protected: int,
+    has_noise: int,
+    noise_nonce: NDArray[np.uint8],
 ) -> tuple[Visit, ...]:
     if sample_count == 0:
         return ()
@@ -108,5 +115,6 @@ def _describe_path(
         excluded_count=excluded_count,
         exclusion_version=exclusion_version or None,
         is_protected=bool(is_protected),
+        noise_nonce=noise_nonce.tobytes().hex() if has_noise else None,
     )
     return (visit,)

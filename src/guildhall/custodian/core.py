@@ -2,6 +2,7 @@
 
 Invariants: a member's share of a step is opened at most once; it enters at most one released sum; and that
 sum reaches the minimum group of each of its shares. A share is sealed for one step and this process's key.
+The custodian adds each update's noise to its mask, so no product or sum that it returns lacks the noise.
 """
 
 from dataclasses import dataclass, field
@@ -19,6 +20,7 @@ from guildhall.formats.wire.custodian_messages import (
     ShareContext,
 )
 from guildhall.formats.wire.step_messages import StepKey
+from guildhall.protection.noise import expand_noise_units
 from guildhall.protection.projections import NORM_TOLERANCE_FACTOR, Projector, estimate_norm
 from guildhall.protection.sealing import create_session_key, open_seed
 from guildhall.protection.shares import expand_mask
@@ -54,15 +56,18 @@ class CheckJob:
         self.results = [self._check_share(share) for share in self.request.shares]
 
     def _check_share(self, share: SealedShare) -> CheckedShare | None:
+        step, context, length = self.request.step, share.context, self.projector.length
         try:
-            seed = open_seed(share.sealed_seed, self.private_key, self.request.step, share.context)
+            seeds = open_seed(share.sealed_seed, self.private_key, step, context)
         except InvalidInputError:
             return None
-        mask = expand_mask(seed, self.projector.length)
-        products, random_products = self.projector.project_share(mask)
+        mask = expand_mask(seeds.mask, length)
+        noise = expand_noise_units(seeds.noise, step, context.member_index, length, context.noise_deviation)
+        products, random_products = self.projector.project_share(mask, noise)
         norm = estimate_norm(random_products + share.random_products)
         if not norm <= NORM_TOLERANCE_FACTOR * share.max_norm:
             return None
+        mask += noise
         self.mask_total += mask
         return CheckedShare(tuple(products.tolist()), norm)
 

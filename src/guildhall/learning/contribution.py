@@ -34,7 +34,7 @@ class FilterResult(NamedTuple):
 
     verdict: Verdict
     fingerprint: Vector | None = None
-    # Before the discount.
+    # Before the discount and the noise.
     norms: UpdateNorms = UpdateNorms(0.0, 0.0)
 
 

@@ -15,6 +15,8 @@ from guildhall.member.profile_edits import validate_draft
 from guildhall.member.profile_file import ProfileDraft
 from guildhall.member.recomputation import UpdateRecomputer
 from guildhall.member.step_state import prefetch_step_states
+from guildhall.protection.noise_keys import NoiseKeyError
+from guildhall.protection.shares import create_seed
 from guildhall.schemas import Entry
 
 
@@ -92,11 +94,19 @@ def preview_draft(
         else:
             verdict = PASSED
             if len(batch):
-                update = recomputer.recompute_update(state, batch)
+                update = recomputer.recompute_update(state, batch, _choose_noise_seed(recomputer, entry))
                 verdict = recomputer.evaluate_rules(state, update, draft.rules, batch, totals)
             totals = advance_member_totals(totals, draft.rules, verdict.skill_gains)
             preview.record_verdict(entry, verdict, len(batch))
     return preview
+
+
+def _choose_noise_seed(recomputer: UpdateRecomputer, entry: Entry) -> bytes | None:
+    """Without the entry's noise key, other noise of the same size predicts the vetoes equally well."""
+    try:
+        return recomputer.derive_noise_seed(entry)
+    except NoiseKeyError:
+        return create_seed()
 
 
 def _select_entries(

@@ -13,6 +13,7 @@ from guildhall.data.file_dataset import FileDataset
 from guildhall.data.sources import Dataset, DatasetChangedError
 from guildhall.errors import InvalidInputError
 from guildhall.formats.weights import Vector
+from guildhall.formats.wire.step_messages import StepKey
 from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.exclusion import count_tasks, list_excluded_tasks, omit_tasks
 from guildhall.learning.filter import RuleContext, evaluate_rules
@@ -25,6 +26,14 @@ from guildhall.member.node_data import find_recorded_dataset
 from guildhall.member.step_state import StepState
 from guildhall.models.code_identity import find_code_mismatch
 from guildhall.models.factory import build_stored_model
+from guildhall.protection.noise import add_noise, compute_noise_deviation
+from guildhall.protection.noise_keys import (
+    EMPTY_KEY,
+    NoiseKeyError,
+    find_noise_seed,
+    get_noise_key_path,
+    read_noise_key,
+)
 from guildhall.protection.shares import round_update
 
 
@@ -67,7 +76,22 @@ class UpdateRecomputer:
         node = state.inputs.member.nodes[visit.node_id]
         return self._read_samples(state.step, visit, node, list_excluded_tasks(self._model.spec, rules))
 
-    def recompute_update(self, state: StepState, batch: Batch) -> Vector:
+    def derive_noise_seed(self, entry: schemas.Entry) -> bytes | None:
+        """Return None for an update without noise. Call read_visit first. Raises NoiseKeyError."""
+        [visit] = entry.path
+        if visit.noise_nonce is None:
+            return None
+        nonce, config = bytes.fromhex(visit.noise_nonce), self._configs[visit.node_id]
+        if not visit.is_protected and (seed := find_noise_seed(EMPTY_KEY, nonce)):
+            return seed
+        if seed := find_noise_seed(read_noise_key(config), nonce):
+            return seed
+        raise NoiseKeyError(
+            f"the noise_nonce of step={entry.step} is not from the noise key {get_noise_key_path(config)}; "
+            f"use the key that node_id={visit.node_id!r} had at that step"
+        )
+
+    def recompute_update(self, state: StepState, batch: Batch, noise_seed: bytes | None) -> Vector:
         step = state.step
         policy = state.inputs.policy
         seed_version = step.step if step.format_version == 1 else state.traversed_version
@@ -78,6 +102,12 @@ class UpdateRecomputer:
         discount_update(update, state.discount)
         if state.unit:
             round_update(update, state.unit)
+        if noise_seed:
+            deviation = compute_noise_deviation(
+                step.learning_rate, step.batch_size, len(batch), state.discount
+            )
+            key = StepKey(step.epoch, step.step)
+            add_noise(update, noise_seed, key, state.inputs.member.index, deviation, state.unit)
         return update
 
     def evaluate_rules(

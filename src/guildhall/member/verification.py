@@ -18,6 +18,7 @@ from guildhall.learning.verdict import Verdict
 from guildhall.member.checks import Check, create_check
 from guildhall.member.recomputation import UpdateRecomputer
 from guildhall.member.step_state import StepState, download_step_state
+from guildhall.protection.noise_keys import NoiseKeyError
 from guildhall.schemas import Entry
 
 # Allows for float32 rounding on another processor. See journal/member-recomputation.md.
@@ -82,7 +83,10 @@ def _check_update(
     if (excluded_count := visit.sample_count - len(batch)) != visit.excluded_count or not len(batch):
         detail = f"recorded excluded_count={visit.excluded_count}; recomputed {excluded_count}"
         return [Check("data", "failed", f"{detail} of sample_count={visit.sample_count}")]
-    update = recomputer.recompute_update(state, batch)
+    try:
+        update = recomputer.recompute_update(state, batch, recomputer.derive_noise_seed(entry))
+    except NoiseKeyError as error:
+        return [Check("noise", "failed", str(error))]
     verdict = _recompute_verdict(
         entry,
         rules,

@@ -36,6 +36,7 @@ from guildhall.learning.update import UpdateNorms, compute_max_norm
 from guildhall.learning.verdict import Verdict
 from guildhall.models.flat import FlatModel
 from guildhall.protection.links import CustodianLinks
+from guildhall.protection.noise import compute_noise_deviation
 from guildhall.protection.projections import Floats, Projection, Projector, has_fingerprint
 from guildhall.protection.requests import copy_probe, read_verdict
 from guildhall.protection.shares import Share, compute_unit
@@ -135,6 +136,7 @@ class ShareCollector:
             skill_totals=skill_totals,
             probes={skill: self._probes[skill] for skill in get_skill_names(rules) & self._probes.keys()},
             backend=self._backend,
+            supports_noise=True,
         )
 
     async def check_reply(
@@ -151,7 +153,12 @@ class ShareCollector:
             return Verdict(Status.SKIPPED, Reason.INVALID)
         spec, discount = self._control.manifest.model, self._plan.discounts[member.index]
         masking_count = count_masking_samples(spec, row_count, discount)
-        context = messages.ShareContext(member.index, masking_count, get_min_sample_count(spec))
+        deviation = compute_noise_deviation(
+            self._plan.learning_rate, self._plan.batch_size, row_count, discount
+        )
+        context = messages.ShareContext(
+            member.index, masking_count, get_min_sample_count(spec), deviation / self._unit
+        )
         projector = await self._get_projector()
         projection = await self._services.runner.run_computation(
             "projection", lambda: projector.project_share(share)

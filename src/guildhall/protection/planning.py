@@ -39,7 +39,7 @@ class SharePlan(NamedTuple):
     session_key: SessionKey | None
     reason: Reason
     prefers_shares: bool
-    # Whether all usable nodes together reach the minimum group.
+    # Whether the members that are certain to use a node with noise reach the minimum group.
     is_minimum_expected: bool
     can_contribute: Flags
 
@@ -82,6 +82,6 @@ def plan_shares(
         has_node = nodes.has_share_node | nodes.has_plain_node
         return SharePlan(nodes.session_key, Reason.NONE, prefers_shares, True, has_node & (visit_quotas > 0))
     reason = Reason.SMALL_GROUP if nodes.session_key else Reason.NO_CUSTODIAN
-    is_minimum_expected = reaches_minimum(nodes.has_plain_node)
+    is_minimum_expected = reaches_minimum(nodes.has_plain_node & ~nodes.has_consenting_node)
     has_node = nodes.has_plain_node if is_minimum_expected else nodes.has_consenting_node
     return SharePlan(None, reason, False, is_minimum_expected, has_node & (visit_quotas > 0))

@@ -49,12 +49,16 @@ class Projector:
         factors = values.reshape(-1, RANDOM_PRODUCT_COUNT) * (math.sqrt(12) / MASK_RANGE)
         self.block, self.block_factors = np.split(factors, [BLOCK_LENGTH])
 
-    def project_share(self, share: Share) -> Projection:
+    def project_share(self, share: Share, noise: Share | None = None) -> Projection:
+        """noise enters only the products, so the estimated norm is that of the update without it."""
         blocks = _split_blocks(share)
+        random_products = np.einsum("ij,ij->j", blocks @ self.block, self.block_factors)
+        if noise is not None:
+            blocks.ravel()[: self.length] += noise
         fingerprint = _compute_fingerprint(blocks, self._fingerprint_signs)
         # Unlike np.dot, the @ operator holds the GIL for a small result, which would serialize the custodian.
         products = np.concatenate([fingerprint, np.dot(self._directions, blocks.ravel()[: self.length])])
-        return Projection(products, np.einsum("ij,ij->j", blocks @ self.block, self.block_factors))
+        return Projection(products, random_products)
 
 
 def estimate_norm(random_products: Floats) -> float:

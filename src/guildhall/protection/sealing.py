@@ -1,10 +1,11 @@
-"""The custodian's keys, and the encryption of a mask's seed for one custodian process and one step.
+"""The custodian's keys, and the encryption of a share's seeds for one custodian process and one step.
 
 A node pins the public key of the custodian's authority. Each custodian process signs a session key, which
 exists only in its memory. So a standby or a restarted process can open no share that another has summed.
 """
 
 import functools
+from typing import NamedTuple
 
 import msgspec
 from cryptography.exceptions import InvalidSignature, InvalidTag
@@ -19,7 +20,12 @@ from guildhall.protection.shares import SEED_BYTES
 _SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
 _SIGNATURE_ALGORITHM = ec.ECDSA(hashes.SHA256())
 _SESSION_KEY_LABEL = b"guildhall-custodian-session-key-1:"
-_SEED_LABEL = b"guildhall-mask-seed-1:"
+_SEED_LABEL = b"guildhall-mask-seed-2:"
+
+
+class ShareSeeds(NamedTuple):
+    mask: bytes
+    noise: bytes
 
 
 def format_custodian_key(public_key: ec.EllipticCurvePublicKey) -> str:
@@ -52,21 +58,23 @@ def verify_session_key(session_key: SessionKey, custodian_key: str) -> x25519.X2
         ) from error
 
 
-def seal_seed(seed: bytes, public_key: x25519.X25519PublicKey, step: StepKey, context: ShareContext) -> bytes:
-    return _SUITE.encrypt(seed, public_key, _encode_context(step, context))
+def seal_seed(
+    seeds: ShareSeeds, public_key: x25519.X25519PublicKey, step: StepKey, context: ShareContext
+) -> bytes:
+    return _SUITE.encrypt(seeds.mask + seeds.noise, public_key, _encode_context(step, context))
 
 
 def open_seed(
     sealed_seed: bytes, private_key: x25519.X25519PrivateKey, step: StepKey, context: ShareContext
-) -> bytes:
-    """Raises InvalidInputError unless a seed was sealed with the same key, step and context."""
+) -> ShareSeeds:
+    """Raises InvalidInputError unless two seeds were sealed with the same key, step and context."""
     try:
-        seed = _SUITE.decrypt(sealed_seed, private_key, _encode_context(step, context))
+        seeds = _SUITE.decrypt(sealed_seed, private_key, _encode_context(step, context))
     except (InvalidTag, ValueError) as error:
         raise InvalidInputError(f"sealed_seed was not sealed for {step} and {context}") from error
-    if len(seed) != SEED_BYTES:
-        raise InvalidInputError(f"the seed has {len(seed)} bytes; expected {SEED_BYTES}")
-    return seed
+    if len(seeds) != 2 * SEED_BYTES:
+        raise InvalidInputError(f"the seeds have {len(seeds)} bytes; expected {2 * SEED_BYTES}")
+    return ShareSeeds(seeds[:SEED_BYTES], seeds[SEED_BYTES:])
 
 
 def _encode_context(step: StepKey, context: ShareContext) -> bytes:

@@ -49,14 +49,20 @@ def create_seed() -> bytes:
     return secrets.token_bytes(SEED_BYTES)
 
 
-def expand_mask(seed: bytes, length: int) -> Share:
-    """Return uniform integers in [-MASK_RANGE / 2, MASK_RANGE / 2), from the key stream of AES-256-CTR."""
+def expand_key_stream(seed: bytes, byte_count: int) -> NDArray[np.uint8]:
+    """Return the key stream of AES-256-CTR."""
     # update_into requires room for one more block.
-    mask = np.empty(length + algorithms.AES.block_size // 32, "<i4")
+    stream = np.empty(byte_count + algorithms.AES.block_size // 8, np.uint8)
     encryptor = Cipher(algorithms.AES256(seed), modes.CTR(bytes(16))).encryptor()
-    encryptor.update_into(_get_zeros(4 * length), mask.data.cast("B"))
+    encryptor.update_into(_get_zeros(byte_count), stream.data)
+    return stream[:byte_count]
+
+
+def expand_mask(seed: bytes, length: int) -> Share:
+    """Return uniform integers in [-MASK_RANGE / 2, MASK_RANGE / 2)."""
+    mask: Share = expand_key_stream(seed, 4 * length).view("<i4")
     mask >>= 1
-    return mask[:length]
+    return mask
 
 
 def split_update(units: Share) -> tuple[Share, bytes]:

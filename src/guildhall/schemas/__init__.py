@@ -240,6 +240,8 @@ class Visit(Struct, frozen=True, kw_only=True):
     exclusion_version: int | None = None
     # Whether the node split its update between a worker and the custodian.
     is_protected: bool = False
+    # Hexadecimal, or null for a node without noise. The node's noise key derives the noise from it.
+    noise_nonce: str | None = None
 
 
 class Entry(Struct, frozen=True, kw_only=True):

@@ -85,7 +85,11 @@ class HostCoordinator:
         # Adding zero would turn a weight of -0.0 into 0.0, and so change the hash of an unchanged model.
         weights = parent.weights + total if sample_count else parent.weights
         transition = MomentTransition(
-            plan.control.policy, plan.message.learning_rate, sample_count, plan.batch_size
+            plan.control.policy,
+            plan.message.learning_rate,
+            sample_count,
+            plan.batch_size,
+            counts.noise_weight,
         )
         second_moment = advance_second_moment(parent.second_moment, parent.weights, weights, transition)
         self._host.broadcast_value(plan.step + 1, MODEL, ModelState(weights, second_moment, is_withheld))

@@ -8,7 +8,7 @@ import numpy as np
 
 from guildhall.accounting.control import Member
 from guildhall.accounting.entries import Reason, Status
-from guildhall.accounting.groups import GroupCounts, count_masking_samples
+from guildhall.accounting.groups import GroupCounts, compute_noise_weight, count_masking_samples
 from guildhall.accounting.skill_totals import MemberTotals
 from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.models import ModelState
@@ -27,6 +27,8 @@ from guildhall.learning.exclusion import count_tasks
 from guildhall.learning.update import compute_scale
 from guildhall.learning.verdict import PASSED, Verdict
 from guildhall.protection.collection import ShareCollector
+from guildhall.protection.noise import add_noise, compute_noise_deviation
+from guildhall.protection.noise_keys import EMPTY_KEY, create_noise_seed
 from guildhall.scoring.rules import EvaluateRules
 from guildhall.worker.passes import VisitPasses
 from guildhall.worker.plan import StepPlan
@@ -53,6 +55,7 @@ class ShardUpdates:
         # By member index.
         self.applied: dict[int, Shared[Vector]] = {}
         self._results: dict[int, FilterResult] = {}
+        self._noise_nonces: dict[int, bytes] = {}
         self._encoder_size = passes.model.encoder_parameter_count
         self._plan = plan
         self._passes = passes
@@ -82,6 +85,7 @@ class ShardUpdates:
         member = job.member
         attempt = job.attempt
         if reply := attempt.share_reply:
+            self._noise_nonces[member.index] = reply.noise_nonce
             return await self._shares.check_reply(reply, member, job.skill_totals, attempt.row_count)
         discount = self._plan.message.discounts[member.index]
         try:
@@ -93,6 +97,8 @@ class ShardUpdates:
         except InvalidInputError as error:
             logger.warning("step=%d skips member_id=%s: %s", self._plan.step, member.member_id, error)
             return Verdict(Status.SKIPPED, Reason.INVALID)
+        if attempt.session.hello.needs_noise:
+            self._add_noise(update.value, attempt, discount)
         verdict = PASSED
         if rules := member.profile.rules:
             task_counts = count_tasks(self._plan.control.manifest.model, attempt.trunk_result.tasks)
@@ -123,14 +129,24 @@ class ShardUpdates:
         for update in self.applied.values():
             np.add(self.total.value, update.value, out=self.total.value)
 
+    def _add_noise(self, update: Vector, attempt: Attempt, discount: int) -> None:
+        message, index = self._plan.message, attempt.request.member.index
+        noise = attempt.noise or create_noise_seed(EMPTY_KEY)
+        self._noise_nonces[index] = noise.nonce
+        deviation = compute_noise_deviation(
+            message.learning_rate, message.batch_size, attempt.row_count, discount
+        )
+        add_noise(update, noise.seed, message.key, index, deviation)
+
     def count_group(self) -> GroupCounts:
-        attempts = self._applied_attempts
+        attempts = [each for each in self._applied_attempts if each.session.hello.needs_noise]
         sample_counts = [each.row_count for each in attempts]
         discounts = [self._plan.message.discounts[each.request.member.index] for each in attempts]
         return GroupCounts(
-            sum(sample_counts),
+            sum(each.row_count for each in self._applied_attempts),
             count_masking_samples(self._plan.control.manifest.model, sample_counts, discounts),
-            sum(not each.session.hello.discloses_to_members for each in attempts),
+            len(attempts),
+            compute_noise_weight(sample_counts, discounts),
         )
 
     def create_entries(self, decisions: Sequence[Decision]) -> Entries:
@@ -153,6 +169,10 @@ class ShardUpdates:
         entries["sample_count"][rows] = [each.sample_count for each in attempts]
         entries["excluded_count"][rows] = [each.sample_count - each.row_count for each in attempts]
         entries["is_protected"][rows] = [each.session.hello.sends_shares for each in attempts]
+        entries["has_noise"][rows] = [each.session.hello.needs_noise for each in attempts]
+        for row in rows:
+            if nonce := self._noise_nonces.get(indexes[row]):
+                entries["noise_nonce"][row] = np.frombuffer(nonce, np.uint8)
         entries["exclusion_version"] = entries["profile_version"] * (entries["excluded_count"] > 0)
         return entries
 

@@ -17,6 +17,7 @@ from guildhall.formats.wire.agent_messages import (
     BackwardReply,
     BackwardRequest,
     ForwardReply,
+    NoiseSeed,
     ShareReply,
     VisitFailed,
     VisitIdentity,
@@ -83,6 +84,8 @@ class Attempt:
     trunk_result: Any = None
     encoder_gradient: memoryview | None = None
     share_reply: ShareReply | None = None
+    # That of the ForwardReply.
+    noise: NoiseSeed | None = None
 
 
 @dataclass(slots=True)
@@ -211,7 +214,7 @@ class Visit:
         if isinstance(reply, ShareReply):
             attempt.share_reply = reply
             return [*self._complete_attempt(attempt), *pings]
-        attempt.encoder_gradient = reply.encoder_gradient
+        attempt.encoder_gradient, attempt.noise = reply.encoder_gradient, reply.noise
         return [TrunkJob(attempt, reply), *pings]
 
     def handle_trunk_result(

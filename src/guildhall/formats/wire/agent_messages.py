@@ -11,6 +11,7 @@ from guildhall.accounting.events import SampleCount
 from guildhall.accounting.manifest import ReferenceOutput
 from guildhall.accounting.profiles import MAX_RULE_COUNT, Rules
 from guildhall.config import Endpoint, Region
+from guildhall.formats.entries import NOISE_NONCE_BYTES
 from guildhall.formats.wire.step_messages import Message, SessionKey
 
 # Long, because thousands of connections carry heartbeats and visit timers detect failures sooner.
@@ -20,6 +21,7 @@ Digest = Annotated[str, Meta(max_length=128, pattern=r"^[0-9A-Za-z:._-]*\Z")]
 Seconds = Annotated[float, Meta(ge=0, le=1e12)]
 Pem = Annotated[str, Meta(max_length=4096)]
 SealedSeed = Annotated[bytes, Meta(max_length=128)]
+NoiseNonce = Annotated[bytes, Meta(min_length=NOISE_NONCE_BYTES, max_length=NOISE_NONCE_BYTES)]
 # The ranges of the entry columns measurement and skill_gains.
 Measurement = Annotated[float, Meta(ge=-3e38, le=3e38)]
 SkillGain = Annotated[int, Meta(ge=-(1 << 63), le=(1 << 63) - 1)]
@@ -37,6 +39,13 @@ class VisitIdentity(Struct, frozen=True, array_like=True):
 class VisitKey(Struct, frozen=True, array_like=True):
     identity: VisitIdentity
     attempt: int
+
+
+class NoiseSeed(Struct, frozen=True, array_like=True):
+    """The entry records nonce. Only the node's noise key derives seed from it."""
+
+    nonce: NoiseNonce
+    seed: Annotated[bytes, Meta(min_length=32, max_length=32)]
 
 
 class Hello(Message, frozen=True):
@@ -57,6 +66,12 @@ class Hello(Message, frozen=True):
     sends_shares: bool = False
     # Empty before release 0.4.0.
     precise_output: ReferenceOutput = ()
+    # Whether the node sends a noise seed with each update that needs noise. False before release 0.4.0.
+    supports_noise: bool = False
+
+    @property
+    def needs_noise(self) -> bool:
+        return self.sends_shares or not self.discloses_to_members
 
 
 class SignedRenewal(Struct, frozen=True):
@@ -90,6 +105,8 @@ class ForwardReply(Message, frozen=True):
     trunk_gradient: memoryview | None = None
     # From the request's arrival on the host until this reply. The worker takes the rest for distance.
     busy_seconds: Seconds = 0.0
+    # Set by a node with disclosure="operator". The worker adds the noise to the update.
+    noise: NoiseSeed | None = None
 
 
 class BackwardReply(Message, frozen=True):
@@ -107,12 +124,14 @@ class ShareReply(Message, frozen=True):
     rule_index: Annotated[int, Meta(ge=0)] | None = None
     measurement: Measurement | None = None
     skill_gains: Annotated[tuple[SkillGain, ...], Meta(max_length=MAX_RULE_COUNT)] = ()
-    # Of int32: the update in fixed point, minus the mask that the seed expands to.
+    # Of int32: the update in fixed point and without its noise, minus the mask.
     share: memoryview = memoryview(b"")
-    # Only the custodian process with the request's session_key can open it.
+    # The seeds of the mask and the noise, for the custodian process with the request's session_key.
     sealed_seed: SealedSeed = b""
     # See ForwardReply.
     busy_seconds: Seconds = 0.0
+    # See NoiseSeed.
+    noise_nonce: NoiseNonce = bytes(NOISE_NONCE_BYTES)
 
 
 class VisitFailed(Message, frozen=True):
@@ -181,6 +200,8 @@ class ShareRequest(Message, frozen=True):
     probes: dict[str, EvaluatedProbe]
     # The description of the backend that evaluated them.
     backend: str
+    # Whether the custodian adds the noise. False before release 0.4.0.
+    supports_noise: bool = False
 
     @property
     def visit(self) -> VisitKey:

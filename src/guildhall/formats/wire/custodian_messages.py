@@ -16,12 +16,14 @@ class GetSessionKey(Message, frozen=True):
 
 
 class ShareContext(Struct, frozen=True, array_like=True):
-    """The node seals its seed with these values, so the custodian can rely on the worker's copy."""
+    """The node seals its seeds with these values, so the custodian can rely on the worker's copy."""
 
     member_index: int
     # See count_masking_samples and get_min_sample_count.
     masking_count: int
     min_masking_count: int
+    # In fixed-point units. The bound keeps the sum of a mask and the noise within int32.
+    noise_deviation: Annotated[float, Meta(ge=0, le=1 << 26)]
 
 
 class Basis(Struct, frozen=True):
@@ -56,14 +58,17 @@ class CheckShares(Message, frozen=True):
 class CheckedShare(Struct, frozen=True, array_like=True):
     """In fixed-point units."""
 
-    # Those of the custodian's share; see Projection.
+    # Those of the custodian's share, which is the mask plus the noise; see Projection.
     products: tuple[float, ...]
-    # The estimate for the whole update.
+    # The estimate for the whole update without its noise.
     norm: float
 
 
 class ReleaseSum(Message, frozen=True):
-    """Ends the step. Answered by the int64 sum of the masks, if member_indexes are the accepted shares'."""
+    """Ends the step. Answered by the int64 sum of the masks and the noise of member_indexes.
+
+    Those must be exactly the members whose shares were accepted.
+    """
 
     step: StepKey
     member_indexes: frozenset[int]

@@ -15,7 +15,7 @@ AGENT_PROTOCOL = WireProtocol("agent-worker", 1)
 ORCHESTRATOR_PROTOCOL = WireProtocol("orchestrator-worker", 4)
 PEER_PROTOCOL = WireProtocol("worker-worker", 4)
 # The custodian upgrades independently too.
-CUSTODIAN_PROTOCOL = WireProtocol("worker-custodian", 1)
+CUSTODIAN_PROTOCOL = WireProtocol("worker-custodian", 2)
 # Increment both with REPLICA_DIRECTORY_FORMAT, so that a replica of an earlier release receives no data.
 REPLICA_PROTOCOL = WireProtocol("replica", 4)
 GUARD_PROTOCOL = WireProtocol("etcd guard", 4)

@@ -19,7 +19,6 @@ from guildhall.accounting.records import CHECKPOINT_INTERVAL
 from guildhall.config import SyntheticSource
 from guildhall.data.batch import decode_batch
 from guildhall.errors import InvalidInputError
-from guildhall.formats.entries import count_used_samples
 from guildhall.formats.weights import decode_checkpoint, decode_weights
 from guildhall.system.limits import count_available_cores
 from guildhall.system.runtime import configure_allocator
@@ -38,6 +37,7 @@ from guildhall.testing.checks.reference_entries import (
 from guildhall.testing.checks.reference_training import (
     OptimizerStep,
     Vector64,
+    compute_applied_fraction,
     create_second_moment,
 )
 from guildhall.testing.checks.validation import (
@@ -130,9 +130,9 @@ class Recomputation:
 
     def _advance_second_moment(self, step: int, second_moment: Vector64, change: Vector64) -> Vector64:
         ledger, record, policy = self._ledger, self._ledger.steps[step], self._ledger.policies[step]
-        sample_count = count_used_samples(ledger.entries[step, ledger.is_applied[step]]).sum()
+        fraction = compute_applied_fraction(ledger.entries[step], record.batch_size)
         optimizer = OptimizerStep(policy, record.learning_rate, second_moment)
-        return optimizer.advance_second_moment(change, sample_count / max(1, record.batch_size))
+        return optimizer.advance_second_moment(change, fraction)
 
     def _compare_checkpoint(self, frame: StepFrame, version: int, expected: Vector64) -> Vector64:
         """Return the stored second moment if there is one, so that rounding errors do not accumulate."""

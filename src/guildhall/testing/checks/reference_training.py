@@ -10,7 +10,7 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS
+from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS, Entries, Status
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profiles import (
     ExcludeTask,
@@ -20,8 +20,16 @@ from guildhall.accounting.profiles import (
     MaxUpdateNorm,
     Rule,
 )
+from guildhall.accounting.records import StepRecord
+from guildhall.formats.entries import count_used_samples
+from guildhall.formats.wire.step_messages import StepKey
+from guildhall.protection.noise import expand_noise
+from guildhall.protection.noise_keys import find_noise_seed
+from guildhall.protection.shares import compute_unit
 
 Vector64 = NDArray[np.float64]
+# The variance per element of a whole batch's noise, relative to the squared learning rate.
+NOISE_VARIANCE = 0.81
 
 
 class Baseline(Protocol):
@@ -49,6 +57,7 @@ class OptimizerStep:
 
     def __init__(self, policy: TrainingPolicy, learning_rate: float, second_moment: Vector64) -> None:
         self._policy = policy
+        self._learning_rate = learning_rate
         self._second_moment = second_moment
         self._step_sizes = learning_rate / (np.sqrt(second_moment) + policy.epsilon)
 
@@ -63,10 +72,35 @@ class OptimizerStep:
             update *= max_norm / norm
         return update * (1 - discount / 1000)
 
+    def compute_noise(self, record: StepRecord, entry: np.void, noise_key: bytes) -> Vector64:
+        """Return the noise in the update of entry. Only its random numbers come from the system's code."""
+        length, seed = len(self._second_moment), find_noise_seed(noise_key, entry["noise_nonce"].tobytes())
+        if not entry["has_noise"] or seed is None:
+            # With a nonce from another key, the replay then differs from the model by the noise.
+            return np.zeros(length)
+        key = StepKey(record.epoch, record.step)
+        noise = expand_noise(seed, key, int(entry["member_index"]), length, deviation=1).astype(np.float64)
+        noise *= self._learning_rate * math.sqrt(
+            NOISE_VARIANCE * _count_noisy_samples(entry) / record.batch_size
+        )
+        unit = compute_unit(record.learning_rate, record.batch_size)
+        return np.asarray(np.rint(noise / unit) * unit) if entry["is_protected"] else noise
+
     def advance_second_moment(self, total_update: Vector64, applied_fraction: float) -> Vector64:
-        """Return the next second moment. applied_fraction is the applied share of the batch's samples."""
+        """Return the next second moment. See compute_applied_fraction."""
         rate, gradient = self._policy.second_moment_rate, total_update / self._step_sizes
         return np.asarray((1 - rate * applied_fraction) * self._second_moment + rate * gradient**2)
+
+
+def compute_applied_fraction(entries: Entries, batch_size: int) -> float:
+    """Return the applied share of the batch's samples. In a step with noise, only those with noise count."""
+    applied = entries[entries["status"] == Status.APPLIED]
+    noisy_count = sum(map(_count_noisy_samples, applied[applied["has_noise"] > 0]))
+    return (noisy_count or int(count_used_samples(applied).sum())) / max(1, batch_size)
+
+
+def _count_noisy_samples(entry: np.void) -> float:
+    return int(entry["sample_count"] - entry["excluded_count"]) * (1 - int(entry["discount"]) / 1000) ** 2
 
 
 def compute_score(update: Vector64, validation: Baseline, subset: Baseline | None) -> float:

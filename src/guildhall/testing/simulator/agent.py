@@ -71,7 +71,7 @@ class SimulatedAgent:
         """Make this a protected node. Call it before the connector runs."""
         self._is_old_release = False
         self._runner = ShareRunner(
-            get_flat_model(), self._dataset, self._runner.hello.region, 0, custodian_key
+            get_flat_model(), self._dataset, self._runner.hello.region, 0, custodian_key, model.NOISE_KEY
         )
 
     async def _serve_worker(self, endpoint: Endpoint) -> None:

@@ -25,6 +25,7 @@ SEED = 1
 FIRST_MONTH = "2027-01"
 MODEL_DIGEST = "simulated"
 CERTIFICATE_SERIAL = "1"
+NOISE_KEY = b"simulated"
 SAMPLES_PER_NODE = 1000
 SMALL_MEMBER_SAMPLE_LIMIT = 100
 TASKS = (Task("common", ("low", "high")), Task("rare", ("low", "high")))

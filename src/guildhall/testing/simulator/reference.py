@@ -23,6 +23,7 @@ from guildhall.testing.checks.reference_quotas import Integers
 from guildhall.testing.checks.reference_schedule import ReferenceSchedule
 from guildhall.testing.checks.reference_training import (
     OptimizerStep,
+    compute_applied_fraction,
     compute_learning_rate,
     compute_score,
     measure_excess,
@@ -123,9 +124,8 @@ class StepReplay:
         if record.validation_loss is not None:
             loss = model.compute_losses(weights, model.HELD_OUT_SET).mean()
             _check_close(f"the validation loss of step={record.step}", record.validation_loss, loss, 1e-9)
-        sample_counts = (applied["sample_count"] - applied["excluded_count"]).astype(int)
         self._second_moment = self._create_optimizer().advance_second_moment(
-            weights - self._weights, sample_counts.sum() / record.batch_size
+            weights - self._weights, compute_applied_fraction(entries, record.batch_size)
         )
         self._weights = weights
         used_counts = (entries["sample_count"] - entries["excluded_count"]).astype(int)
@@ -209,9 +209,9 @@ class StepReplay:
 
     def _compute_update(self, record: StepRecord, entry: np.void, samples: Batch) -> Floats:
         gradient = model.compute_gradients(self._weights, samples).sum(axis=0)
-        return self._create_optimizer().compute_update(
-            gradient, len(samples), record.batch_size, int(entry["discount"])
-        )
+        optimizer = self._create_optimizer()
+        update = optimizer.compute_update(gradient, len(samples), record.batch_size, int(entry["discount"]))
+        return update + optimizer.compute_noise(record, entry, model.NOISE_KEY)
 
     def _evaluate_rules(self, member: _Member, samples: Batch, update: Floats, margin: float) -> Status:
         task_names = [model.TASKS[index].name for index in samples.tasks]

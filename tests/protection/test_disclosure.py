@@ -13,7 +13,8 @@ from guildhall.data.batch import Batch
 from guildhall.models.factory import build_model
 from tests.experiments.test_step_recovery import SPEC
 
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="released values have no noise")
+# Without noise, each test is its own positive control.
+pytestmark = pytest.mark.parametrize("has_noise", [False, True])
 
 
 @pytest.fixture(scope="module")
@@ -26,30 +27,31 @@ def private():
     return word_recovery.load_sentences(SPEC, word_recovery.PRIVATE_SENTENCES)
 
 
-def test_steps_of_the_minimum_group_reveal_at_most_5_percent_of_unique_tokens(public, private):
+def test_steps_of_the_minimum_group_reveal_at_most_5_percent_of_unique_tokens(public, private, has_noise):
     model, generator, quota = build_model(SPEC), np.random.default_rng(0), TrainingPolicy().max_quota
     training = step_recovery.Training(model, TrainingPolicy(), public)
     # Once the model has learned the others' rows, their gradients no longer hide a new one.
     for _ in range(100):
         training.run_step(public[generator.integers(len(public), size=64)], 64)
     decode_gradient = step_recovery.create_decoder("standin", training, public, generator)
-    decoded = set()
+    decoded, noise_generator = set(), np.random.default_rng(1) if has_noise else None
     for start in range(0, 16, 2):
         own = private[start : start + 2]
         peers = public[generator.integers(len(public), size=get_min_sample_count(SPEC) - len(own))]
         batch = Batch(*map(np.concatenate, zip(astuple(own), astuple(peers), strict=True)))
-        parts = model.split_weights(training.run_step(batch, quota))
+        parts = model.split_weights(training.run_step(batch, quota, noise_generator))
         decoded |= decode_gradient(dict(zip(model.parameter_shapes, parts, strict=True)))
     unique_tokens = set(step_recovery.list_tokens(private[:16])) - set(step_recovery.list_tokens(public))
-    assert len(decoded & unique_tokens) / len(unique_tokens) <= 0.05
+    assert (len(decoded & unique_tokens) / len(unique_tokens) <= 0.05) == has_noise
 
 
-def test_fingerprints_do_not_attribute_a_known_text(public, private):
+def test_fingerprints_do_not_attribute_a_known_text(public, private, has_noise):
     training = step_recovery.Training(build_model(SPEC), TrainingPolicy(), public)
-    (following := copy.copy(training)).run_step(private[:32], quota=2)
+    noise_generator = np.random.default_rng(1) if has_noise else None
+    (following := copy.copy(training)).run_step(private[:32], 2, noise_generator)
     guesses = [
         step_recovery.guess_member(training, private[row : row + 1], following.fingerprints)
         for row in range(32)
     ]
     # With 16 members, chance gives 2 correct guesses, and more than 6 with a probability of 0.3%.
-    assert sum(guess == row // 2 for row, guess in enumerate(guesses)) <= 6
+    assert (sum(guess == row // 2 for row, guess in enumerate(guesses)) <= 6) == has_noise

@@ -1,0 +1,59 @@
+"""The Gaussian noise in the update of a node that has not consented to disclosure to members.
+
+A node, a worker and the custodian compute the same bits from one seed, because every operation is a table
+lookup or correctly rounded. See journal/bug-words-in-model-versions.md.
+"""
+
+import functools
+import hmac
+import math
+import statistics
+
+import numpy as np
+
+from guildhall.accounting.groups import NOISE_LEVEL
+from guildhall.formats.entries import DISCOUNT_SCALE
+from guildhall.formats.weights import Vector
+from guildhall.formats.wire.step_messages import StepKey
+from guildhall.protection.shares import Share, expand_key_stream, round_update
+
+_QUANTILE_COUNT = 1 << 16
+
+
+def compute_noise_deviation(learning_rate: float, batch_size: int, sample_count: int, discount: int) -> float:
+    """Return the standard deviation per element. A whole batch has NOISE_LEVEL * learning_rate."""
+    factor = NOISE_LEVEL * (1 - discount / DISCOUNT_SCALE)
+    return factor * learning_rate * math.sqrt(sample_count / batch_size)
+
+
+def expand_noise(seed: bytes, step: StepKey, member_index: int, length: int, deviation: float) -> Vector:
+    """The result is independent for each step and member_index, even if nodes repeat or share a seed."""
+    label = f"guildhall-noise-1:{step.epoch}:{step.step}:{member_index}"
+    stream = expand_key_stream(hmac.digest(seed, label.encode(), "sha256"), 2 * length)
+    noise: Vector = _get_quantiles().take(stream.view("<u2"))
+    noise *= np.float32(deviation)
+    return noise
+
+
+def expand_noise_units(seed: bytes, step: StepKey, member_index: int, length: int, deviation: float) -> Share:
+    """Return the noise of a protected update. deviation and the result are in fixed-point units."""
+    return round_update(expand_noise(seed, step, member_index, length, deviation), unit=1)
+
+
+def add_noise(
+    update: Vector, seed: bytes, step: StepKey, member_index: int, deviation: float, unit: float = 0.0
+) -> None:
+    """Add the noise to update in place. unit is the fixed-point unit of a protected update, or 0."""
+    if unit:
+        units = expand_noise_units(seed, step, member_index, len(update), deviation / unit)
+        update += units.astype(np.float32) * np.float32(unit)
+    else:
+        update += expand_noise(seed, step, member_index, len(update), deviation)
+
+
+@functools.cache
+def _get_quantiles() -> Vector:
+    """The rounding to multiples of 2**-16 removes the differences between mathematical libraries."""
+    probabilities = (np.arange(_QUANTILE_COUNT) + 0.5) / _QUANTILE_COUNT
+    quantiles = np.array(list(map(statistics.NormalDist().inv_cdf, probabilities.tolist())))
+    return np.asarray(np.rint(quantiles * 2**16) / 2**16, np.float32)
