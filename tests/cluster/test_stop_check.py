@@ -4,8 +4,25 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from guildhall.cluster import stop_check
-from guildhall.cluster.readiness import Readiness
+from guildhall.cluster.readiness import Readiness, wait_for_replicas
 from guildhall.errors import ConflictError
+from tests.support.cluster import create_test_spec, run_cluster
+from tests.support.commands import run_guildhall
+
+
+def test_down_refuses_the_replica_that_the_quorum_needs(tmp_path):
+    spec = create_test_spec(1, 1, orchestrator_count=1, worker_count=1, api_count=1)
+    with run_cluster(tmp_path, spec) as cluster:
+        assert not asyncio.run(wait_for_replicas(cluster.admin_config, cluster.list_names("ledger"), 120))
+        run_guildhall("ledger", "check-stop", "--config", cluster.get_config_path("ledger-0"))
+        run_guildhall("cluster", "down", tmp_path, "--name", "ledger-0")
+        names = ("--name", "ledger-1", "--name", "worker-0")
+        refusal = run_guildhall("host", "down", tmp_path, *names, expected_exit_code=1)
+        assert "start or repair ledger-0" in refusal.stderr
+        assert cluster.get_pid("ledger-1") and cluster.get_pid("worker-0")
+        run_guildhall("host", "down", tmp_path, *names, "--force")
+        run_guildhall("host", "down", tmp_path, "--name", "ledger-2")
+        assert not any(map(cluster.get_pid, cluster.list_names("ledger")))
 
 
 def test_replicas_of_another_release_count_as_running_while_their_etcd_members_serve(monkeypatch):
