@@ -21,6 +21,7 @@ from guildhall.learning.traversal import EncoderPass, run_local_visit, run_trunk
 from guildhall.models.flat import FlatModel
 from guildhall.transport.tls import PeerIdentity
 from guildhall.worker.actions import Send
+from guildhall.worker.fallback import FallbackLimiter
 from guildhall.worker.passes import VisitPasses
 from guildhall.worker.sessions import AgentSession, SessionRegistry
 from guildhall.worker.shard import FilterJob, Shard
@@ -41,7 +42,11 @@ def create_shard(members: Sequence[Member], cursors: Mapping[int, int], skill_to
         list(sessions.add_session(AgentSession(node.index, peer, hello)))
         member_cursors = {node.index: cursors.get(node.index, 0)}
         states.append(MemberState(member.member_id, member_cursors, skill_totals.get(member.index, {})))
-    shard = Shard(sessions, TimerSettings(min_deadline_seconds=1, max_deadline_seconds=1, sample_seconds=0))
+    shard = Shard(
+        sessions,
+        TimerSettings(min_deadline_seconds=1, max_deadline_seconds=1, sample_seconds=0),
+        FallbackLimiter(),
+    )
     shard.assign_members(states)
     return shard
 

@@ -211,3 +211,12 @@ def test_operator_resumes_without_a_majority_and_removal_ends_the_wait(run):
     assert 200 <= append_rows(run, 10) <= 232
     run.append_changes(*(events.MemberRemoved(f"member-{index}") for index in range(1, MEMBER_COUNT)))
     assert append_rows(run, 10) == 1000
+
+
+def test_rare_visits_to_a_small_node_do_not_prevent_the_pause(run):
+    for _ in range(10):
+        set_reasons(run, Reason.SMALL_NODES, 1)
+        train_steps(run, 150)
+        set_reasons(run, Reason.SMALL_NODES, 0)
+        train_steps(run, 1)
+    assert run.pause_reason and run.version < 600

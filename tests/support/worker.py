@@ -14,6 +14,7 @@ from guildhall.transport.tls import PeerIdentity
 from guildhall.worker.actions import Send
 from guildhall.worker.admission import AgentAdmission
 from guildhall.worker.core import WorkerCore
+from guildhall.worker.fallback import FallbackLimiter
 from guildhall.worker.plan import StepPlan
 from guildhall.worker.sessions import AgentSession, SessionRegistry
 from guildhall.worker.shard import FilterJob, Shard
@@ -62,7 +63,8 @@ class WorkerHarness:
         self.timer_settings = TimerSettings(1.0, 10.0, sample_seconds)
         self.admission = AgentAdmission(self.sessions, [], "model", (), ())
         self.core = WorkerCore(self.sessions, self.admission, "backend", "domain")
-        self.shard = Shard(self.sessions, self.timer_settings)
+        self.fallback_limiter = FallbackLimiter()
+        self.shard = Shard(self.sessions, self.timer_settings, self.fallback_limiter)
         self.now = 0.0
         self.step = -1
         self.reply_count = 1

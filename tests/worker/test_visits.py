@@ -115,7 +115,7 @@ def test_reply_of_an_aborted_epoch_does_not_join_the_repeated_step(worker):
     worker.start_step()
     aborted_reply = worker.unanswered.pop()
     worker.core.start_epoch("successor", StartEpoch(2, worker.core.control))
-    worker.shard = Shard(worker.sessions, worker.timer_settings)
+    worker.shard = Shard(worker.sessions, worker.timer_settings, worker.fallback_limiter)
     worker.assign_members(MEMBER_IDS)
     worker.step -= 1
     worker.start_step()

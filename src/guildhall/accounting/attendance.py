@@ -28,7 +28,9 @@ _IS_FAILURE = _create_reason_table(
     (Reason.LATE, Reason.SLOW_NODES, Reason.NODE_ERROR, Reason.RULE_ERROR, Reason.SMALL_GROUP)
 )
 # Such an entry neither begins nor ends an absence.
-_IS_UNSCHEDULED = _create_reason_table((Reason.NOT_DUE, Reason.PROFILE_COST, Reason.MODEL_CHANGE))
+_IS_UNSCHEDULED = _create_reason_table(
+    (Reason.NOT_DUE, Reason.PROFILE_COST, Reason.SMALL_NODES, Reason.MODEL_CHANGE)
+)
 _IS_ABSTENTION = _create_reason_table((Reason.DENY_ALL, Reason.NO_DATA))
 
 

@@ -58,6 +58,7 @@ class Reason(enum.IntEnum):
     UNREVIEWED = 21
     MODEL_CHANGE = 22
     NO_CUSTODIAN = 23
+    SMALL_NODES = 24
 
 
 SKIP_REASONS = frozenset(
@@ -78,5 +79,6 @@ SKIP_REASONS = frozenset(
         Reason.UNREVIEWED,
         Reason.MODEL_CHANGE,
         Reason.NO_CUSTODIAN,
+        Reason.SMALL_NODES,
     }
 )

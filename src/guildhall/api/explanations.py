@@ -11,8 +11,9 @@ from guildhall.schemas.pay_schemas import Cause, Explanation, Standing, describe
 from guildhall.transport.certificates import get_serial_expiry
 
 SKIP_CAUSES = {
-    "absent": "no node was connected, or only nodes with few of your rows. Start each agent, or run "
-    "`guildhall node preflight` on its machine.",
+    "absent": "no node was connected. Start each agent, or run `guildhall node preflight` on its machine.",
+    "small_nodes": "its usable nodes have too few rows to supply its whole quota. Check that its larger "
+    "nodes are running and answer in time.",
     "late": "no node answered the visit in time. Check the nodes' load and network connection.",
     "unresponsive": "its nodes have not answered in time since they missed a visit. Check their load and "
     "network connection.",

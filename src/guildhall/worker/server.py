@@ -30,6 +30,7 @@ from guildhall.worker.actions import Reject, Send
 from guildhall.worker.admission import AgentAdmission
 from guildhall.worker.certificates import LINGER_SECONDS, CertificateGuard
 from guildhall.worker.core import WorkerCore
+from guildhall.worker.fallback import FallbackLimiter
 from guildhall.worker.passes import VisitPasses
 from guildhall.worker.sessions import AgentSession, SessionRegistry
 from guildhall.worker.timers import TimerSettings
@@ -78,6 +79,7 @@ class WorkerServer:
                 config.max_deadline_seconds,
                 SECONDS_PER_MULTIPLICATION * scoring.sample_multiplication_count,
             ),
+            fallback_limiter=FallbackLimiter(),
             peers=PeerNetwork(config.name, config.topology, client_context, self._handle_link_change),
             models=ModelStore(replicas),
             scoring=scoring,

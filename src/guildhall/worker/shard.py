@@ -48,10 +48,12 @@ ShardAction = VisitAction | FilterJob
 
 
 class Shard:
-    def __init__(self, sessions: SessionRegistry, timer_settings: TimerSettings) -> None:
+    def __init__(
+        self, sessions: SessionRegistry, timer_settings: TimerSettings, fallback_limiter: FallbackLimiter
+    ) -> None:
         self._sessions = sessions
         self._timer_settings = timer_settings
-        self._fallback_limiter = FallbackLimiter()
+        self._fallback_limiter = fallback_limiter
         # The state that a member's entries advance, by member_id.
         self._cursors: dict[str, dict[int, int]] = {}
         self._skill_totals: dict[str, MemberTotals] = {}
@@ -98,11 +100,10 @@ class Shard:
 
     def start_visit(self, member: Member, now: float) -> list[ShardAction]:
         request = create_visit_request(self._plan, member)
-        admit_fallback = functools.partial(
-            self._fallback_limiter.admit_visit, self._plan.control, member, request.quota
-        )
+        self._fallback_limiter.drain_buckets(self._plan.control, member, request.quota)
+        has_capacity = functools.partial(self._fallback_limiter.has_capacity, member)
         cursors = self._cursors[member.member_id]
-        visit = Visit(request, self._compute_timers(request), self._sessions, cursors, admit_fallback)
+        visit = Visit(request, self._compute_timers(request), self._sessions, cursors, has_capacity)
         self._running_visits[member.member_id] = visit
         return self._advance_visit(visit, visit.start_visit(now), now)
 
@@ -183,6 +184,7 @@ class Shard:
             decision.visit_seconds = now - visit.start_time
         if attempt:
             self._cursors[member.member_id][attempt.node.index] = attempt.sample_start + attempt.sample_count
+            self._fallback_limiter.record_visit(member, attempt.candidates, attempt.sample_count)
             if not self._timer_settings.is_measured:
                 self._measure_first_step(decision.visit_seconds)
         if attempt and visit.skip_reason is None:

@@ -30,6 +30,7 @@ from guildhall.scoring.service import ScoringService
 from guildhall.system.computation_runner import ComputationRunner
 from guildhall.worker.collection import GradientCollector
 from guildhall.worker.coordination import BASELINE, MODEL, PROBE, SHARD_SUM, HostCoordinator, ShardSum
+from guildhall.worker.fallback import FallbackLimiter
 from guildhall.worker.passes import VisitPasses
 from guildhall.worker.plan import StepPlan
 from guildhall.worker.sessions import SessionRegistry
@@ -47,6 +48,7 @@ class Components:
 
     sessions: SessionRegistry
     timer_settings: TimerSettings
+    fallback_limiter: FallbackLimiter
     peers: PeerNetwork
     models: ModelStore
     scoring: ScoringService
@@ -65,7 +67,7 @@ class EpochTrainer:
         components: Components,
         send_to_leader: Callable[[messages.Message], None],
     ) -> None:
-        self.shard = Shard(components.sessions, components.timer_settings)
+        self.shard = Shard(components.sessions, components.timer_settings, components.fallback_limiter)
         self._epoch = epoch
         self._components = components
         self._send_to_leader = send_to_leader

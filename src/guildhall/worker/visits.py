@@ -73,6 +73,8 @@ class Attempt:
     is_local: bool
     # Of the unanswered request; infinite while the worker runs the trunk.
     request_time: float
+    # The nodes among which node was chosen; see FallbackLimiter.
+    candidates: Sequence[Node] = ()
     reply_type: type[ForwardReply | BackwardReply | ShareReply] = ForwardReply
     is_hedged: bool = False
     ping_time: float = 0.0
@@ -104,6 +106,7 @@ class TrunkJob:
 
 
 VisitAction = Send | RequestForward | TrunkJob
+Choices = list[tuple[Node, AgentSession]]
 
 
 def create_visit_request(plan: StepPlan, member: Member) -> VisitRequest:
@@ -133,8 +136,8 @@ def _awaits_pong(attempt: Attempt) -> bool:
 class Visit:
     """Once is_finished, it has a gradient in completed_attempt, or else a skip_reason.
 
-    cursors has the first unused sample of each node, by node index. If some nodes are unusable,
-    admit_fallback returns whether the given others may supply this visit.
+    cursors has the first unused sample of each node, by node index. has_capacity returns whether the given
+    nodes may supply this visit without the member's others.
     """
 
     def __init__(
@@ -143,7 +146,7 @@ class Visit:
         timers: Timers,
         sessions: SessionRegistry,
         cursors: Mapping[int, int],
-        admit_fallback: Callable[[Sequence[Node]], bool],
+        has_capacity: Callable[[Sequence[Node]], bool],
     ) -> None:
         self.request = request
         self.timers = timers
@@ -157,9 +160,7 @@ class Visit:
         visit_index = request.identity.step // request.period + request.member.index
         self._order_index, self._index_in_order = divmod(visit_index, VISITS_PER_ORDER)
         self._untried_nodes = order_nodes(request.node_order_seed, self._order_index, request.member)
-        self._node_count = len(self._untried_nodes)
-        self._admit_fallback = admit_fallback
-        self._is_fallback_admitted: bool | None = None
+        self._has_capacity = has_capacity
         self._attempts: list[Attempt] = []
         self._attempt_count = 0
 
@@ -170,10 +171,8 @@ class Visit:
     def start_visit(self, now: float) -> list[VisitAction]:
         self.start_time = now
         actions = self._start_attempt(Reason.ABSENT, now)
-        if (
-            self.skip_reason
-            and self._is_fallback_admitted is not False
-            and (sessions := list(filter(None, map(self._find_session, self._untried_nodes))))
+        if self.skip_reason == Reason.ABSENT and (
+            sessions := list(filter(None, map(self._find_session, self._untried_nodes)))
         ):
             self.skip_reason = min(map(self._find_exclusion_reason, sessions)) or Reason.UNRESPONSIVE
         if self._index_in_order == VISITS_PER_ORDER - PING_AHEAD_VISIT_COUNT:
@@ -315,12 +314,17 @@ class Visit:
 
     def _start_attempt(self, skip_reason: Reason, now: float) -> list[VisitAction]:
         """Visit the next node. With no node left and no attempt running, skip the member for skip_reason."""
-        choice, pings = self._choose_node(now)
-        if choice is None:
+        choices = self._list_usable_nodes()
+        preferred_choices, pings = self._filter_preferred_nodes(choices, now)
+        for candidates in preferred_choices, choices:
+            if candidates and self._has_capacity(nodes := [node for node, _ in candidates]):
+                break
+        else:
             if not self._attempts:
-                self.skip_reason = skip_reason
+                is_limited = choices and skip_reason == Reason.ABSENT
+                self.skip_reason = Reason.SMALL_NODES if is_limited else skip_reason
             return pings
-        node, session = choice
+        node, session = candidates[0]
         request = self.request
         attempt = Attempt(
             request=request,
@@ -333,6 +337,7 @@ class Visit:
             or session.hello.sends_shares
             or (request.prefers_local_visit and session.hello.can_run_trunk),
             request_time=now,
+            candidates=nodes,
             reply_type=ShareReply if session.hello.sends_shares else ForwardReply,
         )
         self._untried_nodes.remove(node)
@@ -340,34 +345,29 @@ class Visit:
         self._attempt_count += 1
         return [RequestForward(attempt), *pings]
 
-    def _choose_node(self, now: float) -> tuple[tuple[Node, AgentSession] | None, list[VisitAction]]:
-        """Return the first untried node that answers promptly, or else the least slow usable one.
-
-        Also return pings to the slow nodes that precede it, so that they are used again once they recover.
-        """
-        choices = [
+    def _list_usable_nodes(self) -> Choices:
+        return [
             (node, session)
             for node in self._untried_nodes
             if (session := self._find_session(node))
             and not session.has_failed
             and not self._find_exclusion_reason(session)
         ]
-        if (
-            choices
-            and self._is_fallback_admitted is None
-            and len(choices) + len(self._attempts) < self._node_count
-        ):
-            usable_nodes = [node for node, _ in choices] + [attempt.node for attempt in self._attempts]
-            self._is_fallback_admitted = self._admit_fallback(usable_nodes)
-        if self._is_fallback_admitted is False:
-            return None, []
+
+    def _filter_preferred_nodes(self, choices: Choices, now: float) -> tuple[Choices, list[VisitAction]]:
+        """Return the choices that answer promptly, or else the least slow ones.
+
+        Also return pings to the slow nodes that precede them, so that they are used again once they recover.
+        """
         if self.request.prefers_shares:
             choices = [choice for choice in choices if choice[1].hello.sends_shares] or choices
         least_seconds = min((session.ping_seconds for _, session in choices), default=0.0)
         limit_seconds = min(self.timers.hedge_seconds, least_seconds + self.timers.tolerance_seconds)
+        preferred_choices: Choices = []
         pings: list[VisitAction] = []
         for node, session in choices:
-            if session.ping_seconds <= limit_seconds:
-                return (node, session), pings
-            pings += session.send_due_ping(now)
-        return min(choices, key=lambda choice: choice[1].ping_seconds, default=None), pings
+            if session.ping_seconds <= max(limit_seconds, least_seconds):
+                preferred_choices.append((node, session))
+            if not preferred_choices or least_seconds > limit_seconds:
+                pings += session.send_due_ping(now)
+        return preferred_choices, pings

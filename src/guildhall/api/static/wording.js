@@ -20,6 +20,7 @@ const formatSkill = ({ skill }) => (skill === undefined ? "a skill" : `the skill
 
 export const SKIP_CAUSES = {
   absent: "No node was connected.",
+  small_nodes: "The larger nodes were unusable, and the others have too few rows to be visited in every step.",
   late: "No node answered the visit in time.",
   unresponsive: "No node has answered in time since it missed a visit.",
   slow_nodes: "The nodes compute too slowly, or their network delays vary too much, to be visited in every step.",
