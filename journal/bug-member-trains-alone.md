@@ -11,11 +11,12 @@ members were unknown before the first convergence, and a model change forgot the
 
 **Fix.** `Progress.quorum_version` is the version at which training would have paused without the members' changes and returns.
 Every later step needs a majority, until the model improves or the operator resumes training. The first step's timeouts reveal silent
-agents, so only the steps in flight commit. `Attendance.outage` tells which members went missing together. They count toward that
-majority for 14 days, and those that had left before do not.
+agents, so only the steps in flight commit. `Attendance.outage_step` tells which members went missing together. They count toward that
+majority until two months have ended, and those that had left before do not.
 
 **Rejected.** Requiring nine tenths in every step would let one restart stop a small cooperative. Ending every wait after a timeout
 would let a member train alone in any long pause, so the operator decides about members that took part until a pause.
+A timeout of 14 days depended on the leader's clock alone, so the calendar replaced it.
 Pinging idle agents shortens the time in which a silent one counts as connected, but cannot remove it.
 
 **Limit.** Absent members never stop a model that improves, and its plateau runs to the end. A member that is alone in those steps

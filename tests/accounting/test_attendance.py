@@ -3,8 +3,9 @@
 import pytest
 
 from guildhall.accounting import events
-from guildhall.accounting.attendance import MAX_FAILURE_COUNT, OUTAGE_TIMEOUT_SECONDS
+from guildhall.accounting.attendance import MAX_FAILURE_COUNT
 from guildhall.accounting.entries import Reason, Status, create_entries, encode_entries
+from guildhall.accounting.months import Month
 from tests.accounting.test_progress import MEMBER_ID, Run, compute_improving_loss, compute_overfitting_loss
 
 MEMBER_COUNT = 10
@@ -25,6 +26,13 @@ def train_steps(run, max_step_count=20_000):
     version = run.version
     run.train_until(version + max_step_count, compute_overfitting_loss, compute_overfitting_loss)
     return run.version - version
+
+
+def end_months(run, month_count):
+    run.months = [
+        Month("2027-01", 0),
+        *(Month(f"2027-0{2 + index}", run.version) for index in range(month_count)),
+    ]
 
 
 def create_run():
@@ -163,8 +171,8 @@ def test_first_member_after_new_held_out_samples_cannot_resume_alone(run):
     train_steps(run)
     run.append_changes(events.HeldOutSetReplaced("1" * 64), events.PauseChanged(False))
     set_reasons(run, Reason.ABSENT, 9)
-    run.timestamp -= OUTAGE_TIMEOUT_SECONDS
     train_steps(run)
+    end_months(run, 2)
     assert append_rows(run, 3) == 0
 
 
@@ -189,11 +197,11 @@ def test_return_from_an_outage_does_not_await_members_that_had_left_before_it(ru
 def test_members_that_never_return_from_an_outage_are_awaited_until_the_timeout(
     run, missing_count, has_timed_out
 ):
-    run.timestamp -= OUTAGE_TIMEOUT_SECONDS * has_timed_out
     set_reasons(run, Reason.NONE, 0)
     train_steps(run, 50)
     set_reasons(run, Reason.UNCONFIRMED, 9)
     solitary_count = train_steps(run)
+    end_months(run, 1 + has_timed_out)
     set_reasons(run, Reason.UNCONFIRMED, missing_count)
     if missing_count == 9:
         assert append_rows(run, 3) == 300 * has_timed_out
@@ -220,3 +228,51 @@ def test_rare_visits_to_a_small_node_do_not_prevent_the_pause(run):
         set_reasons(run, Reason.SMALL_NODES, 0)
         train_steps(run, 1)
     assert run.pause_reason and run.version < 600
+
+
+def test_members_that_enroll_their_revoked_nodes_again_catch_up_together(run):
+    def set_serials(indexes, serials):
+        for member in (run.control.members[f"member-{index}"] for index in indexes):
+            run.append_changes(
+                *(events.NodeEnrolled(member.member_id, each, serials) for each in member.nodes)
+            )
+
+    set_reasons(run, Reason.NONE, 0)
+    train_steps(run, 50)
+    set_serials(range(1, 10), ())
+    set_reasons(run, Reason.NO_DATA, 9)
+    solitary_count = train_steps(run)
+    set_serials(range(1, 7), ("new",))
+    set_reasons(run, Reason.NO_DATA, 3)
+    assert append_rows(run, 1) == 0
+    set_serials(range(7, 10), ("new",))
+    set_reasons(run, Reason.NO_DATA, 0)
+    assert train_steps(run) >= 9 * solitary_count
+
+
+def test_members_that_never_had_data_cause_no_outage(run):
+    run.append_changes(*(events.MemberAdmitted(f"joiner-{index}") for index in range(MEMBER_COUNT)))
+    entries = create_entries(2 * MEMBER_COUNT)
+    entries["member_index"], entries["reason"][MEMBER_COUNT:] = range(len(entries)), Reason.NO_DATA
+    run.entries = encode_entries(entries)
+    train_steps(run, 1)
+    assert not run.progress.attendance.absences
+
+
+@pytest.mark.parametrize("earlier_count", [0, 100])
+def test_catch_up_outlasts_new_held_out_samples(run, earlier_count):
+    set_reasons(run, Reason.ABSENT, 9)
+    solitary_count = train_steps(run)
+    set_reasons(run, Reason.ABSENT, 0)
+    train_steps(run, earlier_count)
+    run.append_changes(events.HeldOutSetReplaced("1" * 64))
+    assert earlier_count + train_steps(run) >= 9 * solitary_count
+
+
+def test_connected_members_catch_up_when_they_regain_their_minimum_group(run):
+    set_reasons(run, Reason.SMALL_GROUP, 9)
+    run.lacks_group, run.is_ready = ~run.is_ready, run.is_ready | True
+    solitary_count = train_steps(run)
+    set_reasons(run, Reason.SMALL_GROUP, 0)
+    run.lacks_group[:] = False
+    assert train_steps(run) >= 9 * solitary_count

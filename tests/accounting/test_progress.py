@@ -1,7 +1,6 @@
 """The best version and the pause on convergence, on loss curves whose right answer is known."""
 
 import math
-import time
 
 import numpy as np
 import pytest
@@ -39,11 +38,12 @@ class Run:
         self.control = self.committed_control = replace(control, manifest=manifest, skills=skills)
         self.progress, self.version, self._pending_events = Progress(), 0, []
         self.is_ready, self.entries = np.zeros(0, bool), GENESIS.entries
-        self.timestamp = time.time()
+        self.lacks_group, self.months = np.False_, []
 
     @property
     def pause_reason(self):
-        return describe_convergence(self.progress, self.control, self.is_ready)
+        can_contribute = self.is_ready & ~self.lacks_group
+        return describe_convergence(self.progress, self.control, self.is_ready, can_contribute, self.months)
 
     def append_changes(self, *changes):
         log = [events.Event(*each) for each in enumerate(changes, self.control.sequence + 1)]
@@ -62,7 +62,6 @@ class Run:
             record = replace(
                 GENESIS,
                 step=self.version,
-                timestamp=self.timestamp,
                 events=tuple(self._pending_events),
                 task_losses=losses,
                 entries=self.entries,

@@ -1,20 +1,21 @@
 """Which members miss steps against their will. A plateau without them says nothing of their data. No I/O."""
 
-import time
 from collections.abc import Iterable
 
 import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from guildhall.accounting.control import ControlState
 from guildhall.accounting.entries import Entries, Reason, Status
+from guildhall.accounting.months import Month
 
 # A member that returns after missing this many steps, half of the shortest plateau, resumes training.
 LONG_ABSENCE_STEP_COUNT = 100
 # A connected member that fails in this many steps after the convergence no longer delays the pause.
 MAX_FAILURE_COUNT = 32
-# Once most members have been missing for this long, they may have left for good.
-OUTAGE_TIMEOUT_SECONDS = 14 * 86_400
+# Once most members have been missing at this many ends of months, they may have left for good.
+OUTAGE_TIMEOUT_MONTH_COUNT = 2
 
 
 def _create_reason_table(reasons: Iterable[Reason]) -> NDArray[np.bool_]:
@@ -43,24 +44,24 @@ class Absence(Struct, frozen=True, array_like=True):
         return model_version - self.first_step >= LONG_ABSENCE_STEP_COUNT
 
 
-class Outage(Struct, frozen=True, array_like=True):
-    """Consecutive steps that at least half of the members missed. timestamp is that of first_step."""
-
-    first_step: int
-    timestamp: float
-
-
 class Attendance(Struct, frozen=True):
     # By member index.
     absences: dict[int, Absence] = {}
     # The steps with an applied update since most members last took part.
     minority_step_count: int = 0
-    # None if most members took part in the last step.
-    outage: Outage | None = None
+    # The first of the consecutive steps, up to the last one, that at least half of the members missed.
+    outage_step: int | None = None
 
-    def add_entries(self, step: int, timestamp: float, entries: Entries, has_converged: bool) -> "Attendance":
+    def add_entries(
+        self, step: int, control: ControlState, entries: Entries, has_converged: bool
+    ) -> "Attendance":
         indexes, reasons = entries["member_index"], entries["reason"]
         is_missed = _IS_UNAVAILABLE[reasons] | _IS_FAILURE[reasons]
+        if len(empty_rows := np.flatnonzero(reasons == Reason.NO_DATA)):
+            members = list(control.members.values())
+            is_missed[empty_rows] = [
+                members[index].has_reported_data for index in indexes[empty_rows].tolist()
+            ]
         if self.absences:
             is_missed |= _IS_UNSCHEDULED[reasons] & np.isin(indexes, list(self.absences))
         absences = {}
@@ -70,23 +71,25 @@ class Attendance(Struct, frozen=True):
             absences[index] = Absence(
                 absence.first_step, absence.failure_count + has_failed if has_converged else 0
             )
-        minority_step_count, outage = 0, None
-        if absences and 2 * len(absences) >= np.count_nonzero(~_IS_ABSTENTION[reasons]):
+        minority_step_count, outage_step = 0, None
+        if absences and 2 * len(absences) >= np.count_nonzero(is_missed | ~_IS_ABSTENTION[reasons]):
             minority_step_count = self.minority_step_count + bool((entries["status"] == Status.APPLIED).any())
-            outage = self.outage or Outage(step, timestamp)
+            outage_step = step if self.outage_step is None else self.outage_step
         # Replicas hold hundreds of consecutive states, which then share the table.
         absences = self.absences if absences == self.absences else absences
-        return Attendance(absences, minority_step_count, outage)
+        return Attendance(absences, minority_step_count, outage_step)
 
-    def has_outage_timed_out(self) -> bool:
-        """Reads this process's clock, so the replay of records must not depend on the result."""
-        return self.outage is not None and time.time() - self.outage.timestamp >= OUTAGE_TIMEOUT_SECONDS
+    def has_outage_timed_out(self, months: Iterable[Month]) -> bool:
+        """The calendar measures the outage, because it follows a majority of the replicas' clocks."""
+        if (outage_step := self.outage_step) is None:
+            return False
+        return sum(month.start_step > outage_step for month in months) >= OUTAGE_TIMEOUT_MONTH_COUNT
 
     def list_outage_members(self) -> set[int]:
         """Return the indexes of the members that miss the outage, but had no long absence before it."""
-        if (outage := self.outage) is None:
+        if self.outage_step is None:
             return set()
-        return {index for index, absence in self.absences.items() if not absence.is_long(outage.first_step)}
+        return {index for index, absence in self.absences.items() if not absence.is_long(self.outage_step)}
 
     def list_present_members(self, entries: Entries) -> set[int]:
         """Return the indexes of the members that take part, including those that are not due."""

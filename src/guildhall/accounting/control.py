@@ -72,6 +72,11 @@ class Member(Struct, frozen=True, array_like=True):
         reported_count = sum(node.sample_count for node in self.nodes.values() if node.certificate_serials)
         return min(reported_count, self.max_sample_count or reported_count)
 
+    @property
+    def has_reported_data(self) -> bool:
+        """Whether a node has had samples, even if it is revoked or empty now."""
+        return any(node.sample_count or node.earlier_reports for node in self.nodes.values())
+
     def get_node(self, node_id: str) -> Node:
         if node_id not in self.nodes:
             raise NotFoundError(f"member_id={self.member_id!r} has no node_id={node_id!r}")

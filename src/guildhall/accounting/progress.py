@@ -4,6 +4,7 @@ Replicas and the leader derive it from committed records alone, so a failover or
 """
 
 import math
+from collections.abc import Iterable
 from fractions import Fraction
 
 import numpy as np
@@ -17,6 +18,7 @@ from guildhall.accounting.best_version import BestVersion, compute_untrained_los
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.convergence import MIN_PLATEAU_STEP_COUNT, Convergence
 from guildhall.accounting.entries import Reason
+from guildhall.accounting.months import Month
 from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxSkillLoss
 from guildhall.accounting.records import StepRecord
 from guildhall.accounting.validation_draw import get_held_out_samples
@@ -50,6 +52,8 @@ class Progress(Struct, frozen=True, kw_only=True):
     # The model version at which training would have paused without the members' changes and returns. Each
     # later step needs a majority of the members. A new best version or the operator's resumption clears it.
     quorum_version: int | None = None
+    # The model version up to which returning members catch up. It outlasts a reset of convergence.
+    catch_up_version: int = 0
 
     @property
     def retained_versions(self) -> frozenset[int]:
@@ -89,7 +93,7 @@ def advance_progress(
             progress, control_sequence=control.sequence, resume_sequence=control.resume_sequence
         )
     if record.format_version >= 4:
-        progress = _record_attendance(progress, record)
+        progress = _record_attendance(progress, control, record)
     if not (losses := record.task_losses):
         return progress
     version = record.model_version
@@ -99,7 +103,9 @@ def advance_progress(
             # After a replacement of the samples or a model change, the first losses are already trained ones.
             first_losses = tuple(map(max, losses, compute_untrained_losses(control.manifest.model)))
         best = BestVersion(version, losses, first_losses)
-        convergence = Convergence.create_initial(version, losses)
+        convergence = Convergence.create_initial(version, losses).extend_training(
+            version, progress.catch_up_version - version
+        )
     else:
         best = progress.best.add_measurement(version, losses)
         convergence = progress.convergence.add_measurement(version, losses)
@@ -110,14 +116,17 @@ def advance_progress(
     return replace(progress, best=best, convergence=convergence)
 
 
-def _record_attendance(progress: Progress, record: StepRecord) -> Progress:
+def _record_attendance(progress: Progress, control: ControlState, record: StepRecord) -> Progress:
     entries, previous, convergence = decode_entries(record.entries), progress.attendance, progress.convergence
     has_converged = bool(convergence and convergence.has_converged)
-    attendance = previous.add_entries(record.step, record.timestamp, entries, has_converged)
+    attendance = previous.add_entries(record.step, control, entries, has_converged)
     if attendance.has_returned_member(previous, record.step, entries):
         missed_step_count = 0 if attendance.minority_step_count else previous.minority_step_count
         step_count = min(CATCH_UP_FACTOR * missed_step_count, MAX_CATCH_UP_STEP_COUNT)
         progress = _resume_training(progress, record, max(MIN_PLATEAU_STEP_COUNT, step_count))
+        progress = replace(
+            progress, catch_up_version=max(progress.catch_up_version, record.step + step_count)
+        )
     return replace(progress, attendance=attendance)
 
 
@@ -147,11 +156,16 @@ def _list_active_members(progress: Progress, record: StepRecord) -> tuple[int, .
 
 
 def describe_convergence(
-    progress: Progress, control: ControlState, is_ready: NDArray[np.bool_]
+    progress: Progress,
+    control: ControlState,
+    is_ready: NDArray[np.bool_],
+    can_contribute: NDArray[np.bool_],
+    months: Iterable[Month],
 ) -> str | None:
     """Return why no step should begin, or None. control includes the pending events.
 
-    is_ready has whether a node of the member is connected, by member index. It may omit the last members.
+    is_ready has whether a node of the member is connected, and can_contribute whether it also has any minimum
+    group that it needs. Both are by member index, and may omit the last members.
     """
     if not (progress.best and progress.convergence and progress.can_be_paused(control)):
         return None
@@ -163,19 +177,17 @@ def describe_convergence(
         set(np.flatnonzero(is_ready).tolist()),
         set(progress.active_member_indexes),
     )
-    has_timed_out = attendance.has_outage_timed_out()
+    has_timed_out = attendance.has_outage_timed_out(months)
     outage_indexes = set() if has_timed_out else attendance.list_outage_members()
     # A member that has missed every step of the ledger delays no other member's change.
     quorum_indexes = {index for index in outage_indexes if attendance.absences[index].first_step}
     pending_count = control.sequence - progress.control_sequence
-    if progress.has_converged(control) and pending_count < MAX_PENDING_EVENTS_IN_PAUSE:
-        if attendance.list_awaited_members(version).isdisjoint(ready_indexes):
-            return (
-                f"{cause}; training resumes when data or a task is added, or with `guildhall training resume`"
-            )
+    if attendance.list_awaited_members(version).intersection(np.flatnonzero(can_contribute).tolist()):
         # Otherwise each member that returns would add steps that most members miss.
         active_indexes |= outage_indexes
-    eligible_indexes = _list_eligible_members(control)
+    elif progress.has_converged(control) and pending_count < MAX_PENDING_EVENTS_IN_PAUSE:
+        return f"{cause}; training resumes when data or a task is added, or with `guildhall training resume`"
+    eligible_indexes = _list_eligible_members(control, outage_indexes)
     quorum_indexes = (quorum_indexes | active_indexes | ready_indexes) & eligible_indexes
     missing_count = len(quorum_indexes) // 2 + bool(quorum_indexes) - len(quorum_indexes & ready_indexes)
     if has_converged and not has_timed_out:
@@ -190,12 +202,12 @@ def describe_convergence(
     return None
 
 
-def _list_eligible_members(control: ControlState) -> set[int]:
-    """Return the indexes of the members that have data and allow training on it."""
+def _list_eligible_members(control: ControlState, outage_indexes: set[int]) -> set[int]:
+    """Return the indexes of the members that allow training, and have data or lost it in the outage."""
     return {
         member.index
         for member in control.list_enrolled_members()
-        if member.sample_count and DenyAll() not in member.profile.rules
+        if (member.sample_count or member.index in outage_indexes) and DenyAll() not in member.profile.rules
     }
 
 
@@ -208,6 +220,7 @@ def _apply_events(
             earlier_best_versions=tuple(sorted(progress.retained_versions)),
             active_member_indexes=progress.active_member_indexes if record.format_version >= 4 else (),
             attendance=progress.attendance,
+            catch_up_version=progress.catch_up_version,
         )
     if control.resume_sequence != progress.resume_sequence:
         progress = _resume_training(progress, record, MIN_PLATEAU_STEP_COUNT)

@@ -41,7 +41,7 @@ class StepRecord(Struct, frozen=True, kw_only=True):
     control_sequence: int
     # The events after the parent record's control_sequence, up to this record's.
     events: tuple[Event, ...]
-    # Unix time on the orchestrator's clock. No check or amount depends on it.
+    # Unix time on the orchestrator's clock, for display only.
     timestamp: float
     # The largest lag of the entries, which is 0 from format version 3 on.
     staleness: int = 0

@@ -97,9 +97,7 @@ class EpochRunner:
         return self._pipeline.get_warm_up()
 
     def get_pause_reason(self, now: float) -> str | None:
-        membership, progress = self.membership, self._pipeline.committed.progress
-        convergence = describe_convergence(progress, membership.control, membership.is_ready)
-        return membership.get_pause_reason(now) or convergence
+        return self.membership.get_pause_reason(now) or self._pipeline.describe_convergence()
 
     def handle_connect(self, name: str) -> None:
         self._connections.send_messages(self.membership.initialize_workers([name]))
@@ -203,6 +201,7 @@ class EpochRunner:
         metadata, statuses = self._components.metadata, self._connections.pool.statuses
         while True:
             await asyncio.sleep(CONTROL_INTERVAL_SECONDS)
+            await self._update_months()
             changes = {
                 (change.member_id, change.node_id): change
                 for status in statuses.values()
@@ -220,6 +219,12 @@ class EpochRunner:
                     await asyncio.gather(
                         *(self._append_data_change(each, is_step_due) for each in new_changes)
                     )
+
+    async def _update_months(self) -> None:
+        progress = self._pipeline.committed.progress
+        if progress.attendance.outage_step is not None and progress.can_be_paused(self.membership.control):
+            with contextlib.suppress(UnavailableError):
+                self._pipeline.months = (await self._components.metadata.read_view()).months
 
     async def _revoke_replaced_node(self, member_id: str, node_id: str, serial: str) -> None:
         """Revoke the certificates that a restore has revived, although serial has succeeded them."""
@@ -241,7 +246,10 @@ class EpochRunner:
         connected_ids = changed_member_ids.union(*(status.ready_member_ids for status in statuses))
         is_connected = np.array([member_id in connected_ids for member_id in control.members], bool)
         progress = self._pipeline.committed.progress
-        return not (control.pause_reason or describe_convergence(progress, control, is_connected))
+        return not (
+            control.pause_reason
+            or describe_convergence(progress, control, is_connected, is_connected, self._pipeline.months)
+        )
 
     async def _append_data_change(self, change: NodeDataChanged, is_step_due: bool) -> None:
         """Only a step makes room for further events, and it needs nodes whose data is recorded."""

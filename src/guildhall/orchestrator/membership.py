@@ -58,7 +58,8 @@ class Membership:
         self.is_ready = np.zeros(0, bool)
         # The quota of allocation, or 0 if no step visits the member.
         self.visit_quotas = np.zeros(0, np.int64)
-        self._can_contribute = np.zeros(0, bool)
+        # Whether the member is visited, and has a ready node with any minimum group that it needs.
+        self.can_contribute = np.zeros(0, bool)
         # Since the nodes or the control state last changed.
         self._invalid_counts = np.zeros(0, np.int64)
         self._node_pause_reason: str | None = None
@@ -121,7 +122,7 @@ class Membership:
 
     def describe_invalid_updates(self) -> str | None:
         """This reason aborts no step, because the next epoch would count from zero."""
-        counts = self._invalid_counts[self._can_contribute]
+        counts = self._invalid_counts[self.can_contribute]
         if len(counts) and counts.min() >= MAX_INVALID_UPDATE_COUNT:
             return (
                 f"the last {MAX_INVALID_UPDATE_COUNT} updates of every member were invalid, so the model has "
@@ -181,7 +182,7 @@ class Membership:
         discounts = np.zeros_like(quotas)
         discounts[self.allocation.member_indexes] = self.allocation.size_discounts
         plan = plan_shares(self.control.manifest.model, nodes, self.visit_quotas, discounts)
-        self._can_contribute, self._invalid_counts = plan.can_contribute, np.zeros_like(quotas)
+        self.can_contribute, self._invalid_counts = plan.can_contribute, np.zeros_like(quotas)
         self._node_pause_reason = self._describe_missing_nodes(quotas > 0, discounts)
 
     def _describe_missing_nodes(self, has_data: Flags, discounts: Integers) -> str | None:
@@ -189,7 +190,7 @@ class Membership:
         is_connected = has_data & (nodes.has_plain_node | nodes.has_share_node)
         if not is_connected.any():
             return "no member has a connected agent with data"
-        if self._can_contribute.any():
+        if self.can_contribute.any():
             return None
         is_visited = is_connected & (self.visit_quotas > 0)
         if not is_visited.any():

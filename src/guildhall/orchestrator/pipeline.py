@@ -14,6 +14,7 @@ from dataclasses import dataclass
 
 from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.events import Event
+from guildhall.accounting.months import Month
 from guildhall.accounting.progress import Progress, describe_convergence
 from guildhall.accounting.records import Head
 from guildhall.errors import IntegrityError
@@ -64,6 +65,8 @@ class Pipeline:
         self.committed = committed
         self.membership = membership
         self.abort_reason: str | None = None
+        # The driver updates these while an outage of the members can pause training.
+        self.months: tuple[Month, ...] = ()
         self._pool = membership.pool
         self._pacer = pacer
         self._on_stage_end = on_stage_end
@@ -107,9 +110,13 @@ class Pipeline:
             and self._pacer.has_capacity(self._count_unreduced_steps(), len(self._pending), len(self._scored))
             and self.membership.can_start_step(now)
             and not self.membership.describe_invalid_updates()
-            and not describe_convergence(
-                self.committed.progress, self.membership.control, self.membership.is_ready
-            )
+            and not self.describe_convergence()
+        )
+
+    def describe_convergence(self) -> str | None:
+        membership, progress = self.membership, self.committed.progress
+        return describe_convergence(
+            progress, membership.control, membership.is_ready, membership.can_contribute, self.months
         )
 
     def get_warm_up(self) -> WarmUp | None:

@@ -1,0 +1,16 @@
+# Returning members lost their catch-up
+
+**Found by** the independent core tester (a model), with three triggers.
+
+**Symptom.** Three of four members revoked their nodes and enrolled them again during the pause. No step ran, and the fourth received 96% of
+the next month. A group that regained its minimum without a reconnection never trained either. New held-out samples cut a catch-up from 1,836 steps to 225.
+
+**Cause.** An entry with `no_data` counted as an abstention. Connected members without a group used up their 32 failed steps at once.
+The length of the catch-up was part of the state of convergence, which new samples and model changes reset.
+
+**Fix.** `no_data` is an absence for a member that has had data. A member counts as returning only when it also has its group.
+`Progress.catch_up_version` outlasts the reset. A return waits for nine tenths of the members even if it comes with new data.
+
+**Tests.** `tests/accounting/test_attendance.py`.
+
+**Cost.** If half of the members withdraw their data for good, the others' changes wait for the operator or for two ends of months.
