@@ -54,7 +54,13 @@ def test_step_may_skip_all_expensive_members_together():
     entries["status"], entries["reason"] = Status.SKIPPED, Reason.PROFILE_COST
     entries["sample_count"] = entries["score"] = 0
 
+    record = replace(record, is_aligned=True)
+
     verify_entries(record, entries, chain.control)
-    for invalid_record in replace(record, format_version=3), replace(record, step=2):
+    for invalid_record in (
+        replace(record, is_aligned=False),
+        replace(record, format_version=3),
+        replace(record, step=2),
+    ):
         with pytest.raises(IntegrityError, match="profile_cost"):
             verify_entries(invalid_record, entries, chain.control)

@@ -161,3 +161,11 @@ def test_short_congestion_after_a_takeover_gives_no_member_a_period(visit_count,
     record_distant_members(membership, 4, visit_count)
     (plan,) = build_plans(membership, [1024])
     assert any(plan.period_exponents) == has_periods
+
+
+def test_alignment_changes_only_between_cycles():
+    edits = [events.ProfileEdited(f"member-{index}", 1, (MaxSkillGain("skill"),)) for index in range(40)]
+    membership = create_membership(
+        ["protected"] * 40, events.SkillRegistered("skill", "1" * 64, 1024), *edits
+    )
+    assert [plan.is_aligned for plan in build_plans(membership, range(2, 6))] == [False, False, True, True]

@@ -41,7 +41,12 @@ from guildhall.accounting.records import (
 from guildhall.accounting.settlement import Payout, Settlement
 from guildhall.accounting.skill_totals import SkillTotals, advance_skill_totals, verify_skill_gains
 from guildhall.accounting.treasury_facts import TreasuryFacts, describe_lost_facts
-from guildhall.accounting.verification import verify_entries, verify_fingerprints, verify_successor
+from guildhall.accounting.verification import (
+    verify_alignment,
+    verify_entries,
+    verify_fingerprints,
+    verify_successor,
+)
 from guildhall.errors import GuildhallError, IntegrityError
 from guildhall.formats.weights import Vector, decode_weights
 
@@ -157,7 +162,8 @@ class _Chain:
             self.restored_steps.append(record.step)
         if is_restored and self._record.format_version < FIRST_RECORD_FORMAT_WITH_PAYMENT_LIMIT:
             self._has_payment_limit = False
-        entries = self._apply_step(frame, record)
+        parent_record, entries = self._record, self._apply_step(frame, record)
+        verify_alignment(parent_record, record, entries, self.control)
         self.pay_auditor.verify_step(record, entries, self.control)
         return entries
 

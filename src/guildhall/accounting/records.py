@@ -45,6 +45,8 @@ class StepRecord(Struct, frozen=True, kw_only=True):
     timestamp: float
     # The largest lag of the entries, which is 0 from format version 3 on.
     staleness: int = 0
+    # Whether the members with expensive profiles are due in the same steps; see accounting.schedule.
+    is_aligned: bool = False
     batch_size: int
     learning_rate: float
     scoring: ScoringMethod

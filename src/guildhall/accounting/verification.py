@@ -12,7 +12,7 @@ from guildhall.accounting.fingerprints import Fingerprinter, compute_tolerance
 from guildhall.accounting.manifest import MAX_PERIOD, TrainingPolicy
 from guildhall.accounting.profiles import VETO_REASONS, DenyAll, get_omitted_task_names
 from guildhall.accounting.records import GENESIS_STEP, StepRecord
-from guildhall.accounting.schedule import find_reason_without_visit
+from guildhall.accounting.schedule import can_change_alignment, find_reason_without_visit
 from guildhall.accounting.validation_draw import (
     HALF_DIFFERENCE_DTYPE,
     get_draw_size,
@@ -29,6 +29,7 @@ _APPLIED, _VETOED, _SKIPPED, _NO_REASON = map(
     int, (Status.APPLIED, Status.VETOED, Status.SKIPPED, Reason.NONE)
 )
 _DENY_ALL = DenyAll()
+_WITHHOLDING_REASONS = (Reason.UNREVIEWED, Reason.UNCONFIRMED, Reason.MODEL_CHANGE)
 _get_index = operator.attrgetter("index")
 
 
@@ -74,6 +75,24 @@ def verify_entries(record: StepRecord, entries: Entries, control: ControlState) 
     _verify_lags(record, entries, control.policy)
 
 
+def verify_alignment(
+    parent_record: StepRecord, record: StepRecord, entries: Entries, control: ControlState
+) -> None:
+    """Raise IntegrityError if a change of is_aligned can add or remove a visit. Call verify_entries first."""
+    # The steps of a model change visit nobody.
+    if (
+        record.is_aligned == parent_record.is_aligned
+        or np.isin(entries["reason"], _WITHHOLDING_REASONS).all()
+    ):
+        return
+    if not can_change_alignment(
+        control, control.list_enrolled_members(), get_periods(entries).tolist(), record.step
+    ):
+        raise IntegrityError(
+            f"step={record.step} changes to is_aligned={record.is_aligned} within a profile's cycle"
+        )
+
+
 def verify_fingerprints(
     fingerprinter: Fingerprinter, entries: Entries, parent_weights: Vector, weights: Vector
 ) -> None:
@@ -106,16 +125,15 @@ def _verify_schedule(
         raise IntegrityError(f"{step=} has period_exponent={exponent}; the longest period is {MAX_PERIOD}")
     periods = get_periods(entries)
     is_unscheduled = np.isin(entries["reason"], (Reason.NOT_DUE, Reason.PROFILE_COST)) | (step % periods > 0)
-    # From format version 4 on, a step may use no offsets; the choice is the same for all members.
-    is_aligned = record.format_version >= 4 and all(
-        find_reason_without_visit(control, members[row], step, int(periods[row]), is_aligned=True)
-        == Reason.PROFILE_COST
-        for row in np.flatnonzero(entries["reason"] == Reason.PROFILE_COST).tolist()
-    )
-    for row in np.flatnonzero(is_unscheduled).tolist():
+    is_aligned = record.is_aligned and record.format_version >= 4
+    has_rules = np.array([bool(member.profile.rules) for member in members], bool)
+    may_lack_skip = has_rules & (entries["sample_count"] > 0) & (record.format_version >= 4)
+    for row in np.flatnonzero(is_unscheduled | may_lack_skip).tolist():
         period = int(periods[row])
         reason = find_reason_without_visit(control, members[row], step, period, is_aligned=is_aligned)
-        if entries["reason"][row] != reason or entries["sample_count"][row]:
+        if (reason or is_unscheduled[row]) and (
+            entries["reason"][row] != reason or entries["sample_count"][row]
+        ):
             raise IntegrityError(
                 f"{step=}: entry of member_id={members[row].member_id!r} with {period=} has "
                 f"reason={Reason(entries['reason'][row]).name.lower()} and "

@@ -19,7 +19,7 @@ class GroupSchedule:
 
     def __init__(self, membership: Membership) -> None:
         self.nodes = membership.nodes
-        # See find_reason_without_visit.
+        # See find_reason_without_visit. Plans adopt it as soon as can_change_alignment.
         self.is_aligned = False
         control = membership.control
         profiles = [member.profile.rules for member in control.members.values()]

@@ -9,6 +9,7 @@ from guildhall.accounting.control import ControlState
 from guildhall.accounting.discounts import compute_discounts
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.schedule import (
+    can_change_alignment,
     compute_max_periods,
     compute_step_quotas,
     find_reason_without_visit,
@@ -33,15 +34,23 @@ UNKNOWN_STEP_SECONDS = 1.0
 
 
 class Planner:
-    """Plans the consecutive steps of one epoch. period_exponents are those of the last committed step."""
+    """Plans the consecutive steps of one epoch.
+
+    period_exponents and is_aligned are those of the last committed step.
+    """
 
     def __init__(
-        self, membership: Membership, period_exponents: bytes, draw_generator: random.Random
+        self,
+        membership: Membership,
+        period_exponents: bytes,
+        draw_generator: random.Random,
+        is_aligned: bool = False,
     ) -> None:
         self._membership = membership
         self._estimate = membership.pool.durations
         self._period_exponents = period_exponents
         self._draw_generator = draw_generator
+        self._is_aligned = is_aligned
         self._schedule: GroupSchedule | None = None
 
     def build_plan(
@@ -66,7 +75,11 @@ class Planner:
         self._period_exponents = np.log2(periods).astype(np.uint8).tobytes()
         quotas[indexes] = compute_step_quotas(allocation.rotate_quotas(step), periods[indexes], step)
         min_local_seconds = max(MIN_LOCAL_SECONDS, MIN_LOCAL_STEP_FRACTION * estimate.step_seconds)
-        reasons = _list_reasons(control, step, periods, estimate.find_slow_members(now), schedule.is_aligned)
+        if schedule.is_aligned != self._is_aligned and can_change_alignment(
+            control, control.members.values(), periods.tolist(), step
+        ):
+            self._is_aligned = schedule.is_aligned
+        reasons = _list_reasons(control, step, periods, estimate.find_slow_members(now), self._is_aligned)
         is_visited = np.frombuffer(reasons, np.uint8) == Reason.NONE
         estimate.record_plan(is_visited, now)
         nodes = self._membership.nodes
@@ -99,6 +112,7 @@ class Planner:
             visit_sizes=tuple(((quotas + schedule.probe_counts) * is_visited // periods).tolist()),
             typical_visit_size=estimate.typical_visit_size,
             scores_first=step < self._membership.pool.scores_first_end_step,
+            is_aligned=self._is_aligned,
         )
 
     def _update_schedule(self, step: int, discounts: Integers) -> GroupSchedule:

@@ -131,6 +131,8 @@ class StartStep(Message, frozen=True):
     typical_visit_size: float = 0.0
     # Whether updates are scored before they are summed. One whose loss is undefined is then invalid.
     scores_first: bool = False
+    # See StepRecord.
+    is_aligned: bool = False
 
 
 class StoreSteps(Message, frozen=True):

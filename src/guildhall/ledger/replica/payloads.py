@@ -9,7 +9,12 @@ from guildhall.accounting.events import has_model_change
 from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.records import StepPayload, StepRecord, compute_sha256
 from guildhall.accounting.skill_totals import verify_skill_gains
-from guildhall.accounting.verification import verify_entries, verify_fingerprints, verify_successor
+from guildhall.accounting.verification import (
+    verify_alignment,
+    verify_entries,
+    verify_fingerprints,
+    verify_successor,
+)
 from guildhall.errors import IntegrityError
 from guildhall.formats.weights import Vector, decode_weights
 from guildhall.ledger.store.layout import BlobKind, get_blob_digest, list_blob_kinds
@@ -53,6 +58,7 @@ class PayloadVerifier:
         entries = decode_entries(record.entries)
         verify_successor(parent.record, parent.head.hash, record)
         verify_entries(record, entries, state.control)
+        verify_alignment(parent.record, record, entries, state.control)
         verify_skill_gains(record.step, parent.skill_totals, state.control, entries)
         manifest = state.control.manifest
         vector = decode_weights(weights)

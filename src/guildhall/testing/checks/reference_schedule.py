@@ -64,9 +64,6 @@ class _Member:
     sample_limit: int | None = None
     rules: Rules = ()
     period: int = 1
-    # The consecutive profile_cost entries, and the period and profile interval that they had.
-    cost_skip_count: int = 0
-    cost_schedule: tuple[int, int] = (1, 1)
     nodes: dict[str, _Node] = field(default_factory=dict)
 
 
@@ -81,6 +78,7 @@ class ReferenceSchedule:
         self._rotation_groups: list[Integers] = []
         self._rotated_quotas = self.quotas
         self._members: dict[str, _Member] = {}
+        self._is_aligned = self._has_new_alignment = False
         # With their owners, by node index.
         self._nodes: list[tuple[_Member, _Node]] = []
         self._probe_sizes: dict[str, int] = {}
@@ -90,6 +88,7 @@ class ReferenceSchedule:
 
     def skip_step(self, record: StepRecord) -> None:
         """Apply the record's events, and ignore its entries."""
+        self._has_new_alignment, self._is_aligned = record.is_aligned != self._is_aligned, record.is_aligned
         for event in record.events:
             self._apply_event(event)
         if not all(isinstance(event.change, events.ProfileEdited) for event in record.events):
@@ -104,15 +103,10 @@ class ReferenceSchedule:
         periods = self._list_periods()
         min_counts, max_counts = self.compute_quota_bounds(record.step)
         columns = ["member_index", "reason", "node_index", "sample_start", "sample_count", "lag"]
-        is_aligned = record.format_version >= 4 and not any(
-            any(self._check_reason(record.step, index, members[index], Reason(reason), 0, is_aligned=True))
-            for index, reason in entries[["member_index", "reason"]].tolist()
-            if members[index].rules
-        )
+        violations += self._check_alignment(record, entries)
         for index, reason, node_index, start, count, lag in entries[columns].tolist():
             member = members[index]
-            found = list(self._check_reason(record.step, index, member, Reason(reason), count, is_aligned))
-            found += self._check_cost_skips(member, Reason(reason))
+            found = list(self._check_reason(record.step, index, member, Reason(reason), count))
             if lag:
                 found.append((ScheduleRule.FRESHNESS, f"has {lag=}"))
             if count:
@@ -172,20 +166,19 @@ class ReferenceSchedule:
                 )
 
     def _check_reason(
-        self, step: int, index: int, member: _Member, reason: Reason, sample_count: int, is_aligned: bool
+        self, step: int, index: int, member: _Member, reason: Reason, sample_count: int
     ) -> Iterator[Violation]:
         if sample_count and reason in _REASONS_WITHOUT_VISIT:
             yield ScheduleRule.REASON, f"has a path and reason={reason.name.lower()}"
         if reason in _WITHHOLDING_REASONS:
             return
-        due_step_count, offset = divmod(step, member.period)
         if DenyAll() in member.rules:
             expected = Reason.DENY_ALL
         elif not self.quotas[index]:
             expected = Reason.NO_DATA
-        elif offset:
+        elif step % member.period:
             expected = Reason.NOT_DUE
-        elif (due_step_count + (0 if is_aligned else index)) % self._compute_profile_interval(member.rules):
+        elif not self._is_profile_due(step, index, member):
             expected = Reason.PROFILE_COST
         else:
             expected = Reason.NONE
@@ -204,18 +197,26 @@ class ReferenceSchedule:
             yield ScheduleRule.CURSOR, f"has sample_start={start}; the node's sample cursor is {cursor}"
         self.cursors[node_index] = start + count
 
-    def _check_cost_skips(self, member: _Member, reason: Reason) -> Iterator[Violation]:
-        """Either alignment is valid in one step, but a change between them delays a visit only once."""
-        if reason != Reason.PROFILE_COST:
-            if reason != Reason.NOT_DUE:
-                member.cost_skip_count = 0
+    def _check_alignment(self, record: StepRecord, entries: Entries) -> Iterator[Violation]:
+        if not self._has_new_alignment or set(entries["reason"].tolist()) <= _WITHHOLDING_REASONS:
             return
-        interval = self._compute_profile_interval(member.rules)
-        if member.cost_schedule != (member.period, interval):
-            member.cost_skip_count, member.cost_schedule = 0, (member.period, interval)
-        member.cost_skip_count += 1
-        if member.cost_skip_count == 2 * interval:
-            yield ScheduleRule.REASON, f"has reason=profile_cost in {2 * interval} due steps in a row"
+        for member in self._members.values():
+            interval = self._compute_profile_interval(member.rules)
+            if (
+                member.is_enrolled
+                and interval > 1
+                and record.step % 256
+                and record.step % (interval * member.period)
+            ):
+                yield (
+                    ScheduleRule.REASON,
+                    f"{_describe_entry(record, member)} changes its alignment within a cycle",
+                )
+
+    def _is_profile_due(self, step: int, index: int, member: _Member) -> bool:
+        cycle_length = member.period * self._compute_profile_interval(member.rules)
+        due_offset = -index * member.period % cycle_length
+        return step % cycle_length == (due_offset // 256 * 256 if self._is_aligned else due_offset)
 
     def _compute_profile_interval(self, rules: Rules) -> int:
         sizes = (self._probe_sizes[rule.skill] for rule in rules if isinstance(rule, SkillRule))
