@@ -4,7 +4,8 @@
 
 **Cause.** A file's task can come from the target of a symbolic link, but the check for changes compared only the file's path and signature.
 
-**Fix.** That check also compares the partition values, for every format.
+**Fix.** That check also compares the partition values, for every format. A first version discarded the old index, and the independent reviewer (a model) showed that
+the entries of 0.3.0 then failed verification, because that release ignored link targets. The index is now archived.
 
 **Test.** `test_rows_follow_a_renamed_partition_behind_a_link`.
 

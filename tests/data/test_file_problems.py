@@ -12,10 +12,12 @@ import pyarrow.parquet
 import pytest
 from msgspec.structs import replace
 
+from guildhall.config import FileSource
 from guildhall.data import formats
 from guildhall.data.examples import Document, Example, read_examples, stream_documents
 from guildhall.data.index import blocks, file_scan, indexer, writer
 from guildhall.data.index.report import list_problems
+from guildhall.member.node_data import find_recorded_dataset
 from tests.data.test_file_dataset import (
     EXAMPLES,
     append_bytes,
@@ -152,10 +154,13 @@ def test_rows_follow_a_renamed_partition_behind_a_link(tmp_path, name):
     content = b"text,task\nreview,stars\n"
     (partition / name).write_bytes(gzip.compress(content) if name.endswith(".gz") else content)
     (link := tmp_path / "current").symlink_to(partition)
-    assert_samples(open_files(link), [Example("review", "stars", "1")])
+    assert_samples(earlier := open_files(link), [Example("review", "stars", "1")])
     link.unlink()
     link.symlink_to(partition.rename(tmp_path / "label=2"))
     assert_samples(open_files(link), [Example("review", "stars", "2")])
+    config = Mock(data=FileSource(paths=(link,)), model=TEXT_SPEC, data_directory=tmp_path / "cache")
+    config.name = ""
+    assert_samples(find_recorded_dataset(config, 1, earlier.digest), [Example("review", "stars", "1")])
 
 
 def test_task_is_kept_behind_a_link_or_a_byte_order_mark(tmp_path):

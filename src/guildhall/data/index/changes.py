@@ -55,10 +55,7 @@ class ChangeDetector:
             if not state.end:
                 continue
             path, signature = Path(os.fsdecode(state.path)), signatures.get(state.path)
-            # A symbolic link can lead to the same file in a renamed partition.
-            if not signature or (
-                state.layout and state.layout.partition_values != parse_partition_values(path)
-            ):
+            if not signature or has_other_partition(state):
                 return path
             if signature == state.signature or self._verified_files.get(state.path) == (signature, state):
                 continue
@@ -66,6 +63,12 @@ class ChangeDetector:
                 return path
             self._verified_files[state.path] = signature, state
         return None
+
+
+def has_other_partition(state: FileState) -> bool:
+    """A symbolic link can lead to the same file in a renamed partition."""
+    path = Path(os.fsdecode(state.path))
+    return state.layout is not None and state.layout.partition_values != parse_partition_values(path)
 
 
 def read_signatures(listing: FileListing) -> dict[bytes, Signature]:

@@ -16,7 +16,12 @@ from msgspec.structs import replace
 
 from guildhall.data.examples import ExampleParser
 from guildhall.data.index.catalog import Catalog
-from guildhall.data.index.changes import ChangeDetector, DatasetChangedError, read_signatures
+from guildhall.data.index.changes import (
+    ChangeDetector,
+    DatasetChangedError,
+    has_other_partition,
+    read_signatures,
+)
 from guildhall.data.index.cleanup import archive_index
 from guildhall.data.index.file_scan import FileScan
 from guildhall.data.index.hash_set import HashSet
@@ -102,7 +107,12 @@ class Indexer:
             if not signatures or not path:
                 return
             logger.warning("%s was edited or removed, so the index is rebuilt", path)
-            if not any(glob.iglob("*", root_dir=path.parent)):
+            is_repartitioned = any(
+                has_other_partition(state)
+                for state in catalog.files.values()
+                if state.path == bytes(path) and state.path in signatures
+            )
+            if is_repartitioned or not any(glob.iglob("*", root_dir=path.parent)):
                 archive_index(catalog)
         reset_index(catalog)
 
