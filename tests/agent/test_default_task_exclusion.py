@@ -68,3 +68,4 @@ def test_verification_reads_the_rows_that_the_agent_used(tmp_path, excluded_coun
     entry = Mock(path=[Mock(node_id="node", sample_start=0, sample_count=4, excluded_count=excluded_count)])
     state = Mock(step=Mock(epoch=0, format_version=3), inputs=Mock(member=member))
     assert len(recomputer.read_visit(entry, state, [ExcludeTask("sentiment")])) == 4 - excluded_count
+    assert len(recomputer.read_visit(entry, state, [ExcludeTask("sentiment")], is_draft=True)) == 2

@@ -86,7 +86,7 @@ def preview_draft(
     for entry, download in prefetch_step_states(client, _select_entries(entries, configs, preview)):
         try:
             state = download.result()
-            batch = recomputer.read_visit(entry, state, draft.rules)
+            batch = recomputer.read_visit(entry, state, draft.rules, is_draft=True)
         except DatasetChangedError:
             preview.changed_data_count += 1
         except ExpiredError:

@@ -63,10 +63,12 @@ class UpdateRecomputer:
         self._get_dataset = functools.cache(self._open_dataset)
         self._get_evaluator = functools.cache(self._create_evaluator)
 
-    def read_visit(self, entry: schemas.Entry, state: StepState, rules: Sequence[Rule]) -> Batch:
+    def read_visit(
+        self, entry: schemas.Entry, state: StepState, rules: Sequence[Rule], *, is_draft: bool = False
+    ) -> Batch:
         """Return the rows of the entry's path that rules do not exclude.
 
-        Raises MissingNodeError or DatasetChangedError.
+        is_draft means that the entry had other rules. Raises MissingNodeError or DatasetChangedError.
         """
         [visit] = entry.path
         if visit.node_id not in self._configs:
@@ -74,7 +76,9 @@ class UpdateRecomputer:
                 f"step={entry.step} visited node_id={visit.node_id!r}; give that node's agent configuration"
             )
         node = state.inputs.member.nodes[visit.node_id]
-        return self._read_samples(state.step, visit, node, list_excluded_tasks(self._model.spec, rules))
+        return self._read_samples(
+            state.step, visit, node, list_excluded_tasks(self._model.spec, rules), is_draft
+        )
 
     def derive_noise_seed(self, entry: schemas.Entry) -> bytes | None:
         """Return None for an update without noise. Call read_visit first. Raises NoiseKeyError."""
@@ -129,7 +133,12 @@ class UpdateRecomputer:
         return evaluate_rules(update, rules, context)
 
     def _read_samples(
-        self, step: schemas.Step, visit: schemas.Visit, node: schemas.NodeInfo, excluded_tasks: Sequence[int]
+        self,
+        step: schemas.Step,
+        visit: schemas.Visit,
+        node: schemas.NodeInfo,
+        excluded_tasks: Sequence[int],
+        is_draft: bool,
     ) -> Batch:
         dataset = self._get_dataset(node.node_id, node.sample_count, node.dataset_digest)
         message = f"the data of node_id={node.node_id!r} differs from what step={step.step} used"
@@ -145,7 +154,9 @@ class UpdateRecomputer:
         try:
             batch = omit_tasks(dataset.read_batch(indexes), excluded_tasks)
             # Agents before release 0.4.0 omitted no further rows.
-            if isinstance(dataset, FileDataset) and visit.excluded_count > len(indexes) - len(batch):
+            if isinstance(dataset, FileDataset) and (
+                is_draft or visit.excluded_count > len(indexes) - len(batch)
+            ):
                 return omit_tasks(dataset.read_batch(indexes, excluded_tasks), excluded_tasks)
             return batch
         except DatasetChangedError as error:
