@@ -25,16 +25,16 @@ RECEIPT = {"version": 1, "effective_step": 7}
 
 
 class ScriptedHandler(BaseHTTPRequestHandler):
-    """Answers with the server's next outcome: a status code, or "truncated". The last one repeats."""
+    """Answers with the server's next outcome: a status code, "truncated" or "proxy". The last one repeats."""
 
     def do_PUT(self):
         bodies, outcomes = self.server.request_bodies, self.server.outcomes
         outcome = outcomes[min(len(bodies), len(outcomes) - 1)]
         bodies.append(self.rfile.read(int(self.headers.get("Content-Length", 0))))
         self.server.tickets.append(self.headers.get(TICKET_HEADER))
-        status = 200 if outcome == "truncated" else outcome
+        status = {"truncated": 200, "proxy": 429}.get(outcome, outcome)
         problem = {"title": "Error", "status": status, "detail": f"scripted {status}"}
-        data = json.dumps(RECEIPT if status == 200 else problem).encode()
+        data = b"<html>" if outcome == "proxy" else json.dumps(RECEIPT if status == 200 else problem).encode()
         self.send_response(status)
         self.send_header("Content-Length", str(len(data)))
         self.end_headers()
@@ -79,7 +79,7 @@ def create_client(certificates, servers, retry_seconds=60):
     )
 
 
-@pytest.mark.parametrize("failure", [429, 503, "truncated"])
+@pytest.mark.parametrize("failure", [429, 503, "truncated", "proxy"])
 def test_request_moves_to_the_next_server_and_stays_there(certificates, start_server, failure):
     failing, healthy = start_server(failure), start_server(200)
     with create_client(certificates, [failing, healthy], retry_seconds=0) as client:

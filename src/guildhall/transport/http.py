@@ -141,6 +141,8 @@ def _decode_error(response: httpx.Response) -> GuildhallError:
         problem = msgspec.json.decode(response.read(), type=Problem)
     except msgspec.DecodeError:
         error_type = UnavailableError if response.is_server_error else GuildhallError
+        if response.status_code == httpx.codes.TOO_MANY_REQUESTS:
+            error_type = RateLimitError
         return error_type(f"{response.url} returned status={response.status_code} without a problem body")
     return ERROR_TYPES_BY_STATUS.get(response.status_code, GuildhallError)(problem.detail)
 
