@@ -28,10 +28,11 @@ def set_size(control, member_id, size):
     return control
 
 
-def compute_step_discounts(controls, read_visit, period=1, steps_per_epoch=10**6):
+def compute_step_discounts(controls, read_visit, period=1, steps_per_epoch=10**6, get_quota=lambda _: QUOTA):
     """Return the discounts with shape [steps, members]. controls has each step's control state.
 
-    read_visit maps a member index and sample indexes to activations and labels. period is member 0's.
+    read_visit maps a member index and sample indexes to activations and labels.
+    period and get_quota are member 0's.
     """
     inspector = SampleInspector()
     standings = np.zeros(0)
@@ -46,7 +47,7 @@ def compute_step_discounts(controls, read_visit, period=1, steps_per_epoch=10**6
         entries["member_index"] = range(3)
         entries["node_index"] = [node.index for node in nodes]
         entries["sample_start"] = cursors
-        entries["sample_count"] = period * QUOTA * (step % period == 0), QUOTA, QUOTA
+        entries["sample_count"] = period * get_quota(step) * (step % period == 0), QUOTA, QUOTA
         entries["update_norm"] = np.sqrt(entries["sample_count"])
         entries["status"] = np.where(entries["sample_count"], Status.APPLIED, Status.SKIPPED)
         data = b""
@@ -130,6 +131,11 @@ def test_repeats_are_discounted_despite_a_new_order_in_each_step(sizes, steps_pe
 @pytest.mark.parametrize("period", [1, 4])
 def test_distinct_rows_that_grow_in_each_step_are_never_discounted(period):
     assert not compute_small_discounts(period, range(310, 390)).any()
+
+
+def test_lower_quota_does_not_make_distinct_rows_count_as_repeats(monkeypatch):
+    monkeypatch.setattr("guildhall.learning.passes.DUPLICATE_HORIZON", 64)
+    assert not compute_small_discounts(1, [2000] * 160, get_quota=lambda step: 80 if step < 40 else 4).any()
 
 
 @pytest.mark.parametrize("first_id", MEMBER_IDS[:2])

@@ -34,6 +34,7 @@ _OBSERVATION_DTYPE = np.dtype(
         ("member_index", "<i4"),
         ("node_index", "<i4"),
         ("pass_id", "<i4"),
+        ("sample_start", "<u4"),
         ("expiry_step", "<i4"),
         ("validation_expiry_step", "<i4"),
     ]
@@ -47,6 +48,8 @@ class Origins:
     member_indexes: IntArray
     node_indexes: IntArray
     pass_ids: IntArray
+    # Of the visit, modulo 2**32.
+    sample_starts: NDArray[np.uint32]
 
 
 @dataclass(frozen=True)
@@ -98,6 +101,7 @@ class DuplicateIndex:
         observations["member_index"] = member_indexes = origins.member_indexes
         observations["node_index"] = origins.node_indexes
         observations["pass_id"] = origins.pass_ids
+        observations["sample_start"] = origins.sample_starts
         observations["expiry_step"] = step + NOVELTY_WINDOW_STEPS
         observations["validation_expiry_step"] = observations["expiry_step"] * (
             member_indexes == VALIDATION_INDEX
@@ -118,7 +122,7 @@ class DuplicateIndex:
         )
         return Matches(
             NOVELTY_WINDOW_STEPS - np.maximum(latest["expiry_step"] - step, 0),
-            Origins(latest["member_index"], latest["node_index"], latest["pass_id"]),
+            Origins(latest["member_index"], latest["node_index"], latest["pass_id"], latest["sample_start"]),
             inherited_steps > step,
         )
 
@@ -129,6 +133,7 @@ class DuplicateIndex:
         self._observations["member_index"][rows] = matches.origins.member_indexes[is_kept]
         self._observations["node_index"][rows] = matches.origins.node_indexes[is_kept]
         self._observations["pass_id"][rows] = matches.origins.pass_ids[is_kept]
+        self._observations["sample_start"][rows] = matches.origins.sample_starts[is_kept]
         self._observations["expiry_step"][rows] = (
             insertion.step + NOVELTY_WINDOW_STEPS - matches.ages[is_kept]
         )

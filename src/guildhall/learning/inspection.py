@@ -105,7 +105,7 @@ class SampleInspector:
             residuals, self._statistics.whitening, class_indexes, origins, self._step_count
         )
         is_seen = (matches.ages < NOVELTY_WINDOW_STEPS) & ~matches.is_validation
-        recurrences = self._passes.explain_recurrences(member_indexes, is_seen, matches.origins, matches.ages)
+        recurrences = self._passes.explain_recurrences(member_indexes, is_seen, matches.origins)
         self._index.keep_earlier_observations(recurrences.is_from_copied_dataset, matches)
         is_duplicate = is_seen & ~recurrences.is_explained & is_member
         is_copy = is_duplicate & (matches.origins.member_indexes != member_indexes)

@@ -20,9 +20,9 @@ from guildhall.learning.sketches import SKETCHES_PER_STEP
 # another node. The share shrinks with the fraction of samples that are sketched, but false matches bound it.
 MAX_DUPLICATE_SHARE = 0.5
 FALSE_MATCH_SHARE = 0.08
-# A new size or epoch reorders a dataset. Even with a new order in each step, fewer than EARLY_AGE_FRACTION of
-# distinct rows recur within that fraction of a pass. MAX_EARLY_SHARE of them show fewer rows than reported.
-EARLY_AGE_FRACTION = 0.25
+# A new size or epoch reorders a dataset. Even with a new order in each step, fewer than EARLY_PASS_FRACTION
+# of distinct rows recur within that fraction of a pass. MAX_EARLY_SHARE of them show a smaller dataset.
+EARLY_PASS_FRACTION = 0.25
 MAX_EARLY_SHARE = 0.5
 # A dataset is a copy if this share of its sketches recurs from one member that reported its data earlier.
 # Chance matches between honest members come from many members, and so do not add up to it.
@@ -41,10 +41,11 @@ _MEMBER_DTYPE = np.dtype(
         ("node_index", "<i4"),
         ("first_pass_id", "<i4"),
         ("last_pass_id", "<i4"),
+        ("sample_start", "<u4"),
+        # A row recurs early if its previous visit started fewer than this many samples before sample_start.
+        ("early_distance", "<f8"),
         # The mean number of steps between two sketches of a row. Zero if unknown.
         ("expected_age", "<f8"),
-        # The same for the rows of its node alone.
-        ("node_expected_age", "<f8"),
         # The earlier supplier from which one of its rows last recurred.
         ("supplier_index", "<i4"),
         # Exponentially decaying sums over its sketches.
@@ -75,8 +76,6 @@ class PassTracker:
         self._sketched_fraction = 1.0
         self._pass_id_offset = 0
         self._control_sequence = -1
-        # By node index: the step of its latest applied visit.
-        self._node_steps = np.zeros(0, np.int64)
         self._member_sizes = self._node_sizes = self._digest_sequences = np.zeros(0, np.int64)
 
     def start_epoch(self) -> None:
@@ -95,6 +94,8 @@ class PassTracker:
         last_positions = visits["sample_start"] + visits["sample_count"] - 1
         members = self._members
         members["node_index"][indexes] = visits["node_index"]
+        members["sample_start"][indexes] = visits["sample_start"]
+        members["early_distance"][indexes] = EARLY_PASS_FRACTION * sizes - visits["sample_count"]
         # The position at which a pass ends identifies it, also when the dataset grows and is reordered.
         members["first_pass_id"][indexes] = (
             visits["sample_start"] // sizes + 1
@@ -102,20 +103,18 @@ class PassTracker:
         members["last_pass_id"][indexes] = (last_positions // sizes + 1) * sizes + self._pass_id_offset
         # A member need not have a visit in every step.
         intervals = (step - members["step"][indexes]).clip(1)
-        node_intervals = (step - self._node_steps[visits["node_index"]]).clip(1)
-        sketch_counts = self._sketched_fraction * visits["sample_count"]
-        members["expected_age"][indexes] = self._member_sizes[indexes] / (sketch_counts / intervals)
-        members["node_expected_age"][indexes] = sizes / (sketch_counts / node_intervals)
-        members["step"][indexes] = self._node_steps[visits["node_index"]] = step
+        sketches_per_step = self._sketched_fraction * visits["sample_count"] / intervals
+        members["expected_age"][indexes] = self._member_sizes[indexes] / sketches_per_step
+        members["step"][indexes] = step
 
     def get_origins(self, member_indexes: IntArray) -> Origins:
         rows = self._get_rows(member_indexes)
-        return Origins(member_indexes, rows["node_index"], rows["first_pass_id"])
+        return Origins(member_indexes, rows["node_index"], rows["first_pass_id"], rows["sample_start"])
 
     def explain_recurrences(
-        self, member_indexes: IntArray, is_seen: NDArray[np.bool_], earlier: Origins, ages: IntArray
+        self, member_indexes: IntArray, is_seen: NDArray[np.bool_], earlier: Origins
     ) -> Recurrences:
-        """is_seen marks the sketches with an earlier observation. earlier and ages describe the latest."""
+        """is_seen marks the sketches with an earlier observation, and earlier describes the latest one."""
         rows = self._get_rows(member_indexes)
         is_same_member = earlier.member_indexes == member_indexes
         is_same_node = is_same_member & (earlier.node_indexes == rows["node_index"])
@@ -130,7 +129,9 @@ class PassTracker:
         is_copy &= earlier.member_indexes == rows["supplier_index"]
         is_new_pass = is_seen & is_same_node & (earlier.pass_ids != rows["last_pass_id"])
         is_expected = is_new_pass | is_original
-        is_early = is_seen & is_same_node & (ages < EARLY_AGE_FRACTION * rows["node_expected_age"])
+        is_early = (
+            is_seen & is_same_node & (rows["sample_start"] - earlier.sample_starts < rows["early_distance"])
+        )
         self._add_counts(
             member_indexes, duplicate_count=is_seen & ~is_expected, early_count=is_early, copy_count=is_copy
         )
@@ -177,8 +178,5 @@ class PassTracker:
         self._node_sizes, self._digest_sequences = np.zeros((2, max(indexes, default=-1) + 1), np.int64)
         self._node_sizes[indexes] = [node.sample_count for node in nodes]
         self._digest_sequences[indexes] = [node.row_priority for node in nodes]
-        self._node_steps = np.pad(
-            self._node_steps, (0, max(0, len(self._node_sizes) - len(self._node_steps)))
-        )
         if (missing_count := len(members) + 1 - len(self._members)) > 0:
             self._members = np.concatenate([self._members, np.zeros(missing_count, _MEMBER_DTYPE)])
