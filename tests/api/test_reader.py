@@ -1,8 +1,13 @@
+from unittest.mock import AsyncMock
+
 import msgspec
 import pytest
 from msgspec.structs import replace
 
+from guildhall.accounting.events import MemberAdmitted, ProfileEdited
+from guildhall.accounting.profiles import DenyAll, Profile
 from guildhall.api.reader import LedgerReader
+from guildhall.errors import NotFoundError
 from tests.support.coroutines import run_async
 from tests.support.memory_ledger import MemoryLedger
 
@@ -35,3 +40,13 @@ async def test_late_version_reports_the_loss_of_its_formats_interval(format_vers
     step = await reader.get_step(ledger, 134)
     msgspec.structs.force_setattr(step.record, "format_version", format_version)
     assert await reader.get_validation_loss(ledger, 135) == expected
+
+
+@run_async
+async def test_first_profile_of_a_member_whose_admission_is_pending():
+    ledger = MemoryLedger()
+    for change in MemberAdmitted("elm"), ProfileEdited("elm", 1, (DenyAll(),)):
+        await ledger.metadata.append_change(change)
+    ledger.replicas.get_profile = AsyncMock(side_effect=NotFoundError)
+    view = await ledger.metadata.read_view()
+    assert await LedgerReader(ledger.replicas).get_profile(view, "elm", 0) == Profile()

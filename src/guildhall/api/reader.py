@@ -81,6 +81,9 @@ class LedgerReader:
             raise NotFoundError(
                 f"member_id={member_id!r} has no profile version={version}; the latest is {current.version}"
             )
+        if version == 0:
+            # The replicas do not know a member whose admission is pending.
+            return Profile()
         for event in view.pending_events:
             edit = event.change
             if isinstance(edit, ProfileEdited) and (edit.member_id, edit.version) == (member_id, version):
