@@ -99,7 +99,12 @@ def test_small_node_is_limited_beside_a_slow_one_which_supplies_the_rest(has_slo
 
 def test_small_protected_node_is_limited_beside_an_unprotected_one():
     worker, link, decisions = create_worker(SMALL_DATASETS), ("archive", "first"), []
-    worker.connect_agent(link, *link, "archive-first", Hello("model", *SMALL_DATASETS[0], sends_shares=True))
+    worker.connect_agent(
+        link,
+        *link,
+        "archive-first",
+        Hello("model", *SMALL_DATASETS[0], sends_shares=True, supports_noise=True),
+    )
     for _ in range(STEP_COUNT):
         worker.start_step(quotas=(QUOTA, QUOTA), share_reason=Reason.NONE, prefers_shares=True)
         if (attempt := worker.list_attempts("archive")[0]).session.link == link:
