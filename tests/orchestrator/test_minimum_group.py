@@ -78,6 +78,12 @@ def test_training_pauses_if_neither_kind_of_node_reaches_the_minimum():
     assert "must reach that minimum by themselves" in membership.get_pause_reason(NOW)
 
 
+@pytest.mark.parametrize(("operator_count", "is_admitted"), [(31, False), (32, True)])
+def test_nodes_without_noise_do_not_complete_the_minimum_group(operator_count, is_admitted):
+    (plan,) = build_plans(create_membership(["operator"] * operator_count + ["members"] * 40), [0])
+    assert plan.admits_protected_nodes == is_admitted
+
+
 def test_training_pauses_while_deny_all_leaves_too_few_members():
     membership = create_membership(["operator"] * 32)
     assert "from 31 of the members" in apply_changes(
