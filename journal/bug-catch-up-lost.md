@@ -11,6 +11,13 @@ The length of the catch-up was part of the state of convergence, which new sampl
 **Fix.** `no_data` is an absence for a member that has had data. A member counts as returning only when it also has its group.
 `Progress.catch_up_version` outlasts the reset. A return waits for nine tenths of the members even if it comes with new data.
 
-**Tests.** `tests/accounting/test_attendance.py`.
+The tester's leads showed two more cases. A member that had used up its failed steps was never tried again; each reconnection now gives it
+another step. Rare visits to a member with `slow_nodes` counted as returns and prevented the pause, so that reason no longer begins an absence.
+
+**Limit.** Founders that report their first data after the pause get only an ordinary resumption. Counting them as absent was rejected,
+because members that never supply data would then cause a permanent outage, in which nobody catches up. A failing node that recovers
+without a reconnection is not tried again, because periodic tries would be paid steps without end.
+
+**Tests.** `tests/accounting/test_attendance.py`. `tests/known_issues/test_accounting.py` shows the limits.
 
 **Cost.** If half of the members withdraw their data for good, the others' changes wait for the operator or for two ends of months.

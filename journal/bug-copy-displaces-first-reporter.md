@@ -16,6 +16,9 @@ An independent review (by a model) found the same for rows added at a model chan
 
 **Limit.** The ledger sees only unverified digests. A member that holds another's files and first enrolls them at a model change can
 still precede it: by reporting first if the change alters the sample count, or by replacing an older dataset of exactly that size.
+No rule over the reports can close this: when two nodes replace different datasets by the same new one, the events are identical whichever
+is the copy. A digest of the raw rows, which no model changes, was considered and not built. The ledger could not check that a new digest
+belongs to it, so an older node could keep its own and claim any dataset.
 
 **Test.** `tests/accounting/test_dataset_priority.py`.
 

@@ -221,11 +221,12 @@ def test_operator_resumes_without_a_majority_and_removal_ends_the_wait(run):
     assert append_rows(run, 10) == 1000
 
 
-def test_rare_visits_to_a_small_node_do_not_prevent_the_pause(run):
+@pytest.mark.parametrize("reason", [Reason.SMALL_NODES, Reason.SLOW_NODES])
+def test_rare_visits_to_a_member_do_not_prevent_the_pause(run, reason):
     for _ in range(10):
-        set_reasons(run, Reason.SMALL_NODES, 1)
+        set_reasons(run, reason, 1)
         train_steps(run, 150)
-        set_reasons(run, Reason.SMALL_NODES, 0)
+        set_reasons(run, reason, 0)
         train_steps(run, 1)
     assert run.pause_reason and run.version < 600
 
@@ -276,3 +277,14 @@ def test_connected_members_catch_up_when_they_regain_their_minimum_group(run):
     set_reasons(run, Reason.SMALL_GROUP, 0)
     run.lacks_group[:] = False
     assert train_steps(run) >= 9 * solitary_count
+
+
+def test_member_that_always_failed_gets_another_step_with_each_reconnection(run):
+    set_reasons(run, Reason.NODE_ERROR, 1)
+    run.is_ready[:] = True
+    train_steps(run)
+    run.reconnected_indexes = {MEMBER_COUNT - 1}
+    assert train_steps(run) == 1
+    set_reasons(run, Reason.NODE_ERROR, 0)
+    run.reconnected_indexes = {MEMBER_COUNT - 1}
+    assert train_steps(run) >= 200

@@ -38,12 +38,14 @@ class Run:
         self.control = self.committed_control = replace(control, manifest=manifest, skills=skills)
         self.progress, self.version, self._pending_events = Progress(), 0, []
         self.is_ready, self.entries = np.zeros(0, bool), GENESIS.entries
-        self.lacks_group, self.months = np.False_, []
+        self.lacks_group, self.reconnected_indexes, self.months = np.False_, set(), []
 
     @property
     def pause_reason(self):
         can_contribute = self.is_ready & ~self.lacks_group
-        return describe_convergence(self.progress, self.control, self.is_ready, can_contribute, self.months)
+        return describe_convergence(
+            self.progress, self.control, self.is_ready, can_contribute, self.reconnected_indexes, self.months
+        )
 
     def append_changes(self, *changes):
         log = [events.Event(*each) for each in enumerate(changes, self.control.sequence + 1)]
@@ -68,6 +70,7 @@ class Run:
             )
             self.progress = advance_progress(self.progress, self.committed_control, self.control, record)
             self.committed_control, self._pending_events = self.control, []
+            self.reconnected_indexes.clear()
             self.version += 1
         return self.pause_reason is not None
 

@@ -1,6 +1,6 @@
 """Which members miss steps against their will. A plateau without them says nothing of their data. No I/O."""
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
 import numpy as np
 from msgspec import Struct
@@ -12,7 +12,7 @@ from guildhall.accounting.months import Month
 
 # A member that returns after missing this many steps, half of the shortest plateau, resumes training.
 LONG_ABSENCE_STEP_COUNT = 100
-# A connected member that fails in this many steps after the convergence no longer delays the pause.
+# A connected member that fails in this many steps after the convergence is not awaited until it reconnects.
 MAX_FAILURE_COUNT = 32
 # Once most members have been missing at this many ends of months, they may have left for good.
 OUTAGE_TIMEOUT_MONTH_COUNT = 2
@@ -30,7 +30,7 @@ _IS_FAILURE = _create_reason_table(
 )
 # Such an entry neither begins nor ends an absence.
 _IS_UNSCHEDULED = _create_reason_table(
-    (Reason.NOT_DUE, Reason.PROFILE_COST, Reason.SMALL_NODES, Reason.MODEL_CHANGE)
+    (Reason.NOT_DUE, Reason.PROFILE_COST, Reason.SLOW_NODES, Reason.SMALL_NODES, Reason.MODEL_CHANGE)
 )
 _IS_ABSTENTION = _create_reason_table((Reason.DENY_ALL, Reason.NO_DATA))
 
@@ -56,7 +56,7 @@ class Attendance(Struct, frozen=True):
         self, step: int, control: ControlState, entries: Entries, has_converged: bool
     ) -> "Attendance":
         indexes, reasons = entries["member_index"], entries["reason"]
-        is_missed = _IS_UNAVAILABLE[reasons] | _IS_FAILURE[reasons]
+        is_missed = (_IS_UNAVAILABLE[reasons] | _IS_FAILURE[reasons]) & ~_IS_UNSCHEDULED[reasons]
         if len(empty_rows := np.flatnonzero(reasons == Reason.NO_DATA)):
             members = list(control.members.values())
             is_missed[empty_rows] = [
@@ -102,10 +102,11 @@ class Attendance(Struct, frozen=True):
         indexes = {index for index in ended_indexes if previous.absences[index].is_long(step)}
         return bool(indexes) and not indexes.isdisjoint(self.list_present_members(entries))
 
-    def list_awaited_members(self, model_version: int) -> set[int]:
+    def list_awaited_members(self, model_version: int, reconnected_indexes: Container[int]) -> set[int]:
         """Return the indexes of the members whose connection ends a pause on convergence."""
         return {
             index
             for index, absence in self.absences.items()
-            if absence.is_long(model_version) and absence.failure_count < MAX_FAILURE_COUNT
+            if absence.is_long(model_version)
+            and (absence.failure_count < MAX_FAILURE_COUNT or index in reconnected_indexes)
         }

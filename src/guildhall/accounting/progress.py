@@ -4,7 +4,7 @@ Replicas and the leader derive it from committed records alone, so a failover or
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from fractions import Fraction
 
 import numpy as np
@@ -160,12 +160,14 @@ def describe_convergence(
     control: ControlState,
     is_ready: NDArray[np.bool_],
     can_contribute: NDArray[np.bool_],
+    reconnected_indexes: Container[int],
     months: Iterable[Month],
 ) -> str | None:
     """Return why no step should begin, or None. control includes the pending events.
 
     is_ready has whether a node of the member is connected, and can_contribute whether it also has any minimum
-    group that it needs. Both are by member index, and may omit the last members.
+    group that it needs. Both are by member index, and may omit the last members. reconnected_indexes are
+    the members of which a node has connected since the last step.
     """
     if not (progress.best and progress.convergence and progress.can_be_paused(control)):
         return None
@@ -182,7 +184,9 @@ def describe_convergence(
     # A member that has missed every step of the ledger delays no other member's change.
     quorum_indexes = {index for index in outage_indexes if attendance.absences[index].first_step}
     pending_count = control.sequence - progress.control_sequence
-    if attendance.list_awaited_members(version).intersection(np.flatnonzero(can_contribute).tolist()):
+    if attendance.list_awaited_members(version, reconnected_indexes).intersection(
+        np.flatnonzero(can_contribute).tolist()
+    ):
         # Otherwise each member that returns would add steps that most members miss.
         active_indexes |= outage_indexes
     elif progress.has_converged(control) and pending_count < MAX_PENDING_EVENTS_IN_PAUSE:

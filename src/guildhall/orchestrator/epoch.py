@@ -248,7 +248,7 @@ class EpochRunner:
         progress = self._pipeline.committed.progress
         return not (
             control.pause_reason
-            or describe_convergence(progress, control, is_connected, is_connected, self._pipeline.months)
+            or describe_convergence(progress, control, is_connected, is_connected, (), self._pipeline.months)
         )
 
     async def _append_data_change(self, change: NodeDataChanged, is_step_due: bool) -> None:

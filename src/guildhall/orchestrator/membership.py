@@ -60,6 +60,9 @@ class Membership:
         self.visit_quotas = np.zeros(0, np.int64)
         # Whether the member is visited, and has a ready node with any minimum group that it needs.
         self.can_contribute = np.zeros(0, bool)
+        # The members of which a node has connected since the last step's entries.
+        self.reconnected_indexes: set[int] = set()
+        self._connected_node_indexes: set[int] = set()
         # Since the nodes or the control state last changed.
         self._invalid_counts = np.zeros(0, np.int64)
         self._node_pause_reason: str | None = None
@@ -145,6 +148,7 @@ class Membership:
         return None if self.pool.is_discovering(now) else self._node_pause_reason
 
     def record_entries(self, entries: Entries) -> None:
+        self.reconnected_indexes.clear()
         indexes, is_invalid = entries["member_index"], entries["reason"] == Reason.INVALID
         self._invalid_counts[indexes[is_invalid]] += 1
         self._invalid_counts[indexes[~is_invalid & (entries["sample_count"] > 0)]] = 0
@@ -172,6 +176,15 @@ class Membership:
             return
         self._node_control, self._node_inputs = self.control, inputs
         members = self.control.members.values()
+        node_indexes = set[int]().union(*(status.node_indexes for status in statuses))
+        if new_indexes := node_indexes - self._connected_node_indexes:
+            self.reconnected_indexes.update(
+                member.index
+                for member in members
+                for node in member.nodes.values()
+                if node.index in new_indexes
+            )
+        self._connected_node_indexes = node_indexes
         nodes = self.nodes = find_ready_nodes(self.control, *inputs)
         is_allowed = np.array([not member.withholding_reason for member in members], bool)
         self.is_ready = is_allowed & (nodes.has_plain_node | (nodes.has_share_node & bool(nodes.session_key)))

@@ -118,7 +118,12 @@ class Pipeline:
     def describe_convergence(self) -> str | None:
         membership, progress = self.membership, self.committed.progress
         return describe_convergence(
-            progress, membership.control, membership.is_ready, membership.can_contribute, self.months
+            progress,
+            membership.control,
+            membership.is_ready,
+            membership.can_contribute,
+            membership.reconnected_indexes,
+            self.months,
         )
 
     def get_warm_up(self) -> WarmUp | None:
