@@ -1,9 +1,13 @@
 """Healthy members take part whatever their round trips. Times are virtual."""
 
+import itertools
+from dataclasses import replace
+
 import pytest
 
 from guildhall.accounting.entries import Reason, decode_entries
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
+from guildhall.testing.simulator.liveness import check_liveness
 from guildhall.testing.simulator.loop import Scheduler
 from guildhall.testing.simulator.run import run_scenario
 
@@ -129,6 +133,22 @@ SHAPES_BY_SEED = {
 @pytest.mark.parametrize("seed", SHAPES_BY_SEED)
 def test_distant_members_return_after_faults(seed):
     assert run_scenario(seed, SHAPES_BY_SEED[seed]).violation is None
+
+
+@pytest.mark.parametrize("seed", SHAPES_BY_SEED)
+def test_distant_members_return_after_repeated_pauses(seed):
+    """A seed draws other faults after any change to the protocol, so these faults are fixed."""
+    shape = SHAPES_BY_SEED[seed]
+    distant_node_ids = list(shape.get_node_ids().values())[: len(shape.member_round_trips)]
+    with simulate_cluster(Scheduler(seed), replace(shape, client_count=0)) as cluster:
+        cluster.may_disrupt = False
+        cluster.scheduler.advance_time(5)
+        for _ in range(10):
+            for node_id in itertools.chain(*distant_node_ids):
+                cluster.processes[node_id].pause_process()
+                cluster.scheduler.schedule_call(3, cluster.processes[node_id].resume_process)
+            cluster.scheduler.advance_time(5)
+        check_liveness(cluster)
 
 
 def test_second_round_trip_of_a_split_visit_is_not_slow_computation(monkeypatch):
