@@ -135,7 +135,7 @@ def list_unexpected_failures(evidence):
     ]
 
 
-def run_verified_scenario(directory, workload, scenario, final_step_count=0):
+def run_verified_scenario(directory, workload, scenario, final_step_count=0, max_median_loss=MAX_MEDIAN_LOSS):
     """Run scenario, assert that its faults occurred and the run is valid, and return their effects.
 
     final_step_count steps follow the last month close.
@@ -144,6 +144,10 @@ def run_verified_scenario(directory, workload, scenario, final_step_count=0):
     async def run_and_recover(driver):
         await scenario(driver)
         await wait_for_recovery(driver)
+        # The loss limits apply at this version. Before version 60, one loss in 70 exceeds the initial one.
+        await poll_until(
+            driver.get_status, lambda status: status.model_version > LOSS_TARGET_VERSION, "the loss target"
+        )
         await driver.traffic.close_month(REVENUE_CENTS)
         if final_step_count:
             await driver.wait_for_new_steps(final_step_count)
@@ -158,8 +162,8 @@ def run_verified_scenario(directory, workload, scenario, final_step_count=0):
     assert report.shortfalls == {}
     evidence = Evidence.load(run)
     assert list_unexpected_failures(evidence) == []
-    if len(losses := evidence.ledger.validation_losses[: LOSS_TARGET_VERSION + 1]) > LOSS_TARGET_VERSION:
-        assert statistics.median(losses[-20:]) < MAX_MEDIAN_LOSS
+    losses = evidence.ledger.validation_losses[: LOSS_TARGET_VERSION + 1]
+    assert statistics.median(losses[-20:]) < max_median_loss
     assert report.measurements.read_count and report.measurements.edit_count
     assert report.recomputation.score_count
     assert {fault.kind for fault in faults} == {f"{fault.kind} {fault.role}" for fault in workload.faults}

@@ -32,11 +32,11 @@ class TamperedRun:
     them again, so a defect is found only by a check of its own meaning.
     """
 
-    def __init__(self, run_directory):
+    def __init__(self, run_directory, step=None):
         self.original = Evidence.load(run_directory)
         self.faults = []
         ledger = self.ledger = self.original.ledger
-        self.step = (ledger.step_count - 1) // CHECKPOINT_INTERVAL * CHECKPOINT_INTERVAL
+        self.step = step or (ledger.step_count - 1) // CHECKPOINT_INTERVAL * CHECKPOINT_INTERVAL
         frames = [frame for frame in read_export(run_directory.export_file) if isinstance(frame, StepFrame)]
         *self.earlier_frames, last_frame = frames[: self.step + 2]
         self.record = decode_record(last_frame.record)

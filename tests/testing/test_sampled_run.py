@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.records import CHECKPOINT_INTERVAL
-from guildhall.accounting.validation_draw import DrawnRows
+from guildhall.accounting.validation_draw import EARLY_STEP_COUNT, DrawnRows
 from guildhall.testing.recording.run_directory import RunDirectory
 from guildhall.testing.workload.spec import RuleMix
 from tests.support.scenarios import create_test_workload, run_verified_scenario
@@ -54,7 +54,6 @@ def test_sampled_scores_match_float64_on_the_recorded_subset(run_directory):
     [
         ({"drawn_rows": DrawnRows((1,) * 32, bytes(32), (1.0,))}, {"recomputation"}),
         ({"drawn_rows": DrawnRows((1,) * 33, bytes(33), (1.0,))}, {"audit"}),
-        ({"validation_loss": None}, {"audit"}),
         ({"half_differences": bytes(400)}, {"audit"}),
     ],
 )
@@ -62,6 +61,15 @@ def test_wrong_validation_field_is_detected(run_directory, changes, expected_che
     run = TamperedRun(run_directory)
     run.record = replace(run.record, **changes)
     assert expected_checks <= run.find_violations().keys()
+
+
+def test_omitted_validation_loss_is_detected(run_directory):
+    # After EARLY_STEP_COUNT, no loss is due in a step whose parent has a checkpoint.
+    run = TamperedRun(run_directory, step=EARLY_STEP_COUNT - CHECKPOINT_INTERVAL)
+    run.months, run.settlements = [replace(run.months[0], end_step=None, is_settled=False)], []
+    assert "audit" not in run.find_violations()
+    run.record = replace(run.record, validation_loss=None)
+    assert "has no validation_loss" in run.find_violations()["audit"][0]
 
 
 def test_wrong_half_difference_is_detected(run_directory):
