@@ -227,6 +227,8 @@ def test_edit_during_a_pause_takes_effect_and_refuses_a_concurrent_edit(cluster)
         entry = wait_for_entry(cluster, EDITING_MEMBER_ID, lambda _: True, next_step)
         assert (entry.reason, entry.profile_version) == ("deny_all", receipt.version)
         assert verify_forged_entry(cluster, entry) == set()
+        # effective_step is an upper bound, so it can exceed next_step.
+        entry = find_entry(cluster, "vetoed", EDITING_MEMBER_ID, max(next_step, receipt.effective_step))
         assert "profile" in verify_forged_entry(cluster, entry, profile_version=0)
 
         with pytest.raises(InvalidInputError, match=r"removes \[deny_all\]"):
