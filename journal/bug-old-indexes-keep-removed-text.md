@@ -16,5 +16,8 @@ The independent reviewer (a model) showed that nothing was erased after consent 
 
 **Cost.** Up to 8 copies of the row order, each about 1% of the data. Verifying with one decompresses a file up to each sample.
 
-**Release 0.1.0.** Its indexes do not name their files, but their directories are digests of the paths. The agent keeps those whose file is configured and unchanged.
+**Release 0.1.0.** Its indexes do not name their files, but their directories are digests of the paths. The agent keeps those whose file is configured and still begins with the indexed bytes.
 Of the others only the size remains, from which verification knows how many rows to parse again.
+
+The first version compared file times. The independent reviewer (a model) showed that `chmod` then erased an index, and that a quoted TSV text was parsed
+differently afterward. The agent now compares the stored digest, and verification applies that release's quoting.

@@ -8,6 +8,7 @@
 
 **Fix.** The first agent that opens an index marks it with a digest of its node's name. Another node uses a directory with that digest in its name.
 Naming every index by its node was rejected, because all existing indexes would be rebuilt.
+The independent reviewer (a model) showed that an index which was deleted under a running agent lost its mark, so the indexer now renews it.
 
 **Test.** `test_nodes_with_one_data_directory_and_first_path_serve_their_own_files` in `tests/agent/test_removed_rows.py`.
 

@@ -178,7 +178,8 @@ def test_nodes_with_one_data_directory_and_first_path_serve_their_own_files(tmp_
     other.save_config(name="other", tls=other.certificates.create_agent_tls("clinic", "other")[0])
     with node.run_agent(), run_recording_worker(other.certificates) as other_worker:
         worker.wait_for_labels({0, 1})
-        generation = open_catalog(node.config).generation
+        existing_directory.rename(tmp_path / "deleted")
+        generation = wait_until(lambda: open_catalog(node.config).generation)
         other.save_config(
             [shared, second], workers=(other_worker.endpoint,), data_directory=node.config.data_directory
         )

@@ -1,6 +1,7 @@
 """An index that is no longer used loses its copy of removed text, and keeps its row order."""
 
 import fcntl
+import hashlib
 from types import SimpleNamespace
 
 import numpy as np
@@ -8,6 +9,7 @@ import pytest
 
 from guildhall.config import FileSource
 from guildhall.data import formats
+from guildhall.data.examples import Example
 from guildhall.data.index import blocks, cleanup, indexer
 from guildhall.data.sources import DatasetChangedError
 from guildhall.data.tokenizer import HashingTokenizer
@@ -16,7 +18,7 @@ from guildhall.member.node_data import find_recorded_dataset
 from tests.agent.test_datasets import poll_files
 from tests.data.test_file_dataset import EXAMPLES, assert_samples, open_catalog, open_files, write_examples
 from tests.support.models import TEXT_SPEC
-from tests.support.waiting import wait_until
+from tests.support.released import RELEASE_0_1
 
 
 @pytest.fixture
@@ -84,16 +86,39 @@ def test_row_order_survives_the_absence_of_one_of_two_volumes(tmp_path, volume):
 def test_index_of_release_0_1_loses_the_tokens_of_a_removed_file(tmp_path, monkeypatch, change):
     paths = [write_examples(tmp_path / f"{name}.jsonl", EXAMPLES[:3]) for name in ("kept", "removed")]
     write_version_1_indexes(paths, TEXT_SPEC, tmp_path / "cache", sample_count=6)
+    for directory in tmp_path.glob("cache/*"):
+        content = paths[0].read_bytes()
+        (directory / "content-digest").write_bytes(
+            b"[%d,0,0]" % len(content) + hashlib.sha256(content).digest()
+        )
+    write_examples(paths[0], EXAMPLES[:4]).chmod(0o600)
     if change == "deleted":
         paths[1].unlink()
     elif change == "rewritten":
-        # File times advance in ticks of some milliseconds.
-        index_time_ns = max(path.stat().st_mtime_ns for path in tmp_path.glob("cache/*/*.index"))
-        wait_until(lambda: write_examples(paths[1], EXAMPLES[5:9]).stat().st_ctime_ns > index_time_ns)
+        write_examples(paths[1], EXAMPLES[5:9])
     poll_files(monkeypatch, open_catalog(*paths[: 1 if change == "unlisted" else 2]), iter([]))
     sample_counts = [Version1Dataset([path], TEXT_SPEC, tmp_path / "cache", 3).sample_count for path in paths]
     assert sample_counts == [3, 0]
-    assert sum(bool(path.stat().st_size) for path in tmp_path.glob(f"cache/{'?' * 64}/*")) == 1
+    assert sum(bool(path.stat().st_size) for path in tmp_path.glob(f"cache/{'?' * 64}/*")) == 3
+
+
+def test_index_that_release_0_1_wrote_is_kept_while_its_file_has_the_same_content(tmp_path):
+    RELEASE_0_1.extract_files(tmp_path)
+    files = {hashlib.sha256(path.read_bytes()).digest(): path for path in tmp_path.rglob("*.jsonl")}
+    digest_path, *_ = (path for path in tmp_path.rglob("content-digest") if path.read_bytes()[-32:] in files)
+    path = files[digest_path.read_bytes()[-32:]]
+    directory = digest_path.parent.rename(tmp_path / hashlib.sha256(bytes(path)).hexdigest())
+    path.touch()
+    cleanup.erase_removed_text(tmp_path, TEXT_SPEC, [path])
+    assert list(directory.glob("*.index"))
+
+
+def test_rebuilt_index_of_release_0_1_applies_quoting_to_a_tsv_file(tmp_path):
+    (path := tmp_path / "rows.tsv").write_text('task\tlabel\ttext\nstars\t1\t"Exception\n\t\tat Main"\n')
+    write_version_1_indexes([path], TEXT_SPEC, tmp_path, sample_count=1)
+    assert_samples(
+        Version1Dataset([path], TEXT_SPEC, tmp_path, 1), [Example("Exception at Main", "stars", "1")]
+    )
 
 
 def test_erased_index_of_release_0_1_still_identifies_the_rows_of_files_that_have_grown(tmp_path):

@@ -71,8 +71,10 @@ def _run_indexer(config: AgentConfig, source: FileSource, index_name: str, paren
     configure_process(config.name)
     os.nice(NICENESS)
     try:
-        catalog = Catalog(source.paths, config.model, config.data_directory, name=index_name)
-        catalog.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        catalog = Catalog(
+            source.paths, config.model, config.data_directory, name=index_name, node_id=config.name
+        )
+        catalog.create_directory()
         with lock_directory(catalog.directory, fcntl.LOCK_SH):
             _poll_files(catalog)
     except (GuildhallError, OSError) as error:

@@ -4,22 +4,32 @@ That release kept duplicates and cut each text at sequence_length. Its index of 
 checksummed record per row, followed by the SHA-256 of those records.
 """
 
+import contextlib
+import csv
 import hashlib
+import io
 import itertools
 import logging
 import os
+import sys
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.accounting.records import compute_sha256
 from guildhall.data.batch import Batch, Indexes
-from guildhall.data.examples import Document, create_batch, stream_documents
+from guildhall.data.examples import Document, Example, ExampleParser, create_batch, stream_documents
+from guildhall.data.formats import CHUNK_BYTES, read_layout
+from guildhall.data.index.catalog import read_signature
 from guildhall.data.index.changes import DatasetChangedError
+from guildhall.data.rows import COLUMN_NAMES, find_columns
 from guildhall.data.tokenizer import load_tokenizer
+from guildhall.errors import InvalidInputError
+from guildhall.formats.indexes import Signature
 
 _DIGEST_BYTES = 32
 _CHECKSUM_BYTES = 4
@@ -27,6 +37,8 @@ _TRAILER_BYTES = _DIGEST_BYTES + _CHECKSUM_BYTES
 _BATCH_COLUMNS = ("tokens", "lengths", "tasks", "labels")
 # Replaces an index whose tokens were erased. It is empty, and its stem is the former size in bytes.
 _ERASED_SUFFIX = ".erased"
+# Beside each index: the Signature of its data file in JSON, followed by the SHA-256 of that file.
+_CONTENT_DIGEST_FILE = "content-digest"
 
 logger = logging.getLogger(__name__)
 
@@ -81,9 +93,7 @@ def write_version_1_indexes(
     for path in filter(Path.is_file, paths):
         index_directory = _get_index_directory(directory, path)
         index_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        documents = (
-            each for each in stream_documents(path, spec, reader_version=1) if isinstance(each, Document)
-        )
+        documents = _read_documents(path, spec)
         max_row_count = _count_records(original_directory, path, spec) if original_directory else sample_count
         digest = hashlib.sha256()
         with (index_directory / "rebuilt.index").open("wb") as stream:
@@ -96,18 +106,49 @@ def write_version_1_indexes(
 
 
 def erase_version_1_tokens(paths: Sequence[Path], directory: Path) -> None:
-    """Keep only the size of each index in directory, unless its file is in paths and has not changed."""
+    """Keep only the size of each index in directory, unless its file is in paths and has only grown."""
     sources = {_get_index_directory(directory, path): path for path in paths}
     for index_path in directory.glob("[0-9a-f]" * 2 * _DIGEST_BYTES + "/*.index"):
         try:
             source, status = sources.get(index_path.parent), index_path.stat()
-            if not (source and source.is_file() and source.stat().st_ctime_ns <= status.st_mtime_ns):
+            if not (source and source.is_file() and _has_indexed_content(source, index_path.parent)):
                 erased_path = index_path.with_name(f"{status.st_size}{_ERASED_SUFFIX}")
                 erased_path.touch()
                 index_path.unlink()
                 logger.info("erased the tokens in %s, because its file has changed", index_path.parent)
-        except OSError as error:
+        except (OSError, msgspec.DecodeError) as error:
             logger.warning("cannot erase removed text from %s: %s", index_path.parent, error)
+
+
+def _has_indexed_content(path: Path, index_directory: Path) -> bool:
+    content = (index_directory / _CONTENT_DIGEST_FILE).read_bytes()
+    signature = msgspec.json.decode(content[:-_DIGEST_BYTES], type=Signature)
+    if read_signature(path) == signature:
+        return True
+    digest = hashlib.sha256()
+    with path.open("rb") as stream:
+        for offset in range(0, signature.size, CHUNK_BYTES):
+            digest.update(stream.read(min(CHUNK_BYTES, signature.size - offset)))
+    return digest.digest() == content[-_DIGEST_BYTES:]
+
+
+def _read_documents(path: Path, spec: ModelSpec) -> Iterator[Document]:
+    """Release 0.1.0 applied quoting to every CSV and TSV file, and indexed none that had an invalid row."""
+    if path.suffix.lower() not in (".csv", ".tsv"):
+        yield from (
+            each for each in stream_documents(path, spec, reader_version=1) if isinstance(each, Document)
+        )
+        return
+    csv.field_size_limit(sys.maxsize)
+    with contextlib.suppress(InvalidInputError, OSError, csv.Error), path.open("rb") as stream:
+        layout, parser = read_layout(path), ExampleParser(spec, reader_version=1)
+        columns = find_columns(layout.header, reader_version=1)
+        stream.seek(layout.start)
+        lines = io.TextIOWrapper(stream, "utf-8", errors="replace")
+        for cells in csv.reader(lines, delimiter=layout.delimiter, skipinitialspace=True, strict=True):
+            if tuple(cells) != layout.header and any(map(str.strip, cells)):
+                values = {name: cells[index] for name, index in columns if index < len(cells)}
+                yield parser.resolve_example(Example(*(values.get(name, "") for name in COLUMN_NAMES)))
 
 
 def _count_records(directory: Path, path: Path, spec: ModelSpec) -> int:

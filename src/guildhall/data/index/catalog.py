@@ -58,13 +58,14 @@ class Catalog:
         self.paths = paths
         self.spec = spec
         self._is_read_only = is_read_only
+        self._node_id = node_id
         encoding = spec.tasks, load_tokenizer(spec).digest, spec.vocabulary_size, spec.sequence_length
         self.encoding = msgspec.json.encode(encoding)
         # The first path separates nodes that share data_directory, and further paths can be added.
         digest = compute_sha256(self.encoding + os.fsencode(paths[0].absolute()))
         self.directory = data_directory / (name or INDEX_PREFIX + digest[:16])
         try:
-            if node_id:
+            if node_id and not name:
                 self.directory = _find_node_directory(self.directory, node_id)
             check_index_version(self.directory)
             self._begin_generation(b"")
@@ -83,6 +84,13 @@ class Catalog:
     @property
     def has_copied_text(self) -> bool:
         return any(segment.is_copied for segment in self.segments) and not self.is_text_erased
+
+    def create_directory(self) -> None:
+        """Create the directory unless it exists, and claim it for node_id."""
+        # The index reveals the text, so only the owner may read it.
+        self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if self._node_id:
+            (self.directory / _get_owner_marker(self._node_id)).touch()
 
     def read_commits(self) -> None:
         """Apply what was committed since the last call. A deleted or invalidated index is empty."""
@@ -123,13 +131,13 @@ class Catalog:
         self.progress = Progress()
 
 
-def get_owner_marker(node_id: str) -> str:
+def _get_owner_marker(node_id: str) -> str:
     return _OWNER_PREFIX + compute_sha256(node_id.encode())[:16]
 
 
 def _find_node_directory(directory: Path, node_id: str) -> Path:
     """Return directory, unless another node with the same first path has claimed it."""
-    marker = get_owner_marker(node_id)
+    marker = _get_owner_marker(node_id)
     separate_directory = directory.with_name(f"{directory.name}-{marker}")
     has_other_owner = any(path.name != marker for path in directory.glob(f"{_OWNER_PREFIX}*"))
     return separate_directory if has_other_owner or separate_directory.exists() else directory

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from guildhall.accounting.manifest import ModelSpec
-from guildhall.data.index.catalog import Catalog, get_owner_marker
+from guildhall.data.index.catalog import Catalog
 from guildhall.data.index.cleanup import lock_directory
 
 
@@ -17,7 +17,6 @@ def claim_index(paths: Sequence[Path], spec: ModelSpec, data_directory: Path, no
         data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         with lock_directory(data_directory, fcntl.LOCK_EX):
             catalog = Catalog(paths, spec, data_directory, node_id=node_id)
-            catalog.directory.mkdir(mode=0o700, exist_ok=True)
-            (catalog.directory / get_owner_marker(node_id)).touch()
+            catalog.create_directory()
             return catalog
     return Catalog(paths, spec, data_directory, node_id=node_id)

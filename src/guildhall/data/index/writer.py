@@ -35,8 +35,7 @@ LOCK_RETRY_SECONDS = 0.2
 @contextlib.contextmanager
 def lock_index(catalog: Catalog, report_progress: Callable[[Catalog], None]) -> Iterator[None]:
     """Exclude other writers, such as the indexer of a previous configuration, and report their progress."""
-    # The index reveals the text, so only the owner may read it.
-    catalog.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    catalog.create_directory()
     mark_index_directory(catalog.directory)
     with (catalog.directory / "lock").open("wb") as stream:
         while True:
