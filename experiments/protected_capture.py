@@ -161,7 +161,7 @@ def write_cooperative(
         members=tuple(members),
         policy=TrainingPolicy(target_batch_size=sum(quotas), max_period=1, pause_on_convergence=False),
         # A discount would put this group below the minimum.
-        pay_rules=PayRules(max_norm_percent=10**9),
+        pay_rules=PayRules(max_norm_percent=10**9, min_novelty_percent=0, min_agreement_percent=0),
         retention=RetentionPolicy(keep_latest=50),
         seed=seed,
     )
