@@ -160,6 +160,7 @@ def test_rows_follow_a_renamed_partition_behind_a_link(tmp_path, name):
     assert_samples(open_files(link), [Example("review", "stars", "2")])
     config = Mock(data=FileSource(paths=(link,)), model=TEXT_SPEC, data_directory=tmp_path / "cache")
     config.name = ""
+    append_bytes(link / name, gzip.compress(b"later,stars\n") if name.endswith(".gz") else b"later,stars\n")
     assert_samples(find_recorded_dataset(config, 1, earlier.digest), [Example("review", "stars", "1")])
 
 

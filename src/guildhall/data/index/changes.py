@@ -8,6 +8,8 @@ import zlib
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from guildhall.data.formats import CHUNK_BYTES, parse_partition_values, read_layout
 from guildhall.data.index.catalog import read_signature
 from guildhall.data.paths import FileListing, list_data_files
@@ -101,7 +103,11 @@ def has_indexed_content(
     if state.layout and not state.layout.is_seekable:
         return has_copied_content(path, state)
     try:
-        if read_layout(path) != state.layout:
+        # The partition values are no part of the content; see has_other_partition.
+        layout = read_layout(path)
+        if layout and state.layout:
+            layout = replace(layout, partition_values=state.layout.partition_values)
+        if layout != state.layout:
             return False
         if signature.size > state.signature.size:
             segments = [each for each in segments if each.is_copied or each in (segments[0], segments[-1])]
