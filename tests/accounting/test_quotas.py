@@ -103,9 +103,8 @@ def test_equal_members_have_equal_mean_quotas_whatever_their_order_of_admission(
     assert quotas.mean(axis=0) == pytest.approx(batch_size / member_count, abs=0.08)
 
 
-def test_rotation_spares_other_sizes_unverified_sizes_and_earlier_releases():
+def test_rotation_spares_other_and_unverified_sizes():
     sizes = [(1000, None), (1000, 1000), (1000, 1000), (500, 500)]
     members = [create_member(index, *each) for index, each in enumerate(sizes)]
     allocation = create_allocation(members, target_batch_size=41)
     assert {tuple(allocation.rotate_quotas(step)) for step in range(9)} == {(10, 13, 12, 6), (10, 12, 13, 6)}
-    assert {tuple(allocation.rotate_quotas(step, 3)) for step in range(9)} == {(10, 13, 12, 6)}

@@ -140,7 +140,9 @@ class PayAuditor:
             raise IntegrityError(
                 f"step={record.step} has batch_size={record.batch_size}; expected {sum(quotas.values())}"
             )
-        base_quotas = self._allocation.rotate_quotas(record.step, record.format_version)
+        base_quotas = np.fromiter(quotas.values(), np.int64)
+        if record.has_rotated_quotas:
+            base_quotas = self._allocation.rotate_quotas(record.step)
         step_quotas = compute_step_quotas(base_quotas, get_periods(entries), record.step)
         for row in np.flatnonzero(entries["sample_count"] > step_quotas):
             member_id = list(quotas)[row]

@@ -14,7 +14,6 @@ from guildhall.accounting.dataset_priority import DIGEST_SEPARATOR as DIGEST_SEP
 from guildhall.accounting.dataset_priority import list_first_reporters
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.formats.entries import DISCOUNT_SCALE
-from guildhall.formats.versions import RECORD_FORMAT
 
 # No other change affects the result of allocate_batch.
 QUOTA_CHANGES = (
@@ -44,13 +43,12 @@ class Allocation:
     # Each group has the rows of members with one size, whose quotas differ only by rounding.
     tied_groups: tuple[list[int], ...] = ()
 
-    def rotate_quotas(self, step: int, format_version: int = RECORD_FORMAT.version) -> NDArray[np.int64]:
+    def rotate_quotas(self, step: int) -> NDArray[np.int64]:
         """Return the quotas in step. They rotate within each of tied_groups, so their means are equal."""
         quotas = np.fromiter(self.quotas.values(), np.int64)
-        if format_version >= 4:
-            for rows in self.tied_groups:
-                offset = (step * _GOLDEN_RATIO_FRACTION % 2**32) * len(rows) // 2**32
-                quotas[rows] = np.roll(quotas[rows], offset)
+        for rows in self.tied_groups:
+            offset = (step * _GOLDEN_RATIO_FRACTION % 2**32) * len(rows) // 2**32
+            quotas[rows] = np.roll(quotas[rows], offset)
         return quotas
 
 

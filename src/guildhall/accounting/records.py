@@ -47,6 +47,8 @@ class StepRecord(Struct, frozen=True, kw_only=True):
     staleness: int = 0
     # Whether the members with expensive profiles are due in the same steps; see accounting.schedule.
     is_aligned: bool = False
+    # Whether the step uses the result of Allocation.rotate_quotas.
+    has_rotated_quotas: bool = False
     batch_size: int
     learning_rate: float
     scoring: ScoringMethod

@@ -66,14 +66,15 @@ class Planner:
 
         base_quotas = np.fromiter(allocation.quotas.values(), np.int64)
         periods = np.ones(len(control.members), np.int64)
-        quotas, discounts = np.zeros((2, len(control.members)), np.int64)
+        quotas, rotated_quotas, discounts = np.zeros((3, len(control.members)), np.int64)
         discounts[indexes] = compute_discounts(
             control.pay_rules, allocation, reduced_state.checkpoint.standings, step - reduced_version
         )
         schedule = self._update_schedule(step, discounts)
         periods[indexes] = self._choose_periods(step, base_quotas, discounts, schedule)
         self._period_exponents = np.log2(periods).astype(np.uint8).tobytes()
-        quotas[indexes] = compute_step_quotas(allocation.rotate_quotas(step), periods[indexes], step)
+        quotas[indexes] = compute_step_quotas(base_quotas, periods[indexes], step)
+        rotated_quotas[indexes] = compute_step_quotas(allocation.rotate_quotas(step), periods[indexes], step)
         min_local_seconds = max(MIN_LOCAL_SECONDS, MIN_LOCAL_STEP_FRACTION * estimate.step_seconds)
         if schedule.is_aligned != self._is_aligned and can_change_alignment(
             control, control.members.values(), periods.tolist(), step
@@ -84,6 +85,14 @@ class Planner:
         estimate.record_plan(is_visited, now)
         nodes = self._membership.nodes
         shares = plan_shares(control.manifest.model, nodes, quotas * is_visited, discounts)
+        # The periods and the pause rely on the batch and the groups that the quotas have without rotation.
+        has_rotated_quotas = bool(allocation.tied_groups) and bool(rotated_quotas.sum() == quotas.sum())
+        if has_rotated_quotas:
+            rotated_shares = plan_shares(
+                control.manifest.model, nodes, rotated_quotas * is_visited, discounts
+            )
+            if has_rotated_quotas := bool((rotated_shares.can_contribute >= shares.can_contribute).all()):
+                quotas, shares = rotated_quotas, rotated_shares
         is_local = (estimate.round_trip_seconds >= min_local_seconds) | (periods > 1)
         if shares.session_key:
             is_local |= nodes.has_share_node
@@ -113,6 +122,7 @@ class Planner:
             typical_visit_size=estimate.typical_visit_size,
             scores_first=step < self._membership.pool.scores_first_end_step,
             is_aligned=self._is_aligned,
+            has_rotated_quotas=has_rotated_quotas,
         )
 
     def _update_schedule(self, step: int, discounts: Integers) -> GroupSchedule:

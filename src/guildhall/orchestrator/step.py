@@ -190,6 +190,7 @@ class PendingStep:
             events=self._pin.events,
             timestamp=self._pin.unix_time,
             is_aligned=self._plan.is_aligned,
+            has_rotated_quotas=self._plan.has_rotated_quotas,
             batch_size=self._plan.batch_size,
             learning_rate=self._plan.learning_rate,
             scoring=control.policy.scoring,

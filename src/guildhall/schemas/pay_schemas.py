@@ -42,7 +42,7 @@ class Standing(Struct, frozen=True, kw_only=True):
     member itself, from another member, or in the validation pool. copied_member_id is the latest such other
     member, and is null for a member's token. findings names what deserves the operator's attention:
     unverified_size, duplicate_dataset, small_dataset, large_updates, wrong_labels, repeats,
-    copies or validation_overlap. quota is that of the next step.
+    copies or validation_overlap. quota can differ by 1 between steps.
     """
 
     member_id: str

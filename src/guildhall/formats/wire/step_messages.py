@@ -133,6 +133,7 @@ class StartStep(Message, frozen=True):
     scores_first: bool = False
     # See StepRecord.
     is_aligned: bool = False
+    has_rotated_quotas: bool = False
 
 
 class StoreSteps(Message, frozen=True):

@@ -96,7 +96,7 @@ class ReferenceSchedule:
 
     def check_step(self, record: StepRecord, entries: Entries) -> list[Violation]:
         self.skip_step(record)
-        groups = self._rotation_groups if record.format_version >= 4 else []
+        groups = self._rotation_groups if record.has_rotated_quotas else []
         self._rotated_quotas = rotate_quotas(self.quotas, groups, record.step)
         members = list(self._members.values())
         violations = list(self._check_periods(record, entries))

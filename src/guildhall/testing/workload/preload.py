@@ -121,9 +121,7 @@ class _HistoryGenerator:
         self._weights = weights
         self._checkpoint = decode_checkpoint(checkpoint)
         self._template = _create_entry_template(genesis.control)
-        self._sample_starts = np.zeros(len(self._template), np.int64)
-        self._allocation = allocate_batch(genesis.control)
-        self._batch_size = sum(self._allocation.quotas.values())
+        self._batch_size = sum(allocate_batch(genesis.control).quotas.values())
         # The temporary policy is last in force at the parent of the last step.
         self._first_stored_version = get_checkpoint_version(step_count - 1)
 
@@ -158,12 +156,9 @@ class _HistoryGenerator:
                 yield from list(executor.map(encode_entries, list(map(self._create_entries, steps))))
 
     def _create_entries(self, step: int) -> Entries:
-        """Call this once for each step, in order."""
         generator = np.random.default_rng([self._seed, step])
         entries = self._template.copy()
-        entries["sample_count"] = self._allocation.rotate_quotas(step) * (entries["status"] == Status.APPLIED)
-        entries["sample_start"] = self._sample_starts
-        self._sample_starts += entries["sample_count"]
+        entries["sample_start"] = step * entries["sample_count"].astype(np.int64)
         applied = np.flatnonzero(entries["status"] == Status.APPLIED)
         entries["score"][applied] = generator.integers(*SCORE_RANGE, len(applied))
         half = generator.standard_normal((len(applied) // 2, FINGERPRINT_SIZE), np.float32)
@@ -193,7 +188,7 @@ class _HistoryGenerator:
             entries=encoded_entries,
         )
         if is_stored and has_checkpoint:
-            cursors = advance_cursors(self._checkpoint.cursors, decode_entries(encoded_entries))
+            cursors = advance_cursors(self._checkpoint.cursors, self._create_entries(step))
             checkpoint = encode_checkpoint(Checkpoint(self._checkpoint.second_moment, cursors))
             record = replace(record, checkpoint_sha256=compute_sha256(checkpoint))
             self._store.write_blob(record, "checkpoint", checkpoint)
