@@ -138,6 +138,15 @@ def test_earlier_index_with_an_ignored_column_in_a_text_is_rebuilt(tmp_path, mon
     assert open_files(path).sample_count == 1
 
 
+def test_spark_quote_at_the_end_of_a_text_does_not_join_an_ignored_column(tmp_path):
+    (path := tmp_path / "rows.csv").write_text(
+        'text,note,task,label\n"a 5\\"",secret,stars,1\nnext,",x",stars,1\n'
+    )
+    rows = list(map(str, stream_documents(path, TEXT_SPEC)))
+    assert rows
+    assert all("may be separate rows" in row for row in rows)
+
+
 def test_backslashes_in_standard_csv_are_text(tmp_path, monkeypatch):
     monkeypatch.setattr(formats, "CHUNK_BYTES", 200)
     generator = random.Random(0)
@@ -191,3 +200,9 @@ def test_csv_that_is_filled_during_its_scan_is_not_read_as_plain_text(tmp_path, 
     other = write_examples(tmp_path / "other.jsonl", EXAMPLES[:1])
     assert open_files(path, other, spec=MASKED_SPEC).sample_count <= 2
     assert open_files(path, other, spec=MASKED_SPEC).sample_count == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the note's last line looks like a row")
+def test_rest_of_a_refused_spark_record_is_no_example(tmp_path):
+    (path := tmp_path / "rows.csv").write_text('text,note,task,label\n"a 5\\"",",\nsecret,x",stars,1\n')
+    assert not any(isinstance(row, Document) for row in stream_documents(path, TEXT_SPEC))
