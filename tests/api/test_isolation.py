@@ -37,7 +37,7 @@ async def test_overload_refuses_heavy_readers_first_and_ends_with_the_load():
     is_available = asyncio.Event()
     admission = ReadAdmission(is_available.wait)
     reads = []
-    for caller_pending_count in 50, 1:
+    for caller_pending_count in 50, 2:
         for _ in range(MAX_WAITING_READS // 2):
             reads.append(asyncio.create_task(admission.read_view(caller_pending_count)))
         await asyncio.sleep(0)
