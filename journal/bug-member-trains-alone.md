@@ -14,6 +14,9 @@ Every later step needs a majority, until the model improves or the operator resu
 agents, so only the steps in flight commit. `Attendance.outage_step` tells which members went missing together. They count toward that
 majority until two months have ended, and those that had left before do not.
 
+An independent review (by a model) showed that negligible gains still cleared `quorum_version`, because each gave a new best version.
+A gain must now also count for convergence. Members without their minimum group no longer count toward the majority in an outage.
+
 **Rejected.** Requiring nine tenths in every step would let one restart stop a small cooperative. Ending every wait after a timeout
 would let a member train alone in any long pause, so the operator decides about members that took part until a pause.
 A timeout of 14 days depended on the leader's clock alone, so the calendar replaced it.

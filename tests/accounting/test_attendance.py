@@ -288,3 +288,21 @@ def test_member_that_always_failed_gets_another_step_with_each_reconnection(run)
     set_reasons(run, Reason.NODE_ERROR, 0)
     run.reconnected_indexes = {MEMBER_COUNT - 1}
     assert train_steps(run) >= 200
+
+
+def test_negligible_gains_do_not_let_a_member_continue_alone(run):
+    curves = [lambda version: 1 - version / 10**7] * 2
+    set_reasons(run, Reason.NONE, 0)
+    assert run.train_until(1000, *curves)
+    run.append_changes(events.NodeDataChanged(MEMBER_ID, "extra", 101, "appended"))
+    assert not run.train_until(run.version + 50, *curves)
+    set_reasons(run, Reason.ABSENT, 9)
+    assert run.pause_reason
+
+
+def test_connected_members_without_a_group_do_not_count_toward_the_majority(run):
+    set_reasons(run, Reason.NONE, 0)
+    train_steps(run, 50)
+    set_reasons(run, Reason.SMALL_GROUP, 9)
+    run.lacks_group, run.is_ready = ~run.is_ready, run.is_ready | True
+    assert append_rows(run, 30) < 500

@@ -50,7 +50,8 @@ class Progress(Struct, frozen=True, kw_only=True):
     # Only records of format version 4 or later change the remaining fields.
     attendance: Attendance = Attendance()
     # The model version at which training would have paused without the members' changes and returns. Each
-    # later step needs a majority of the members. A new best version or the operator's resumption clears it.
+    # later step needs a majority of the members. The operator's resumption clears it, and so does a new best
+    # version that also counts as an improvement for convergence.
     quorum_version: int | None = None
     # The model version up to which returning members catch up. It outlasts a reset of convergence.
     catch_up_version: int = 0
@@ -109,9 +110,10 @@ def advance_progress(
     else:
         best = progress.best.add_measurement(version, losses)
         convergence = progress.convergence.add_measurement(version, losses)
+        has_improved = convergence.improving_step_count > progress.convergence.improving_step_count
         if convergence.has_converged and not progress.convergence.has_converged:
             progress = replace(progress, active_member_indexes=_list_active_members(progress, record))
-        if best.version == version:
+        if has_improved and best.version == version:
             progress = replace(progress, quorum_version=None)
     return replace(progress, best=best, convergence=convergence)
 
@@ -184,9 +186,9 @@ def describe_convergence(
     # A member that has missed every step of the ledger delays no other member's change.
     quorum_indexes = {index for index in outage_indexes if attendance.absences[index].first_step}
     pending_count = control.sequence - progress.control_sequence
-    if attendance.list_awaited_members(version, reconnected_indexes).intersection(
-        np.flatnonzero(can_contribute).tolist()
-    ):
+    contributor_indexes = set(np.flatnonzero(can_contribute).tolist())
+    ready_indexes -= outage_indexes - contributor_indexes
+    if attendance.list_awaited_members(version, reconnected_indexes) & contributor_indexes:
         # Otherwise each member that returns would add steps that most members miss.
         active_indexes |= outage_indexes
     elif progress.has_converged(control) and pending_count < MAX_PENDING_EVENTS_IN_PAUSE:
@@ -201,7 +203,7 @@ def describe_convergence(
     if missing_count > 0:
         return (
             f"{cause}; a change is waiting, so training resumes when {missing_count:,} more of the members "
-            "have connected, or with `guildhall training resume`"
+            "have connected and can train, or with `guildhall training resume`"
         )
     return None
 
