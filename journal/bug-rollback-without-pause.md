@@ -17,6 +17,9 @@
 With that key, no step begins and every API request gets 503. A backup still works and omits the key, so a restore with its review always ends the pause.
 Appending the restore's event in place was rejected, because the epochs and caches of the lost history would stay valid.
 
+The first version compared only generation numbers and indexes. The independent reviewer (a model) showed that old disks can choose a number again, and that the log of a
+rolled-back generation, once it was longer, replaced the reattached current ones. A position now names the round and the seed of its generation.
+
 **What remains.** If every disk is rolled back and every service process restarts, the state equals that after a power loss at the time of the
 snapshot, from which the ledger must recover. No fix exists for that. The last two kinds of evidence act only at their first contact, and miss the loss if
 the revision, or the seed of a further recovery, has caught up by then.

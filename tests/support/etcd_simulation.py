@@ -118,7 +118,7 @@ class Node:
             if isinstance(task, Register) and self.disk.log == BOOTSTRAP_LOG:
                 self._assign_ledger_id(ledger_id)
             if position := self.disk.commit_position:
-                is_lost = position.is_lost_in_generation(task.cluster_id, task.seed_position)
+                is_lost = position.is_lost_in_generation(task.cluster_id, task.origin)
                 assert not is_lost, "an entry was lost according to a commit position"
             is_same_ledger = not self.disk.log or self.disk.ledger_id == ledger_id
             if is_same_ledger and self._promise_generation(generation):
@@ -172,7 +172,9 @@ class Node:
             ticks_since_commit = 0 if self.simulation.commit_entry(self) else ticks_since_commit + 1
             if not ticks_since_commit:
                 index = get_position(self.member_log, self.disk.ledger_id).index
-                self.disk = replace(self.disk, commit_position=CommitPosition(task.cluster_id, index))
+                self.disk = replace(
+                    self.disk, commit_position=CommitPosition(task.cluster_id, index, task.origin)
+                )
             self.guard.handle_probe(ticks_since_commit < REQUEST_TIMEOUT_TICKS)
             yield
 

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from guildhall.errors import UnavailableError
-from guildhall.ledger.etcd.commit_position import CommitPosition, read_commit_position
+from guildhall.ledger.etcd.commit_position import CommitPosition, GenerationOrigin, read_commit_position
 from guildhall.ledger.etcd.gateway import ResponseHeader
 from guildhall.ledger.etcd.generations import create_cluster_id
 from guildhall.ledger.etcd.recovery import RecoveryBlockedError, choose_seed
@@ -16,12 +16,14 @@ from guildhall.ledger.keyspace import keys
 from guildhall.ledger.keyspace.transactions import Get
 from tests.ledger.etcd.test_recovery import LOST, SHORT, TOPOLOGY
 from tests.support.coroutines import run_async
-from tests.support.etcd import retry_until_available, with_etcd_cluster
+from tests.support.etcd import copy_directory, retry_until_available, with_etcd_cluster
 from tests.support.waiting import wait_until_async
+
+ORIGIN = GenerationOrigin(SHORT.position, round_digest=1)
 
 
 def create_position(generation, index, ledger_id=7):
-    return CommitPosition(create_cluster_id(ledger_id, generation), index)
+    return CommitPosition(create_cluster_id(ledger_id, generation), index, ORIGIN)
 
 
 async def save_disks_and_commit(cluster, *indexes):
@@ -32,10 +34,13 @@ async def save_disks_and_commit(cluster, *indexes):
     await cluster.increment_counter()
     await cluster.wait_until_serving(*cluster.indexes)
     status = await retry_until_available(cluster.create_gateway(0).read_status)
+    await wait_for_positions(cluster, status.commit_index)
 
+
+async def wait_for_positions(cluster, min_index):
     def has_recorded_commit():
         positions = [read_commit_position(cluster.get_data_directory(index)) for index in cluster.indexes]
-        return all(position and position.index >= status.commit_index for position in positions)
+        return all(position and position.index >= min_index for position in positions)
 
     await wait_until_async(has_recorded_commit)
 
@@ -61,7 +66,7 @@ def test_recovery_needs_a_log_with_every_reported_commit_of_its_ledger():
 
 def test_outdated_status_of_a_peer_does_not_show_a_loss():
     position, cluster_ids = create_position(3, 9), (create_cluster_id(7, number) for number in (2, 3, 4))
-    is_lost = [position.is_lost_in_generation(cluster_id, SHORT.position) for cluster_id in cluster_ids]
+    is_lost = [position.is_lost_in_generation(cluster_id, ORIGIN) for cluster_id in cluster_ids]
     assert is_lost == [False, False, True]
 
 
@@ -115,3 +120,51 @@ async def test_replica_that_missed_a_recovery_from_old_disks_pauses_the_ledger_a
     await cluster.wait_for_output(4, "has lost committed entries")
     assert "ledger-4" in await read_rollback_reason(cluster)
     assert cluster.list_member_directories(4) == expected_directories
+
+
+async def assert_missed_recovery_pauses(cluster, restart_count):
+    cluster.kill_replicas(*cluster.indexes)
+    for index in range(4):
+        cluster.save_disk(index)
+    for _ in range(restart_count):
+        await cluster.start_and_wait(*cluster.indexes)
+        await save_disks_and_commit(cluster)
+        cluster.kill_replicas(*cluster.indexes)
+    for index in range(4):
+        cluster.restore_disk(index)
+    await cluster.start_and_wait(0, 1, 2, 3)
+    cluster.start_replicas(4)
+    await cluster.wait_for_output(4, "has lost committed entries")
+    assert "ledger-4" in await read_rollback_reason(cluster)
+
+
+@with_etcd_cluster(replica_count=5)
+async def test_old_disks_that_reuse_a_generation_are_detected(cluster):
+    await assert_missed_recovery_pauses(cluster, restart_count=1)
+
+
+@with_etcd_cluster(replica_count=5)
+async def test_old_disks_that_start_an_earlier_generation_are_detected(cluster):
+    await assert_missed_recovery_pauses(cluster, restart_count=2)
+
+
+@with_etcd_cluster()
+async def test_log_of_a_rolled_back_generation_does_not_replace_the_reattached_logs(cluster):
+    await save_disks_and_commit(cluster, 0, 1, 2)
+    cluster.kill_replicas(0, 1, 2)
+    last_index = max(read_commit_position(cluster.get_data_directory(index)).index for index in (0, 1))
+    for index in cluster.indexes:
+        copy_directory(cluster.get_data_directory(index), cluster.directory / f"current-{index}")
+        cluster.restore_disk(index)
+    await cluster.start_and_wait(0, 1, 2)
+    await wait_for_positions(cluster, last_index + 1)
+    cluster.kill_replicas(0, 1, 2)
+    for index in (0, 1):
+        cluster.erase_disk(index)
+        (cluster.directory / f"current-{index}").rename(cluster.get_data_directory(index))
+    cluster.start_replicas(0, 1, 2)
+    await cluster.wait_for_output(0, "guildhall ledger replace")
+    cluster.kill_replicas(2)
+    cluster.erase_disk(2)
+    cluster.start_replicas(2)
+    assert await cluster.read_counter() == 1

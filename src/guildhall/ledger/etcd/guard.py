@@ -13,11 +13,13 @@ starts a new generation from the longest log.
 """
 
 import itertools
+import zlib
 from dataclasses import dataclass, field
 
 from guildhall.config import ReplicaEndpoint, Topology
 from guildhall.errors import InvalidInputError
-from guildhall.ledger.etcd.generations import LogPosition, derive_member_id, split_cluster_id
+from guildhall.ledger.etcd.commit_position import GenerationOrigin
+from guildhall.ledger.etcd.generations import derive_member_id, split_cluster_id
 from guildhall.ledger.etcd.messages import (
     AssignLedgerId,
     GetStatus,
@@ -76,7 +78,7 @@ class Register:
     # Whether the peer's topology has this replica's current address.
     is_address_known: bool
     timeout_seconds: float
-    seed_position: LogPosition | None = None
+    origin: GenerationOrigin | None = None
 
 
 @dataclass(frozen=True)
@@ -87,7 +89,7 @@ class RunMember:
     member_id: int
     # For the seed, which starts from this replica's log, the generation's replicas. Others start empty.
     seeded_replicas: tuple[ReplicaEndpoint, ...] = field(default=(), repr=False)
-    seed_position: LogPosition | None = field(default=None, compare=False)
+    origin: GenerationOrigin | None = field(default=None, compare=False)
 
 
 Task = Wait | Inspect | Register | RunMember
@@ -127,7 +129,8 @@ class Guard:
         elif isinstance(request, StartGeneration) and self._round_id == request.round_id:
             member_id = derive_member_id(request.cluster_id, self.replica.name)
             seeded_replicas = request.replicas if request.seed_name == self.replica.name else ()
-            task = RunMember(request.cluster_id, member_id, seeded_replicas, request.seed_position)
+            origin = GenerationOrigin(request.seed_position, zlib.crc32(request.round_id.nonce.encode()))
+            task = RunMember(request.cluster_id, member_id, seeded_replicas, origin)
             self._begin_task(task, Phase.RUNNING)
         return Status(
             nonce=self._nonce,
@@ -138,7 +141,7 @@ class Guard:
             report=self._report,
             is_coordinating=self._round is not None,
             replicas=self._topology.replicas,
-            seed_position=self._seed_position,
+            origin=self._origin,
         )
 
     def get_request(self, name: str) -> GuardRequest:
@@ -160,7 +163,7 @@ class Guard:
 
     def handle_registration(self, cluster_id: int, member_id: int) -> None:
         self._promised_generation = max(self._promised_generation, split_cluster_id(cluster_id)[1])
-        self._begin_task(RunMember(cluster_id, member_id, seed_position=self._seed_position), Phase.RUNNING)
+        self._begin_task(RunMember(cluster_id, member_id, origin=self._origin), Phase.RUNNING)
 
     def handle_probe(self, is_committed: bool) -> None:
         self.phase = Phase.SERVING if is_committed else Phase.RUNNING
@@ -210,8 +213,8 @@ class Guard:
         return self.task.round_id if isinstance(self.task, Inspect) else None
 
     @property
-    def _seed_position(self) -> LogPosition | None:
-        return self.task.seed_position if isinstance(self.task, Register | RunMember) else None
+    def _origin(self) -> GenerationOrigin | None:
+        return self.task.origin if isinstance(self.task, Register | RunMember) else None
 
     @property
     def _backoff_factor(self) -> int:
@@ -268,7 +271,7 @@ class Guard:
             serving_clusters[name],
             is_address_known=self.replica in self._statuses[name].replicas,
             timeout_seconds=self._topology.failure_timeout_seconds * self._backoff_factor,
-            seed_position=self._statuses[name].seed_position,
+            origin=self._statuses[name].origin,
         )
         self._begin_task(task, Phase.REGISTERING)
 

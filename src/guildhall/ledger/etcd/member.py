@@ -14,7 +14,12 @@ import msgspec
 from guildhall.config import LedgerConfig, ReplicaEndpoint
 from guildhall.errors import ConflictError, IntegrityError, UnavailableError
 from guildhall.ledger.etcd.bootstrap import DIGEST_KEY
-from guildhall.ledger.etcd.commit_position import CommitPosition, read_commit_position, write_commit_position
+from guildhall.ledger.etcd.commit_position import (
+    CommitPosition,
+    GenerationOrigin,
+    read_commit_position,
+    write_commit_position,
+)
 from guildhall.ledger.etcd.gateway import FIRST_KEY, Gateway, create_session, format_address, get_client_url
 from guildhall.ledger.etcd.generations import split_cluster_id
 from guildhall.ledger.etcd.guard import MAX_BACKOFF_FACTOR, Inspect, Register, RunMember
@@ -86,7 +91,7 @@ class MemberRunner:
                 stored = (await gateway.run_transaction((), [Get(DIGEST_KEY)])).values.get(DIGEST_KEY)
                 if stored and int(stored.value) == log.bootstrap_digest:
                     log = await self._assign_ledger_id(ledger_id)
-            await self._check_seed_position(task, gateway)
+            await self._check_commit_position(task, gateway)
             self._confirm_ledger(log, ledger_id)
             await self._run_on_disk(self._storage.prepare_generation, generation)
             await _check_peer_port(task.peer, task.timeout_seconds)
@@ -116,7 +121,8 @@ class MemberRunner:
             has_committed = asyncio.Event()
             gateway = Gateway(session, url, MAINTENANCE_TIMEOUT_SECONDS)
             tasks.create_task(self._maintain_member(gateway, directory, has_committed))
-            tasks.create_task(self._record_commit_position(gateway, has_committed))
+            if task.origin:
+                tasks.create_task(self._record_commit_position(gateway, task.origin, has_committed))
             tasks.create_task(
                 self._detect_stalled_start(task, directory, has_committed, handle_stalled_start)
             )
@@ -130,11 +136,16 @@ class MemberRunner:
         await self._run_on_disk(self._storage.assign_ledger_id, ledger_id)
         return await self._run_on_disk(self._storage.read_log)
 
-    async def _check_seed_position(self, task: Register, gateway: Gateway) -> None:
+    async def _check_commit_position(self, task: Register, gateway: Gateway) -> None:
         """Pause a ledger that recovered without entries of this replica, whose log may be their only copy."""
-        position, seed = self._commit_position, task.seed_position
-        if position and seed and position.is_lost_in_generation(task.cluster_id, seed):
-            evidence = f"it recovered up to index={seed.index}, and {self._replica.name} has {position.index}"
+        if not (position := self._commit_position) or not task.origin:
+            return
+        # The status behind task may be outdated, so only a new commit shows that an earlier generation runs.
+        header, _ = await gateway.commit_transaction((), (), ())
+        is_same_ledger = split_cluster_id(header.cluster_id)[0] == split_cluster_id(position.cluster_id)[0]
+        is_earlier = header.cluster_id < position.cluster_id
+        if is_same_ledger and (is_earlier or position.is_lost_in_generation(task.cluster_id, task.origin)):
+            evidence = f"it recovered without index={position.index} of {self._replica.name}"
             raise ConflictError(await report_rollback(gateway, evidence))
 
     def _confirm_ledger(self, log: RaftLog | None, ledger_id: int) -> None:
@@ -168,14 +179,16 @@ class MemberRunner:
             task.cancel()
             await record_end()
 
-    async def _record_commit_position(self, gateway: Gateway, has_committed: asyncio.Event) -> None:
+    async def _record_commit_position(
+        self, gateway: Gateway, origin: GenerationOrigin, has_committed: asyncio.Event
+    ) -> None:
         # Until then, a seed's commit index includes entries that no majority holds.
         await has_committed.wait()
         while True:
             # After a failure, the previous position is still a valid lower bound.
             with contextlib.suppress(OSError, UnavailableError):
                 status = await gateway.read_status()
-                position = CommitPosition(status.header.cluster_id, status.commit_index)
+                position = CommitPosition(status.header.cluster_id, status.commit_index, origin)
                 self._commit_position = position
                 await self._run_on_disk(write_commit_position, self._config.data_directory, position)
             await asyncio.sleep(WAL_END_INTERVAL_SECONDS)

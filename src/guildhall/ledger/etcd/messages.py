@@ -5,7 +5,7 @@ from enum import Enum
 from msgspec import Struct
 
 from guildhall.config import ReplicaEndpoint
-from guildhall.ledger.etcd.commit_position import CommitPosition
+from guildhall.ledger.etcd.commit_position import CommitPosition, GenerationOrigin
 from guildhall.ledger.etcd.generations import LogPosition
 
 
@@ -57,8 +57,8 @@ class Status(Struct, frozen=True, kw_only=True):
     report: Report | None
     is_coordinating: bool
     replicas: tuple[ReplicaEndpoint, ...]
-    # The end of the log from which cluster_id was seeded.
-    seed_position: LogPosition | None = None
+    # That of cluster_id.
+    origin: GenerationOrigin | None = None
 
 
 class GetStatus(Struct, frozen=True, tag=True):
@@ -92,7 +92,7 @@ class StartGeneration(Struct, frozen=True, tag=True):
     cluster_id: int
     seed_name: str
     replicas: tuple[ReplicaEndpoint, ...]
-    seed_position: LogPosition | None = None
+    seed_position: LogPosition
 
 
 GuardRequest = GetStatus | JoinRound | AssignLedgerId | ConfirmRound | StartGeneration

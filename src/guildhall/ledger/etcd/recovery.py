@@ -23,6 +23,10 @@ from guildhall.ledger.etcd.messages import (
 # outstanding reports if the others suffice. A blocked round is repeated, since a disk may have been freed.
 REPORT_TIMEOUT = 10
 BLOCKED_ROUND_DURATION = 2
+ROLLBACK_REMEDY = (
+    "reattach the current disks, and run `guildhall ledger replace` on each other replica that has served "
+    "without them; or restore a backup on every replica"
+)
 
 
 class RecoveryBlockedError(UnavailableError):
@@ -90,16 +94,18 @@ def _format_first_remedy(topology: Topology, reports: Mapping[str, Report]) -> s
 
 def _check_commit_positions(topology: Topology, reports: Mapping[str, Report], position: LogPosition) -> None:
     """Detect damage beyond the tolerance. Within it, the latest position includes every committed entry."""
+    commits = {name: report.commit_position for name, report in reports.items() if report.commit_position}
+    # A generation that was seeded from old disks can have the latest and longest log.
     observer_names = [
         name
-        for name, report in reports.items()
-        if report.commit_position and report.commit_position.is_missing_from(position)
+        for name, commit in commits.items()
+        if commit.is_missing_from(position)
+        or any(commit.is_lost_in_generation(other.cluster_id, other.origin) for other in commits.values())
     ]
     if observer_names:
         raise RecoveryBlockedError(
-            f"every usable log lacks entries that were committed on {_join_names(observer_names)}: "
-            f"{_format_first_remedy(topology, reports)}reattach the current disks, "
-            "or restore a backup on every replica"
+            f"the latest usable log lacks entries that were committed on {_join_names(observer_names)}: "
+            f"{_format_first_remedy(topology, reports)}{ROLLBACK_REMEDY}"
         )
 
 

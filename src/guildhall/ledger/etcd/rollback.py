@@ -5,6 +5,7 @@ import logging
 from guildhall.errors import UnavailableError
 from guildhall.ledger.etcd.gateway import Gateway, ResponseHeader
 from guildhall.ledger.etcd.generations import split_cluster_id
+from guildhall.ledger.etcd.recovery import ROLLBACK_REMEDY
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.keyspace.transactions import Put, RevisionCondition
 
@@ -53,10 +54,7 @@ class RollbackDetector:
 
 async def report_rollback(gateway: Gateway, evidence: str) -> str:
     """Pause the ledger for all processes until a restore, and return the reason."""
-    reason = (
-        f"the ledger has lost committed entries ({evidence}): "
-        "stop all hosts and reattach the current disks, or restore a backup on every replica"
-    )
+    reason = f"the ledger has lost committed entries ({evidence}): stop all hosts, {ROLLBACK_REMEDY}"
     await gateway.run_transaction(
         [RevisionCondition(keys.ROLLBACK, 0)], [Put(keys.ROLLBACK, reason.encode())]
     )
