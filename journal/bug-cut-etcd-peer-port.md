@@ -8,7 +8,8 @@
 changes. That etcd waits there for its dials to the removed member is an inference.
 
 **Fix.** A replica changes the membership only after it has connected to its peer's etcd peer port. Otherwise its pause reason names the port.
-A cut of only the inbound connections is not detected.
+A cut of only the inbound connections is not detected, but six such cuts of 40 s, with two replacements each, delayed no read by a second.
+With the check removed, two of three cuts of the outbound connections blocked reads for 9 s.
 
 **Test.** `test_replica_that_cannot_reach_the_peer_ports_changes_no_membership` in `tests/ledger/etcd/test_supervisor.py`.
 

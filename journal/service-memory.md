@@ -47,3 +47,17 @@ The target is no growth after warm-up, and **each role still grew by up to 12 Mi
 
 We looked for a leak with `tracemalloc` over five minutes of a smaller cluster. No line of a worker gained more than 21 KB. The orchestrators gained two or three connection buffers, and a replica
 1 MB of decoded documents, which is probably its cache filling. The workers' growth is thus outside Python's objects. It slows down, as fragmentation would, but an hour does not show that it stops.
+
+## Fifty minutes without faults
+
+Commit 8e8b618 ran 25,000 steps with 8 members, 20 reads/s and an edit every 2 s, on 3 cores that tests shared. The table gives resident anonymous MiB.
+
+| Role | Minute 9 | 21 | 33 | 49 |
+| --- | --- | --- | --- | --- |
+| Worker | 237.8 | 238.0 | 238.0 | 238.1 |
+| Replica | 60.8 | 61.5 | 62.3 | 62.8 |
+| API server | 53.4 | 58.9 | 59.5 | 60.0 |
+| Leading orchestrator | 50.7 | 51.9 | 52.4 | 53.3 |
+
+Agents did not grow, and etcd stayed between 40 and 52 MiB. The API server's first step came with 100 more descriptors. Workers thus lose nothing per step.
+The other roles still gained 2 to 3 MiB per hour, and this run does not show the cause or that it stops.
