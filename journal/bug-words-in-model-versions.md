@@ -17,10 +17,13 @@
 | New noise for a repeated step | The epoch alone: two restores of one backup can share it | The nonce |
 | Nodes that share one seed, so that their noise adds coherently | | The step and the member's index enter the expansion |
 | One such node among consenting ones | It would need the whole step's noise, whose curvature term would cancel its score | Only updates with noise count toward the minimum group |
-| Agents of 0.3.0 | Adding noise after a protected node's rules: the applied update would be unfiltered | A protected one is refused. For `operator`, the worker draws the seed. |
+| Agents before 0.4.0 | Adding noise after a protected node's rules: the applied update would be unfiltered | They are refused unless they have `members`. |
 
 **The second moment.** It includes the noise, so it settles where the noise's variance is 0.81 / 0.19 times that of the summed gradient. That ratio fell if some applied samples had no noise or a discount.
 A step with noise now decays the moment only by the samples that have it, which keeps the ratio and the bound in every group.
+
+**Review.** At first, older agents with `operator` kept training, and their worker derived the noise from the nonce alone. An independent tester (a model) showed that an auditor could then remove 87% of a step's noise variance,
+which also exposed an upgraded member, and that the older `entry verify` failed on honest entries. It also found that the preflight missed a damaged key. Both are fixed.
 
 ## Measurements
 
@@ -63,12 +66,12 @@ Nobody was discounted, and the audit passed.
 - **Accuracy.** 1.2 points at version 1,024 on the cluster, and 0.6 to 2.3 in the larger group.
 - **Speed.** Expanding the stand-in's noise takes 0.3 ms with warm caches. In two pairs of 20 s of that workload on a busy machine, the custodian's CPU time per step rose from 69 and 101 ms to 129 and 148 ms.
   The step rate fell from 6.1 and 3.9 to 4.2 and 1.8 per second, but the machine's load varied as much.
-- **Availability.** Nodes with `operator` no longer reach their minimum with the help of consenting nodes. Protected nodes pause until the service, the custodian and their agents are upgraded.
+- **Availability.** Nodes with `operator` no longer reach their minimum with the help of consenting nodes. Their agents must be upgraded, and so must all agents before 0.3.0. Protected nodes pause until the service, the custodian and their agents are upgraded.
 - **Rules.** `max_update_norm` sees the noise, and a skill rule with a limit near zero can be decided by it.
 - **Storage.** An entry with noise has 16 more random bytes, and a node has a key file to keep.
 
 ## Tests
 
-`tests/protection/test_disclosure.py` decodes with and without noise. `tests/integration/test_noise_keys.py` verifies entries on a cluster, and the float64 replays of `tests/integration/test_protected_members.py`,
+`tests/protection/test_disclosure.py` decodes with and without noise, but is so short that a level of 0.05 passes it too. `tests/integration/test_noise_keys.py` verifies entries on a cluster, and the float64 replays of `tests/integration/test_protected_members.py`,
 `tests/integration/test_minimum_group.py`, the benchmark and the simulator reproduce the noise from the keys. See also `test_noise_enters_the_products_and_the_sum_but_not_the_norm`,
 `test_noise_settles_at_the_same_multiple_of_the_gradient_in_every_group` and `test_nodes_without_noise_do_not_complete_the_minimum_group`.

@@ -20,14 +20,13 @@ QUOTA = 320
 DISCLOSURES = {
     "consenting": "members",
     "current": "operator",
-    "earlier": "operator",
     **{f"protected-{index}": "protected" for index in range(8)},
+    "modified": "operator",
 }
 
 
-def run_agent_of_any_release(config_path):
-    """An agent before release 0.4.0 sends no noise seed."""
-    if config_path.stem.startswith("earlier"):
+def run_modified_agent(config_path):
+    if config_path.stem.startswith("modified"):
         mock.patch.object(VisitRunner, "_create_noise_seed", return_value=None).start()
     run_agent(config_path)
 
@@ -45,8 +44,9 @@ def test_entries_with_noise_verify_only_with_the_key_of_their_node(tmp_path):
         validation=write_reviews(tmp_path / "validation.jsonl", 64),
         skills=(),
     )
-    with run_cluster(tmp_path / "cluster", spec, f"{__name__}:run_agent_of_any_release") as cluster:
-        names = list(DISCLOSURES)[:4]
+    with run_cluster(tmp_path / "cluster", spec, f"{__name__}:run_modified_agent") as cluster:
+        assert wait_for_entry(cluster, "modified").reason == "invalid"
+        names = list(DISCLOSURES)[:3]
         entries = {
             name: wait_for_entry(cluster, name, lambda entry: entry.status == "applied") for name in names
         }
@@ -60,13 +60,12 @@ def test_entries_with_noise_verify_only_with_the_key_of_their_node(tmp_path):
                 checks = verify_entry(client, name, entries[name].step, [configs[name]])
             return [check.name for check in checks if check.status != "ok"]
 
-        assert [bool(entry.path[0].noise_nonce) for entry in entries.values()] == [False, True, True, True]
-        assert list(map(list_failed_checks, names)) == [[], [], [], []]
+        assert [bool(entry.path[0].noise_nonce) for entry in entries.values()] == [False, True, True]
+        assert list(map(list_failed_checks, names)) == [[], [], []]
 
         get_noise_key_path(configs["current"]).write_bytes(bytes(32))
-        for name in "earlier", "protected-0":
-            get_noise_key_path(configs[name]).unlink()
-        assert list(map(list_failed_checks, names)) == [[], ["noise"], [], ["noise"]]
+        get_noise_key_path(configs["protected-0"]).unlink()
+        assert list(map(list_failed_checks, names)) == [[], ["noise"], ["noise"]]
         with cluster.create_client("protected-0") as client:
             draft = ProfileDraft(member_id="protected-0", base_version=0, rules=())
             assert preview_draft(client, draft, [configs["protected-0"]], 10**6).evaluated_count

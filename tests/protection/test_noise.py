@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from guildhall.formats.wire.step_messages import StepKey
+from guildhall.member.preflight import run_preflight
 from guildhall.protection import noise_keys
 from guildhall.protection.noise import expand_noise, expand_noise_units
 from tests.support.file_node import FileNode
@@ -37,7 +38,7 @@ def test_repeated_seed_gives_independent_noise(step, member_index):
 def test_only_the_same_key_derives_a_seed_from_its_nonce():
     first, second = noise_keys.create_noise_seed(b"key"), noise_keys.create_noise_seed(b"key")
     assert noise_keys.find_noise_seed(b"key", first.nonce) == first.seed != second.seed
-    assert noise_keys.find_noise_seed(noise_keys.EMPTY_KEY, first.nonce) is None
+    assert noise_keys.find_noise_seed(b"other key", first.nonce) is None
 
 
 def test_key_is_private_to_its_node_and_created_once(config):
@@ -52,4 +53,6 @@ def test_damaged_key_is_refused_and_kept(config):
     (path := noise_keys.get_noise_key_path(config)).write_bytes(b"short")
     with pytest.raises(noise_keys.NoiseKeyError, match="has 5 bytes; expected 32"):
         noise_keys.ensure_noise_key(config)
+    checks = run_preflight(replace(config, disclosure="operator"))
+    assert "has 5 bytes" in next(check for check in checks if check.name == "disclosure").detail
     assert path.read_bytes() == b"short"

@@ -3,6 +3,8 @@
 import math
 from collections import deque
 
+from msgspec.structs import replace
+
 from guildhall.accounting import events
 from guildhall.accounting.control import apply_events
 from guildhall.accounting.manifest import Manifest, ModelSpec, Task, TrainingPolicy
@@ -87,7 +89,8 @@ class WorkerHarness:
 
     def connect_agent(self, link, member_id, node_id, serial, hello=None):
         peer = PeerIdentity(node_id, "agent", member_id, serial)
-        session = AgentSession(link, peer, hello or messages.Hello("model", 100, "data", can_run_trunk=True))
+        hello = hello or messages.Hello("model", 100, "data", can_run_trunk=True)
+        session = AgentSession(link, peer, replace(hello, supports_noise=True))
         self.perform_actions(self.admission.admit_agent(session, self.core.control))
 
     def disconnect_agent(self, link, *, is_invalid=False):

@@ -59,15 +59,18 @@ def test_agent_must_show_that_it_has_the_model_code(control, precise_output, sen
     assert ["precise_output" in reason for reason in reasons] == [True] * is_rejected
 
 
-@pytest.mark.parametrize("sends_shares", [False, True])
-def test_agent_without_noise_support_is_refused_only_if_it_sends_shares(sends_shares):
-    hello = Hello("model", 100, "data", sends_shares=sends_shares)
+@pytest.mark.parametrize(
+    ("fields", "is_rejected"),
+    [({}, True), ({"sends_shares": True}, True), ({"discloses_to_members": True}, False)],
+)
+def test_agent_without_noise_support_is_refused_unless_it_discloses_to_members(fields, is_rejected):
+    hello = Hello("model", 100, "data", **fields)
     session = AgentSession("link", PeerIdentity("first", "agent", "archive", "archive-first"), hello)
 
     actions = create_admission().admit_agent(session, create_model_control(UNSET))
 
     reasons = [action.reason for action in actions if isinstance(action, Reject)]
-    assert ["no noise seed" in reason for reason in reasons] == [True] * sends_shares
+    assert ["no noise seed" in reason for reason in reasons] == [True] * is_rejected
 
 
 @pytest.mark.xfail(strict=True, reason="a model that an earlier release recorded has no precise_output")

@@ -50,7 +50,7 @@ def run_agent(config_path: Path, intercept_reply: ReplyInterceptor | None = None
     config_file = ConfigFile(config_path)
     config = config_file.load_config()
     configure_process(config.name)
-    # At the start, a refused model ends the process.
+    # At the start, a refused model or an unusable noise key ends the process.
     _prepare_model(config)
     run_until_signal(_follow_config(config_file, intercept_reply), accepts_connections=False)
 
@@ -62,6 +62,8 @@ def _prepare_model(config: AgentConfig) -> FlatModel | None:
         return None
     model = build_model(config.model)
     check_disclosure(model, config.allow_token_activations, config.allow_embedding_gradients)
+    if get_disclosure(config) != "members":
+        ensure_noise_key(config)
     prepare_passes(model, sends_shares=is_protected)
     return model
 

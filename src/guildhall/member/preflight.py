@@ -23,6 +23,7 @@ from guildhall.member.node_data import index_current_files
 from guildhall.models.disclosure import check_disclosure
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
+from guildhall.protection.noise_keys import get_noise_key_path, read_noise_key
 from guildhall.protection.sealing import verify_session_key
 from guildhall.protection.shares import describe_row_shortage
 from guildhall.transport.agent_handshake import (
@@ -97,6 +98,8 @@ def _check_disclosure(config: AgentConfig) -> str:
         "allow_embedding_gradients": config.allow_embedding_gradients,
     }
     check_disclosure(model, **settings)
+    if disclosure != "members" and get_noise_key_path(config).exists():
+        read_noise_key(config)
     if disclosure == "protected":
         return SHARE_DISCLOSURE
     summary = (

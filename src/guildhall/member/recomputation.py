@@ -28,7 +28,6 @@ from guildhall.models.code_identity import find_code_mismatch
 from guildhall.models.factory import build_stored_model
 from guildhall.protection.noise import add_noise, compute_noise_deviation
 from guildhall.protection.noise_keys import (
-    EMPTY_KEY,
     NoiseKeyError,
     find_noise_seed,
     get_noise_key_path,
@@ -86,8 +85,6 @@ class UpdateRecomputer:
         if visit.noise_nonce is None:
             return None
         nonce, config = bytes.fromhex(visit.noise_nonce), self._configs[visit.node_id]
-        if not visit.is_protected and (seed := find_noise_seed(EMPTY_KEY, nonce)):
-            return seed
         if seed := find_noise_seed(read_noise_key(config), nonce):
             return seed
         raise NoiseKeyError(

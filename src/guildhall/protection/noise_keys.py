@@ -15,8 +15,6 @@ from guildhall.formats.wire.agent_messages import NoiseSeed
 from guildhall.system.durable_files import create_directory, write_file_atomically
 
 KEY_BYTES = 32
-# An agent before release 0.4.0 sends no seed, so its worker uses this key. The nonce is then the only secret.
-EMPTY_KEY = b""
 # The last bytes of a nonce identify the key, so that a lost key is not mistaken for a wrong fingerprint.
 _TAG_BYTES = 4
 

@@ -106,9 +106,9 @@ def _find_rejection_reason(session: AgentSession, control: ControlState | None) 
             f"certificate serial={session.peer.serial} is not enrolled for "
             f"member_id={session.peer.member_id!r}, node_id={session.peer.name!r}"
         )
-    if session.hello.sends_shares and not session.hello.supports_noise:
+    if session.hello.needs_noise and not (session.hello.supports_noise or session.hello.is_preflight):
         return (
-            'this agent has disclosure="protected" but sends no noise seed, so the model versions would '
+            'this agent lacks disclosure="members" but sends no noise seed, so the model versions would '
             "reveal some of its words: upgrade Guildhall on the node"
         )
     if control and _has_unverified_verdicts(session.hello, control.manifest):

@@ -28,7 +28,6 @@ from guildhall.learning.update import compute_scale
 from guildhall.learning.verdict import PASSED, Verdict
 from guildhall.protection.collection import ShareCollector
 from guildhall.protection.noise import add_noise, compute_noise_deviation
-from guildhall.protection.noise_keys import EMPTY_KEY, create_noise_seed
 from guildhall.scoring.rules import EvaluateRules
 from guildhall.worker.passes import VisitPasses
 from guildhall.worker.plan import StepPlan
@@ -94,11 +93,11 @@ class ShardUpdates:
                 len(update.value) if attempt.trunk_result.is_computed_by_node else self._encoder_size
             )
             norms = create_update(self._parameters, update.value, attempt.row_count, discount, trunk_start)
+            if attempt.session.hello.needs_noise:
+                self._add_noise(update.value, attempt, discount)
         except InvalidInputError as error:
             logger.warning("step=%d skips member_id=%s: %s", self._plan.step, member.member_id, error)
             return Verdict(Status.SKIPPED, Reason.INVALID)
-        if attempt.session.hello.needs_noise:
-            self._add_noise(update.value, attempt, discount)
         verdict = PASSED
         if rules := member.profile.rules:
             task_counts = count_tasks(self._plan.control.manifest.model, attempt.trunk_result.tasks)
@@ -131,7 +130,8 @@ class ShardUpdates:
 
     def _add_noise(self, update: Vector, attempt: Attempt, discount: int) -> None:
         message, index = self._plan.message, attempt.request.member.index
-        noise = attempt.noise or create_noise_seed(EMPTY_KEY)
+        if (noise := attempt.noise) is None:
+            raise InvalidInputError("the reply has no noise seed, although the node's updates need noise")
         self._noise_nonces[index] = noise.nonce
         deviation = compute_noise_deviation(
             message.learning_rate, message.batch_size, attempt.row_count, discount
