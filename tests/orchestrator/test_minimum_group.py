@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from guildhall.accounting import events
+from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain
 from guildhall.formats.weights import Checkpoint
 from guildhall.formats.wire.step_messages import SessionKey, WorkerStatus
@@ -67,10 +68,10 @@ def record_distant_members(membership, distant_count, visit_count=ROUND_TRIP_COU
         membership.pool.durations.record_step(visits, 0.7)
 
 
-def create_expensive_profiles(indexes):
-    """Each of these members is visited in every fourth step."""
+def create_expensive_profiles(indexes, probe_sample_count=1024):
+    """By default, each of these members is visited in every fourth step."""
     edits = [events.ProfileEdited(f"member-{index}", 1, (MaxSkillGain("skill"),)) for index in indexes]
-    return events.SkillRegistered("skill", "1" * 64, 1024), *edits
+    return events.SkillRegistered("skill", "1" * 64, probe_sample_count), *edits
 
 
 def test_training_pauses_if_neither_kind_of_node_reaches_the_minimum():
@@ -175,3 +176,24 @@ def test_alignment_changes_only_between_cycles():
         ["protected"] * 40, events.SkillRegistered("skill", "1" * 64, 1024), *edits
     )
     assert [plan.is_aligned for plan in build_plans(membership, range(2, 6))] == [False, False, True, True]
+
+
+@pytest.mark.parametrize("interval", [16, 32, 256, 1024])
+@pytest.mark.parametrize("first_index", [1, 257])
+def test_members_with_a_long_profile_interval_reach_their_group(interval, first_index):
+    policy = TrainingPolicy(target_batch_size=1 << 17, max_quota=128, probe_sample_budget=64)
+    profiles = create_expensive_profiles(range(first_index, first_index + 9), int(64 * interval**0.5))
+    disclosures = ["members"] * first_index + ["protected"] * 9
+    membership = create_membership(disclosures, events.PolicyChanged(policy), *profiles)
+    # Alignment keeps each visit within its block of 256 steps.
+    (plan,) = build_plans(membership, [(1024 - first_index) // 256 * 256])
+    assert (plan.session_key, plan.reasons.count(0)) == (SESSION_KEY, first_index + 9)
+
+
+@pytest.mark.parametrize("interval", [16, 32, 256])
+def test_periods_do_not_split_the_group_of_a_long_profile_interval(interval):
+    profiles = create_expensive_profiles(range(32), int(512 * interval**0.5))
+    membership = create_membership(["protected"] * 32 + ["members"] * 90, *profiles)
+    record_distant_members(membership, 4)
+    plans = build_plans(membership, [1024, 1024 + interval])
+    assert [plan.session_key for plan in plans] == [SESSION_KEY] * 2

@@ -3,14 +3,21 @@
 accounting.schedule says in which steps a member is visited. Arrays are indexed by member index.
 """
 
+from collections import Counter
+
 import numpy as np
 
-from guildhall.accounting.schedule import compute_profile_interval, compute_step_quotas, count_probe_samples
+from guildhall.accounting.schedule import (
+    MAX_ALIGNMENT_STEP_COUNT,
+    compute_profile_interval,
+    compute_step_quotas,
+    count_probe_samples,
+)
 from guildhall.orchestrator.durations import Integers
 from guildhall.orchestrator.membership import Membership
 from guildhall.protection.planning import Flags, plan_shares
 
-# The steps, or due steps of one period, over which two schedules of expensive profiles are compared.
+# The steps between two choices of the alignment, and the consecutive due steps in which a period is checked.
 ALIGNMENT_STEP_COUNT = 16
 
 
@@ -35,13 +42,17 @@ class GroupSchedule:
     def update_alignment(self, discounts: Integers) -> None:
         """Visit the members with expensive profiles in the same steps if fewer visits then lack a group."""
         is_contributor = self._find_contributors(self._visit_quotas, discounts)
+        # A member is due in step -offset, so these steps include a visit of every member in both schedules.
+        max_offset = self._compute_offsets(1, True).max(initial=0)
+        steps = -np.arange(min(self._intervals.max(initial=1), max_offset + 1))
 
         def count_exclusions(is_aligned: bool) -> int:
             count = 0
-            for step in range(self._get_cycle_length()):
-                is_due = self._is_profile_due(step, is_aligned)
+            step_counts = Counter(map(bytes, self._is_profile_due(steps[:, np.newaxis], 1, is_aligned)))
+            for due_flags, step_count in step_counts.items():
+                is_due = np.frombuffer(due_flags, bool)
                 has_group = self._find_contributors(self._visit_quotas * is_due, discounts)
-                count += int((is_contributor & is_due & ~has_group).sum())
+                count += step_count * int((is_contributor & is_due & ~has_group).sum())
             return count
 
         self.is_aligned = count_exclusions(True) < count_exclusions(False)
@@ -53,24 +64,27 @@ class GroupSchedule:
         periods, quotas = np.ones_like(discounts), np.zeros_like(discounts)
         periods[self._enrolled_indexes] = new_periods
         is_distant_contributor = (periods > 1) & self._find_contributors(self._visit_quotas, discounts)
-        # Every step visits the same members as one of these.
-        steps = np.outer(np.unique(periods), np.arange(1, self._get_cycle_length() + 1))
-        for step in np.unique(steps).tolist():
+        visit_count = min(self._intervals.max(initial=1), ALIGNMENT_STEP_COUNT)
+        first_steps = np.outer(np.unique(periods), np.arange(1, visit_count + 1))
+        aligned_steps = periods * (self._intervals - self._compute_offsets(periods, True) % self._intervals)
+        for step in np.union1d(first_steps, aligned_steps).tolist():
             quotas[self._enrolled_indexes] = compute_step_quotas(base_quotas, new_periods, step)
-            quotas *= self._is_profile_due(step // periods, self.is_aligned) & (self._visit_quotas > 0)
+            quotas *= self._is_profile_due(step, periods, self.is_aligned) & (self._visit_quotas > 0)
             if (is_excluded := (quotas > 0) & ~self._find_contributors(quotas, discounts)).any():
-                nearby_quotas = self._visit_quotas * self._is_profile_due(step, self.is_aligned)
+                nearby_quotas = self._visit_quotas * self._is_profile_due(step, 1, self.is_aligned)
                 is_expected = is_distant_contributor | self._find_contributors(nearby_quotas, discounts)
                 if (is_excluded & is_expected).any():
                     return False
         return True
 
-    def _get_cycle_length(self) -> int:
-        return min(int(self._intervals.max(initial=1)), ALIGNMENT_STEP_COUNT)
+    def _compute_offsets(self, periods: Integers | int, is_aligned: bool) -> Integers:
+        """Return each member's offset in find_reason_without_visit."""
+        indexes = np.arange(len(self._intervals))
+        return indexes + is_aligned * (-indexes % np.maximum(1, MAX_ALIGNMENT_STEP_COUNT // periods))
 
-    def _is_profile_due(self, visit_indexes: Integers | int, is_aligned: bool) -> Flags:
-        offsets = 0 if is_aligned else np.arange(len(self._intervals))
-        return np.asarray((visit_indexes + offsets) % self._intervals == 0)
+    def _is_profile_due(self, steps: Integers | int, periods: Integers | int, is_aligned: bool) -> Flags:
+        offsets = self._compute_offsets(periods, is_aligned)
+        return np.asarray((steps // periods + offsets) % self._intervals == 0)
 
     def _find_contributors(self, quotas: Integers, discounts: Integers) -> Flags:
         return plan_shares(self._spec, self.nodes, quotas, discounts).can_contribute
