@@ -12,6 +12,7 @@ from guildhall.errors import IntegrityError
 from guildhall.ledger.etcd import wal
 from guildhall.ledger.etcd.bootstrap import write_bootstrap
 from guildhall.ledger.etcd.generations import get_first_term
+from guildhall.ledger.etcd.process import SNAPSHOT_ENTRY_COUNT
 from guildhall.ledger.etcd.protobuf import encode_fields
 from guildhall.ledger.etcd.raft_log import SNAPSHOT_PATH, read_log
 from guildhall.ledger.etcd.storage import MemberStorage
@@ -140,6 +141,24 @@ async def write_keys(cluster, key_count):
     return (await cluster.run_transaction([], [Get("a", "z")])).values
 
 
+async def count_entries_after_snapshot(cluster, index):
+    """Count by etcd's status and file names, independently of read_log."""
+    status = await cluster.post_request(index, "maintenance/status")
+    snapshot = max((cluster.list_member_directories(index)[-1] / SNAPSHOT_PATH).glob("*.snap"))
+    return int(status["raftAppliedIndex"]) - int(snapshot.stem.split("-")[1], 16)
+
+
+async def write_until_between_snapshots(cluster):
+    """Write until every log has entries after its snapshot, and no snapshot is due within 100 entries."""
+
+    async def write_and_check_counts():
+        await cluster.run_transaction([], [Put("z-padding", b"")])
+        counts = [await count_entries_after_snapshot(cluster, index) for index in cluster.indexes]
+        return all(0 < count < SNAPSHOT_ENTRY_COUNT - 100 for count in counts)
+
+    await wait_until_async(write_and_check_counts)
+
+
 @with_etcd_cluster()
 async def test_damage_to_the_log_and_snapshot_of_a_real_member_never_shortens_the_log(cluster):
     await write_keys(cluster, 1100)
@@ -185,9 +204,12 @@ async def test_ledger_restarts_after_etcd_has_purged_the_first_segment(cluster):
     # A snapshot releases the segment, and etcd deletes it within 30 s.
     expected = await write_keys(cluster, 600)
     await wait_until_async(lambda: not any(path.exists() for path in first_segments))
+    await write_until_between_snapshots(cluster)
     cluster.kill_replicas(0, 1, 2)
     for index in cluster.indexes:
-        assert read_log(cluster.list_member_directories(index)[-1]).position.index > 600
+        log = read_log(cluster.list_member_directories(index)[-1])
+        assert log.entries
+        assert log.position.index > 600
     await cluster.start_and_wait(0, 1, 2)
     assert (await cluster.run_transaction([], [Get("a", "z")])).values == expected
 
