@@ -38,7 +38,7 @@ def create_shard(members: Sequence[Member], cursors: Mapping[int, int], skill_to
     for member in members:
         node = next(iter(member.nodes.values()))
         peer = PeerIdentity(node.node_id, "agent", member.member_id, node.certificate_serials[0])
-        hello = Hello("", node.sample_count, node.dataset_digest)
+        hello = Hello("", node.sample_count, node.dataset_digest, discloses_to_members=True)
         list(sessions.add_session(AgentSession(node.index, peer, hello)))
         member_cursors = {node.index: cursors.get(node.index, 0)}
         states.append(MemberState(member.member_id, member_cursors, skill_totals.get(member.index, {})))
