@@ -66,6 +66,21 @@ def test_new_size_is_not_reported_after_consent_is_withdrawn(tmp_path, node, wor
     assert {hello.sample_count for hello in worker.hellos} == {0}
 
 
+def test_removed_file_with_square_brackets_is_not_replaced_by_an_unlisted_one(tmp_path, node, worker):
+    public, removed, _ = (
+        write_examples(tmp_path / name, create_examples(label))
+        for label, name in enumerate(["public.jsonl", "export[1].jsonl", "export1.jsonl"])
+    )
+    node.save_config([removed, public])
+    with node.run_agent():
+        worker.wait_for_labels({0, 1})
+        removed.unlink()
+        # The agent indexes its paths in order, so this row follows any match of the first.
+        append_bytes(public, write_examples(tmp_path / "addition.jsonl", create_examples(3)).read_bytes())
+        wait_until(lambda: 3 in worker.get_labels(start_time=0))
+    assert 2 not in worker.get_labels(start_time=0)
+
+
 class RandomMember:
     """Changes a node's files and configuration, and records when it removed each group of rows."""
 

@@ -181,6 +181,23 @@ def test_directories_and_patterns_omit_hidden_and_other_files(tmp_path):
     assert describe_usage(open_catalog(directory)).endswith("2 files; files of other types ignored: 1")
 
 
+def test_existing_directory_above_a_pattern_is_literal(tmp_path):
+    write_examples(tmp_path / "why?" / "rows.jsonl", EXAMPLES[:1])
+    write_examples(tmp_path / "whys" / "rows.jsonl", EXAMPLES[1:2])
+    assert_samples(open_files(tmp_path / "why?" / "*.jsonl"), EXAMPLES[:1])
+
+
+def test_square_brackets_are_a_pattern_only_in_a_name_with_a_wildcard(tmp_path):
+    write_examples(tmp_path / "[a]" / "1.jsonl", EXAMPLES[:1])
+    write_examples(tmp_path / "[a]" / "2.jsonl", EXAMPLES[1:2])
+    write_examples(tmp_path / "a" / "1.jsonl", EXAMPLES[2:3])
+    paths = tmp_path / "[a].jsonl", tmp_path / "[a]" / "[01]*.jsonl"
+    write_examples(tmp_path / "a.jsonl", EXAMPLES[3:4])
+    assert_samples(open_files(*paths), EXAMPLES[:1])
+    [problem] = list_problems(open_catalog(*paths))
+    assert "square brackets are a pattern only" in problem
+
+
 @pytest.mark.parametrize(("name", "compress"), [("a.jsonl", bytes), ("a.jsonl.gz", gzip.compress)])
 def test_append_indexes_only_new_rows_and_keeps_the_earlier_dataset(tmp_path, monkeypatch, name, compress):
     path = write_examples(tmp_path / name, EXAMPLES[:200])

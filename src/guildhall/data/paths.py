@@ -33,13 +33,15 @@ def list_data_files(paths: Sequence[Path]) -> FileListing:
         if os.path.isfile(path):
             listing.files.append(path.absolute())
             continue
-        matches = [str(path)] if os.path.exists(path) else sorted(glob.glob(str(path), recursive=True))
+        matches = [str(path)] if os.path.exists(path) else _expand_pattern(path)
         for match in map(Path, matches):
             expanded_names = set(match.parts) - set(path.parts)
             if not any(name.startswith(_IGNORED_PREFIXES) for name in expanded_names):
                 _add_path(listing, match.absolute(), ancestors=())
         if len(listing.files) == file_count:
             cause = f"has no {', '.join(FORMATS)} file" if matches else "does not exist and matches no file"
+            if not matches and "[" in str(path):
+                cause += "; square brackets are a pattern only in a name that also has * or ?"
             listing.problems.append(f"{path}: {cause}")
     finder = TableFinder()
     table_problems = {file: finder.find_problem(file) for file in listing.files}
@@ -54,6 +56,17 @@ def require_data_files(paths: Sequence[Path]) -> list[Path]:
     if listing.problems:
         raise InvalidInputError(listing.problems[0])
     return listing.files
+
+
+def _expand_pattern(path: Path) -> list[str]:
+    """A name without * or ? is literal, so that export1.csv never replaces a removed export[1].csv.
+
+    So is an existing directory, such as that of the configuration file, which precedes a relative pattern.
+    """
+    directory = next(filter(os.path.isdir, path.parents), path.parent)
+    names = path.relative_to(directory).parts
+    patterns = (name if "*" in name or "?" in name else glob.escape(name) for name in names)
+    return sorted(glob.glob(os.path.join(glob.escape(str(directory)), *patterns), recursive=True))
 
 
 def _add_path(listing: FileListing, path: Path, ancestors: tuple[Path, ...]) -> None:
