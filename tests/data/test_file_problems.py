@@ -138,13 +138,41 @@ def test_earlier_index_with_an_ignored_column_in_a_text_is_rebuilt(tmp_path, mon
     assert open_files(path).sample_count == 1
 
 
-def test_spark_quote_at_the_end_of_a_text_does_not_join_an_ignored_column(tmp_path):
-    (path := tmp_path / "rows.csv").write_text(
-        'text,note,task,label\n"a 5\\"",secret,stars,1\nnext,",x",stars,1\n'
-    )
-    rows = list(map(str, stream_documents(path, TEXT_SPEC)))
-    assert rows
-    assert all("may be separate rows" in row for row in rows)
+@pytest.mark.parametrize(
+    ("rows", "expected"),
+    [
+        ('"a 5\\"",secret,stars,1\nnext,",x",stars,1\n', ['a 5"', "next"]),
+        ('"a 5\\"",",\nsecret,x",stars,1\n', ['a 5"']),
+        ('"a 5\\", b",secret,stars,1\n', ['a 5", b']),
+    ],
+)
+def test_spark_quote_before_a_delimiter_does_not_turn_an_ignored_column_into_text(tmp_path, rows, expected):
+    (path := tmp_path / "rows.csv").write_text("text,note,task,label\n" + rows)
+    assert [example.text for example in read_examples(path, TEXT_SPEC)] == expected
+
+
+@pytest.mark.parametrize("chunk_bytes", [7, 1 << 20])
+@pytest.mark.parametrize("is_from_spark", [False, True])
+def test_random_cells_stay_in_their_columns(tmp_path, monkeypatch, chunk_bytes, is_from_spark):
+    monkeypatch.setattr(formats, "CHUNK_BYTES", chunk_bytes)
+    generator = random.Random(0)
+
+    def create_cell(letter):
+        characters = [letter, ",", "\n", '"', letter if is_from_spark else "\\"]
+        return "".join(generator.choices(characters, k=generator.randint(0, 4)))
+
+    def quote_cell(cell):
+        escaped = cell.replace('"', '\\"' if is_from_spark else '""')
+        return cell if cell.isalpha() else f'"{escaped}"'
+
+    rows = [[create_cell(letter) for letter in "ntn"] for _ in range(3000)]
+    content = "".join(",".join(map(quote_cell, row)) + "\n" for row in rows)
+    (path := tmp_path / "rows.csv").write_text("note,text,other\n" + content)
+    texts = [each.text for each in stream_documents(path, MASKED_SPEC) if isinstance(each, Document)]
+    # The reader refuses some multi-line texts as ambiguous.
+    expected_texts = (text.strip() for _, text, _ in rows)
+    assert len(texts) > 1800
+    assert all(text in expected_texts for text in texts)
 
 
 def test_backslashes_in_standard_csv_are_text(tmp_path, monkeypatch):
@@ -200,9 +228,3 @@ def test_csv_that_is_filled_during_its_scan_is_not_read_as_plain_text(tmp_path, 
     other = write_examples(tmp_path / "other.jsonl", EXAMPLES[:1])
     assert open_files(path, other, spec=MASKED_SPEC).sample_count <= 2
     assert open_files(path, other, spec=MASKED_SPEC).sample_count == 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the note's last line looks like a row")
-def test_rest_of_a_refused_spark_record_is_no_example(tmp_path):
-    (path := tmp_path / "rows.csv").write_text('text,note,task,label\n"a 5\\"",",\nsecret,x",stars,1\n')
-    assert not any(isinstance(row, Document) for row in stream_documents(path, TEXT_SPEC))

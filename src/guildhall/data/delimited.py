@@ -24,6 +24,9 @@ from guildhall.formats.indexes import READER_VERSION
 # Titles and notes may precede the header.
 MAX_HEADER_LINE_NUMBER = 20
 _QUOTING_ADVICE = "put double quotes around each text that contains one, and write that one twice"
+# Quotes within a quoted field are doubled (RFC 4180), or as in Spark's exports preceded by a backslash.
+_STANDARD_CONTENT = r'(?>[^"]*(?:""[^"]*)*)'
+_SPARK_CONTENT = r'(?>[^"\\]*(?:\\[\s\S][^"\\]*)*)'
 
 
 def find_header(data: bytes, delimiters: str) -> tuple[int, str, tuple[str, ...]]:
@@ -33,7 +36,7 @@ def find_header(data: bytes, delimiters: str) -> tuple[int, str, tuple[str, ...]
         offset = 0
         for line_number, line in enumerate(lines, 1):
             for delimiter in delimiters:
-                record = next(_compile_record_pattern(delimiter, reader_version=1).finditer(data, offset))
+                record = next(_compile_record_pattern(delimiter).finditer(data, offset))
                 cells = tuple(_split_quoted_cells(decode_line(record[0]), delimiter) or ())
                 if required_names <= set(map(normalize_column_name, cells)):
                     try:
@@ -51,8 +54,11 @@ def find_last_record_end(data: bytes, delimiter: str) -> int:
     """Return the end of the last record that more data cannot change. data ends with a line break."""
     if b'"' not in data:
         return len(data)
-    record = _create_fields_pattern(delimiter, READER_VERSION, is_quote_open_at_end=True) + rb"[\r\n]"
-    return next(re.finditer(rb"(?:%b)*" % record, data)).end()
+    # The added byte is the last record, or the end of one whose quote is still open.
+    *_, open_records = _iterate_record_groups(
+        data + b" ", delimiter, READER_VERSION, is_quote_open_at_end=True
+    )
+    return len(data) + 1 - sum(map(len, open_records))
 
 
 class DelimitedParser:
@@ -67,17 +73,19 @@ class DelimitedParser:
         self._column_count = max(index for index, name in enumerate(header) if name.strip()) + 1
 
     def parse_rows(self, data: bytes) -> Iterator[Row]:
-        line_index = 0
-        for record in _compile_record_pattern(self._delimiter, self._reader_version).finditer(data):
-            lines = record[0].splitlines()
-            is_damaged = self._reader_version >= 3 and NUL_RUN in record[0]
-            rows = [NUL_RUN_PROBLEM] if is_damaged else self._split_record(lines)
-            for index, cells in enumerate(rows, line_index):
-                if isinstance(cells, str):
-                    yield record.end(), index, cells
-                elif not self._is_header(cells) and any(map(str.strip, cells)):
-                    yield record.end(), index, self._check_cells(cells) or self._select_values(cells)
-            line_index += len(lines)
+        line_index = end = 0
+        for records in _iterate_record_groups(data, self._delimiter, self._reader_version):
+            end += sum(map(len, records))
+            for record in records:
+                lines = record.splitlines()
+                is_damaged = self._reader_version >= 3 and NUL_RUN in record
+                rows = [NUL_RUN_PROBLEM] if is_damaged else self._split_record(lines)
+                for index, cells in enumerate(rows, line_index):
+                    if isinstance(cells, str):
+                        yield end, index, cells
+                    elif not self._is_header(cells) and any(map(str.strip, cells)):
+                        yield end, index, self._check_cells(cells) or self._select_values(cells)
+                line_index += len(lines)
 
     def joins_examples(self, lines: Iterable[bytes], requires_label: bool = True) -> bool:
         """Return whether more than one of the lines of a record is an example by itself.
@@ -186,8 +194,7 @@ def _split_quoted_cells(
     record: str, delimiter: str, reader_version: int = READER_VERSION
 ) -> list[str] | None:
     csv.field_size_limit(sys.maxsize)
-    # Spark writes \" where RFC 4180 has "".
-    for escape in (None, "\\") if '\\"' in record else (None,):
+    for escape in _list_escape_characters(record, delimiter, reader_version):
         if escape and reader_version >= 3:
             # Spark escapes only within quotes, but the csv module applies escapechar in every cell.
             cell_pattern = rf'(?s) *"(?:[^"\\]++|\\.|"")*+"|([^{re.escape(delimiter)}]+)'
@@ -205,24 +212,74 @@ def _split_quoted_cells(
     return None
 
 
+def _list_escape_characters(record: str, delimiter: str, reader_version: int) -> tuple[str | None, ...]:
+    """Return the values of escapechar to try in order."""
+    if '\\"' not in record:
+        return (None,)
+    data = record.encode(errors="replace")
+    is_standard, is_spark = (pattern.fullmatch(data) for pattern in _compile_strict_patterns(delimiter))
+    # The csv module accepts a quote within an unquoted cell, and would therefore split a cell of Spark.
+    return ("\\",) if reader_version >= 3 and is_spark and not is_standard else (None, "\\")
+
+
+def _iterate_record_groups(
+    data: bytes, delimiter: str, reader_version: int, is_quote_open_at_end: bool = False
+) -> Iterator[list[bytes]]:
+    """Yield the records of data in groups. Truncating data after a group changes no record before it."""
+    pattern, start = _compile_record_pattern(delimiter, is_quote_open_at_end), 0
+    while start < len(data):
+        records = [next(_match_records(pattern, data, start))]
+        if reader_version >= 3 and b'\\"' in records[0]:
+            patterns = _compile_strict_patterns(delimiter, is_quote_open_at_end)
+            records = _select_reading([_match_records(each, data, start) for each in patterns]) or records
+        yield records
+        start += sum(map(len, records))
+
+
+def _select_reading(readings: list[Iterator[bytes]]) -> list[bytes]:
+    """Advance the shorter of two readings until they end together or one fails, and return a valid one.
+
+    After \\" and a delimiter, one quoting convention is within a field and the other is not. Both stay valid
+    while each further quote has a delimiter or line break on both sides, so later records can decide.
+    """
+    records = [list(itertools.islice(reading, 1)) for reading in readings]
+    if not all(records):
+        return records[0] or records[1]
+    lengths = [len(first) for (first,) in records]
+    while lengths[0] != lengths[1]:
+        index = lengths.index(min(lengths))
+        if (record := next(readings[index], None)) is None:
+            return records[1 - index]
+        records[index].append(record)
+        lengths[index] += len(record)
+    return records[0]
+
+
+def _match_records(pattern: re.Pattern[bytes], data: bytes, start: int) -> Iterator[bytes]:
+    """Yield consecutive matches of pattern from the offset start."""
+    while start < len(data) and (match := pattern.match(data, start)):
+        yield match[0]
+        start = match.end()
+
+
 @functools.cache
-def _compile_record_pattern(delimiter: str, reader_version: int) -> re.Pattern[bytes]:
-    return re.compile(
-        _create_fields_pattern(delimiter, reader_version, is_quote_open_at_end=False) + rb"(?:\r\n?|\n|\Z)"
-    )
-
-
-def _create_fields_pattern(delimiter: str, reader_version: int, is_quote_open_at_end: bool) -> bytes:
+def _compile_record_pattern(delimiter: str, is_quote_open_at_end: bool = False) -> re.Pattern[bytes]:
     """A field that is not properly quoted ends at the next delimiter or line break."""
+    return _compile_pattern(delimiter, f"{_STANDARD_CONTENT}|{_SPARK_CONTENT}", "", is_quote_open_at_end)
+
+
+@functools.cache
+def _compile_strict_patterns(delimiter: str, is_quote_open_at_end: bool = False) -> list[re.Pattern[bytes]]:
+    """Return the patterns of a record whose quotes all follow RFC 4180, and of one that Spark wrote."""
+    contents = _STANDARD_CONTENT, _SPARK_CONTENT
+    return [_compile_pattern(delimiter, content, '"', is_quote_open_at_end) for content in contents]
+
+
+def _compile_pattern(
+    delimiter: str, quoted_content: str, excluded_characters: str, is_quote_open_at_end: bool
+) -> re.Pattern[bytes]:
+    """Return the pattern of a record whose unquoted fields have none of excluded_characters."""
     separator = re.escape(delimiter)
     closing_quote = rf'"(?![^{separator}\r\n])' + (r"|\Z" if is_quote_open_at_end else "")
-    # Quotes within the content are doubled, or as in Spark's exports preceded by a backslash.
-    escaped_content = r'(?>[^"\\]*(?:\\[\s\S][^"\\]*)*)'
-    content = rf'(?>[^"]*(?:""[^"]*)*)|{escaped_content}'
-    if reader_version >= 3:
-        # By RFC 4180, \" before a line break or delimiter ends the field. That reading is dropped if the next
-        # unescaped quote can only close a field, which never occurs in a file that follows the RFC.
-        ambiguous_quote = rf'(?=[^"]*+(?<=\\)"[{separator}\r\n])'
-        content = rf"{ambiguous_quote}{escaped_content}(?:(?<![{separator}\r\n ])|\Z)|{content}"
-    field = rf'(?> *"(?:{content})(?:{closing_quote})|[^{separator}\r\n]*)'
-    return f"(?>{field}(?:{separator}{field})*)".encode()
+    field = rf'(?> *"(?:{quoted_content})(?:{closing_quote})|[^{excluded_characters}{separator}\r\n]*)'
+    return re.compile(rf"(?>{field}(?:{separator}{field})*)(?:\r\n?|\n|\Z)".encode())
