@@ -13,3 +13,6 @@ Both use the plan's offsets, which keep a visit within its block of 256 steps.
 **Test.** The two tests with `long_profile_interval` in their names in `tests/orchestrator/test_minimum_group.py`.
 
 **Cost.** Every 16 steps, the leader makes one group check per distinct set of due members. We did not measure the time.
+
+**What remains.** Above an interval of 256 steps, members whose indexes are in different blocks of 256 are never due together. Moving a visit out of its block would let a member gain visits
+by causing changes of the alignment, or let the longest interval delay every change. `tests/known_issues/test_minimum_group.py` shows the split.

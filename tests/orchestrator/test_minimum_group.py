@@ -15,8 +15,9 @@ from guildhall.orchestrator.durations import ROUND_TRIP_COUNT, Visits
 from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.plans import Planner
 from guildhall.orchestrator.workers import WorkerPool
+from guildhall.protection.shares import describe_row_shortage
 from guildhall.transport.routes import Router
-from tests.support.worker import create_control
+from tests.support.worker import NODE_IDS, create_control
 
 SESSION_KEY = SessionKey(bytes(32), bytes(64))
 NOW = 100.0
@@ -197,3 +198,27 @@ def test_periods_do_not_split_the_group_of_a_long_profile_interval(interval):
     record_distant_members(membership, 4)
     plans = build_plans(membership, [1024, 1024 + interval])
     assert [plan.session_key for plan in plans] == [SESSION_KEY] * 2
+
+
+@pytest.mark.parametrize(
+    ("distant_row_count", "nearby_row_count", "expected_period"),
+    [(10**5, 10**5, 4), (4400, 10**5, 2), (2100, 10**5, 1), (10**5, 1130, 1)],
+)
+def test_periods_enlarge_no_protected_visit_beyond_its_nodes_rows(
+    distant_row_count, nearby_row_count, expected_period
+):
+    policy = TrainingPolicy(target_batch_size=1 << 17, max_quota=560, max_period=4)
+    row_counts = [distant_row_count, nearby_row_count] + [10**5] * 62
+    reports = [
+        events.NodeDataChanged(f"member-{index}", node_id, row_count, f"{index}-{node_id}")
+        for index, row_count in enumerate(row_counts)
+        for node_id in NODE_IDS
+    ]
+    membership = create_membership(["protected"] * 64, events.PolicyChanged(policy), *reports)
+    assert set(membership.allocation.quotas.values()) == {560}
+    record_distant_members(membership, 1)
+    plans = build_plans(membership, range(1024, 1032))
+    for plan in plans:
+        for row_count, quota in zip(row_counts, plan.quotas, strict=True):
+            assert describe_row_shortage(membership.control.manifest.model, row_count, quota) is None
+    assert {1 << plan.period_exponents[0] for plan in plans} == {expected_period}

@@ -9,6 +9,7 @@ import numpy as np
 
 from guildhall.accounting.schedule import (
     MAX_ALIGNMENT_STEP_COUNT,
+    MAX_STEP_QUOTA,
     compute_profile_interval,
     compute_step_quotas,
     count_probe_samples,
@@ -16,6 +17,7 @@ from guildhall.accounting.schedule import (
 from guildhall.orchestrator.durations import Integers
 from guildhall.orchestrator.membership import Membership
 from guildhall.protection.planning import Flags, plan_shares
+from guildhall.protection.shares import MIN_ROWS_PER_SAMPLE, describe_row_shortage
 
 # The steps between two choices of the alignment, and the consecutive due steps in which a period is checked.
 ALIGNMENT_STEP_COUNT = 16
@@ -32,8 +34,16 @@ class GroupSchedule:
         profiles = [member.profile.rules for member in control.members.values()]
         # A node that sends shares evaluates this many probe samples within its visit.
         self.probe_counts = np.zeros(len(profiles), np.int64)
+        # The largest visit that each such node accepts, if it accepts its member's quota.
+        self.max_quotas = np.full(len(profiles), MAX_STEP_QUOTA, np.int64)
+        members = list(control.members.values())
         for index in np.flatnonzero(self.nodes.has_share_node).tolist():
             self.probe_counts[index] = count_probe_samples(control, profiles[index])
+            quota = int(membership.visit_quotas[index])
+            for node in members[index].nodes.values():
+                if quota and not describe_row_shortage(control.manifest.model, node.sample_count, quota):
+                    max_quota = node.sample_count // MIN_ROWS_PER_SAMPLE
+                    self.max_quotas[index] = min(self.max_quotas[index], max_quota)
         self._intervals = np.array([compute_profile_interval(control, rules) for rules in profiles], np.int64)
         self._spec = control.manifest.model
         self._visit_quotas = membership.visit_quotas
@@ -76,6 +86,14 @@ class GroupSchedule:
                 if (is_excluded & is_expected).any():
                     return False
         return True
+
+    def keeps_visit_sizes(self, base_quotas: Integers, new_periods: Integers) -> bool:
+        """Return whether max_quotas holds while no distant member is due. Both omit departed members."""
+        if new_periods.max(initial=1) == 1:
+            return True
+        # Rounding can add one sample in another step.
+        quotas = compute_step_quotas(base_quotas, new_periods, 1) + 1
+        return bool((quotas <= self.max_quotas[self._enrolled_indexes]).all())
 
     def _compute_offsets(self, periods: Integers | int, is_aligned: bool) -> Integers:
         """Return each member's offset in find_reason_without_visit."""

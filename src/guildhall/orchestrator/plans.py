@@ -91,7 +91,8 @@ class Planner:
             rotated_shares = plan_shares(
                 control.manifest.model, nodes, rotated_quotas * is_visited, discounts
             )
-            if has_rotated_quotas := bool((rotated_shares.can_contribute >= shares.can_contribute).all()):
+            is_harmless = rotated_shares.can_contribute >= shares.can_contribute
+            if has_rotated_quotas := bool((is_harmless & (rotated_quotas <= schedule.max_quotas)).all()):
                 quotas, shares = rotated_quotas, rotated_shares
         is_local = (estimate.round_trip_seconds >= min_local_seconds) | (periods > 1)
         if shares.session_key:
@@ -138,7 +139,7 @@ class Planner:
     def _choose_periods(
         self, step: int, quotas: Integers, discounts: Integers, schedule: GroupSchedule
     ) -> Integers:
-        """No member gets a period that would leave another one without its minimum group."""
+        """No member gets a period that would leave another one without its minimum group or enough rows."""
         control = self._membership.control
         indexes = self._membership.allocation.member_indexes
         exponents = np.frombuffer(self._period_exponents.ljust(len(control.members), b"\0"), np.uint8)
@@ -148,10 +149,12 @@ class Planner:
         step_seconds = self._estimate.step_seconds or UNKNOWN_STEP_SECONDS
         max_periods = compute_max_periods(control.policy, quotas, step)
         if (needs_group := self._membership.nodes.needs_group[indexes]).any():
+            max_periods = max_periods.clip(max=(schedule.max_quotas[indexes] // quotas.clip(1)).clip(1))
             for is_limited in needs_group, ~needs_group:
                 # Every period can change in step 0, so these are the periods that the members would reach.
                 targets = choose_periods(0, quotas, previous_periods, round_trips, step_seconds, max_periods)
-                if schedule.keeps_minimum_group(quotas, targets, discounts):
+                has_rows = schedule.keeps_visit_sizes(quotas, targets)
+                if has_rows and schedule.keeps_minimum_group(quotas, targets, discounts):
                     break
                 max_periods[is_limited] = 1
         return choose_periods(step, quotas, previous_periods, round_trips, step_seconds, max_periods)

@@ -22,6 +22,8 @@ Share = NDArray[np.int32]
 
 SEED_BYTES = 32
 MASK_RANGE = 1 << 31
+# A node needs this many rows for each sample of a visit. See describe_row_shortage.
+MIN_ROWS_PER_SAMPLE = 2
 # An element of a typical update of one sample has between this many units and twice as many.
 MIN_UNITS_PER_ELEMENT = 1024
 
@@ -78,7 +80,7 @@ def describe_row_shortage(spec: ModelSpec, row_count: int, sample_count: int = 0
     The dot products of many visits add up to the mean gradient of the node's rows, so those must be a minimum
     group themselves. And at least half of a retry's samples must be new, to mask the difference of two sums.
     """
-    min_count = max(get_min_sample_count(spec), 2 * sample_count)
+    min_count = max(get_min_sample_count(spec), MIN_ROWS_PER_SAMPLE * sample_count)
     if row_count >= min_count:
         return None
     return f"protected contributions need {min_count:,} rows to hide their words; this node has {row_count:,}"

@@ -1,0 +1,21 @@
+"""Groups that the schedule of expensive profiles splits. See journal/bug-long-profile-intervals.md."""
+
+import pytest
+
+from guildhall.accounting import events
+from guildhall.accounting.manifest import TrainingPolicy
+from tests.orchestrator.test_minimum_group import (
+    SESSION_KEY,
+    build_plans,
+    create_expensive_profiles,
+    create_membership,
+)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a visit stays in its block of 256 steps")
+def test_group_with_a_profile_interval_above_256_is_visited_together():
+    policy = TrainingPolicy(target_batch_size=1 << 17, max_quota=128, probe_sample_budget=64)
+    profiles = create_expensive_profiles(range(252, 261), 64 * 32)
+    disclosures = ["members"] * 252 + ["protected"] * 9
+    membership = create_membership(disclosures, events.PolicyChanged(policy), *profiles)
+    assert SESSION_KEY in [plan.session_key for plan in build_plans(membership, range(0, 1024, 256))]
