@@ -10,6 +10,8 @@ import pytest
 from guildhall.config import FileSource
 from guildhall.data.examples import Document, ExampleParser, read_examples, stream_documents
 from guildhall.data.index import blocks, file_scan, writer
+from guildhall.data.index.catalog import Catalog
+from guildhall.data.index.report import list_problems
 from guildhall.member.node_data import find_recorded_dataset
 from tests.data.test_file_dataset import append_bytes, open_files
 from tests.support.masked_tokens import MASKED_SPEC
@@ -98,6 +100,36 @@ def test_lines_of_an_unfinished_csv_cell_do_not_train_as_rows(tmp_path):
     append_bytes(path, b'second,"private\nname, address\nphone, diagnosis\n')
     assert open_files(path, spec=MASKED_SPEC).sample_count == 1
     append_bytes(path, b'end"\n')
+    assert open_files(path, spec=MASKED_SPEC).sample_count == 2
+
+
+@pytest.mark.parametrize("name", ["rows.csv", "rows.tsv"])
+@pytest.mark.parametrize(
+    ("header", "start", "remainder"),
+    [
+        ("text,note", 'first,\nsecond,"secret\nsecret\nsecret', '\nsecret"\n'),
+        ("id,text,note", '1,first,\n2,"second\nline\n', 'end",secret\n'),
+    ],
+)
+def test_new_file_that_ends_within_a_quoted_cell_is_indexed_up_to_that_record(
+    tmp_path, monkeypatch, name, header, start, remainder
+):
+    monkeypatch.setattr(file_scan, "NEW_FILE_IDLE_SECONDS", 0)
+    delimiter = "," if name.endswith(".csv") else "\t"
+    (path := tmp_path / name).write_text(f"{header}\n{start}".replace(",", delimiter))
+    assert open_files(path, spec=MASKED_SPEC).sample_count == 1
+    [problem] = list_problems(Catalog((path,), MASKED_SPEC, tmp_path / "cache"))
+    assert "is never closed" in problem
+    append_bytes(path, remainder.replace(",", delimiter).encode())
+    assert open_files(path, spec=MASKED_SPEC).sample_count == 2
+
+
+@pytest.mark.parametrize(
+    "content", ['id,text\n1,"unclosed\n2,second\n3,third\n', 'text,note\nfirst,"C:\\"\nsecond,\n']
+)
+def test_new_file_keeps_the_rows_after_a_quote_that_hides_no_ignored_cell(tmp_path, monkeypatch, content):
+    monkeypatch.setattr(file_scan, "NEW_FILE_IDLE_SECONDS", 0)
+    (path := tmp_path / "rows.csv").write_text(content)
     assert open_files(path, spec=MASKED_SPEC).sample_count == 2
 
 

@@ -109,6 +109,18 @@ class DelimitedParser:
             lines[0].split(b"\t")[text_index].count(b'"') == sum(line.count(b'"') for line in lines)
         )
 
+    def may_hide_ignored_cell(self, data: bytes) -> bool:
+        """Return whether the unterminated data is a multi-line record that ends before an ignored cell does.
+
+        If its lines were indexed as rows, they or the rest of the record could put that cell into a text.
+        """
+        lines = data.splitlines()
+        if len(lines) <= 1 or any(each.match(data) for each in _compile_strict_patterns(self._delimiter)):
+            return False
+        cells = _split_quoted_cells(decode_line(b"\n".join(lines)) + ' "', self._delimiter)
+        used_indexes = {index for _, index in self._columns}
+        return not used_indexes.issuperset(range(len(cells) - 1 if cells else 0, self._column_count))
+
     def _is_header(self, cells: list[str]) -> bool:
         return len(cells) == len(self._header) and all(
             replace_invalid_bytes(cell) == name for cell, name in zip(cells, self._header, strict=True)

@@ -190,6 +190,14 @@ def split_open_record(chunk: Chunk, layout: FileLayout, is_example: RowPredicate
     return [part for part in parts if part.content]
 
 
+def may_hide_ignored_cell(chunk: Chunk, layout: FileLayout) -> bool:
+    """Return whether chunk has an unclosed quote whose lines must not be read as rows."""
+    if chunk.is_terminated or layout.format != "delimited" or not isinstance(chunk.content, bytes):
+        return False
+    parser = DelimitedParser(layout.delimiter, layout.header, bool, READER_VERSION)
+    return parser.may_hide_ignored_cell(chunk.content)
+
+
 def _find_last_line_end(data: bytes) -> int:
     # A carriage return at the very end may be the first half of a line break.
     return (data.rfind(b"\n") + 1) or (data.rfind(b"\r", 0, -1) + 1)

@@ -10,7 +10,14 @@ from msgspec.structs import replace
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.data.examples import ExampleParser, describe_location
-from guildhall.data.formats import Chunk, parse_rows, read_chunks, read_layout, split_open_record
+from guildhall.data.formats import (
+    Chunk,
+    may_hide_ignored_cell,
+    parse_rows,
+    read_chunks,
+    read_layout,
+    split_open_record,
+)
 from guildhall.data.index.blocks import MAX_STORED_INVALID_ROWS, IndexedChunk, index_chunk
 from guildhall.data.index.catalog import read_signature
 from guildhall.data.index.changes import compute_checksum, has_copied_content
@@ -82,6 +89,12 @@ class FileScan:
             is_example = functools.partial(parser.is_example, layout)
             for chunk in (part for each in chunks for part in split_open_record(each, layout, is_example)):
                 if self._is_refused:
+                    break
+                if may_hide_ignored_cell(chunk, layout):
+                    problem = (
+                        f"the double quote in the record at byte offset {chunk.start} is never closed, so "
+                        "the lines after it may belong to an ignored column; close or remove it"
+                    )
                     break
                 if not chunk.is_terminated and not self._wait_for_last_row(layout, chunk):
                     problem = "the last row is incomplete; it is used once a line break ends it"

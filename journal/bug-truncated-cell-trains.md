@@ -1,0 +1,13 @@
+# A file that ended within an ignored cell trained that cell's lines
+
+**Found by** the third independent tester of clients (a model), with a copy that stalled for 6 seconds.
+
+**Symptom.** With a masked-token task, the lines of an unfinished `internal_note` cell were in applied updates.
+
+**Cause.** A new file counts as complete after 6 idle seconds, and a growing one after an hour. An unclosed quote was then taken for a stray one, and the lines after it for rows.
+
+**Fix.** If the open cell is ignored or precedes an ignored one, the file is indexed only up to that record, and its problem names the quote.
+
+**Test.** `test_new_file_that_ends_within_a_quoted_cell_is_indexed_up_to_that_record`.
+
+**Cost.** If such a quote really is a stray one and the last in its file, the unlabelled rows after it are left out until it is corrected.
