@@ -17,6 +17,7 @@ from guildhall.accounting.tokens import create_token, hash_token
 from guildhall.api.app import OPERATIONS, create_app
 from guildhall.api.context import Services
 from guildhall.api.renewals import MAX_SUCCESSOR_COUNT
+from guildhall.api.tickets import MAX_EARLIER_REQUEST_COUNT
 from guildhall.data.batch import encode_batch
 from guildhall.data.examples import Example, encode_examples
 from guildhall.errors import UnavailableError
@@ -285,6 +286,21 @@ async def test_retry_does_not_undo_the_response_to_its_first_attempt():
     await api.complete_write(PAUSES[1])
     with api.expect_no_write():
         assert (await send_attempt(2)).status_code == 412
+
+
+@pytest.mark.parametrize("later_count", [1, MAX_EARLIER_REQUEST_COUNT, MAX_EARLIER_REQUEST_COUNT + 1])
+@pytest.mark.parametrize("is_resent", [False, True])
+@run_async
+async def test_first_attempt_gets_412_only_if_no_copy_of_it_took_effect(later_count, is_resent):
+    api = await create_api()
+    send_attempt = await api.prepare_request(PAUSES[0])
+    if is_resent:
+        (await send_attempt()).raise_for_status()
+    for _ in range(later_count):
+        await api.complete_write(PAUSES[1])
+    expected_status = 409 if is_resent or later_count > MAX_EARLIER_REQUEST_COUNT else 412
+    with api.expect_no_write():
+        assert (await send_attempt()).status_code == expected_status
 
 
 @pytest.mark.parametrize("link", ["api", "etcd"])

@@ -26,13 +26,13 @@ from guildhall.api.overload import OverloadError
 from guildhall.api.rate_limits import QueueFullError
 from guildhall.api.responses import encode_error, encode_problem, encode_result
 from guildhall.api.tickets import Ticket, read_write_guard
-from guildhall.errors import GuildhallError, InvalidInputError, UnavailableError
+from guildhall.errors import ConflictError, GuildhallError, InvalidInputError, UnavailableError
 from guildhall.ledger.control.metadata import LedgerView
 from guildhall.ledger.keyspace.write_guard import GuardedStore, StaleReadError
 from guildhall.ledger.request_cost import add_cost
 from guildhall.schemas.bulk_requests import UPLOAD_SECONDS_PER_BYTE
 from guildhall.schemas.ordered_writes import TICKET_HEADER
-from guildhall.schemas.problems import BodyTooLargeError, SupersededError
+from guildhall.schemas.problems import BodyTooLargeError
 
 # A request's deadline in units of Topology.failure_timeout_seconds. It covers one etcd election.
 DEADLINE_FACTOR = 2
@@ -151,7 +151,7 @@ class Exchange:
         while True:
             try:
                 guard = await read_write_guard(store, context.caller.token_sha256, subject, ticket)
-            except SupersededError as error:
+            except ConflictError as error:
                 if header is None:
                     # A client without tickets repeats a request only after 503.
                     raise UnavailableError(str(error)) from error

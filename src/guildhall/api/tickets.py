@@ -9,9 +9,10 @@ import secrets
 from typing import Self
 
 import msgspec
+from msgspec.structs import asdict
 
 from guildhall.accounting.epochs import get_generation
-from guildhall.errors import InvalidInputError
+from guildhall.errors import ConflictError, InvalidInputError
 from guildhall.ledger.control.metadata import LedgerView
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.keyspace.transactions import Get, Put, TransactionStore
@@ -19,6 +20,7 @@ from guildhall.ledger.keyspace.write_guard import WriteGuard, create_revision_co
 from guildhall.schemas.ordered_writes import TICKET_HEADER
 from guildhall.schemas.problems import SupersededError
 
+MAX_EARLIER_REQUEST_COUNT = 16
 _HEADER_PATTERN = re.compile(r"([0-9]{1,18})\.([0-9]{1,18})\.([0-9a-f]{16})\.([0-9]{1,9})")
 
 
@@ -56,12 +58,26 @@ class Ticket(msgspec.Struct, frozen=True):
         return stored.generation == self.generation and stored.revision >= self.revision
 
 
+class StoredTicket(Ticket, frozen=True):
+    # The revision and request_id of the requests that wrote the subject before, the latest last.
+    earlier_requests: tuple[tuple[int, str], ...] = ()
+
+    def list_requests(self) -> tuple[tuple[int, str], ...]:
+        return (*self.earlier_requests, (self.revision, self.request_id))
+
+    def may_follow_request(self, ticket: Ticket) -> bool:
+        """Return whether an attempt with ticket may have written the subject."""
+        requests = self.list_requests()
+        is_forgotten = len(requests) > MAX_EARLIER_REQUEST_COUNT and ticket.revision < requests[0][0]
+        return is_forgotten or (ticket.revision, ticket.request_id) in requests
+
+
 async def read_write_guard(
     store: TransactionStore, token_sha256: str, subject: str | None, ticket: Ticket
 ) -> WriteGuard:
     """Return a guard that fails after a revocation of the token, and after another write to subject.
 
-    Raises SupersededError if a request with a later ticket has written subject.
+    Raises ConflictError if a request with a later ticket has written subject.
     """
     revocation_key = keys.get_revocation_key(token_sha256)
     read_keys = [revocation_key] if subject is None else [revocation_key, keys.TICKETS + subject]
@@ -69,12 +85,28 @@ async def read_write_guard(
     conditions = tuple(create_revision_condition(result, key) for key in read_keys)
     if subject is None:
         return WriteGuard(conditions)
-    write = Put(keys.TICKETS + subject, keys.encode_value(ticket))
-    stored = result.values.get(write.key)
-    stored_ticket = msgspec.json.decode(stored.value, type=Ticket) if stored else None
-    if stored_ticket and ticket.is_superseded_by(stored_ticket):
-        raise SupersededError(
-            f"a later request has set {subject=} and replaces this one; "
-            "check the current state, and repeat this request if it still applies"
+    key = keys.TICKETS + subject
+    earlier_requests: tuple[tuple[int, str], ...] = ()
+    is_committed = False
+    if value := result.values.get(key):
+        stored = msgspec.json.decode(value.value, type=StoredTicket)
+        if ticket.is_superseded_by(stored):
+            raise _create_refusal(subject, ticket, stored)
+        is_retry = stored.request_id == ticket.request_id
+        is_committed = is_retry and stored.attempt_number == ticket.attempt_number
+        if stored.generation == ticket.generation:
+            earlier_requests = stored.earlier_requests if is_retry else stored.list_requests()
+    replacement = StoredTicket(
+        **asdict(ticket), earlier_requests=earlier_requests[-MAX_EARLIER_REQUEST_COUNT:]
+    )
+    return WriteGuard(conditions, (Put(key, keys.encode_value(replacement)),), is_committed)
+
+
+def _create_refusal(subject: str, ticket: Ticket, stored: StoredTicket) -> ConflictError:
+    """Clients repeat a superseded first attempt with a new ticket, but a proxy may have sent it twice."""
+    advice = "check the current state, and repeat this request if it still applies"
+    if ticket.attempt_number == 1 and stored.may_follow_request(ticket):
+        return ConflictError(
+            f"this request may have taken effect before a later one set {subject=}; {advice}"
         )
-    return WriteGuard(conditions, (write,), is_committed=stored_ticket == ticket)
+    return SupersededError(f"a later request has set {subject=} and replaces this one; {advice}")
