@@ -8,6 +8,8 @@
 
 **Fix.** If the open cell is ignored or precedes an ignored one, the file is indexed only up to that record, and its problem names the quote.
 
+**Limit.** Lines with a valid label still count as rows. So do the lines after `\"` and a line break in a truncated cell of Spark, because the same bytes are a complete standard file.
+
 **Test.** `test_new_file_that_ends_within_a_quoted_cell_is_indexed_up_to_that_record`.
 
 **Cost.** If such a quote really is a stray one and the last in its file, the unlabelled rows after it are left out until it is corrected.

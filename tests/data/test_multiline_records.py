@@ -124,6 +124,13 @@ def test_new_file_that_ends_within_a_quoted_cell_is_indexed_up_to_that_record(
     assert open_files(path, spec=MASKED_SPEC).sample_count == 2
 
 
+def test_labelled_line_of_an_unfinished_note_does_not_make_its_other_lines_rows(tmp_path):
+    path = write_rows(tmp_path / "rows.csv", [["text", "label", "task", "note"], ["first", "", "", ""]])
+    open_files(path, spec=MASKED_SPEC)
+    append_bytes(path, b'second,1,stars,"note\npasted,1,stars,\nsecret,,,\n')
+    assert open_files(path, spec=MASKED_SPEC).sample_count == 1
+
+
 @pytest.mark.parametrize(
     "content", ['id,text\n1,"unclosed\n2,second\n3,third\n', 'text,note\nfirst,"C:\\"\nsecond,\n']
 )

@@ -99,7 +99,10 @@ class DelimitedParser:
 
     def has_literal_quote(self, lines: list[bytes]) -> bool:
         """Return whether the lines of a record with an unclosed quote are separate rows."""
-        if self.joins_examples(lines):
+        # Only its label shows that a line is a row and not part of an ignored cell.
+        if self.joins_examples(lines) and not (
+            self.may_hide_ignored_cell(b"\n".join(lines)) and any(map(self._is_unlabelled_example, lines))
+        ):
             return True
         if self._delimiter != "\t" or not self.joins_examples(lines, requires_label=False):
             return False
