@@ -81,6 +81,16 @@ def test_removed_file_with_square_brackets_is_not_replaced_by_an_unlisted_one(tm
     assert 2 not in worker.get_labels(start_time=0)
 
 
+def test_valid_saves_are_not_reported_as_errors(tmp_path, node, worker):
+    paths = [write_examples(tmp_path / f"{label}.jsonl", create_examples(label)) for label in range(3)]
+    node.save_config([paths[0]])
+    with node.run_agent():
+        for label, path in enumerate(paths):
+            node.save_config([path])
+            worker.wait_for_labels({label})
+    assert "until its configuration is corrected" not in node.log_path.read_text()
+
+
 class RandomMember:
     """Changes a node's files and configuration, and records when it removed each group of rows."""
 

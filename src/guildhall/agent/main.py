@@ -103,6 +103,8 @@ async def _retry_service(service: Callable[[], Awaitable[None]]) -> None:
         try:
             with raise_first_error():
                 await service()
+        except ConfigChangedError:
+            raise
         # The libraries that read a configured path, host or model each have their own error types.
         except Exception as error:
             logger.warning(
