@@ -13,6 +13,7 @@ from guildhall.cluster.spec import CooperativeSpec, MemberSpec, SkillSpec
 from guildhall.config import FileSource, LedgerConfig, OrchestratorConfig, WorkerConfig, load_config
 from guildhall.errors import ConflictError, GuildhallError, InvalidInputError, NotFoundError
 from guildhall.transport.certificates import Authority, read_certificates
+from tests.support.commands import run_guildhall
 from tests.support.docs import REPOSITORY_DIRECTORY
 from tests.support.pretrained import PRETRAINED_MODEL, require_pretrained_model
 
@@ -200,3 +201,10 @@ def test_regeneration_keeps_the_model_defaults_of_the_first_deployment(
     regenerated = load_config(host.get_config_path("worker-2"), WorkerConfig).model
     assert regenerated.options == expected_options
     assert len(regenerated.revision or "") == (40 if expected_options else 0)
+
+
+def test_new_authorities_without_previous_is_refused(tmp_path):
+    files = [f"--{name}={EXAMPLE_DIRECTORY / name}.toml" for name in ("inventory", "cooperative")]
+    result = run_guildhall("deploy", "generate", tmp_path, *files, "--new-authorities", expected_exit_code=1)
+    assert "--new-authorities requires --previous" in result.stderr
+    assert not any(tmp_path.iterdir())

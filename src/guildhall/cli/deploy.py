@@ -34,6 +34,8 @@ def generate_directories(
     ] = False,
 ) -> None:
     """Write one directory per host, with only that host's configuration and credentials."""
+    if new_authorities and previous is None:
+        raise InvalidInputError("--new-authorities requires --previous, whose ledger and tokens continue")
     hosts, spec = load_config(inventory, Inventory), load_config(cooperative, CooperativeSpec)
     # Imported here, because it loads PyTorch.
     from guildhall.cluster.generation import generate_deployment, regenerate_deployment
