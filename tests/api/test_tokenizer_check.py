@@ -1,8 +1,12 @@
 import functools
+from unittest.mock import Mock
 
+import huggingface_hub
 import pytest
+from msgspec.structs import replace
 
 from guildhall.accounting.manifest import Manifest
+from guildhall.api.routes import datasets
 from guildhall.cluster.genesis import create_manifest
 from guildhall.data.tokenizer import load_tokenizer
 from guildhall.models.factory import build_model
@@ -25,6 +29,21 @@ async def test_server_tokenizes_only_with_the_recorded_tokenizer(
     body = create_upload("upload") | ({"allow_small_probe": True} if "skills" in path else {})
     send_request = await api.prepare_request(Write(f"PUT /v1/{path}", "operator", body))
     assert (await send_request()).status_code == expected_status
+
+
+@run_async
+async def test_server_that_cannot_download_the_tokenizer_answers_with_a_retryable_status(monkeypatch):
+    monkeypatch.setattr(
+        datasets, "load_tokenizer", lambda spec: load_tokenizer(replace(spec, tokenizer="test/uncached"))
+    )
+    monkeypatch.setattr(huggingface_hub, "hf_hub_download", Mock(side_effect=ConnectionError("no route")))
+    api = await create_api()
+    send_request = await api.prepare_request(
+        Write("PUT /v1/held-out-set", "operator", create_upload("upload"))
+    )
+    response = await send_request()
+    assert response.status_code == 503
+    assert "no route" in response.text
 
 
 def test_new_manifest_records_its_tokenizer():
