@@ -9,7 +9,9 @@ from guildhall.cli import host
 from guildhall.cluster import local
 from guildhall.cluster.readiness import fetch_readiness, wait_for_replicas
 from guildhall.errors import UnavailableError
+from guildhall.formats.wire.protocols import WireProtocol
 from guildhall.ledger.data_directory import lock_data_directory
+from guildhall.ledger.replication import replica_group
 from tests.support import blocked_repair
 from tests.support.cluster import create_test_spec, run_cluster, wait_for_steps
 from tests.support.commands import run_guildhall
@@ -33,12 +35,13 @@ def test_replica_may_stop_as_soon_as_up_has_restarted_another_with_an_empty_disk
 def test_replica_that_does_not_rejoin_is_reported(tmp_path):
     config = local.LocalCluster.create(tmp_path, create_test_spec(1, 1)).admin_config
     problems = asyncio.run(wait_for_replicas(config, ["ledger-1", "api-0"], timeout_seconds=0.1))
-    assert problems == {"ledger-1": "unreachable"}
+    assert list(problems) == ["ledger-1"]
+    assert problems["ledger-1"].startswith("unreachable: ")
 
 
 def fetch_problems(cluster):
     states = asyncio.run(fetch_readiness(cluster.admin_config.topology, cluster.admin_config.tls))
-    return [state.problem for state in states.values()]
+    return [state.problem if state.status else "unreachable" for state in states.values()]
 
 
 def test_replica_with_pending_repairs_is_not_ready_for_any_command(tmp_path, monkeypatch, capsys):
@@ -99,3 +102,15 @@ def test_start_logs_why_the_api_does_not_answer(tmp_path, monkeypatch, caplog):
     with pytest.raises(UnavailableError, match="did not answer"):
         cluster.start([])
     assert "Still waiting for the API: cannot connect" in caplog.text
+
+
+def test_replica_of_another_release_is_reported_with_its_protocol_version(tmp_path, monkeypatch):
+    with local.LocalCluster.create(tmp_path, create_test_spec(1, 1)) as cluster:
+        cluster.start_processes(["ledger-0"])
+        monkeypatch.setattr(replica_group, "REPLICA_PROTOCOL", WireProtocol("replica", 99))
+        config = cluster.admin_config
+
+        def get_problem():
+            return asyncio.run(fetch_readiness(config.topology, config.tls))["ledger-0"].problem
+
+        wait_until(lambda: "expected 99 on the replica link" in get_problem())

@@ -27,12 +27,14 @@ class Readiness(Struct, frozen=True):
     # None if the store does not answer. pause_reason also covers the etcd member and missing steps.
     status: ReplicaStatus | None
     is_member_serving: bool
+    # Why status is None, such as another release's protocol or an expired certificate.
+    request_error: str = ""
 
     @property
     def problem(self) -> str | None:
         """Why the replica is not ready; otherwise None."""
         if self.status is None:
-            return "unreachable"
+            return f"unreachable: {self.request_error}"
         return self.status.pause_reason or ("repairing" if self.status.pending_repair_count else None)
 
 
@@ -43,15 +45,16 @@ async def fetch_readiness(topology: Topology, tls: TlsConfig) -> dict[str, Readi
     deadline = time.monotonic() + timeout_seconds
     async with ReplicaClient(topology, tls) as replicas:
         while True:
-            statuses = await replicas.get_statuses()
+            results = await replicas.get_status_results()
             states = {
-                name: _create_readiness(name, status, head_versions.get(name))
-                for name, status in statuses.items()
+                name: _create_readiness(name, result, head_versions.get(name))
+                for name, result in results.items()
             }
             # Under load, a healthy store can briefly be behind the head or have files to check.
             is_any_catching_up = any(
-                status and not status.pause_reason and name in head_versions and states[name].problem
-                for name, status in statuses.items()
+                not result.pause_reason and name in head_versions and states[name].problem
+                for name, result in results.items()
+                if isinstance(result, ReplicaStatus)
             )
             if not is_any_catching_up or time.monotonic() >= deadline:
                 return states
@@ -83,8 +86,12 @@ async def wait_for_replicas(
     return problems
 
 
-def _create_readiness(name: str, status: ReplicaStatus | None, head_version: int | None) -> Readiness:
-    if status and not status.pause_reason:
+def _create_readiness(
+    name: str, status: ReplicaStatus | BaseException, head_version: int | None
+) -> Readiness:
+    if isinstance(status, BaseException):
+        return Readiness(None, is_member_serving=head_version is not None, request_error=str(status))
+    if not status.pause_reason:
         if head_version is None:
             status = replace(status, pause_reason=f"the etcd member of {name} is not serving")
         elif status.model_version < head_version:

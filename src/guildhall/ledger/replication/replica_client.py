@@ -127,9 +127,14 @@ class ReplicaClient:
 
     async def get_statuses(self) -> dict[str, ReplicaStatus | None]:
         """Return each replica's status, or None if it does not answer within the failure timeout."""
+        results = (await self.get_status_results()).items()
+        return {name: result if isinstance(result, ReplicaStatus) else None for name, result in results}
+
+    async def get_status_results(self) -> dict[str, ReplicaStatus | BaseException]:
+        """Return each replica's status, or the error of the request."""
         tasks = self._group.broadcast_request(messages.GetStatus(), ReplicaStatus)
         await self._group.wait_for_broadcast(tasks)
-        return {name: None if task.exception() else task.result() for name, task in tasks.items()}
+        return {name: task.exception() or task.result() for name, task in tasks.items()}
 
 
 def _split_payloads(payloads: Sequence[StepPayload]) -> Iterator[list[StepPayload]]:
