@@ -243,3 +243,35 @@ def test_restarted_majority_backs_up_without_a_version_that_the_restore_lacked(t
         assert await create_backup(replicas.metadata, replicas.client, tmp_path / "next") == replicas.head
 
     run_with_replicas(tmp_path / "restored", run_restored)
+
+
+def test_retention_that_is_tightened_during_a_backup_removes_no_model_from_its_restore(tmp_path):
+    async def run_scenario(replicas):
+        await replicas.commit_steps(40)
+        await create_backup(replicas.metadata, replicas.client, tmp_path / "backup")
+        key_values = await replicas.metadata.dump_keys()
+
+        async def dump_keys_and_tighten_retention():
+            await replicas.metadata.append_change(RetentionChanged(RetentionPolicy(keep_latest=1)))
+            return key_values
+
+        replicas.metadata.dump_keys = dump_keys_and_tighten_retention
+        await create_backup(replicas.metadata, replicas.client, tmp_path / "backup")
+
+    run_with_replicas(tmp_path / "original", run_scenario)
+    assert restore_replica(tmp_path / "backup", tmp_path / "restored").lost_versions == []
+    assert len(list((tmp_path / "restored").rglob("weights-*"))) == 41
+
+
+@pytest.mark.parametrize("step_count", [0, 1])
+def test_restore_omits_the_models_that_expired_between_two_updates(tmp_path, step_count):
+    async def run_scenario(replicas):
+        await replicas.commit_steps(40)
+        await create_backup(replicas.metadata, replicas.client, tmp_path / "backup")
+        await replicas.metadata.append_change(RetentionChanged(RetentionPolicy(keep_latest=8)))
+        await replicas.commit_steps(step_count)
+        await create_backup(replicas.metadata, replicas.client, tmp_path / "backup")
+
+    run_with_replicas(tmp_path / "original", run_scenario)
+    assert restore_replica(tmp_path / "backup", tmp_path / "restored").lost_versions == []
+    assert len(list((tmp_path / "restored").rglob("weights-*"))) == 9 + step_count

@@ -33,8 +33,8 @@ async def find_lost_fact(backup: KeyValues, ledger: KeyValues, replicas: Replica
 
 async def _find_lost_event(backup: KeyValues, ledger: KeyValues, replicas: ReplicaClient) -> str | None:
     head, step = keys.decode_head(ledger[keys.HEAD]), keys.decode_head(backup[keys.HEAD]).model_version
-    events = {event.sequence: event for event in _decode_pending_events(ledger)}
-    for expected in _decode_pending_events(backup):
+    events = {event.sequence: event for event in decode_pending_events(ledger)}
+    for expected in decode_pending_events(backup):
         while expected.sequence not in events and expected.sequence <= head.control_sequence:
             records = await replicas.get_records(head, step, head.model_version)
             events |= {event.sequence: event for data in records for event in decode_record(data).events}
@@ -56,7 +56,7 @@ def _describe_losses(backup: KeyValues, ledger: KeyValues) -> Iterator[str]:
             yield f"an earlier adjustment of month={month} was lost or replaced"
 
 
-def _decode_pending_events(key_values: KeyValues) -> list[Event]:
+def decode_pending_events(key_values: KeyValues) -> list[Event]:
     values = {key: KeyValue(key, value, 0) for key, value in key_values.items()}
     embedded_sequence = keys.decode_head(key_values[keys.HEAD]).control_sequence
     events = decode_events(TransactionResult(True, 0, values))

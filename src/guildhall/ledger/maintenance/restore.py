@@ -1,23 +1,31 @@
 """Fills a replica's data directory from a backup, verifying every file against the backup's head."""
 
+import itertools
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
-from msgspec.structs import replace
+import msgspec
 
 from guildhall.accounting.control import ControlState
-from guildhall.accounting.events import LedgerRestored
-from guildhall.accounting.records import Head, StepRecord
+from guildhall.accounting.events import LedgerRestored, RetentionChanged
+from guildhall.accounting.records import Head, StepRecord, decode_record
 from guildhall.errors import IntegrityError
 from guildhall.ledger.control.control_log import add_initial_changes
 from guildhall.ledger.data_directory import check_no_ledger_data, lock_data_directory
 from guildhall.ledger.etcd.bootstrap import write_bootstrap
+from guildhall.ledger.keyspace import keys
 from guildhall.ledger.maintenance.backup import BackupManifest, read_manifest
+from guildhall.ledger.maintenance.backup_history import decode_pending_events
 from guildhall.ledger.maintenance.backup_records import read_backup_segments
 from guildhall.ledger.store.layout import get_segment_versions, list_blob_kinds
-from guildhall.ledger.store.retention import Retention, RetentionPeriod, get_checkpoint_version
+from guildhall.ledger.store.retention import (
+    Retention,
+    RetentionPeriod,
+    get_checkpoint_version,
+    get_month_ends,
+)
 from guildhall.ledger.store.state import LedgerState, advance_state
 from guildhall.ledger.store.step_store import StepStore
 
@@ -40,11 +48,13 @@ def restore_replica(backup_directory: Path, data_directory: Path) -> RestoredLed
     with lock_data_directory(data_directory):
         check_no_ledger_data(data_directory)
         source, destination = StepStore(backup_directory), StepStore(data_directory)
-        lost_versions = []
         try:
-            for state in _copy_records(source, destination, manifest.head):
-                if not _copy_blobs(source, destination, manifest, state.record):
-                    lost_versions.append(state.model_version)
+            state = _copy_records(source, destination, manifest.head)
+            lost_versions = [
+                record.model_version
+                for record in _read_retained_records(destination, manifest, state)
+                if not _copy_blobs(source, destination, manifest, record)
+            ]
             _copy_assets(source, destination, manifest)
         except BaseException:
             shutil.rmtree(destination.directory, ignore_errors=True)
@@ -53,8 +63,8 @@ def restore_replica(backup_directory: Path, data_directory: Path) -> RestoredLed
     return RestoredLedger(manifest.head, lost_versions, state.control)
 
 
-def _copy_records(source: StepStore, destination: StepStore, head: Head) -> Iterator[LedgerState]:
-    """Copy the chain up to head, rebuild its snapshots, and yield the state after each record."""
+def _copy_records(source: StepStore, destination: StepStore, head: Head) -> LedgerState:
+    """Copy the chain up to head, rebuild its snapshots, and return the state at head."""
     state = None
     for segment_index, records in enumerate(read_backup_segments(source, head)):
         destination.replace_segment(segment_index, records)
@@ -62,18 +72,33 @@ def _copy_records(source: StepStore, destination: StepStore, head: Head) -> Iter
             state = advance_state(state, record)
             if state.model_version == get_segment_versions(segment_index)[-1]:
                 destination.write_snapshot(state)
-            yield state
+    assert state is not None
+    return state
+
+
+def _read_retained_records(
+    store: StepStore, manifest: BackupManifest, state: LedgerState
+) -> Iterator[StepRecord]:
+    """The periods of manifest.retention do not apply, because they include changes during the backup."""
+    changes = (event.change for event in decode_pending_events(manifest.key_values))
+    policies = [change.retention for change in changes if isinstance(change, RetentionChanged)]
+    periods = [RetentionPeriod(each, state.model_version) for each in (state.control.retention, *policies)]
+    months = msgspec.json.decode(manifest.key_values[keys.CALENDAR], type=keys.Calendar).months
+    # A month that was ending at the start of the backup can end before its head.
+    month_ends = get_month_ends(months) | manifest.retention.month_ends
+    retention = Retention((*state.past_retention, *periods), month_ends, state.progress.retained_versions)
+    for version, record in enumerate(itertools.chain.from_iterable(read_backup_segments(store, state.head))):
+        if retention.is_retained(version):
+            yield decode_record(record)
 
 
 def _copy_blobs(
     source: StepStore, destination: StepStore, manifest: BackupManifest, record: StepRecord
 ) -> bool:
-    """Copy the blobs of record unless they have expired. Returns False if one is lost."""
+    """Copy the blobs of record. Returns False if one is lost, unless it expired during the backup."""
     version = record.model_version
     is_latest = version == manifest.head.model_version
     checkpoint_version = get_checkpoint_version(manifest.head.model_version)
-    if not _get_retention_at_head(manifest).is_retained(version):
-        return True
     is_complete = True
     for kind in list_blob_kinds(version):
         if data := source.read_blob(record, kind):
@@ -83,13 +108,6 @@ def _copy_blobs(
         else:
             is_complete = False
     return is_complete or not manifest.retention.is_retained(version)
-
-
-def _get_retention_at_head(manifest: BackupManifest) -> Retention:
-    """manifest.retention is as of the backup's end, by which the ledger had expired further versions."""
-    version, retention = manifest.head.model_version, manifest.retention
-    periods = (RetentionPeriod(each.policy, min(each.head_version, version)) for each in retention.periods)
-    return replace(retention, periods=tuple(periods))
 
 
 def _copy_assets(source: StepStore, destination: StepStore, manifest: BackupManifest) -> None:
