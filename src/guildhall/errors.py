@@ -22,7 +22,7 @@ class ExpiredError(GuildhallError):
 
 
 class NotRestoredError(GuildhallError):
-    """A replica lacks the file of a model version that precedes a restore. Another replica may have it."""
+    """A replica lacks the file of a model from before a restore or an upgrade. Another may have it."""
 
 
 class ConflictError(GuildhallError):

@@ -1,5 +1,6 @@
 """The ledger commands against replica processes with real etcd members."""
 
+import asyncio
 import contextlib
 import json
 
@@ -7,10 +8,13 @@ import pytest
 
 from guildhall.accounting.manifest import RetentionPolicy
 from guildhall.cluster.local import LocalCluster
+from guildhall.cluster.readiness import wait_for_replicas
 from guildhall.errors import ExpiredError
+from guildhall.ledger.maintenance.restore import restore_replica
 from guildhall.testing.workload.preload import preload_history
 from tests.support.cluster import create_test_spec, run_cluster, wait_for_status, wait_for_steps
 from tests.support.commands import run_guildhall
+from tests.support.released import RELEASE_0_3
 from tests.support.replica_set import read_store_files
 from tests.support.waiting import wait_until
 
@@ -61,3 +65,15 @@ def test_training_pauses_at_max_storage_bytes_until_retention_frees_space(tmp_pa
         wait_for_steps(cluster, 40)
         with pytest.raises(ExpiredError):
             client.download_weights(1)
+
+
+def test_upgraded_ledger_is_ready_and_backs_up_without_a_model_that_its_release_lost(tmp_path):
+    with RELEASE_0_3.extract_cluster(tmp_path) as cluster:
+        names = cluster.list_names("ledger")
+        for name in names:
+            (path,) = cluster.get_data_directory(name).rglob("weights-100.*")
+            path.unlink()
+        cluster.start_processes(names)
+        assert not asyncio.run(wait_for_replicas(cluster.admin_config, names, timeout_seconds=120))
+        run_ledger_command(cluster, names[0], "backup", tmp_path / "new-backup")
+    assert restore_replica(tmp_path / "new-backup", tmp_path / "restored").lost_versions == [100]

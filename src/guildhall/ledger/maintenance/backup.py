@@ -13,7 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from guildhall.accounting.events import list_event_assets
-from guildhall.accounting.records import Head, StepRecord, decode_record
+from guildhall.accounting.records import Head, RecordHeader, StepRecord, decode_record, decode_record_header
 from guildhall.errors import ConflictError, ExpiredError, IntegrityError, InvalidInputError
 from guildhall.formats.documents import decode_document
 from guildhall.formats.frames import encode_frames, read_frames
@@ -32,7 +32,7 @@ from guildhall.ledger.store.layout import (
     list_blob_kinds,
 )
 from guildhall.ledger.store.ledger_retention import create_retention
-from guildhall.ledger.store.retention import Retention, get_checkpoint_version
+from guildhall.ledger.store.retention import Retention, get_checkpoint_version, is_loss_tolerated
 from guildhall.ledger.store.state import LedgerState
 from guildhall.ledger.store.step_store import StepStore
 from guildhall.system.durable_files import PRIVATE_FILE_MODE, write_file_atomically
@@ -106,9 +106,9 @@ async def _update_backup(metadata: MetadataStore, replicas: ReplicaClient, backu
         history.repairs.unverified_assets |= assets
         history.update_retention(replace(view, head=head))
         await _copy_missing_files(history, writer, replicas, head)
-        missing_versions = await _verify_stored_files(history, writer, head)
+        incomplete_records = await _verify_stored_files(history, writer, head)
     state = history.get_state(head.model_version)
-    retention = await _explain_missing_versions(metadata, replicas, state, missing_versions)
+    retention = await _explain_missing_versions(metadata, replicas, state, incomplete_records)
     _write_manifest(
         backup_directory, BackupManifest(key_values=key_values, assets=sorted(assets), retention=retention)
     )
@@ -140,17 +140,17 @@ async def _copy_missing_files(history: History, writer: Writer, replicas: Replic
     await repairer.repair_blobs()
 
 
-async def _verify_stored_files(history: History, writer: Writer, head: Head) -> set[int]:
+async def _verify_stored_files(history: History, writer: Writer, head: Head) -> list[RecordHeader]:
     """Read each record and blob that a restore reads, and copy damaged blobs again.
 
-    Returns the model versions that have a blob which neither the backup nor the replicas hold.
+    Returns the records that have a blob which neither the backup nor the replicas hold.
     """
     records = itertools.chain.from_iterable(read_backup_segments(history.store, head))
-    return {
-        version
+    return [
+        decode_record_header(record)
         for version, record in enumerate(records)
         if not history.is_expired(version) and not await _copy_blobs(writer, head, decode_record(record))
-    }
+    ]
 
 
 async def _copy_blobs(writer: Writer, head: Head, record: StepRecord) -> bool:
@@ -171,16 +171,18 @@ def _list_essential_versions(state: LedgerState) -> list[int]:
 
 
 async def _explain_missing_versions(
-    metadata: MetadataStore, replicas: ReplicaClient, state: LedgerState, missing_versions: set[int]
+    metadata: MetadataStore,
+    replicas: ReplicaClient,
+    state: LedgerState,
+    incomplete_records: list[RecordHeader],
 ) -> Retention:
-    """Return the retention of a backup of state. Raises ExpiredError if it needs one of missing_versions."""
+    """Return the retention of a backup of state. Raises ExpiredError if it needs a missing blob."""
     # The replicas went on deleting during the copy.
     view, latest_state = await _read_latest_state(metadata, replicas)
     retention = create_retention(view, latest_state)
-    for version in sorted(missing_versions):
-        if retention.is_retained(version):
-            # The ledger itself lacks the versions that the backup of its last restore lacked.
-            is_needed = version >= (view.control.restore.step or 0)
+    for record in incomplete_records:
+        if retention.is_retained(version := record.step + 1):
+            is_needed = not is_loss_tolerated(record, state.model_version, view.control.restore.step or 0)
         else:
             is_needed = version in _list_essential_versions(state)
         if is_needed:

@@ -20,7 +20,7 @@ from guildhall.ledger.store.layout import (
 )
 from guildhall.ledger.store.ledger_retention import create_retention
 from guildhall.ledger.store.member_index import MemberIndex
-from guildhall.ledger.store.retention import Retention
+from guildhall.ledger.store.retention import Retention, is_loss_tolerated
 from guildhall.ledger.store.state import LedgerState, SnapshotSummary, advance_state
 from guildhall.ledger.store.step_store import Prefix, StepStore
 
@@ -78,8 +78,8 @@ class History:
         return self.retention is not None and not self.retention.is_retained(model_version)
 
     def mark_blob_lost(self, model_version: int, kind: BlobKind) -> None:
-        """Record that every peer lacks the blob, if it is from before the restore."""
-        if model_version < self._restored_version:
+        """Record that every peer lacks the blob, if that loss is tolerated."""
+        if self._is_loss_tolerated(model_version):
             self.store.set_blob_lost(model_version, kind, is_lost=True)
 
     def list_assets(self) -> frozenset[str]:
@@ -123,7 +123,7 @@ class History:
             return data
         if self.is_expired(model_version):
             raise ExpiredError(f"the retention policy removed the {kind} of model_version={model_version}")
-        if model_version < self._restored_version and not self.store.has_blob_file(model_version, kind):
+        if not self.store.has_blob_file(model_version, kind) and self._is_loss_tolerated(model_version):
             # Only the scrubber schedules this repair: replicas that all lack the file would ask each other
             # without end.
             raise NotRestoredError(f"the {kind} file of model_version={model_version} is missing")
@@ -162,6 +162,10 @@ class History:
     def decode_step(self, model_version: int) -> tuple[StepRecord, Entries]:
         record = self.decode_record(model_version)
         return record, decode_entries(record.entries)
+
+    def _is_loss_tolerated(self, model_version: int) -> bool:
+        record = decode_record_header(self.get_record(model_version))
+        return is_loss_tolerated(record, self.core.committed_version, self._restored_version)
 
     def _find_last_hash(self, segment_index: int) -> str:
         """Return the hash of the sealed segment's last record, as the records after it determine it."""

@@ -225,7 +225,9 @@ class ReplicaGroup:
 
 
 def create_lost_blob_error(absence: Exception) -> ExpiredError:
-    return ExpiredError(f"{absence}, because the backup of an earlier restore lacked it")
+    return ExpiredError(
+        f"{absence}, because the backup of an earlier restore lacked it, or a release before 0.4.0 lost it"
+    )
 
 
 def _has_large_response(request: ReplicaRequest) -> bool:

@@ -6,7 +6,7 @@ from msgspec import Struct
 
 from guildhall.accounting.manifest import RetentionPolicy
 from guildhall.accounting.months import Month
-from guildhall.accounting.records import CHECKPOINT_INTERVAL
+from guildhall.accounting.records import CHECKPOINT_INTERVAL, RecordHeader
 
 # A sample starts at a checkpoint, from which the optimizer state of its other versions is replayed.
 SAMPLE_VERSION_COUNT = 2 * CHECKPOINT_INTERVAL
@@ -15,6 +15,16 @@ SAMPLE_VERSION_COUNT = 2 * CHECKPOINT_INTERVAL
 def get_checkpoint_version(model_version: int) -> int:
     """Return the latest version at or before model_version that has a checkpoint."""
     return model_version - model_version % CHECKPOINT_INTERVAL
+
+
+def is_loss_tolerated(record: RecordHeader, head_version: int, restored_version: int) -> bool:
+    """Return whether the model that record created counts as expired once every replica lacks it.
+
+    The backup of a restore can lack old models. Releases before 0.4.0 lost some when disks were replaced.
+    """
+    version = record.step + 1
+    is_needed_for_training = version >= get_checkpoint_version(head_version)
+    return version < restored_version or (record.format_version < 4 and not is_needed_for_training)
 
 
 def get_month_ends(months: Iterable[Month]) -> frozenset[int]:
