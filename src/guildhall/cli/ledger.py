@@ -65,14 +65,14 @@ def check_stop(config_file: ReplicaConfigOption) -> None:
 def replace_replica(
     config_file: ReplicaConfigOption,
     is_forced: Annotated[
-        bool, typer.Option("--force", help="Even if the other replicas are not ready.")
+        bool, typer.Option("--force", help="Even if the other replicas lack its files or commits.")
     ] = False,
 ) -> None:
     """Move a stopped replica's data aside, so that its next start copies everything from the others."""
     config = load_config(config_file, LedgerConfig)
     if not is_forced:
         asyncio.run(check_replica_may_be_replaced(config))
-    if destination := archive_ledger_data(config.data_directory):
+    if destination := archive_ledger_data(config.data_directory, include_commit_position=is_forced):
         typer.echo(f"Moved the old data to {destination}. Keep it until `ledger status` shows all as ready.")
     typer.echo(f"{config.name} is empty. Start it with: guildhall ledger run --config {config_file}")
 

@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from guildhall.errors import ConflictError
+from guildhall.ledger.etcd.commit_position import COMMIT_POSITION_FILE_NAME
 from guildhall.system.durable_files import create_directory, sync_directory
 
 REPLACED_PREFIX = "replaced-"
@@ -38,13 +39,16 @@ def check_no_ledger_data(data_directory: Path) -> None:
         )
 
 
-def archive_ledger_data(data_directory: Path) -> Path | None:
+def archive_ledger_data(data_directory: Path, *, include_commit_position: bool) -> Path | None:
     """Move the stopped replica's data to a new subdirectory, and return that; None if there is no data.
 
-    The destination is inside data_directory, which may be a mount point.
+    The destination is inside data_directory, which may be a mount point. The commit position stays unless
+    include_commit_position is set, because it may be the only evidence that the other disks are old.
     """
     with lock_data_directory(data_directory):
         entries = _list_ledger_entries(data_directory)
+        if include_commit_position:
+            entries += data_directory.glob(COMMIT_POSITION_FILE_NAME)
         if not entries:
             return None
         destination = data_directory / f"{REPLACED_PREFIX}{time.time_ns()}"
@@ -57,5 +61,6 @@ def archive_ledger_data(data_directory: Path) -> Path | None:
 
 
 def _list_ledger_entries(data_directory: Path) -> list[Path]:
-    ignored_prefixes = (REPLACED_PREFIX, "lost+found")
+    # A new or restored ledger has another ID, so an earlier commit position does not affect it.
+    ignored_prefixes = (REPLACED_PREFIX, "lost+found", COMMIT_POSITION_FILE_NAME)
     return sorted(path for path in data_directory.iterdir() if not path.name.startswith(ignored_prefixes))

@@ -1,14 +1,19 @@
 """Two etcd clusters that start from equal bootstraps, as after two restores of one backup."""
 
+import asyncio
+
 import pytest
 
 from guildhall.accounting.epochs import derive_unique_epoch, get_generation, get_restored_epoch
 from guildhall.errors import UnavailableError
 from guildhall.ledger.etcd.bootstrap import write_bootstrap
+from guildhall.ledger.etcd.commit_position import COMMIT_POSITION_FILE_NAME
 from guildhall.ledger.etcd.raft_log import read_log
+from guildhall.ledger.etcd.wal_end import WAL_END_FILE_NAME
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.keyspace.transactions import Get
-from tests.support.etcd import COUNTER_KEY, with_etcd_cluster
+from tests.ledger.etcd.test_rollback import replace_replica, wait_for_positions
+from tests.support.etcd import COUNTER_KEY, copy_directory, with_etcd_cluster
 
 RESTORED_EPOCH = get_restored_epoch(5)
 
@@ -57,6 +62,40 @@ async def test_second_restore_has_later_epochs_and_refuses_a_disk_of_the_first(c
     with pytest.raises(UnavailableError):
         await cluster.create_gateway(0).run_transaction([], [])
     assert [read_log(directory) for directory in cluster.list_member_directories(0)] == expected_logs
+
+
+@with_etcd_cluster()
+async def test_abandoned_disk_of_an_earlier_release_with_the_same_ledger_id_is_not_the_seed(cluster):
+    cluster.kill_replicas(0, 1, 2)
+    for index in cluster.indexes:
+        cluster.save_disk(index)
+    # The abandoned history gets a later generation and a longer log than the current one will have.
+    for _ in range(2):
+        await cluster.start_and_wait(0, 1, 2)
+        await asyncio.gather(*(cluster.run_transaction([], []) for _ in range(100)))
+        await cluster.wait_until_serving(0)
+        cluster.kill_replicas(0, 1, 2)
+    copy_directory(cluster.get_data_directory(0), abandoned_directory := cluster.directory / "abandoned")
+    # Releases before 0.4.0 write neither file.
+    for name in (WAL_END_FILE_NAME, COMMIT_POSITION_FILE_NAME):
+        for path in abandoned_directory.rglob(name):
+            path.unlink()
+
+    for index in cluster.indexes:
+        cluster.restore_disk(index)
+        (cluster.get_data_directory(index) / COMMIT_POSITION_FILE_NAME).unlink(missing_ok=True)
+    await cluster.start_and_wait(0, 1, 2)
+    await cluster.increment_counter()
+    await wait_for_positions(cluster, min_index=0)
+    cluster.kill_replicas(0, 1, 2)
+    cluster.erase_disk(0)
+    abandoned_directory.rename(cluster.get_data_directory(0))
+    cluster.start_replicas(0, 1, 2)
+    await cluster.wait_for_output(1, "the disk of ledger-0 belongs to another history")
+    cluster.kill_replicas(0)
+    replace_replica(cluster, 0)
+    cluster.start_replicas(0)
+    assert await cluster.read_counter() == 1
 
 
 def test_epochs_are_unique_and_increase_although_the_clock_is_behind_the_backup():

@@ -14,7 +14,8 @@ from guildhall.ledger.etcd.recovery import RecoveryBlockedError, choose_seed
 from guildhall.ledger.etcd.rollback import RollbackDetector
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.keyspace.transactions import Get
-from tests.ledger.etcd.test_recovery import LOST, SHORT, TOPOLOGY
+from tests.ledger.etcd.test_recovery import LOST, SHORT, TOPOLOGY, create_report
+from tests.support.commands import run_guildhall
 from tests.support.coroutines import run_async
 from tests.support.etcd import copy_directory, retry_until_available, with_etcd_cluster
 from tests.support.waiting import wait_until_async
@@ -43,6 +44,10 @@ async def wait_for_positions(cluster, min_index):
         return all(position and position.index >= min_index for position in positions)
 
     await wait_until_async(has_recorded_commit)
+
+
+def replace_replica(cluster, index, *options):
+    run_guildhall("ledger", "replace", "--config", cluster.directory / f"ledger-{index}.toml", *options)
 
 
 async def read_rollback_reason(cluster):
@@ -163,8 +168,35 @@ async def test_log_of_a_rolled_back_generation_does_not_replace_the_reattached_l
         cluster.erase_disk(index)
         (cluster.directory / f"current-{index}").rename(cluster.get_data_directory(index))
     cluster.start_replicas(0, 1, 2)
-    await cluster.wait_for_output(0, "guildhall ledger replace")
+    await cluster.wait_for_output(0, "guildhall ledger replace --force")
     cluster.kill_replicas(2)
-    cluster.erase_disk(2)
+    replace_replica(cluster, 2, "--force")
     cluster.start_replicas(2)
     assert await cluster.read_counter() == 1
+
+
+@with_etcd_cluster()
+async def test_replaced_replica_still_shows_that_the_other_disks_are_old(cluster):
+    await save_disks_and_commit(cluster, 0, 1)
+    cluster.kill_replicas(0, 1, 2)
+    cluster.restore_disk(0)
+    cluster.restore_disk(1)
+    replace_replica(cluster, 2)
+    cluster.start_replicas(0, 1, 2)
+    await cluster.wait_for_output(0, "lacks entries that were committed on ledger-2")
+
+
+def test_log_of_an_earlier_release_is_refused_only_if_it_is_not_behind_a_commit_of_its_ledger():
+    def choose_seed_name(position):
+        earlier_report = replace(create_report(9, generation=2), is_from_earlier_release=True)
+        reports = {"a": replace(SHORT, commit_position=position), "b": earlier_report, "c": SHORT}
+        return choose_seed(TOPOLOGY, reports)[0]
+
+    assert choose_seed_name(None) == choose_seed_name(create_position(1, 5, ledger_id=8)) == "b"
+    for generation, expected_message in (
+        (1, "another history"),
+        (2, "another history"),
+        (3, "lacks entries"),
+    ):
+        with pytest.raises(RecoveryBlockedError, match=expected_message):
+            choose_seed_name(create_position(generation, 5))

@@ -49,6 +49,8 @@ RANK_DELAY = 0.5
 ABSENCE_DELAY = 1
 # A member is replaced when it commits nothing for this long after its start, or while a peer is serving.
 MEMBER_TIMEOUT = 10
+# The same while no member commits, as under a leader that only sends heartbeats. It outlasts slow elections.
+OUTAGE_TIMEOUT = 30
 RETRY_DELAY = 0.2
 PAUSE_REASON_DELAY = 2
 # Consecutive failures double the timeouts up to this factor, so that an overloaded machine recovers too.
@@ -228,6 +230,7 @@ class Guard:
         self._has_served = False
         self._task_duration = 0.0
         self._lag_duration = 0.0
+        self._stall_duration = 0.0
 
     def _join_round(self, request: JoinRound) -> None:
         is_current = request.nonce == self._nonce and request.round_id.generation > self._promised_generation
@@ -255,9 +258,14 @@ class Guard:
         is_lagging = self.phase is Phase.RUNNING and (bool(serving_cluster_ids) or not self._has_served)
         is_obsolete = is_lagging and bool(serving_cluster_ids) and task.cluster_id not in serving_cluster_ids
         # A lagging member may still be voting, so it is stopped only while a recovery would be possible.
-        is_replaceable = is_lagging and self._has_enough_participants()
-        self._lag_duration = self._lag_duration + duration if is_replaceable else 0.0
-        if is_obsolete or self._lag_duration > MEMBER_TIMEOUT * self._backoff_factor:
+        is_replaceable = self.phase is Phase.RUNNING and self._has_enough_participants()
+        self._lag_duration = self._lag_duration + duration if is_replaceable and is_lagging else 0.0
+        self._stall_duration = self._stall_duration + duration if is_replaceable else 0.0
+        if (
+            is_obsolete
+            or self._lag_duration > MEMBER_TIMEOUT * self._backoff_factor
+            or self._stall_duration > OUTAGE_TIMEOUT * self._backoff_factor
+        ):
             self.handle_task_failure()
 
     def _request_registration(self, serving_clusters: dict[str, int]) -> None:

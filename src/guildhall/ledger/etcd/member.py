@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import ssl
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from concurrent.futures import Executor
 from dataclasses import replace
@@ -40,6 +41,8 @@ Arguments = TypeVarTuple("Arguments")
 
 PROBE_INTERVAL_SECONDS = 0.5
 PROBE_RETRY_SECONDS = 0.05
+# A member that serves only its open connections fails the first probe of the next one.
+PROBES_PER_CONNECTION = 10
 STALLED_START_SECONDS = 0.3
 WAL_END_INTERVAL_SECONDS = 0.5
 MAINTENANCE_INTERVAL_SECONDS = 10
@@ -116,6 +119,7 @@ class MemberRunner:
             self._record_wal_end(directory),
             run_etcd(self._binary, directory, options) as process,
             create_session(context) as session,
+            contextlib.aclosing(self._probe_member(context, url)) as probes,
             asyncio.TaskGroup() as tasks,
         ):
             has_committed = asyncio.Event()
@@ -126,7 +130,7 @@ class MemberRunner:
             tasks.create_task(
                 self._detect_stalled_start(task, directory, has_committed, handle_stalled_start)
             )
-            async for is_committed in self._probe_member(gateway):
+            async for is_committed in probes:
                 handle_probe(is_committed)
                 if is_committed:
                     has_committed.set()
@@ -236,20 +240,23 @@ class MemberRunner:
         await has_committed.wait()
         self._stalled_task = None
 
-    async def _probe_member(self, gateway: Gateway) -> AsyncGenerator[bool]:
-        backoff_factor = 1
+    async def _probe_member(self, context: ssl.SSLContext, url: str) -> AsyncGenerator[bool]:
+        backoff_factor, timeout_seconds = 1, self._config.topology.failure_timeout_seconds
         while True:
-            try:
-                async with asyncio.timeout(backoff_factor * self._config.topology.failure_timeout_seconds):
-                    await gateway.run_transaction((), ())
-            except TimeoutError:
-                backoff_factor = 1 + backoff_factor % MAX_BACKOFF_FACTOR
-                yield False
-            except UnavailableError:
-                yield False
-            else:
-                backoff_factor = 1
-                yield True
+            async with create_session(context) as session:
+                gateway = Gateway(session, url, MAINTENANCE_TIMEOUT_SECONDS)
+                for _ in range(PROBES_PER_CONNECTION):
+                    try:
+                        async with asyncio.timeout(backoff_factor * timeout_seconds):
+                            await gateway.run_transaction((), ())
+                    except TimeoutError:
+                        backoff_factor = 1 + backoff_factor % MAX_BACKOFF_FACTOR
+                        yield False
+                    except UnavailableError:
+                        yield False
+                    else:
+                        backoff_factor = 1
+                        yield True
 
     async def _maintain_member(self, gateway: Gateway, directory: Path, has_committed: asyncio.Event) -> None:
         await has_committed.wait()
@@ -283,4 +290,9 @@ async def _check_peer_port(peer: ReplicaEndpoint, timeout_seconds: float) -> Non
 def _create_report(log: RaftLog | None) -> Report:
     if log is None:
         return Report(None)
-    return Report(log.position, is_torn=log.is_torn, bootstrap_digest=log.bootstrap_digest)
+    return Report(
+        log.position,
+        is_torn=log.is_torn,
+        is_from_earlier_release=log.is_from_earlier_release,
+        bootstrap_digest=log.bootstrap_digest,
+    )

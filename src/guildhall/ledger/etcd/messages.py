@@ -31,6 +31,8 @@ class Report(Struct, frozen=True):
     last_indexes: dict[int, int] = {}
     # Whether the log ends in an incomplete record. Damage to the last records can have the same form.
     is_torn: bool = False
+    # Whether a release before 0.4.0 wrote the log.
+    is_from_earlier_release: bool = False
     # Bootstrap.digest if position is of generation 0.
     bootstrap_digest: int | None = None
     # The latest commit that the replica has observed, even if its log is lost.

@@ -25,8 +25,13 @@ from guildhall.ledger.etcd.generations import (
 )
 from guildhall.ledger.etcd.protobuf import Fields, encode_fields
 from guildhall.ledger.etcd.wal import WAL_PATH, RecordType, WalReader, write_records
-from guildhall.ledger.etcd.wal_end import read_wal_end, write_wal_end
-from guildhall.system.durable_files import PRIVATE_FILE_MODE, create_directory, write_file_atomically
+from guildhall.ledger.etcd.wal_end import WAL_END_FILE_NAME, read_wal_end, write_wal_end
+from guildhall.system.durable_files import (
+    PRIVATE_FILE_MODE,
+    create_directory,
+    sync_directory,
+    write_file_atomically,
+)
 
 SNAPSHOT_PATH = Path("member/snap")
 _NORMAL_ENTRY, _MEMBERSHIP_ENTRY = 0, 1
@@ -51,8 +56,9 @@ class RaftLog:
     snapshot_files: tuple[Path, ...] = ()
     # By index, in ascending order.
     entries: dict[int, Entry] = field(default_factory=dict)
-    # Both describe the file that the log was read from; see Report.
+    # These describe the files that the log was read from; see Report.
     is_torn: bool = field(default=False, compare=False)
+    is_from_earlier_release: bool = field(default=False, compare=False)
     bootstrap_digest: int | None = field(default=None, compare=False)
 
     @property
@@ -133,6 +139,7 @@ def write_log(member_directory: Path, log: RaftLog) -> None:
             member_directory / SNAPSHOT_PATH / path.name, path.read_bytes(), PRIVATE_FILE_MODE
         )
     write_wal_end(member_directory, write_records(member_directory / WAL_PATH, _encode_records(log)))
+    sync_directory(member_directory)
 
 
 def _encode_records(log: RaftLog) -> Iterable[tuple[RecordType, bytes]]:
@@ -154,6 +161,7 @@ def read_log(member_directory: Path) -> RaftLog:
         elif record_type == RecordType.SNAPSHOT:
             _install_snapshot(log, Fields(data))
     log.is_torn = wal.is_torn
+    log.is_from_earlier_release = not (member_directory / WAL_END_FILE_NAME).exists()
     expected_indexes = range(log.snapshot_index + 1, log.snapshot_index + 1 + len(log.entries))
     if not log.member_id or list(log.entries) != list(expected_indexes):
         raise IntegrityError(

@@ -6,7 +6,7 @@ from collections.abc import Collection, Iterable, Mapping
 
 from guildhall.config import Topology
 from guildhall.errors import UnavailableError
-from guildhall.ledger.etcd.generations import LogPosition, create_cluster_id
+from guildhall.ledger.etcd.generations import LogPosition, create_cluster_id, split_cluster_id
 from guildhall.ledger.etcd.messages import (
     AssignLedgerId,
     ConfirmRound,
@@ -24,8 +24,8 @@ from guildhall.ledger.etcd.messages import (
 REPORT_TIMEOUT = 10
 BLOCKED_ROUND_DURATION = 2
 ROLLBACK_REMEDY = (
-    "reattach the current disks, and run `guildhall ledger replace` on each other replica that has served "
-    "without them; or restore a backup on every replica"
+    "reattach the current disks, and run `guildhall ledger replace --force` on each other replica that has "
+    "served without them; or restore a backup on every replica"
 )
 
 
@@ -77,6 +77,7 @@ def choose_seed(topology: Topology, reports: Mapping[str, Report]) -> tuple[str,
         raise RecoveryBlockedError(
             f"a new ledger needs every replica, initialized identically: initialize and start {needed_names}"
         )
+    _check_earlier_release(reports, last_position)
     _check_commit_positions(topology, reports, last_position)
     errors = {name: report.storage_error for name, report in reports.items() if report.storage_error}
     seed_names = {name for name, position in positions.items() if position == last_position} - errors.keys()
@@ -90,6 +91,24 @@ def choose_seed(topology: Topology, reports: Mapping[str, Report]) -> tuple[str,
 def _format_first_remedy(topology: Topology, reports: Mapping[str, Report]) -> str:
     absent_names = _join_names(_get_other_names(topology, reports))
     return f"first start or reconnect {absent_names}; otherwise " if absent_names else ""
+
+
+def _check_earlier_release(reports: Mapping[str, Report], position: LogPosition) -> None:
+    """Two ledgers that a release before 0.4.0 restored from one backup share their ID.
+
+    Only later releases record commit positions, and they start a generation after all those of their history.
+    """
+    names = [name for name, report in reports.items() if report.position == position]
+    commits = (report.commit_position for report in reports.values() if report.commit_position)
+    has_committed_since_upgrade = any(
+        ledger_id == position.ledger_id and generation <= position.generation
+        for ledger_id, generation in (split_cluster_id(commit.cluster_id) for commit in commits)
+    )
+    if has_committed_since_upgrade and all(reports[name].is_from_earlier_release for name in names):
+        raise RecoveryBlockedError(
+            f"the disk of {_join_names(names)} belongs to another history, which a release before 0.4.0 "
+            "wrote: attach the right disk, or run `guildhall ledger replace`"
+        )
 
 
 def _check_commit_positions(topology: Topology, reports: Mapping[str, Report], position: LogPosition) -> None:

@@ -1,7 +1,8 @@
 """A lower bound on the durable length of a member's log, stored beside that log.
 
 etcd's log ends where zeros begin, so without the bound, zeroed final records would leave a shorter log.
-An outdated, absent or damaged file only weakens the bound, so the file is never synchronized.
+An outdated, absent or damaged file only weakens the bound, so its content is never synchronized.
+The file exists from the directory's creation on, unless a release before 0.4.0 created the directory.
 """
 
 import contextlib
