@@ -10,7 +10,8 @@
 rotation of its log. The step store cannot take the space, because it stops at `min_free_bytes`.
 
 A program that keeps writing takes the released space too, and reads then stop as before. Serving reads without etcd was rejected, because
-they could go backward.
+they could go backward. Reads that bypass etcd's log would need no space, but can be stale after a process pause. Releasing the reserve in parts
+does not help, because the other program takes each part before etcd does.
 
 **Test.** `tests/ledger/etcd/test_disk_reserve.py`.
 

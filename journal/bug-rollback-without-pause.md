@@ -25,5 +25,6 @@ snapshot, from which the ledger must recover. No fix exists for that. The last t
 the revision, or the seed of a further recovery, has caught up by then.
 
 **Tests.** `tests/ledger/etcd/test_rollback.py` and `tests/e2e/test_disk_rollback.py`. The guard's simulation checks that tolerated faults cause no such pause.
+`tests/known_issues/test_ledger.py` shows what remains.
 
 **Cost.** Each replica makes two status requests and two unsynchronized writes per second. The start of a step reads one more key.

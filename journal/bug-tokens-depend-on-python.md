@@ -11,6 +11,6 @@ fewer samples than its index listed, which raised `IndexError`.
 Revisions 1 and 2 cannot change, because stored entries were computed with each Python's tokens. An agent rebuilds its index when a text has too few samples.
 
 **Tests.** `test_words_do_not_depend_on_the_unicode_version_of_python` in `tests/data/test_tokenizer.py`, which fails on a Python with further characters, and
-`test_index_whose_token_counts_are_from_another_python_version_is_rebuilt`.
+`test_index_whose_token_counts_are_from_another_python_version_is_rebuilt`. `tests/known_issues/test_tokenizer_revisions.py` shows that revisions 1 and 2 still differ.
 
 **Cost.** A new cooperative needs agents of 0.4.0, unless it sets an earlier revision.
