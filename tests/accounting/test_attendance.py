@@ -4,7 +4,7 @@ import pytest
 
 from guildhall.accounting import events
 from guildhall.accounting.attendance import MAX_FAILURE_COUNT
-from guildhall.accounting.entries import Reason, Status, create_entries, encode_entries
+from guildhall.accounting.entries import Reason, Status, create_entries, decode_entries, encode_entries
 from guildhall.accounting.months import Month
 from tests.accounting.test_progress import MEMBER_ID, Run, compute_improving_loss, compute_overfitting_loss
 
@@ -306,3 +306,19 @@ def test_connected_members_without_a_group_do_not_count_toward_the_majority(run)
     set_reasons(run, Reason.SMALL_GROUP, 9)
     run.lacks_group, run.is_ready = ~run.is_ready, run.is_ready | True
     assert append_rows(run, 30) < 500
+
+
+@pytest.mark.parametrize("first_step", [0, 3])
+def test_connected_members_that_never_had_a_group_block_no_return_or_change(run, first_step):
+    set_reasons(run, Reason.NOT_DUE, 5)
+    train_steps(run, first_step)
+    set_reasons(run, Reason.SMALL_GROUP, 5)
+    run.lacks_group, run.is_ready = ~run.is_ready, run.is_ready | True
+    complete_entries, entries = run.entries, decode_entries(run.entries).copy()
+    entries["reason"][4], entries["status"][4], entries["sample_count"][4] = Reason.ABSENT, Status.SKIPPED, 0
+    run.entries, run.is_ready[4] = encode_entries(entries), False
+    train_steps(run)
+    run.entries, run.is_ready[4] = complete_entries, True
+    assert train_steps(run) >= 200
+    run.append_changes(events.NodeDataChanged(MEMBER_ID, "extra", 101, "appended"))
+    assert train_steps(run) >= 200

@@ -19,7 +19,8 @@ from guildhall.accounting.progress import (
 )
 from guildhall.accounting.records import decode_record
 from guildhall.accounting.validation_draw import is_held_out_loss_due
-from guildhall.formats.entries import encode_entries
+from guildhall.formats.entries import decode_entries, encode_entries
+from guildhall.formats.standings import copy_rows
 from guildhall.ledger.control.admission import MAX_PENDING_EVENTS_PER_MEMBER
 from tests.support.replica_chain import Chain
 
@@ -39,12 +40,19 @@ class Run:
         self.progress, self.version, self._pending_events = Progress(), 0, []
         self.is_ready, self.entries = np.zeros(0, bool), GENESIS.entries
         self.lacks_group, self.reconnected_indexes, self.months = np.False_, set(), []
+        self.standings = copy_rows(np.zeros(0), 100)
 
     @property
     def pause_reason(self):
         can_contribute = self.is_ready & ~self.lacks_group
         return describe_convergence(
-            self.progress, self.control, self.is_ready, can_contribute, self.reconnected_indexes, self.months
+            self.progress,
+            self.control,
+            self.is_ready,
+            can_contribute,
+            self.reconnected_indexes,
+            self.months,
+            self.standings.view(np.float64),
         )
 
     def append_changes(self, *changes):
@@ -71,6 +79,8 @@ class Run:
             self.progress = advance_progress(self.progress, self.committed_control, self.control, record)
             self.committed_control, self._pending_events = self.control, []
             self.reconnected_indexes.clear()
+            entries = decode_entries(self.entries)
+            self.standings["squared_trunk_norm"][entries["member_index"]] += entries["sample_count"]
             self.version += 1
         return self.pause_reason is not None
 

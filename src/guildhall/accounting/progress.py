@@ -21,8 +21,10 @@ from guildhall.accounting.entries import Reason
 from guildhall.accounting.months import Month
 from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxSkillLoss
 from guildhall.accounting.records import StepRecord
+from guildhall.accounting.standings import list_trained_members
 from guildhall.accounting.validation_draw import get_held_out_samples
 from guildhall.formats.entries import decode_entries
+from guildhall.formats.standings import FlatRows
 
 # A pause on convergence can last for months, and the number of pending events is limited. With this many,
 # which is below every such limit, steps run until one has embedded them.
@@ -164,12 +166,13 @@ def describe_convergence(
     can_contribute: NDArray[np.bool_],
     reconnected_indexes: Container[int],
     months: Iterable[Month],
+    standings: FlatRows,
 ) -> str | None:
     """Return why no step should begin, or None. control includes the pending events.
 
     is_ready has whether a node of the member is connected, and can_contribute whether it also has any minimum
     group that it needs. Both are by member index, and may omit the last members. reconnected_indexes are
-    the members of which a node has connected since the last step.
+    the members of which a node has connected since they were last due.
     """
     if not (progress.best and progress.convergence and progress.can_be_paused(control)):
         return None
@@ -183,11 +186,14 @@ def describe_convergence(
     )
     has_timed_out = attendance.has_outage_timed_out(months)
     outage_indexes = set() if has_timed_out else attendance.list_outage_members()
+    contributor_indexes = set(np.flatnonzero(can_contribute).tolist())
+    groupless_indexes = (ready_indexes & outage_indexes) - contributor_indexes
+    ready_indexes -= groupless_indexes
+    # A connected member that has never trained has lost no group, and may never get one.
+    outage_indexes -= groupless_indexes - list_trained_members(standings)
     # A member that has missed every step of the ledger delays no other member's change.
     quorum_indexes = {index for index in outage_indexes if attendance.absences[index].first_step}
     pending_count = control.sequence - progress.control_sequence
-    contributor_indexes = set(np.flatnonzero(can_contribute).tolist())
-    ready_indexes -= outage_indexes - contributor_indexes
     if attendance.list_awaited_members(version, reconnected_indexes) & contributor_indexes:
         # Otherwise each member that returns would add steps that most members miss.
         active_indexes |= outage_indexes

@@ -245,10 +245,11 @@ class EpochRunner:
         statuses = self._connections.pool.statuses.values()
         connected_ids = changed_member_ids.union(*(status.ready_member_ids for status in statuses))
         is_connected = np.array([member_id in connected_ids for member_id in control.members], bool)
-        progress = self._pipeline.committed.progress
+        committed, months = self._pipeline.committed, self._pipeline.months
+        progress, standings = committed.progress, committed.state.checkpoint.standings
         return not (
             control.pause_reason
-            or describe_convergence(progress, control, is_connected, is_connected, (), self._pipeline.months)
+            or describe_convergence(progress, control, is_connected, is_connected, (), months, standings)
         )
 
     async def _append_data_change(self, change: NodeDataChanged, is_step_due: bool) -> None:

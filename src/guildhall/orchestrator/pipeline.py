@@ -124,6 +124,7 @@ class Pipeline:
             membership.can_contribute,
             membership.reconnected_indexes,
             self.months,
+            self.committed.state.checkpoint.standings,
         )
 
     def get_warm_up(self) -> WarmUp | None:
