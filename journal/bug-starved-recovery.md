@@ -1,14 +1,17 @@
-# A recovery never ends on starved CPUs
+# A recovery never ended on starved CPUs
 
 **Found by** a developer (a model), when the documented deployment ran on one core.
 
 **Symptom.** The replicas began ever new recovery rounds, and none served.
 
-**Reproduction.** That deployment's test now passes on one core, in 450 s. Three restarted replicas that shared one core with 10, 30 and 80 busy processes committed
-after 10, 17 and 43 s. With 200, they inspected their disks 46 times in 200 s and started no member. Each case ran once.
+**Cause.** One answer later than 2 s ended a round, and the next round had to inspect every disk again.
 
-**Cause.** Probably that one answer later than 2 s ends a round. Unlike the guard's other timeouts, that one does not grow.
+**Fix.** A round sends a failed request again. The first round allows one attempt, and each round with a failed request doubles that number, up to eight, until the replica commits.
+All requests are idempotent, and a confirmation proves the same at any later time. A longer timeout was rejected, because it would delay every recovery in which a replica fails.
 
-**Why it stays.** It needs less than 1% of a core per process. Waiting longer would delay each recovery in which a replica fails, so we did not build that.
+**Measurement.** Three restarted replicas shared one core with 200 busy processes. Without the fix, they inspected their disks 35 times in 600 s and started no member.
+With it, they committed after 301 and 314 s in two runs.
 
-**Test.** `tests/known_issues/test_ledger.py` shows that one late answer ends a round.
+**Test.** `test_recovery_finishes_although_most_answers_of_a_starved_replica_are_late` in `tests/ledger/etcd/test_recovery.py`.
+
+**Cost.** If replicas hang in several consecutive rounds, a later round waits up to 16 s for one instead of 2 s.

@@ -6,21 +6,12 @@ from guildhall.accounting.events import LedgerRestored, SkillRegistered
 from guildhall.accounting.records import compute_sha256
 from guildhall.errors import NotFoundError
 from guildhall.ledger.control.control_log import decode_events
-from guildhall.ledger.etcd.recovery import RecoveryRound
 from guildhall.ledger.keyspace.transactions import Get, KeyValue, TransactionResult
 from guildhall.ledger.maintenance.backup import create_backup, read_manifest
-from tests.ledger.etcd.test_recovery import ROUND_ID, TOPOLOGY
 from tests.ledger.etcd.test_rollback import read_rollback_reason, save_disks_and_commit
 from tests.support.etcd import COUNTER_KEY, retry_until_available, with_etcd_cluster
 from tests.support.released import RELEASE_0_1
 from tests.support.replica_set import run_with_replicas
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the timeout between guards does not grow")
-def test_recovery_round_survives_a_late_answer_of_a_starved_replica():
-    recovery_round = RecoveryRound(TOPOLOGY, ROUND_ID, dict.fromkeys("abc", "nonce"))
-    recovery_round.handle_response("b", recovery_round.get_request("b"), None)
-    assert not recovery_round.is_finished
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="that release restores these keys unchanged")

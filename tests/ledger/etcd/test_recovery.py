@@ -165,3 +165,20 @@ def test_member_that_does_not_commit_has_a_pause_reason_although_every_guard_ans
     guard.handle_registration(cluster_id=1, member_id=6)
     guard.handle_probe(is_committed=True)
     assert guard.pause_reason is None
+
+
+@pytest.mark.parametrize("late_answer_count", [1, 3, 7])
+def test_recovery_finishes_although_most_answers_of_a_starved_replica_are_late(late_answer_count):
+    guards = {name: Guard(TOPOLOGY, name, "first", promised_generation=1) for name in "abc"}
+    coordinator = guards["a"]
+    for tick in range(200):
+        for name, guard in guards.items():
+            request = coordinator.get_request(name)
+            status = guard.handle_request(request)
+            is_late = name == "b" and tick % (late_answer_count + 1)
+            coordinator.handle_response(name, request, None if is_late else status)
+            if isinstance(guard.task, Inspect):
+                guard.handle_report(LONG)
+        coordinator.advance_time(0.3)
+    assert all(isinstance(guard.task, RunMember) for guard in guards.values())
+    assert len({guard.task.cluster_id for guard in guards.values()}) == 1

@@ -119,6 +119,8 @@ class Guard:
         self._statuses: dict[str, Status] = {}
         self._round: RecoveryRound | None = None
         self._failure_count = 0
+        # For each request of the next round. It doubles with each round in which a request failed.
+        self._max_attempt_count = 1
         self._outage_duration = 0.0
         self._recoverable_duration = 0.0
         self._begin_task(Wait(), Phase.STOPPED)
@@ -172,6 +174,7 @@ class Guard:
         if is_committed:
             self._has_served = True
             self._failure_count = 0
+            self._max_attempt_count = 1
             self._task_error = None
             self._unavailable_duration = 0.0
 
@@ -190,7 +193,10 @@ class Guard:
         self._task_duration += duration
         if self._round:
             self._round.advance_time(seconds)
-            self._round = None if self._round.is_finished else self._round
+            if self._round.is_finished:
+                if self._round.has_failed_request:
+                    self._max_attempt_count = min(2 * self._max_attempt_count, MAX_BACKOFF_FACTOR)
+                self._round = None
         serving_clusters = self._get_serving_clusters()
         self._update_pause_reason(duration, is_available=bool(serving_clusters))
         if isinstance(self.task, RunMember):
@@ -299,7 +305,8 @@ class Guard:
         self._failure_count += not self._is_quorum_lost()
         generation = 1 + max(status.promised_generation for status in self._statuses.values())
         nonces = {name: status.nonce for name, status in self._statuses.items()}
-        self._round = RecoveryRound(self._topology, RoundId(generation, next(self._nonces)), nonces)
+        round_id = RoundId(generation, next(self._nonces))
+        self._round = RecoveryRound(self._topology, round_id, nonces, self._max_attempt_count)
 
     def _update_pause_reason(self, duration: float, *, is_available: bool) -> None:
         if self.phase is not Phase.SERVING:

@@ -198,9 +198,16 @@ class RecoveryRound:
 
     Before a ledger's first generation, all replicas store a new ledger ID, which is as random as the round's
     nonce. A replica that misses the start of that generation thus still belongs to the ledger.
+
+    Every request is idempotent. A failed one is sent again, up to max_attempt_count consecutive times.
     """
 
-    def __init__(self, topology: Topology, round_id: RoundId, nonces: Mapping[str, str]) -> None:
+    def __init__(
+        self, topology: Topology, round_id: RoundId, nonces: Mapping[str, str], max_attempt_count: int = 1
+    ) -> None:
+        self.has_failed_request = False
+        self._max_attempt_count = max_attempt_count
+        self._failure_counts: Counter[str] = Counter()
         self._topology = topology
         self._round_id = round_id
         self._nonces = dict(nonces)
@@ -224,6 +231,10 @@ class RecoveryRound:
     def handle_response(self, name: str, request: GuardRequest, status: Status | None) -> None:
         """status is None if the request failed."""
         if isinstance(request, GetStatus) or request != self.get_request(name):
+            return
+        self._failure_counts[name] = 0 if status else self._failure_counts[name] + 1
+        self.has_failed_request |= status is None
+        if 0 < self._failure_counts[name] < self._max_attempt_count:
             return
         if isinstance(request, StartGeneration):
             del self._nonces[name]
