@@ -15,4 +15,4 @@ The append of pay rules also requires an unchanged calendar. Renewals that worke
 **Test.** `tests/api/test_delayed_writes.py` delays every write on both links.
 
 **Cost.** One more etcd read per write and one more HTTP request per ordered write, except for ordinary profile edits. An append holds 60 changes instead of 100.
-A client without tickets is ordered only from its arrival at the server.
+A client without tickets is [ordered by its connection](bug-delayed-write-without-ticket.md).

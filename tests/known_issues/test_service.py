@@ -59,7 +59,7 @@ def test_record_budget_covers_the_growth_of_snapshots():
     assert measure_snapshots(token) - measure_snapshots() <= measure_change(token)
 
 
-@expect_failure("a write without a ticket is ordered only by its arrival at the server")
+@expect_failure("a write without a ticket is ordered only from its last connection, such as that of a proxy")
 @run_async
 async def test_delayed_write_without_a_ticket_does_not_override_a_later_one():
     api = await create_api()

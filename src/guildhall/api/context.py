@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from guildhall.accounting.events import Change, Event, TokenIssued
 from guildhall.api.access import authorize_change
 from guildhall.api.breakdowns import BreakdownReader
+from guildhall.api.connection_order import RevisionHistory
 from guildhall.api.monitor import ClusterMonitor
 from guildhall.api.overload import ReadAdmission, RefusalPacer
 from guildhall.api.rate_limits import RequestQueues
@@ -32,6 +33,7 @@ class Services:
         self.reader = LedgerReader(ledger.replicas)
         self.breakdowns = BreakdownReader(ledger)
         self.monitor = ClusterMonitor(ledger, topology)
+        self.revisions = RevisionHistory(ledger.metadata, ledger.store)
         self.long_task_lock = asyncio.Lock()
         self.queues = RequestQueues()
         self.reads = ReadAdmission(self.views.read_view)

@@ -20,6 +20,7 @@ from guildhall.api.access import (
     parse_bearer_token,
 )
 from guildhall.api.anonymous import KNOWN_TOKEN_KEY
+from guildhall.api.connection_order import IDLE_TIME_KEY
 from guildhall.api.context import RequestContext, Services
 from guildhall.api.operations import Operation
 from guildhall.api.overload import OverloadError
@@ -66,13 +67,13 @@ class Exchange:
         self._operation = operation
         self._request = request
         self._admissions = contextlib.ExitStack()
+        self._start_time = time.monotonic()
 
     async def answer_request(self, send: Send) -> None:
-        start_time = time.monotonic()
         with self._admissions:
             response = await self._create_response()
             labels = self._operation.handler.__name__, response.status_code
-            REQUEST_SECONDS.labels(*labels).observe(time.monotonic() - start_time)
+            REQUEST_SECONDS.labels(*labels).observe(time.monotonic() - self._start_time)
             await response(self._request.scope, self._request.receive, send)
 
     async def _create_response(self) -> Response:
@@ -148,6 +149,9 @@ class Exchange:
         header = self._request.headers.get(TICKET_HEADER)
         ticket = Ticket.create(context.view) if header is None else Ticket.parse_header(header, context.view)
         subject, store = self._operation.get_subject(parameters), context.ledger.store
+        if header is None and subject:
+            idle_time = self._request.scope.get(IDLE_TIME_KEY, self._start_time)
+            await self._services.revisions.require_unchanged_subject(subject, idle_time, self._start_time)
         while True:
             try:
                 guard = await read_write_guard(store, context.caller.token_sha256, subject, ticket)
