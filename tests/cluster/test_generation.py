@@ -151,8 +151,11 @@ def test_regeneration_keeps_a_worker_address_that_the_agents_know(tmp_path):
 
     generate_deployment(tmp_path / "first", SPEC, INVENTORY)
     inventory = move_hosts("compute-a", "compute-b")
-    with pytest.raises(InvalidInputError, match="keeps no worker's address"):
-        regenerate_deployment(tmp_path / "second", SPEC, inventory, tmp_path / "first")
+    for new_authorities in (False, True):
+        with pytest.raises(InvalidInputError, match="keeps no worker's address"):
+            regenerate_deployment(
+                tmp_path / "second", SPEC, inventory, tmp_path / "first", new_authorities=new_authorities
+            )
     regenerate_deployment(tmp_path / "second", SPEC, move_hosts("compute-a"), tmp_path / "first")
     regenerate_deployment(tmp_path / "third", SPEC, inventory, tmp_path / "second")
 

@@ -66,10 +66,7 @@ def regenerate_deployment(
         addresses = ", ".join(f"{replica.name} at {replica.host}:{replica.port}" for replica in replicas)
         raise InvalidInputError(f"the inventory must keep the replicas unchanged: {addresses}")
     worker_addresses = {(worker.host, worker.port) for worker in placement.topology.workers}
-    # New authorities require a new enrollment, which gives each node the new addresses.
-    if not new_authorities and worker_addresses.isdisjoint(
-        (each.host, each.port) for each in topology.workers
-    ):
+    if worker_addresses.isdisjoint((each.host, each.port) for each in topology.workers):
         raise InvalidInputError(
             "the inventory keeps no worker's address and port, so agents could not learn the new ones; "
             "keep one worker, and move it in a second change"
