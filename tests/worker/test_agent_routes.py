@@ -10,6 +10,7 @@ from guildhall.formats.wire.step_messages import SessionKey
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.loop import Scheduler
 from guildhall.testing.simulator.network import Partition
+from guildhall.worker.actions import Reject, Send
 from guildhall.worker.core import ROUTE_EXPIRY_SECONDS
 from guildhall.worker.sessions import AgentSession
 from tests.support.worker import ARCHIVE_LINKS
@@ -46,3 +47,19 @@ def test_preflight_receives_the_session_keys(worker):
     session = AgentSession("preflight", running.peer, replace(running.hello, is_preflight=True))
     [action] = worker.admission.admit_agent(session, worker.core.control, keys)
     assert action.message.session_keys == keys
+
+
+def test_preflight_before_0_4_0_fails_while_the_agent_of_its_node_is_refused(worker):
+    running = next(iter(worker.sessions.by_link.values()))
+    hello = replace(running.hello, precise_output=(), supports_noise=False, discloses_to_members=False)
+
+    def admit_agent(**fields):
+        session = AgentSession("new", running.peer, replace(hello, **fields))
+        return worker.admission.admit_agent(session, worker.core.control)[-1]
+
+    assert isinstance(admit_agent(is_preflight=True), Send)
+    assert isinstance(admit_agent(), Reject)
+    assert "upgrade Guildhall on the node" in admit_agent(is_preflight=True).reason
+    assert isinstance(admit_agent(is_preflight=True, precise_output=(1.0,)), Send)
+    assert isinstance(admit_agent(discloses_to_members=True), Send)
+    assert isinstance(admit_agent(is_preflight=True), Send)

@@ -13,6 +13,11 @@ from guildhall.models.code_identity import find_code_mismatch
 from guildhall.worker.actions import Reject, Send
 from guildhall.worker.sessions import AgentSession, SessionRegistry
 
+NO_NOISE_REASON = (
+    'this agent lacks disclosure="members" but sends no noise seed, so the model versions would '
+    "reveal some of its words: upgrade Guildhall on the node"
+)
+
 
 class AgentAdmission:
     """model_digest and the two outputs identify the worker's model, which every agent must share."""
@@ -31,6 +36,8 @@ class AgentAdmission:
         self.reference_output = reference_output
         self.precise_output = precise_output
         self._routes: dict[str, tuple[str, ...]] = {}
+        # By member_id and node_id, the nodes whose latest agent lacked the noise that it needs.
+        self._outdated_nodes: set[tuple[str, str]] = set()
 
     def verify_manifest(self, manifest: Manifest) -> None:
         """Raises IntegrityError unless the worker's model is the one that manifest requires."""
@@ -47,7 +54,12 @@ class AgentAdmission:
         self, session: AgentSession, control: ControlState | None, session_keys: tuple[SessionKey, ...] = ()
     ) -> list[Send | Reject]:
         """Without control, the check of the certificate is left to reject_unauthorized_agents."""
-        if reason := self._find_model_mismatch(session) or _find_rejection_reason(session, control):
+        self._record_agent_release(session)
+        if reason := (
+            self._find_model_mismatch(session)
+            or _find_rejection_reason(session, control)
+            or self._find_outdated_agent(session)
+        ):
             self._sessions.record_refusal(session.peer)
             return [Reject(session.link, reason)]
         if session.hello.is_preflight:
@@ -88,6 +100,20 @@ class AgentAdmission:
         endpoints = tuple(self._endpoints[name] for name in names if name in self._endpoints)
         return Send(session.link, Route(endpoints, session_keys))
 
+    def _record_agent_release(self, session: AgentSession) -> None:
+        node_key = (session.peer.member_id, session.peer.name)
+        if _lacks_noise(session.hello):
+            self._outdated_nodes.add(node_key)
+        elif not session.hello.is_preflight:
+            self._outdated_nodes.discard(node_key)
+
+    def _find_outdated_agent(self, session: AgentSession) -> str | None:
+        """A preflight before 0.4.0 does not send its disclosure, so its node's latest agent decides."""
+        is_earlier_preflight = session.hello.is_preflight and not session.hello.precise_output
+        if is_earlier_preflight and (session.peer.member_id, session.peer.name) in self._outdated_nodes:
+            return f"the agent that last connected as this node was refused, because {NO_NOISE_REASON}"
+        return None
+
     def _find_model_mismatch(self, session: AgentSession) -> str | None:
         if session.hello.model_digest != self._model_digest:
             return (
@@ -106,17 +132,18 @@ def _find_rejection_reason(session: AgentSession, control: ControlState | None) 
             f"certificate serial={session.peer.serial} is not enrolled for "
             f"member_id={session.peer.member_id!r}, node_id={session.peer.name!r}"
         )
-    if session.hello.needs_noise and not (session.hello.supports_noise or session.hello.is_preflight):
-        return (
-            'this agent lacks disclosure="members" but sends no noise seed, so the model versions would '
-            "reveal some of its words: upgrade Guildhall on the node"
-        )
+    if _lacks_noise(session.hello):
+        return NO_NOISE_REASON
     if control and _has_unverified_verdicts(session.hello, control.manifest):
         return (
             'an agent with disclosure="protected" evaluates its member\'s rules, and this one sends no '
             "precise_output to show that it has the cooperative's model code: upgrade Guildhall on the node"
         )
     return None
+
+
+def _lacks_noise(hello: Hello) -> bool:
+    return hello.needs_noise and not (hello.supports_noise or hello.is_preflight)
 
 
 def _has_unverified_verdicts(hello: Hello, manifest: Manifest) -> bool:
