@@ -31,3 +31,15 @@ def test_replicas_of_another_release_count_as_running_while_their_etcd_members_s
     config = Mock(topology=Mock(quorum_size=2, failure_timeout_seconds=0))
     with pytest.raises(ConflictError, match="--force"):
         asyncio.run(stop_check.check_replicas_may_stop(config, ["ledger-1"]))
+
+
+@pytest.mark.parametrize("late_poll_indexes", [{0, 1}, set(range(1, 100))])
+def test_replica_that_misses_some_requests_counts_as_running(monkeypatch, late_poll_indexes):
+    def create_states(poll_index):
+        is_serving = {"ledger-0": False, "ledger-1": True, "ledger-2": poll_index not in late_poll_indexes}
+        return {name: Readiness(None, is_member_serving=value) for name, value in is_serving.items()}
+
+    monkeypatch.setattr(stop_check, "fetch_readiness", AsyncMock(side_effect=map(create_states, range(100))))
+    config = Mock(topology=Mock(quorum_size=2, failure_timeout_seconds=0.1))
+    with pytest.raises(ConflictError, match="--force"):
+        asyncio.run(stop_check.check_replicas_may_stop(config, ["ledger-1"]))

@@ -12,6 +12,8 @@ from guildhall.errors import ConflictError
 # rejoining.
 REJOIN_TIMEOUT = 10
 POLL_INTERVAL_SECONDS = 0.2
+# An overloaded replica misses single requests, so it counts as stopped only after this many.
+MIN_POLL_COUNT = 3
 
 
 async def check_replicas_may_stop(config: ServiceConfig, names: Collection[str]) -> None:
@@ -43,16 +45,18 @@ async def _find_remedy(
     """Return None once a quorum is ready without the replicas in names, or if no quorum is_running."""
     topology = config.topology
     deadline = time.monotonic() + REJOIN_TIMEOUT * topology.failure_timeout_seconds
+    running_names: set[str] = set()
+    poll_count = 0
     while True:
         states = await fetch_readiness(topology, config.tls)
         problems = {name: state.problem for name, state in states.items() if name not in names}
         ready_count = sum(problem is None for problem in problems.values())
-        if (
-            ready_count >= topology.quorum_size
-            or sum(map(is_running, states.values())) < topology.quorum_size
-        ):
+        running_names.update(name for name, state in states.items() if is_running(state))
+        is_quorum_running = len(running_names) >= topology.quorum_size
+        poll_count += 1
+        if ready_count >= topology.quorum_size or (not is_quorum_running and poll_count >= MIN_POLL_COUNT):
             return None
-        if time.monotonic() >= deadline:
+        if is_quorum_running and time.monotonic() >= deadline:
             causes = ", ".join(f"{name} ({problem})" for name, problem in problems.items() if problem)
             return f"start or repair {causes}" if causes else "stop fewer replicas"
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
