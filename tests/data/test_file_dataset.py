@@ -318,6 +318,22 @@ def test_continuation_of_an_indexed_last_line_replaces_its_row(tmp_path):
     assert_samples(open_files(path), EXAMPLES[:1])
 
 
+@pytest.mark.parametrize("suffix", [".gz", ".zst", ".lz4"])
+@pytest.mark.parametrize("is_within_row", [False, True])
+def test_compressed_stream_that_continues_an_indexed_row_replaces_it(tmp_path, suffix, is_within_row):
+    content = b"task,label,text\nstars,1,review 0\nstars,2,review 1\n"
+    offset = content.index(b" 0" if is_within_row else b"\nstars,2")
+    first, second = (
+        pyarrow.compress(part, formats.CODECS[suffix], asbytes=True)
+        for part in (content[:offset], content[offset:])
+    )
+    (path := tmp_path / f"log.csv{suffix}").write_bytes(first)
+    generation = open_files(path).generation
+    append_bytes(path, second)
+    assert_samples(dataset := open_files(path), EXAMPLES[:2])
+    assert (dataset.generation != generation) == is_within_row
+
+
 def test_interrupted_indexing_is_usable_and_resumes(path, monkeypatch):
     monkeypatch.setattr(indexer, "COMMIT_INTERVAL_SECONDS", 0)
 

@@ -71,6 +71,10 @@ _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 _JSON_DECODER = json.JSONDecoder(object_pairs_hook=tuple, parse_int=str, strict=False)
 
 
+class LineContinuedError(Exception):
+    """A compressed file has grown within the line at which its last scan ended."""
+
+
 class Chunk(NamedTuple):
     # An offset in the decompressed file, or for Parquet a row index. The next chunk's is len(content) higher.
     start: int
@@ -112,10 +116,12 @@ def read_layout(path: Path) -> FileLayout:
     return replace(layout, delimiter=delimiter, header=header, start=start, header_line_count=line_count)
 
 
-def read_chunks(path: Path, layout: FileLayout, start: int, file_size: int | None = None) -> Iterator[Chunk]:
+def read_chunks(
+    path: Path, layout: FileLayout, start: int, file_size: int | None = None, is_resumed: bool = False
+) -> Iterator[Chunk]:
     """Yield the file from start on, which is layout.start or the end of an earlier chunk.
 
-    Bytes of path beyond file_size are not read.
+    Bytes of path beyond file_size are not read. With is_resumed, raises LineContinuedError.
     """
     if layout.format == "text" and find_format(path) == "delimited":
         # The file was empty when layout was read. As text, its later lines would include every column.
@@ -129,12 +135,17 @@ def read_chunks(path: Path, layout: FileLayout, start: int, file_size: int | Non
                 start += len(rows)
             return
         with _open_stream(file, layout) as stream:
+            last_byte = b"\n"
             if layout.is_seekable:
                 stream.seek(start)
             else:
                 for offset in range(0, start, CHUNK_BYTES):
-                    stream.read(min(CHUNK_BYTES, start - offset))
-            yield from _split_stream(stream, layout, start)
+                    last_byte = stream.read(min(CHUNK_BYTES, start - offset))[-1:]
+            for chunk in _split_stream(stream, layout, start):
+                is_first = is_resumed and chunk.start == start
+                if is_first and last_byte not in (b"\r", b"\n") and chunk.content[:1] not in (b"\r", b"\n"):
+                    raise LineContinuedError(f"{path} has grown within its last indexed line")
+                yield chunk
 
 
 def read_content(

@@ -12,6 +12,7 @@ from guildhall.accounting.manifest import ModelSpec
 from guildhall.data.examples import ExampleParser, describe_location
 from guildhall.data.formats import (
     Chunk,
+    LineContinuedError,
     may_hide_ignored_cell,
     parse_rows,
     read_chunks,
@@ -85,7 +86,8 @@ class FileScan:
                 file_size = self._identify_content()
                 # A layout that predates the checksum could be that of a replaced file.
                 layout = known_layout or read_layout(self._path)
-            chunks = read_chunks(self._path, layout, self._state.end or layout.start, file_size)
+            is_resumed = not self._is_new
+            chunks = read_chunks(self._path, layout, self._state.end or layout.start, file_size, is_resumed)
             is_example = functools.partial(parser.is_example, layout)
             for chunk in (part for each in chunks for part in split_open_record(each, layout, is_example)):
                 if self._is_refused:
@@ -102,6 +104,8 @@ class FileScan:
                     break
                 result = executor.submit(index_chunk, spec, layout, chunk)
                 yield functools.partial(self._add_chunk, layout, result)
+        except LineContinuedError:
+            raise
         except (InvalidInputError, OSError) as error:
             problem = str(error)
             # An error of the operating system may end without a change of the file.

@@ -15,6 +15,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from guildhall.data.examples import ExampleParser
+from guildhall.data.formats import LineContinuedError
 from guildhall.data.index.catalog import Catalog
 from guildhall.data.index.changes import (
     ChangeDetector,
@@ -75,7 +76,12 @@ class Indexer:
                 signatures, progress = self._list_files()
                 self._reset_outdated_index(signatures)
                 if include_growth or not self._is_usable(signatures):
-                    self._index_files(signatures, progress)
+                    try:
+                        self._index_files(signatures, progress)
+                    except LineContinuedError as error:
+                        logger.warning("%s, so the index is rebuilt", error)
+                        reset_index(catalog)
+                        self._index_files(signatures, progress)
         except OSError as error:
             raise InvalidInputError(f"{error.filename or catalog.directory}: {error.strerror}") from error
 
