@@ -7,6 +7,7 @@ import pytest
 
 from experiments.datasets import MemoryDataset, SyntheticSupply
 from experiments.pay import REDUCED_MODEL
+from experiments.pay_report import settle_last_month
 from experiments.population import create_population
 from experiments.scoring import Scorer
 from experiments.strategic_agents import AlteredData
@@ -64,3 +65,12 @@ def test_later_passes_over_distinct_rows_are_not_repeats(entries):
 def test_repeats_within_a_pass_and_random_labels_stay_discounted(entries):
     assert entries["discount"][30:, 1].min() > 700
     assert entries["discount"][30:, 2].mean() > 900
+
+
+def test_random_labels_and_exact_repeats_earn_no_more_than_documented(entries):
+    amounts = settle_last_month(entries, [(0, len(entries))], "smoothed", PayRules())
+    _, repeater_percent, random_percent, *_ = 100 * amounts / amounts[3:].mean()
+
+    # The limits are those of "What strategies earn" in docs/pay-limits.md.
+    assert repeater_percent <= 34
+    assert random_percent <= 4
