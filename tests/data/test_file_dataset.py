@@ -21,6 +21,7 @@ from guildhall.data.file_dataset import FileDataset
 from guildhall.data.index import blocks, file_scan, hash_set, indexer, writer
 from guildhall.data.index.catalog import Catalog
 from guildhall.data.index.report import describe_usage, list_problems
+from guildhall.data.paths import list_data_files
 from guildhall.data.sources import DatasetChangedError, open_dataset
 from guildhall.errors import InvalidInputError
 from tests.accounting.test_quotas import create_member
@@ -179,6 +180,12 @@ def test_directories_and_patterns_omit_hidden_and_other_files(tmp_path):
     (directory / "cycle").symlink_to(directory)
     assert_samples(open_files(directory), EXAMPLES[:2])
     assert describe_usage(open_catalog(directory)).endswith("2 files; files of other types ignored: 1")
+
+
+def test_recursive_pattern_ends_at_a_cycle_of_links(tmp_path):
+    expected = [write_examples(tmp_path / name, EXAMPLES[:1]) for name in ("a.jsonl", "b/c/d.jsonl")]
+    (tmp_path / "b" / "all").symlink_to("..")
+    assert list_data_files([tmp_path / "**" / "*.jsonl"]).files == expected
 
 
 def test_existing_directory_above_a_pattern_is_literal(tmp_path):

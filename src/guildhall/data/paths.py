@@ -2,7 +2,7 @@
 
 import glob
 import os
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -64,9 +64,23 @@ def _expand_pattern(path: Path) -> list[str]:
     So is an existing directory, such as that of the configuration file, which precedes a relative pattern.
     """
     directory = next(filter(os.path.isdir, path.parents), path.parent)
-    names = path.relative_to(directory).parts
-    patterns = (name if "*" in name or "?" in name else glob.escape(name) for name in names)
-    return sorted(glob.glob(os.path.join(glob.escape(str(directory)), *patterns), recursive=True))
+    # The suffix gives the order of glob.glob, on which the digests of released datasets depend.
+    suffix = os.sep if path.name == "**" else ""
+    return sorted(f"{match}{suffix}" for match in _match_names(directory, path.relative_to(directory).parts))
+
+
+def _match_names(path: Path, names: Sequence[str], ancestors: tuple[str, ...] = ()) -> Iterator[Path]:
+    """ancestors holds the resolved directories that ** has entered, to end a cycle of symbolic links."""
+    if not names:
+        yield path
+    elif names[0] != "**":
+        pattern = names[0] if "*" in names[0] or "?" in names[0] else glob.escape(names[0])
+        for name in glob.iglob(pattern, root_dir=path):
+            yield from _match_names(path / name, names[1:])
+    elif os.path.isdir(path) and (directory := os.path.realpath(path)) not in ancestors:
+        yield from _match_names(path, names[1:])
+        for name in glob.iglob("*/", root_dir=path):
+            yield from _match_names(path / name, names, (*ancestors, directory))
 
 
 def _add_path(listing: FileListing, path: Path, ancestors: tuple[Path, ...]) -> None:
