@@ -10,3 +10,6 @@ the entries of 0.3.0 then failed verification, because that release ignored link
 **Test.** `test_rows_follow_a_renamed_partition_behind_a_link`.
 
 **Cost.** Each periodic check resolves every file's path.
+
+**Visits.** The third independent tester of clients (a model) saw one more update after the link had changed, because only the periodic comparison read the partitions.
+Each visit now resolves the paths of the files that it reads. `test_rows_follow_a_renamed_partition_behind_a_link` checks that.

@@ -9,6 +9,7 @@ Random files showed more forms: a quotation mark before a comma within a cell sh
 
 **Fix.** A record with `\"` is read strictly in both conventions. The shorter reading advances until one of them fails, which must happen by the
 end of the file, because one is within a field whenever the other is not. The records up to that point stay in one block of the index.
+An earlier rule that refused a multi-line text with `\"` before a comma also refused valid standard rows, as the third independent tester of clients (a model) noted. It is removed.
 
 **Failed attempt.** A lookahead in the record pattern read all valid files correctly. In a malformed file, a block was then parsed differently from the whole file.
 

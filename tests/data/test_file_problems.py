@@ -17,6 +17,7 @@ from guildhall.data import formats
 from guildhall.data.examples import Document, Example, read_examples, stream_documents
 from guildhall.data.index import blocks, file_scan, indexer, writer
 from guildhall.data.index.report import list_problems
+from guildhall.data.sources import DatasetChangedError
 from guildhall.member.node_data import find_recorded_dataset
 from tests.data.test_file_dataset import (
     EXAMPLES,
@@ -175,6 +176,13 @@ def test_random_cells_stay_in_their_columns(tmp_path, monkeypatch, chunk_bytes, 
     assert all(text in expected_texts for text in texts)
 
 
+@pytest.mark.parametrize("text", ['say \\"hello\\", then\nleave', 'a 5\\"\nscreen'])
+def test_standard_multiline_text_with_an_escaped_quote_is_valid_beside_an_ignored_column(tmp_path, text):
+    with (path := tmp_path / "rows.csv").open("w", newline="") as stream:
+        csv.writer(stream).writerows([("text", "note", "task", "label"), (text, "secret", "stars", "1")])
+    assert [example.text for example in read_examples(path, TEXT_SPEC)] == [text]
+
+
 def test_backslashes_in_standard_csv_are_text(tmp_path, monkeypatch):
     monkeypatch.setattr(formats, "CHUNK_BYTES", 200)
     generator = random.Random(0)
@@ -194,6 +202,8 @@ def test_rows_follow_a_renamed_partition_behind_a_link(tmp_path, name):
     assert_samples(earlier := open_files(link), [Example("review", "stars", "1")])
     link.unlink()
     link.symlink_to(partition.rename(tmp_path / "label=2"))
+    with pytest.raises(DatasetChangedError, match="another partition"):
+        earlier.read_batch([0])
     assert_samples(open_files(link), [Example("review", "stars", "2")])
     config = Mock(data=FileSource(paths=(link,)), model=TEXT_SPEC, data_directory=tmp_path / "cache")
     config.name = ""

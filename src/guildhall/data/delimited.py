@@ -154,10 +154,6 @@ class DelimitedParser:
         text_index = dict(self._columns)["text"]
         if len(self._columns) == self._column_count or text_index >= len(cells):
             return False
-        # As Spark quotes, such a text would end at its last quote. RFC 4180 takes that for a doubled one.
-        spark_text = rf'(?s)(?:[^"\\]|\\.)*?\\"[{re.escape(self._delimiter)}\n]'
-        if self._reader_version >= 3 and re.match(spark_text, cells[text_index]):
-            return True
         # In prose, a space or the end of the line follows a comma or semicolon.
         pattern = r"\|" if self._delimiter == "|" else rf"{self._delimiter}\S"
         text_lines = list(filter(None, cells[text_index].split("\n")))

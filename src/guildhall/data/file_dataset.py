@@ -24,7 +24,7 @@ from guildhall.data.index.blocks import (
     parse_block,
 )
 from guildhall.data.index.catalog import Catalog, read_signature
-from guildhall.data.index.changes import DatasetChangedError, compute_checksum
+from guildhall.data.index.changes import DatasetChangedError, compute_checksum, has_other_partition
 from guildhall.data.tokenizer import load_tokenizer
 from guildhall.errors import InvalidInputError
 from guildhall.formats.indexes import (
@@ -77,8 +77,16 @@ class FileDataset:
             for index, task in enumerate(spec.tasks)
             if task.name == spec.default_task_name
         )
-        samples = (self._read_sample(int(index), is_default_excluded) for index in indexes)
+        samples = [self._read_sample(int(index), is_default_excluded) for index in indexes]
+        # Commands read an index to verify earlier entries, which used the partitions of that time.
+        if not self._catalog.is_read_only:
+            self._require_partitions(indexes)
         return create_batch(spec, list(filter(None, samples)))
+
+    def _require_partitions(self, indexes: Indexes) -> None:
+        for file_index in {self._find_segment(int(index))[0].file_index for index in indexes}:
+            if has_other_partition(state := self._files[file_index]):
+                raise DatasetChangedError(f"{os.fsdecode(state.path)}: the file is now in another partition")
 
     def _read_sample(self, index: int, is_default_excluded: bool) -> Sample | None:
         if not 0 <= index < self.sample_count:

@@ -57,7 +57,7 @@ class Catalog:
             raise InvalidInputError("paths is empty; expected one or more files, directories or patterns")
         self.paths = paths
         self.spec = spec
-        self._is_read_only = is_read_only
+        self.is_read_only = is_read_only
         self._node_id = node_id
         encoding = spec.tasks, load_tokenizer(spec).digest, spec.vocabulary_size, spec.sequence_length
         self.encoding = msgspec.json.encode(encoding)
@@ -115,7 +115,7 @@ class Catalog:
 
     def invalidate_generation(self, generation: bytes) -> None:
         """Have the next writer rebuild the index, unless generation has already been replaced."""
-        if not self._is_read_only:
+        if not self.is_read_only:
             with contextlib.suppress(OSError):
                 self._get_invalidation_path(generation).touch()
 
