@@ -202,7 +202,7 @@ async def create_api(write=None, earlier_write=None):
         SimpleNamespace(
             store=store, metadata=metadata, treasury=treasury, replicas=ledger.replicas, max_running_reads=1
         ),
-        SimpleNamespace(failure_timeout_seconds=60),
+        SimpleNamespace(failure_timeout_seconds=60, quorum_size=2),
         Authority.create("agents"),
     )
     transport = httpx.ASGITransport(create_app(services))

@@ -7,6 +7,7 @@ import time
 from guildhall.config import Topology
 from guildhall.errors import RateLimitError, UnavailableError
 from guildhall.ledger.client import LedgerClient
+from guildhall.ledger.control.metadata import LedgerView
 from guildhall.ledger.replication.replica_messages import ReplicaStatus
 from guildhall.ledger.training.presence import PresenceTracker, read_presence_revisions
 
@@ -21,13 +22,23 @@ class ClusterMonitor:
         self._leader_timeout_seconds = LEADER_TIMEOUT_FACTOR * topology.failure_timeout_seconds
         # None for a replica that did not answer the last poll.
         self.replica_statuses: dict[str, ReplicaStatus | None] = {}
+        self._quorum_size = topology.quorum_size
+        # The head's model_version when a majority of the replicas has not answered for the leader timeout.
+        self._stalled_version: int | None = None
         self.is_heartbeat_overdue = False
         self._orchestrators = PresenceTracker(self._leader_timeout_seconds)
 
     async def poll_replicas(self) -> None:
         """Run until cancelled. Independent of etcd, so that it can explain an outage."""
+        last_version, progress_time = None, time.monotonic()
         while True:
             self.replica_statuses = await self._ledger.replicas.get_statuses()
+            view = self._ledger.metadata.latest_view
+            version = view.head.model_version if view else None
+            if version != last_version or sum(map(bool, self.replica_statuses.values())) >= self._quorum_size:
+                last_version, progress_time = version, time.monotonic()
+            is_stalled = time.monotonic() - progress_time > self._leader_timeout_seconds
+            self._stalled_version = version if is_stalled else None
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     async def poll_leader(self) -> None:
@@ -47,6 +58,12 @@ class ClusterMonitor:
                 revisions = await read_presence_revisions(self._ledger.store)
                 self._orchestrators.observe_revisions(revisions, time.monotonic())
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    def get_pause_reason(self, view: LedgerView) -> str | None:
+        """The leader reports no reason while its requests to hung replicas are pending."""
+        if view.head.model_version != self._stalled_version:
+            return view.leader_status.pause_reason
+        return "; ".join(["no majority of the replicas answers", *self.list_pause_reasons()])
 
     def list_standbys(self, leader: str | None) -> list[str]:
         return [name for name in self._orchestrators.list_running_names(time.monotonic()) if name != leader]

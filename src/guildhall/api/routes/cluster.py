@@ -25,7 +25,7 @@ async def get_status(context: RequestContext) -> schemas.ClusterStatus:
         steps_in_flight=view.steps_in_flight,
         epoch=view.epoch,
         is_paused=view.control.is_paused,
-        pause_reason=view.leader_status.pause_reason,
+        pause_reason=context.services.monitor.get_pause_reason(view),
         warm_up=view.leader_status.warm_up,
         small_group_count=view.leader_status.small_group_count,
     )

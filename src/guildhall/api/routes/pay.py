@@ -79,7 +79,7 @@ async def get_explanation(context: RequestContext, member_id: str) -> Explanatio
     start_step = max(0, view.head.model_version - EXPLAINED_STEP_COUNT)
     page = await get_entries(context, member_id, start_step, EXPLAINED_STEP_COUNT)
     standing = next((each for each in await list_standings(context) if each.member_id == member_id), None)
-    pause_reason = view.control.pause_reason or view.leader_status.pause_reason
+    pause_reason = view.control.pause_reason or context.services.monitor.get_pause_reason(view)
     return explain_earnings(member, page.entries, standing, pause_reason, datetime.now(UTC))
 
 

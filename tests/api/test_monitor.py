@@ -1,0 +1,45 @@
+"""The pause reason that an API server reports while replicas do not answer."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from guildhall.api import monitor
+from tests.support.coroutines import run_async
+
+ANSWER = SimpleNamespace(pause_reason=None)
+OUTAGE_REASON = "no majority of the replicas answers; ledger-1: unreachable; ledger-2: unreachable"
+
+
+@pytest.mark.parametrize(
+    ("answer_count", "steps_per_poll", "poll_count", "expected"),
+    [(1, 0, 5, OUTAGE_REASON), (1, 0, 3, None), (1, 1, 5, None), (2, 0, 5, None)],
+)
+@run_async
+async def test_stalled_head_without_a_majority_of_replicas_is_a_pause(
+    monkeypatch, answer_count, steps_per_poll, poll_count, expected
+):
+    view = SimpleNamespace(
+        head=SimpleNamespace(model_version=0), leader_status=SimpleNamespace(pause_reason=None)
+    )
+    clock = SimpleNamespace(seconds=0, monotonic=lambda: clock.seconds)
+    monkeypatch.setattr(monitor, "time", clock)
+    monkeypatch.setattr(monitor, "POLL_INTERVAL_SECONDS", 0)
+
+    async def get_statuses():
+        if clock.seconds == poll_count:
+            raise asyncio.CancelledError
+        clock.seconds += 1
+        view.head.model_version += steps_per_poll
+        return {f"ledger-{index}": ANSWER if index < answer_count else None for index in range(3)}
+
+    ledger = SimpleNamespace(
+        replicas=SimpleNamespace(get_statuses=get_statuses), metadata=SimpleNamespace(latest_view=view)
+    )
+    cluster_monitor = monitor.ClusterMonitor(
+        ledger, SimpleNamespace(failure_timeout_seconds=1, quorum_size=2)
+    )
+    with pytest.raises(asyncio.CancelledError):
+        await cluster_monitor.poll_replicas()
+    assert cluster_monitor.get_pause_reason(view) == expected
