@@ -2,11 +2,12 @@
 
 import copy
 from dataclasses import astuple
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
-from experiments import step_recovery, word_recovery
+from experiments import protected_designs, step_recovery, word_recovery
 from guildhall.accounting.groups import get_min_sample_count
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.data.batch import Batch
@@ -27,22 +28,52 @@ def private():
     return word_recovery.load_sentences(SPEC, word_recovery.PRIVATE_SENTENCES)
 
 
-def test_steps_of_the_minimum_group_reveal_at_most_5_percent_of_unique_tokens(public, private, has_noise):
-    model, generator, quota = build_model(SPEC), np.random.default_rng(0), TrainingPolicy().max_quota
-    training = step_recovery.Training(model, TrainingPolicy(), public)
-    # Once the model has learned the others' rows, their gradients no longer hide a new one.
+def train_on_public_rows(public, generator):
+    """Once the model has learned the others' rows, their gradients no longer hide a new one."""
+    training = step_recovery.Training(build_model(SPEC), TrainingPolicy(), public)
     for _ in range(100):
         training.run_step(public[generator.integers(len(public), size=64)], 64)
-    decode_gradient = step_recovery.create_decoder("standin", training, public, generator)
-    decoded, noise_generator = set(), np.random.default_rng(1) if has_noise else None
-    for start in range(0, 16, 2):
+    return training
+
+
+def run_private_steps(training, public, private, generator, has_noise):
+    """Yield the inferred gradient of each step of the minimum group, which has two rows of private."""
+    noise_generator = np.random.default_rng(1) if has_noise else None
+    for start in range(0, len(private), 2):
         own = private[start : start + 2]
         peers = public[generator.integers(len(public), size=get_min_sample_count(SPEC) - len(own))]
         batch = Batch(*map(np.concatenate, zip(astuple(own), astuple(peers), strict=True)))
-        parts = model.split_weights(training.run_step(batch, quota, noise_generator))
-        decoded |= decode_gradient(dict(zip(model.parameter_shapes, parts, strict=True)))
+        yield training.run_step(batch, TrainingPolicy().max_quota, noise_generator)
+
+
+def test_steps_of_the_minimum_group_reveal_at_most_5_percent_of_unique_tokens(public, private, has_noise):
+    training = train_on_public_rows(public, generator := np.random.default_rng(0))
+    decode_gradient = step_recovery.create_decoder("standin", training, public, generator)
+    model, decoded = training.model, set()
+    for gradient in run_private_steps(training, public, private[:16], generator, has_noise):
+        decoded |= decode_gradient(
+            dict(zip(model.parameter_shapes, model.split_weights(gradient), strict=True))
+        )
     unique_tokens = set(step_recovery.list_tokens(private[:16])) - set(step_recovery.list_tokens(public))
     assert (len(decoded & unique_tokens) / len(unique_tokens) <= 0.05) == has_noise
+
+
+def test_noise_is_strong_enough_for_the_decoders_that_tolerate_weak_noise(public, private, has_noise):
+    """The decoder of the previous test is already defeated by 1% of NOISE_LEVEL."""
+    training = train_on_public_rows(public, generator := np.random.default_rng(0))
+    corpus, weights = SimpleNamespace(model=training.model, public=public), training.weights
+    gradients = run_private_steps(training, public, private[:32], generator, has_noise)
+    results = protected_designs.decode_window(
+        corpus, weights, [np.float32(each.numpy()) for each in gradients]
+    )
+    public_tokens = set(step_recovery.list_tokens(public))
+    unique_tokens = set(step_recovery.list_tokens(private[:32])) - public_tokens
+    unused_tokens = set(range(SPEC.vocabulary_size)) - public_tokens - unique_tokens
+    recalls = []
+    for evidence in (each.amax(0).float().numpy() for each in results.values()):
+        threshold = np.quantile(evidence[list(unused_tokens)], 1 - protected_designs.FALSE_POSITIVE_RATE)
+        recalls.append((evidence[list(unique_tokens)] > threshold).mean())
+    assert (max(recalls) <= 0.1) == has_noise
 
 
 def test_fingerprints_do_not_attribute_a_known_text(public, private, has_noise):
