@@ -72,6 +72,7 @@ Nobody was discounted, and the audit passed.
 
 ## Tests
 
-`tests/protection/test_disclosure.py` decodes with and without noise, but is so short that a level of 0.05 passes it too. `tests/integration/test_noise_keys.py` verifies entries on a cluster, and the float64 replays of `tests/integration/test_protected_members.py`,
+`tests/protection/test_disclosure.py` decodes with and without noise. With four noise seeds, its best decoder listed 2 to 5% of the unique tokens, 3 to 6% at a level of 0.45, 20 to 30% at 0.2 and 68% at 0.05. Its limit is 10%.
+The checkers compare each entry's `has_noise` with its node's disclosure, and require distinct nonces from the node's key. `tests/integration/test_noise_keys.py` verifies entries on a cluster, and the float64 replays of `tests/integration/test_protected_members.py`,
 `tests/integration/test_minimum_group.py`, the benchmark and the simulator reproduce the noise from the keys. See also `test_noise_enters_the_products_and_the_sum_but_not_the_norm`,
 `test_noise_settles_at_the_same_multiple_of_the_gradient_in_every_group` and `test_nodes_without_noise_do_not_complete_the_minimum_group`.

@@ -17,6 +17,7 @@ from guildhall.protection.noise_keys import read_noise_key
 from guildhall.protection.shares import compute_unit
 from guildhall.testing.checks.ledger import ExportedLedger
 from guildhall.testing.checks.reference_curvature import ProtectedScoring
+from guildhall.testing.checks.reference_noise import NoiseChecker
 from guildhall.testing.checks.reference_schedule import replay_schedule
 from guildhall.testing.checks.reference_training import (
     compute_applied_fraction,
@@ -56,7 +57,8 @@ class RecordedRun:
             }
             profile_keys = {(entry.member_id, entry.profile_version) for entry in self.list_entries()}
             client.download_export(export_path := cluster.directory / "replay-export", weights_from=None)
-            self._records = ExportedLedger(read_export(export_path)).records
+            ledger = ExportedLedger(read_export(export_path))
+            self._records, self._node_ids = ledger.records, [node_id for _, node_id in ledger.nodes]
             self._rules = {key: client.get_profile(*key).rules for key in profile_keys}
         self._datasets = {
             node_id: open_dataset(source, pin_revision(spec.model), cluster.directory / "replay-cache")
@@ -94,8 +96,13 @@ class RecordedRun:
     def verify_steps(self, selected_steps=None):
         """Recompute the updates serially, and assert every path, verdict, score and model version."""
         assert list(replay_schedule(self._records)) == []
+        noise_checker = NoiseChecker(
+            {self._node_ids.index(name): key for name, key in self._noise_keys.items()}
+        )
         optimizer = self.create_optimizer()
         for step in self.steps:
+            rows = decode_entries(self._records[step.step + 1].entries)
+            assert list(noise_checker.check_step(step.step, rows)) == []
             change = expected_change = self.weights[step.step + 1] - self.weights[step.step]
             if selected_steps is None or step.step in selected_steps:
                 expected_change = sum(self._verify_entry(step, entry, optimizer) for entry in step.entries)
@@ -104,7 +111,6 @@ class RecordedRun:
                 assert not change.any()
                 continue
             assert compute_relative_error(change, expected_change) < STEP_TOLERANCE, f"step={step.step}"
-            rows = decode_entries(self._records[step.step + 1].entries)
             optimizer.record_step(step.step, change, compute_applied_fraction(rows, step.batch_size))
 
     def _compute_score(self, step, update):

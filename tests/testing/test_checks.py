@@ -86,6 +86,11 @@ def apply_update_twice_with_matching_fingerprint(run):
     run.entries["fingerprint"][run.list_applied_indexes()[0]] *= 2
 
 
+@expect_detection("recomputation")
+def record_noise_of_a_consenting_node(run):
+    run.entries["has_noise"][run.list_applied_indexes()[0]] = 1
+
+
 @expect_detection("check_learning_rates_follow_the_pinned_policy")
 def record_another_learning_rate(run):
     run.record = replace(run.record, learning_rate=2 * run.record.learning_rate)

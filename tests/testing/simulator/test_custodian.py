@@ -1,3 +1,4 @@
+import functools
 import itertools
 
 import pytest
@@ -6,8 +7,9 @@ from guildhall.accounting.entries import Reason, decode_entries
 from guildhall.agent import shares
 from guildhall.custodian.core import CustodianCore
 from guildhall.errors import ConflictError
+from guildhall.formats.wire.agent_messages import Hello
 from guildhall.orchestrator import plans
-from guildhall.protection import collection
+from guildhall.protection import collection, noise
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.faults import Fault, SharePhase
 from guildhall.testing.simulator.loop import Scheduler
@@ -87,3 +89,21 @@ def plan_a_small_group_in_every_other_step(monkeypatch):
 def test_simulator_reports_a_defect_of_the_protocol(monkeypatch, add_defect):
     add_defect(monkeypatch)
     assert any(run_protected_seed(seed).violation for seed in range(SEED_COUNT))
+
+
+def repeat_the_noise_seed(monkeypatch):
+    monkeypatch.setattr(shares, "create_noise_seed", functools.cache(shares.create_noise_seed))
+
+
+def omit_the_noise_and_its_flag(monkeypatch):
+    monkeypatch.setattr(noise, "NOISE_LEVEL", 0)
+    monkeypatch.setattr(Hello, "needs_noise", False)
+
+
+@pytest.mark.parametrize(
+    ("add_defect", "expected_text"),
+    [(repeat_the_noise_seed, "is repeated"), (omit_the_noise_and_its_flag, "has has_noise=0")],
+)
+def test_simulator_reports_a_defect_of_the_noise(monkeypatch, add_defect, expected_text):
+    add_defect(monkeypatch)
+    assert expected_text in run_protected_seed(0).violation

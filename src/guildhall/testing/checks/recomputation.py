@@ -3,7 +3,7 @@
 import functools
 import multiprocessing
 import signal
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from concurrent.futures import Executor, ProcessPoolExecutor
 from itertools import islice
 from typing import Any, cast
@@ -20,6 +20,7 @@ from guildhall.config import SyntheticSource
 from guildhall.data.batch import decode_batch
 from guildhall.errors import InvalidInputError
 from guildhall.formats.weights import decode_checkpoint, decode_weights
+from guildhall.protection.noise_keys import derive_synthetic_key
 from guildhall.system.limits import count_available_cores
 from guildhall.system.runtime import configure_allocator
 from guildhall.testing.checks.evidence import Evidence
@@ -34,6 +35,7 @@ from guildhall.testing.checks.reference_entries import (
     recompute_entries,
     resolve_near_ties,
 )
+from guildhall.testing.checks.reference_noise import NoiseChecker
 from guildhall.testing.checks.reference_training import (
     OptimizerStep,
     Vector64,
@@ -86,7 +88,22 @@ def recompute_steps(
     with ProcessPoolExecutor(_count_processes(evidence.ledger), context, _initialize_process) as executor:
         recomputation = Recomputation(evidence, executor)
         recomputation.replay_frames(frames, steps)
+    recomputation.result.violations += _check_noise(evidence)
     return recomputation.result
+
+
+def _check_noise(evidence: Evidence) -> Iterator[str]:
+    """Covers every step after the preloaded ones, also those that are not recomputed."""
+    ledger = evidence.ledger
+    keys = {
+        (member.member_id, node_id): derive_synthetic_key(cast(SyntheticSource, source))
+        for member in create_members(evidence.workload)
+        if member.disclosure == "protected"
+        for node_id, source in member.get_node_sources().items()
+    }
+    checker = NoiseChecker({index: keys[node] for index, node in enumerate(ledger.nodes) if node in keys})
+    for step in range(evidence.workload.preloaded_step_count, ledger.step_count):
+        yield from checker.check_step(step, ledger.entries[step])
 
 
 class Recomputation:

@@ -20,7 +20,7 @@ from guildhall.config import SyntheticSource
 from guildhall.data.batch import Batch
 from guildhall.data.synthetic import SyntheticDataset
 from guildhall.learning.planner import derive_permutation_seed, derive_visit_seed, get_sample_indexes
-from guildhall.protection.noise_keys import derive_synthetic_key, find_noise_seed
+from guildhall.protection.noise_keys import derive_synthetic_key
 from guildhall.protection.shares import compute_unit
 from guildhall.testing.checks.reference_curvature import ProtectedScoring
 from guildhall.testing.checks.reference_model import get_reference_model, list_chunks
@@ -140,7 +140,6 @@ def recompute_entries(inputs: StepInputs, entries: Sequence[RecordedEntry]) -> C
         if entry.row["status"] == Status.SKIPPED:
             continue
         update = compute_update(inputs, entry) if entry.update is None else entry.update
-        result.violations += _check_noise(entry)
         result.violations += _check_verdict(inputs, entry, update)
         if entry.row["status"] != Status.APPLIED:
             continue
@@ -230,12 +229,6 @@ def _create_update(inputs: StepInputs, entry: RecordedEntry, gradient: Vector64)
     sample_count = len(_read_samples(inputs, entry))
     update = optimizer.compute_update(gradient, sample_count, record.batch_size, int(entry.row["discount"]))
     return update + optimizer.compute_noise(record, entry.row, derive_synthetic_key(entry.source))
-
-
-def _check_noise(entry: RecordedEntry) -> Iterator[str]:
-    seed = find_noise_seed(derive_synthetic_key(entry.source), entry.row["noise_nonce"].tobytes())
-    if entry.row["is_protected"] and not (entry.row["has_noise"] and seed):
-        yield f"{entry.description} is protected, but has no noise from its node's key"
 
 
 def _check_half_difference(inputs: StepInputs, entry: RecordedEntry, update: Vector64) -> Iterator[str]:

@@ -27,11 +27,17 @@ from guildhall.testing.simulator.reference import StepReplay, check_equal
 class SafetyChecker:
     """Every method raises ViolationError when a guarantee is broken."""
 
-    def __init__(self, genesis: StepPayload, store: MemoryStore, disks: Mapping[str, Disk]) -> None:
+    def __init__(
+        self,
+        genesis: StepPayload,
+        store: MemoryStore,
+        disks: Mapping[str, Disk],
+        noise_keys: Mapping[int, bytes],
+    ) -> None:
         # The committed steps, and their hashes by model version.
         self.records: list[StepRecord] = []
         self.hashes = [compute_sha256(genesis.record)]
-        self._reference = StepReplay(genesis)
+        self._reference = StepReplay(genesis, noise_keys)
         self.releases = ReleaseLog()
         self._store = store
         self._disks = disks

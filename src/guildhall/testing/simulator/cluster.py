@@ -113,6 +113,10 @@ class ClusterShape:
     def get_region(self, index: int) -> str:
         return f"region-{index % self.region_count}" if self.region_count > 1 else ""
 
+    def list_protected_node_indexes(self) -> range:
+        first_member_index = max(0, self.member_count - self.protected_member_count)
+        return range(first_member_index * self.nodes_per_member, self.member_count * self.nodes_per_member)
+
     def get_node_ids(self) -> dict[str, list[str]]:
         member_ids = [f"member-{index}" for index in range(self.member_count)]
         return {
@@ -153,7 +157,8 @@ class SimulatedCluster:
         self.store = MemoryStore(
             keys.create_initial_keys(advance_state(None, genesis.record).head, model.FIRST_MONTH)
         )
-        self.checker = SafetyChecker(genesis, self.store, self.disks)
+        noise_keys = dict.fromkeys(shape.list_protected_node_indexes(), model.NOISE_KEY)
+        self.checker = SafetyChecker(genesis, self.store, self.disks, noise_keys)
 
     def list_hosts(self, role: str) -> list[str]:
         return [name for name, identity in self.identities.items() if identity.role == role]
@@ -247,10 +252,7 @@ class SimulatedCluster:
             lambda: self.has_random_failures,
             lambda: self.shape.slow_member_seconds if is_slow and self.may_disrupt else 0.0,
         )
-        if (
-            process.identity.member_id
-            in list(self.shape.get_node_ids())[::-1][: self.shape.protected_member_count]
-        ):
+        if node_index in self.shape.list_protected_node_indexes():
             agent.pin_custodian(custodian.CUSTODIAN_KEY)
         await agent.connector.run()
 

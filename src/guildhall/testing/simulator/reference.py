@@ -1,6 +1,7 @@
 """Checks simulated steps against the reference of testing.checks, which shares no logic with the cluster."""
 
 from collections import Counter
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -19,6 +20,7 @@ from guildhall.data.batch import Batch
 from guildhall.formats.weights import decode_checkpoint, decode_weights
 from guildhall.learning.planner import derive_permutation_seed, get_sample_indexes
 from guildhall.learning.validation_pool import select_samples
+from guildhall.testing.checks.reference_noise import NoiseChecker
 from guildhall.testing.checks.reference_quotas import Integers
 from guildhall.testing.checks.reference_schedule import ReferenceSchedule
 from guildhall.testing.checks.reference_training import (
@@ -85,7 +87,8 @@ class _Member:
 class StepReplay:
     """Recomputes each committed step from its recorded paths. Raises ViolationError at any difference."""
 
-    def __init__(self, genesis: StepPayload) -> None:
+    def __init__(self, genesis: StepPayload, noise_keys: Mapping[int, bytes]) -> None:
+        """See NoiseChecker for noise_keys."""
         self.changes: list[events.Change] = []
         # For each committed step, the scores by member_id.
         self.scores: list[dict[str, int]] = []
@@ -100,6 +103,7 @@ class StepReplay:
         self._weights = decode_weights(genesis.weights).astype(np.float64)
         self._second_moment = decode_checkpoint(genesis.checkpoint or b"").second_moment.astype(np.float64)
         self._first_steps_by_epoch: dict[int, int] = {}
+        self._noise_checker = NoiseChecker(noise_keys)
         self._schedule = ReferenceSchedule()
         self._schedule.skip_step(record := decode_record(genesis.record))
         self._apply_events(record)
@@ -108,6 +112,8 @@ class StepReplay:
         self._apply_events(record)
         entries = decode_entries(record.entries)
         self._check_schedule(record, entries)
+        for message in self._noise_checker.check_step(record.step, entries):
+            raise ViolationError(message)
         enrolled = {member_id: member for member_id, member in self.members.items() if member.is_enrolled}
         indexes = [member.index for member in enrolled.values()]
         check_equal(f"the member list of step={record.step}", entries["member_index"].tolist(), indexes)
