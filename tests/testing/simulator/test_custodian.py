@@ -100,10 +100,21 @@ def omit_the_noise_and_its_flag(monkeypatch):
     monkeypatch.setattr(Hello, "needs_noise", False)
 
 
+def double_the_curvature_term(monkeypatch):
+    score_products = collection.score_products
+    monkeypatch.setattr(
+        collection, "score_products", lambda products: score_products([*products[:2], *products[2:] * 2**0.5])
+    )
+
+
 @pytest.mark.parametrize(
     ("add_defect", "expected_text"),
-    [(repeat_the_noise_seed, "is repeated"), (omit_the_noise_and_its_flag, "has has_noise=0")],
+    [
+        (repeat_the_noise_seed, "is repeated"),
+        (omit_the_noise_and_its_flag, "has has_noise=0"),
+        (double_the_curvature_term, "the score of"),
+    ],
 )
-def test_simulator_reports_a_defect_of_the_noise(monkeypatch, add_defect, expected_text):
+def test_simulator_reports_wrong_noise_or_a_lowered_score(monkeypatch, add_defect, expected_text):
     add_defect(monkeypatch)
     assert expected_text in run_protected_seed(0).violation

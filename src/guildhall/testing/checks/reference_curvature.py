@@ -4,12 +4,12 @@ The random curvature directions follow from the step's number, so each score can
 """
 
 import functools
+from typing import Protocol
 
 import numpy as np
 
 from guildhall.data.batch import Batch
 from guildhall.data.hashing import derive_seed
-from guildhall.testing.checks.reference_model import ReferenceModel
 from guildhall.testing.checks.reference_training import Vector64
 
 DIRECTION_COUNT = 4
@@ -19,12 +19,22 @@ MIN_ROW_LOSS, MAX_ROW_LOSS = 0.05, 1.0
 DRAW_TOLERANCES = (1e-7, 1e-6, 1e-5)
 
 
+class Classifier(Protocol):
+    """See ReferenceModel."""
+
+    def compute_losses(self, weights: Vector64, batch: Batch) -> Vector64: ...
+
+    def compute_probabilities(self, weights: Vector64, batch: Batch) -> list[Vector64]: ...
+
+    def compute_gradient(self, weights: Vector64, batch: Batch, sample_weights: Vector64) -> Vector64: ...
+
+
 class ProtectedScoring:
     """sample_weights and gradient are those of the step's validation loss at weights."""
 
     def __init__(
         self,
-        model: ReferenceModel,
+        model: Classifier,
         step: int,
         weights: Vector64,
         samples: Batch,

@@ -20,6 +20,7 @@ from guildhall.data.batch import Batch
 from guildhall.formats.weights import decode_checkpoint, decode_weights
 from guildhall.learning.planner import derive_permutation_seed, get_sample_indexes
 from guildhall.learning.validation_pool import select_samples
+from guildhall.testing.checks.reference_curvature import ProtectedScoring
 from guildhall.testing.checks.reference_noise import NoiseChecker
 from guildhall.testing.checks.reference_quotas import Integers
 from guildhall.testing.checks.reference_schedule import ReferenceSchedule
@@ -66,6 +67,20 @@ class _Baseline:
     def measure_gain(self, update: Floats) -> float:
         losses = model.compute_losses(self._weights + update, self._samples)
         return float(self._factors @ (self._losses - losses))
+
+
+class _Classifier:
+    """See reference_curvature.Classifier."""
+
+    def compute_losses(self, weights: Floats, batch: Batch) -> Floats:
+        return model.compute_losses(weights, batch)
+
+    def compute_probabilities(self, weights: Floats, batch: Batch) -> list[Floats]:
+        probabilities = np.exp(-model.compute_losses(weights, batch))[:, np.newaxis]
+        return list(np.where(batch.labels[:, np.newaxis] == (0, 1), probabilities, 1 - probabilities))
+
+    def compute_gradient(self, weights: Floats, batch: Batch, sample_weights: Floats) -> Floats:
+        return sample_weights @ model.compute_gradients(weights, batch)
 
 
 @dataclass
@@ -230,7 +245,11 @@ class StepReplay:
     def _check_scores(self, record: StepRecord, applied: Entries, updates: list[Floats]) -> None:
         samples = select_samples(model.VALIDATION_SET, record.drawn_rows or record.validation_draw)
         draw_weights = record.drawn_rows.decode_weights() if record.drawn_rows else 1
-        validation = _Baseline(self._weights, samples, np.full(len(samples), draw_weights) / len(samples))
+        factors = np.full(len(samples), draw_weights) / len(samples)
+        validation = _Baseline(self._weights, samples, factors)
+        protected_scoring = ProtectedScoring(
+            _Classifier(), record.step, self._weights, samples, factors, validation.gradient
+        )
         gradients = model.compute_gradients(self._weights, samples)
         half_differences = np.frombuffer(record.half_differences, "<f4")
         subset = None
@@ -241,8 +260,9 @@ class StepReplay:
             subject = _describe_entry(record, entry)
             score = compute_score(update, validation, subset) * 1e9
             if entry["is_protected"]:
-                # Its curvature term is random, and never positive.
-                score = min(int(entry["score"]), float(-validation.gradient @ update) * 1e9)
+                actual = int(entry["score"]) / 1e9
+                other = protected_scoring.find_other_score(update, actual, SCORE_TOLERANCE / 1e9, 0.0)
+                score = (actual if other is None else other) * 1e9
             _check_close(f"the score {subject}", entry["score"], score, SCORE_TOLERANCE)
             if record.validation_draw:
                 estimates = -gradients @ update * 1e9
