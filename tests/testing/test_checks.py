@@ -22,6 +22,7 @@ from guildhall.formats.weights import Checkpoint, decode_checkpoint, encode_chec
 from guildhall.schemas import ProfileReceipt
 from guildhall.testing.checks.evidence import Evidence
 from guildhall.testing.checks.progress import Participation, find_learning_shortfalls
+from guildhall.testing.checks.recomputation import choose_steps
 from guildhall.testing.recording.history import FaultRecord, Request
 from guildhall.testing.recording.run_directory import RunDirectory
 from guildhall.testing.recording.runner import record_local_run
@@ -425,6 +426,15 @@ def test_defect_is_detected(run_directory, introduce_defect):
 
 def test_every_check_has_a_defect():
     assert {check.__name__ for check in HISTORY_CHECKS} <= set.union(*DEFECTS.values())
+
+
+def test_steps_of_a_fault_are_among_the_recomputed_ones(run_directory):
+    evidence = Evidence.load(run_directory)
+    step = int(np.flatnonzero(evidence.ledger.is_applied.any(axis=1))[-1])
+    # Only the last step commits in the fault.
+    evidence.commit_times[step] = start_time = evidence.interval.end_time + 1000
+    evidence.faults.append(FaultRecord(kind="kill agent", targets=(), start_time=start_time, end_time=np.inf))
+    assert step in choose_steps(evidence, range(step + 1))
 
 
 def test_skipping_a_member_is_a_shortfall_only_while_it_is_healthy(run_directory):

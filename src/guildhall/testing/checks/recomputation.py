@@ -26,6 +26,7 @@ from guildhall.system.runtime import configure_allocator
 from guildhall.testing.checks.evidence import Evidence
 from guildhall.testing.checks.ledger import ExportedLedger
 from guildhall.testing.checks.profiles import replay_skill_totals
+from guildhall.testing.checks.progress import HEALTHY_AFTER_SECONDS
 from guildhall.testing.checks.reference_entries import (
     ChunkResult,
     LossBaseline,
@@ -71,13 +72,25 @@ class RecomputationResult(Struct):
 
 
 def choose_steps(evidence: Evidence, candidates: Sequence[int]) -> set[int]:
-    """Choose recomputed_step_count steps with applied updates, and as many that follow a failover."""
+    """Choose recomputed_step_count steps with applied updates, and as many after a failover and in a fault.
+
+    The HEALTHY_AFTER_SECONDS after a fault count as part of it.
+    """
     ledger, count = evidence.ledger, evidence.workload.recomputed_step_count
     # The head hash is unknown while the steps run, so the system cannot predict the choice.
     generator = evidence.workload.create_generator("recomputation", ledger.hashes[-1])
     steps = [step for step in candidates if ledger.is_applied[step].any()]
     failovers = [step for step in steps if ledger.records[step].epoch != ledger.steps[step].epoch]
-    return {step for group in (steps, failovers) for step in generator.sample(group, min(count, len(group)))}
+    fault_steps = [
+        step
+        for step in steps
+        if any(
+            fault.start_time <= evidence.commit_times[step] <= fault.end_time + HEALTHY_AFTER_SECONDS
+            for fault in evidence.faults
+        )
+    ]
+    groups = steps, failovers, fault_steps
+    return {step for group in groups for step in generator.sample(group, min(count, len(group)))}
 
 
 def recompute_steps(
