@@ -9,6 +9,15 @@ from playwright.sync_api import expect, sync_playwright
 
 CHROMIUM_PATH = os.environ.get("GUILDHALL_CHROMIUM") or shutil.which("chromium")
 TIMEOUT_MS = 120_000
+MAX_CLICK_ATTEMPTS = 3
+# A click goes to the common ancestor of the targets of mousedown and mouseup. Playwright verifies the first.
+RECORD_CLICK_SCRIPT = """() => {
+    window.isClickLost = true;
+    const options = { capture: true, once: true };
+    let control;
+    addEventListener("mousedown", (event) => (control = event.target.closest("a, button, summary")), options);
+    addEventListener("click", (event) => (window.isClickLost = !control?.contains(event.target)), options);
+}"""
 
 requires_chromium = pytest.mark.skipif(
     CHROMIUM_PATH is None, reason="needs chromium on PATH, or GUILDHALL_CHROMIUM"
@@ -32,9 +41,14 @@ def launch_chromium():
 
 
 def click_element(locator):
-    """Locator.click is lost if a panel loads, and moves the element, between mousedown and mouseup."""
-    locator.click(trial=True)
-    locator.evaluate("element => { element.focus({ focusVisible: false }); element.click(); }")
+    """Click with the mouse, and again if a panel that loaded has moved the element before mouseup."""
+    for _ in range(MAX_CLICK_ATTEMPTS):
+        locator.page.evaluate(RECORD_CLICK_SCRIPT)
+        locator.click()
+        # Unlike evaluate, this tolerates a click that reloads the page.
+        if locator.page.wait_for_function("() => String(window.isClickLost)").json_value() != "true":
+            return
+    pytest.fail(f"{locator} received none of {MAX_CLICK_ATTEMPTS} clicks")
 
 
 def submit_token(page, token):
