@@ -11,11 +11,11 @@ from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.faults import PAIRS, Fault, Phase
 from guildhall.testing.simulator.loop import Scheduler
 from guildhall.testing.simulator.occurrences import Occurrence
-from guildhall.testing.simulator.run import draw_shape, run_scenario, run_seed
+from guildhall.testing.simulator.run import draw_shape, run_seed
 from tests.support.commands import run_guildhall
 
 SEEDS_PER_TEST = 70
-# Only some topologies have these phases, so the random faults of SEEDS_PER_TEST seeds can miss one.
+# Only some topologies have these phases, so each has a fault in only 4 to 9% of the seeds.
 TOPOLOGY_PHASES = {
     Phase.SHARE_MODEL,
     Phase.SHARD_SUM,
@@ -25,27 +25,22 @@ TOPOLOGY_PHASES = {
 }
 
 
-def run_until_phase_is_covered(phase, seeds):
-    """Yield the results of each seed's shape with faults only in phase, until one injects a fault."""
-    for seed in seeds:
-        result = run_scenario(seed, draw_shape(seed), [pair for pair in PAIRS if pair[0] is phase])
-        yield result
-        if result.coverage:
-            return
+def list_missed_phases(results):
+    return set(Phase) - {phase for result in results for phase, _ in result.coverage}
 
 
 @pytest.mark.parametrize("first_seed", [0, SEEDS_PER_TEST])
 def test_seeds_keep_every_guarantee_and_cover_every_fault_and_occurrence(first_seed):
-    seeds = range(first_seed, first_seed + SEEDS_PER_TEST)
-    random_results = [run_seed(seed) for seed in seeds]
-    results = list(random_results)
-    for missed_phase in TOPOLOGY_PHASES - {phase for each in random_results for phase, _ in each.coverage}:
-        results += run_until_phase_is_covered(missed_phase, seeds)
+    results = [run_seed(seed) for seed in range(first_seed, first_seed + SEEDS_PER_TEST)]
+    first_results = list(results)
+    while list_missed_phases(results) and len(results) < 3 * SEEDS_PER_TEST:
+        results.append(run_seed(first_seed + len(results)))
 
     assert {result.seed: result.violation for result in results if result.violation} == {}
-    assert {phase for result in results for phase, _ in result.coverage} == set(Phase)
-    assert {fault for result in random_results for _, fault in result.coverage} == set(Fault)
-    assert set(sum((result.occurrences for result in random_results), Counter())) == set(Occurrence)
+    assert list_missed_phases(results) == set()
+    assert list_missed_phases(first_results) <= TOPOLOGY_PHASES
+    assert {fault for result in first_results for _, fault in result.coverage} == set(Fault)
+    assert set(sum((result.occurrences for result in first_results), Counter())) == set(Occurrence)
 
 
 def test_half_of_the_seeds_fail_one_scorer_job_in_200():
