@@ -75,9 +75,11 @@ def test_protected_members_train_exactly_and_are_skipped_without_a_group_or_a_cu
 
     assert audit_export(export_path).fingerprinted_step_count > outage_step
     run.verify_steps({*range(recovered_entry.step + 1), own_entries[1].step, small_step, outage_step})
-    protected_scores, expected_scores = map(sum, zip(*run.protected_scores, strict=True))
-    # This is 3% of a typical sum. The sum itself can be near zero, because the scores have both signs.
-    assert protected_scores == pytest.approx(expected_scores, abs=1e-4)
+    protected, unprotected, exact, first_order = map(sum, zip(*run.protected_scores, strict=True))
+    # The sums can be near zero, but their curvature terms cannot. This ratio's standard deviation is 0.16.
+    assert 0.5 < (first_order - protected) / (first_order - exact) < 1.75
+    # An unprotected score is sampled, which gives this difference a standard deviation of 4e-5.
+    assert protected == pytest.approx(unprotected, abs=2.5e-4)
     for step in small_step, outage_step:
         assert [each.member_id for each in run.steps[step].entries if not each.reason] == [UNPROTECTED_ID]
     for step in run.steps:

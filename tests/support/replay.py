@@ -41,7 +41,8 @@ class RecordedRun:
 
     def __init__(self, cluster, spec):
         self.spec = spec
-        # Filled by verify_steps: each protected entry's estimate, and the exact decrease of the loss.
+        # Filled by verify_steps. Each is a protected entry's score, that of an unprotected one with the same
+        # update, the exact decrease of the loss, and its first-order term.
         self.protected_scores = []
         self.reference = CentralizedModel(build_model(spec.model))
         with cluster.create_client("auditor") as client:
@@ -160,7 +161,9 @@ class RecordedRun:
                 scoring.find_other_score(update, entry.score * 1e-9, SCORE_TOLERANCE, rounding_error) is None
             ), entry
             exact_score = CentralizedBaseline(reference, weights, samples).measure_gain(update)
-            self.protected_scores.append((entry.score * 1e-9, exact_score))
+            self.protected_scores.append(
+                (entry.score * 1e-9, expected_score, exact_score, -loss_gradient @ update)
+            )
             return update
         assert entry.score * 1e-9 == pytest.approx(expected_score, abs=SCORE_TOLERANCE), entry
         return update
