@@ -10,6 +10,7 @@ from guildhall.agent.visits import VisitRunner
 from guildhall.config import FileSource
 from guildhall.data.sources import open_dataset
 from guildhall.formats.wire.agent_messages import ForwardRequest, VisitIdentity, VisitKey
+from guildhall.member import preview
 from guildhall.member.recomputation import UpdateRecomputer
 from guildhall.models.factory import build_model
 from tests.support.masked_tokens import MASKED_SPEC
@@ -69,3 +70,16 @@ def test_verification_reads_the_rows_that_the_agent_used(tmp_path, excluded_coun
     state = Mock(step=Mock(epoch=0, format_version=3), inputs=Mock(member=member))
     assert len(recomputer.read_visit(entry, state, [ExcludeTask("sentiment")])) == 4 - excluded_count
     assert len(recomputer.read_visit(entry, state, [ExcludeTask("sentiment")], is_draft=True)) == 2
+
+
+def test_preview_reads_the_rows_that_its_draft_would_keep(monkeypatch):
+    recomputer = Mock(**{"read_visit.return_value": []})
+    entry = Mock(status="applied", score=1, path=[Mock(sample_count=4, excluded_count=0)])
+    client = Mock(
+        get_status=lambda: Mock(model_version=1), get_model_manifest=lambda _: Mock(first_version=0)
+    )
+    monkeypatch.setattr(preview, "validate_draft", Mock())
+    monkeypatch.setattr(preview, "UpdateRecomputer", lambda *_: recomputer)
+    monkeypatch.setattr(preview, "prefetch_step_states", lambda *_: [(entry, Mock())])
+    preview.preview_draft(client, Mock(rules=(ExcludeTask("sentiment"),)), [], 1)
+    assert recomputer.read_visit.call_args.kwargs == {"is_draft": True}

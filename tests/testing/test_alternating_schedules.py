@@ -10,8 +10,10 @@ from guildhall.accounting.records import decode_record
 from guildhall.accounting.schedule import can_change_alignment, find_reason_without_visit
 from guildhall.accounting.verification import verify_alignment, verify_entries
 from guildhall.errors import IntegrityError
+from guildhall.ledger.replica.payloads import PayloadVerifier
+from guildhall.ledger.store.state import advance_state
 from guildhall.testing.checks.reference_schedule import replay_schedule
-from tests.support.replica_chain import Chain
+from tests.support.replica_chain import Chain, edit_record
 
 
 def create_expensive_chain(probe_size):
@@ -37,6 +39,21 @@ def test_member_that_alternating_alignments_always_skip_is_reported():
     verify_alignment(*records[-3:-1], entries, chain.control)
     with pytest.raises(IntegrityError, match="step=3 changes to is_aligned=True"):
         verify_alignment(*records[-2:], entries, chain.control)
+
+
+def test_replica_refuses_a_change_of_alignment_within_a_cycle():
+    chain = Chain()
+    chain.append_step()
+    changes = SkillRegistered("skill", "1" * 64, 700), ProfileEdited("member-1", 1, (MaxSkillGain("skill"),))
+    payload = chain.append_step(*changes)
+    entries = chain.entries[-1]
+    entries[["status", "reason", "sample_count", "score"]][1] = Status.SKIPPED, Reason.PROFILE_COST, 0, 0
+    parent = advance_state(advance_state(None, chain.payloads[0].record), chain.payloads[1].record)
+    state = advance_state(
+        parent, edit_record(payload, entries=encode_entries(entries), is_aligned=True).record
+    )
+    with pytest.raises(IntegrityError, match="step=1 changes to is_aligned=True"):
+        PayloadVerifier().verify_step(parent, lambda: chain.payloads[1].weights, state, payload.weights)
 
 
 def test_visit_outside_the_recorded_schedule_is_refused():
