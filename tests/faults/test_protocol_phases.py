@@ -78,7 +78,7 @@ def test_member_that_dies_between_forward_and_backward_is_skipped(tmp_path):
         async with driver.injector.inject_fault(fault, names):
             await driver.wait_for_new_steps(3)
 
-    # This workload has half of the others' datasets, and learns more slowly.
+    # Vetoes and the dead member leave half of the batch, so this run learns more slowly than the others.
     run_verified_scenario(tmp_path, workload, kill_during_visit, max_median_loss=1.3)
     ledger = Evidence.load(RunDirectory(tmp_path)).ledger
     entries = ledger.entries[:, ledger.member_indexes[member.member_id]]
