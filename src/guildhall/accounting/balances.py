@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from guildhall.accounting.entries import Entries, Status
 from guildhall.errors import IntegrityError
 from guildhall.formats.balances import decode_totals, encode_totals
-from guildhall.formats.entries import DISCOUNT_SCALE, count_used_samples
+from guildhall.formats.entries import DISCOUNT_SCALE, compute_sample_discounts, count_used_samples
 
 
 @dataclass(frozen=True, eq=False)
@@ -20,7 +20,7 @@ class Balances:
 
     credit: NDArray[np.int64]
     penalty: NDArray[np.int64]
-    # The samples of applied updates, each counted DISCOUNT_SCALE - discount times.
+    # The samples of applied updates, each counted DISCOUNT_SCALE minus its sample discount times.
     sample_count: NDArray[np.int64]
     # The same for vetoed updates.
     vetoed_sample_count: NDArray[np.int64]
@@ -53,7 +53,7 @@ class Balances:
         totals[:, : len(self.credit)] = self.credit, self.penalty, self.sample_count, self.vetoed_sample_count
         totals[0, indexes] += np.maximum(scores, 0)
         totals[1, indexes] -= np.minimum(scores, 0)
-        counts = count_used_samples(entries) * (DISCOUNT_SCALE - entries["discount"].astype(np.int64))
+        counts = count_used_samples(entries) * (DISCOUNT_SCALE - compute_sample_discounts(entries))
         # Snapshots from version 0.1 lack the sample counts, so its entries must add none.
         counts[entries["is_migrated"] > 0] = 0
         totals[2, indexes] += counts * (entries["status"] == Status.APPLIED)

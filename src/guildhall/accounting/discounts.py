@@ -14,7 +14,12 @@ MAX_DISCOUNT = 990
 
 
 def compute_discounts(
-    rules: PayRules | None, allocation: Allocation, standings: FlatRows, steps_ahead: int = 0
+    rules: PayRules | None,
+    allocation: Allocation,
+    standings: FlatRows,
+    steps_ahead: int = 0,
+    *,
+    ignores_norms: bool = False,
 ) -> NDArray[np.int64]:
     """Return the discount of each enrolled member in a step, in index order.
 
@@ -28,6 +33,8 @@ def compute_discounts(
     norm_ratios, novelty_deficits, agreement_deficits = (
         rows[name][indexes, steps_ahead] for name in ("norm_ratios", "novelty_deficits", "agreement_deficits")
     )
+    if ignores_norms:
+        norm_ratios = np.zeros_like(norm_ratios)
     factors = rules.max_norm_percent / np.maximum(100 * norm_ratios, rules.max_norm_percent)
     factors *= _apply_minimum(1 - novelty_deficits, rules.min_novelty_percent)
     # This factor reaches 0 at half the limit, because the ratio of random labels includes a positive margin.
@@ -35,6 +42,18 @@ def compute_discounts(
     discounts = np.floor(DISCOUNT_SCALE * (1 - factors)).astype(np.int64)
     # A small dataset also has little novelty, and is discounted only once for it.
     return np.asarray(np.maximum(discounts, allocation.size_discounts).clip(max=MAX_DISCOUNT))
+
+
+def compute_norm_discounts(
+    rules: PayRules | None, allocation: Allocation, standings: FlatRows, steps_ahead: int = 0
+) -> NDArray[np.int64]:
+    """Return the part of each result of compute_discounts that only max_norm_percent causes.
+
+    A protected update has no trunk part, so its norm cannot tell inflation from data that is new to the
+    model. This part shrinks such an update to an ordinary size, and its samples still count in full.
+    """
+    discounts = compute_discounts(rules, allocation, standings, steps_ahead)
+    return discounts - compute_discounts(rules, allocation, standings, steps_ahead, ignores_norms=True)
 
 
 def _apply_minimum(ratios: Floats, min_percent: int) -> Floats:

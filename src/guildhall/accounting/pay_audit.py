@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 
 from guildhall.accounting.control import ControlState
-from guildhall.accounting.discounts import compute_discounts
+from guildhall.accounting.discounts import compute_discounts, compute_norm_discounts
 from guildhall.accounting.entries import Entries, Reason
 from guildhall.accounting.events import PayRulesAdopted
 from guildhall.accounting.months import Month, get_month_of_step
@@ -60,12 +60,18 @@ class PayAuditor:
             self._verify_quotas(record, entries)
         else:
             self._step_count_without_rules += 1
-        discounts = compute_discounts(control.pay_rules, self._allocation, self._standings)
-        for row in np.flatnonzero(entries["discount"] != discounts):
-            raise IntegrityError(
-                f"step={record.step}: entry of member_id={list(self._allocation.quotas)[row]!r} has "
-                f"discount={entries['discount'][row]}; expected {discounts[row]}"
-            )
+        inputs = control.pay_rules, self._allocation, self._standings
+        has_norm_discount = (entries["is_protected"] > 0) & (record.format_version >= 4)
+        expected_columns = {
+            "discount": compute_discounts(*inputs),
+            "norm_discount": compute_norm_discounts(*inputs) * has_norm_discount,
+        }
+        for name, expected in expected_columns.items():
+            for row in np.flatnonzero(entries[name] != expected):
+                raise IntegrityError(
+                    f"step={record.step}: entry of member_id={list(self._allocation.quotas)[row]!r} has "
+                    f"{name}={entries[name][row]}; expected {expected[row]}"
+                )
         self._standings = advance_standings(self._standings, entries, record.format_version)
 
     def verify_months(

@@ -16,7 +16,12 @@ from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.profiles import ExcludeTask, Rules, SkillRule, get_omitted_task_names
 from guildhall.accounting.quotas import Allocation, allocate_batch, count_distinct_samples
 from guildhall.accounting.standings import AGREEMENT_SCALE, EVIDENCE_COLUMNS, RECENCY_SCALE
-from guildhall.formats.entries import DISCOUNT_SCALE, count_used_samples, get_periods
+from guildhall.formats.entries import (
+    DISCOUNT_SCALE,
+    compute_sample_discounts,
+    count_used_samples,
+    get_periods,
+)
 
 # The cause of a discount is inferred from the evidence of this many consecutive discounted entries.
 EVIDENCE_ENTRY_COUNT = 256
@@ -156,15 +161,15 @@ def _list_excluded_samples(sample: MemberEntries) -> Iterator[tuple[LossCause, F
 def _list_discounted_samples(
     entries: Entries, size_discount: int, rules: PayRules | None
 ) -> Iterator[tuple[LossCause, Fraction, int]]:
-    entries = entries[(entries["status"] == Status.APPLIED) & (entries["discount"] > 0)]
-    is_small = entries["discount"] <= size_discount
+    entries = entries[(entries["status"] == Status.APPLIED) & (compute_sample_discounts(entries) > 0)]
+    is_small = compute_sample_discounts(entries) <= size_discount
     groups = [("small_dataset", entries[is_small])] if is_small.any() else []
     entries = entries[~is_small]
     for start in range(0, len(entries), EVIDENCE_ENTRY_COUNT):
         group = entries[start : start + EVIDENCE_ENTRY_COUNT]
         groups.append((_infer_discount_code(group, rules or PayRules()), group))
     for code, group in groups:
-        sample_count = int(count_used_samples(group) @ group["discount"].astype(np.int64))
+        sample_count = int(count_used_samples(group) @ compute_sample_discounts(group))
         yield LossCause("discount", code), Fraction(sample_count), len(group)
 
 

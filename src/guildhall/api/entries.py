@@ -23,8 +23,9 @@ _VERDICT_COLUMNS = [
     "score",
     "rule_index",
     "measurement",
-    "discount",
     "period_exponent",
+    "discount",
+    "norm_discount",
 ]
 _PATH_COLUMNS = [
     "node_index",
@@ -67,7 +68,8 @@ def _describe_chunk(entries: Entries, origins: Iterable[tuple[int, Member, str]]
     )
     described = []
     for (step, member, worker), verdict, path, fingerprint, gains in zip(origins, *columns, strict=True):
-        status, reason, profile_version, score, rule_index, measurement, discount, period_exponent = verdict
+        status, reason, profile_version, score, rule_index, measurement, period_exponent, *discounts = verdict
+        discount, norm_discount = discounts
         entry = Entry(
             step=step,
             member_id=member.member_id,
@@ -82,6 +84,7 @@ def _describe_chunk(entries: Entries, origins: Iterable[tuple[int, Member, str]]
             skill_gains=tuple(gains) if any(gains) else (),
             discount=discount,
             period=1 << period_exponent,
+            norm_discount=norm_discount,
         )
         described.append(entry)
     return described

@@ -124,7 +124,9 @@ def _create_entry_line(entry: Entry) -> StatementLine:
         (entry.step, entry.status, entry.reason, entry.profile_version),
         max(entry.score, 0),
         max(-entry.score, 0),
-        used_count * (DISCOUNT_SCALE - entry.discount) if entry.status == "applied" else 0,
+        used_count * (DISCOUNT_SCALE - entry.discount + entry.norm_discount)
+        if entry.status == "applied"
+        else 0,
     )
 
 

@@ -73,6 +73,9 @@ ENTRY_DTYPE = np.dtype(
         # The fingerprint, the score and the rules cover the noise. update_norm and trunk_norm do not.
         ("has_noise", "u1"),
         ("noise_nonce", "u1", (NOISE_NONCE_BYTES,)),
+        # Zero unless is_protected: the part of discount that shrinks the update, but does not lower the count
+        # of its samples. See accounting.discounts.compute_norm_discounts.
+        ("norm_discount", "<u2"),
     ]
 )
 _VERSION_3_DTYPE = np.dtype(ENTRY_DTYPE.descr[: (ENTRY_DTYPE.names or ()).index("has_noise")])
@@ -110,6 +113,11 @@ def create_entries(row_count: int) -> Entries:
 def count_used_samples(entries: Entries) -> NDArray[np.uint16]:
     """Return the number of samples from which each entry's gradient was computed."""
     return np.asarray(entries["sample_count"] - entries["excluded_count"])
+
+
+def compute_sample_discounts(entries: Entries) -> NDArray[np.int64]:
+    """Return the thousandths by which each entry's samples count for less in a settlement."""
+    return np.asarray(entries["discount"].astype(np.int64) - entries["norm_discount"])
 
 
 def get_periods(entries: Entries) -> NDArray[np.int64]:

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from guildhall.accounting.control import ControlState
-from guildhall.accounting.discounts import compute_discounts
+from guildhall.accounting.discounts import compute_discounts, compute_norm_discounts
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.schedule import (
     can_change_alignment,
@@ -67,9 +67,8 @@ class Planner:
         base_quotas = np.fromiter(allocation.quotas.values(), np.int64)
         periods = np.ones(len(control.members), np.int64)
         quotas, rotated_quotas, discounts = np.zeros((3, len(control.members)), np.int64)
-        discounts[indexes] = compute_discounts(
-            control.pay_rules, allocation, reduced_state.checkpoint.standings, step - reduced_version
-        )
+        inputs = control.pay_rules, allocation, reduced_state.checkpoint.standings, step - reduced_version
+        discounts[indexes] = compute_discounts(*inputs)
         schedule = self._update_schedule(step, discounts)
         periods[indexes] = self._choose_periods(step, base_quotas, discounts, schedule)
         self._period_exponents = np.log2(periods).astype(np.uint8).tobytes()
@@ -95,8 +94,11 @@ class Planner:
             if has_rotated_quotas := bool((is_harmless & (rotated_quotas <= schedule.max_quotas)).all()):
                 quotas, shares = rotated_quotas, rotated_shares
         is_local = (estimate.round_trip_seconds >= min_local_seconds) | (periods > 1)
+        norm_discounts = {}
         if shares.session_key:
             is_local |= nodes.has_share_node
+            pairs = zip(indexes.tolist(), compute_norm_discounts(*inputs).tolist(), strict=True)
+            norm_discounts = {index: discount for index, discount in pairs if discount}
         return StartStep(
             key=StepKey(self._membership.epoch, step),
             control_sequence=control.sequence,
@@ -124,6 +126,7 @@ class Planner:
             scores_first=step < self._membership.pool.scores_first_end_step,
             is_aligned=self._is_aligned,
             has_rotated_quotas=has_rotated_quotas,
+            norm_discounts=norm_discounts,
         )
 
     def _update_schedule(self, step: int, discounts: Integers) -> GroupSchedule:

@@ -269,6 +269,8 @@ class Entry(Struct, frozen=True, kw_only=True):
     discount: int = 0
     # A distant member is visited in the steps that are multiples of this, for that many times its quota.
     period: int = 1
+    # The part of a protected entry's discount that does not lower the count of its samples in a settlement.
+    norm_discount: int = 0
 
 
 class EntryPage(Struct, frozen=True, kw_only=True):

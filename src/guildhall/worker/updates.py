@@ -170,6 +170,9 @@ class ShardUpdates:
         entries["excluded_count"][rows] = [each.sample_count - each.row_count for each in attempts]
         entries["is_protected"][rows] = [each.session.hello.sends_shares for each in attempts]
         entries["has_noise"][rows] = [each.session.hello.needs_noise for each in attempts]
+        if norm_discounts := self._plan.message.norm_discounts:
+            entries["norm_discount"] = [norm_discounts.get(index, 0) for index in indexes]
+            entries["norm_discount"] *= entries["is_protected"]
         for row in rows:
             if nonce := self._noise_nonces.get(indexes[row]):
                 entries["noise_nonce"][row] = np.frombuffer(nonce, np.uint8)

@@ -134,6 +134,8 @@ class StartStep(Message, frozen=True):
     # See StepRecord.
     is_aligned: bool = False
     has_rotated_quotas: bool = False
+    # By member index, without zeros. See the entries' column norm_discount.
+    norm_discounts: dict[int, int] = {}
 
 
 class StoreSteps(Message, frozen=True):

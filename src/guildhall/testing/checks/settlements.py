@@ -153,7 +153,7 @@ def _sum_entries(ledger: ExportedLedger, month: Month) -> ReferenceMonth:
     steps = slice(month.start_step, month.end_step)
     entries = ledger.entries[steps]
     used_counts = entries["sample_count"].astype(int) - entries["excluded_count"]
-    used_counts *= 1000 - entries["discount"]
+    used_counts *= 1000 - entries["discount"] + entries["norm_discount"]
     columns = (
         entries["score"],
         used_counts * (entries["status"] == Status.APPLIED),
