@@ -153,6 +153,12 @@ def test_one_visit_of_a_far_too_large_norm_is_discounted():
     assert history.plan_discounts()[0] > 970
 
 
+def test_inflated_update_that_is_clipped_to_the_median_norm_is_fully_discounted():
+    history = History(trunk_norm=0.009)
+    history.add_steps(5, trunk_norm=0.00003)
+    assert history.plan_discounts()[0] == MAX_DISCOUNT
+
+
 def test_one_visit_of_an_earlier_release_keeps_its_norm_discount():
     history = History(format_version=3, trunk_norm=0.005)
     history.add_steps(1, update_norm=0.018)

@@ -36,6 +36,9 @@ NORM_HORIZON_SAMPLES = 500
 EVIDENCE_HORIZON_SAMPLES = 150
 # Samples with the median member's norms make up a standing that covers fewer than this many.
 MIN_NORM_SAMPLES = 32
+# The trunk sum measures that coverage. Clipping an inflated update shrinks its trunk part, so the encoder sum
+# divided by this is a lower bound, which applies to a norm of more than four times the median.
+ENCODER_COVERAGE_DIVISOR = 16
 # A few hard samples dominate a converged model's norms, and a protected entry has no trunk part that cancels
 # them. See journal/protected-contributions.md.
 PROTECTED_NORM_HORIZON_SAMPLES = 4000
@@ -59,7 +62,8 @@ def advance_standings(
     trunk_sums = rows["squared_trunk_norm"]
     squared_ratios = _compare_with_median(rows["squared_encoder_norm"], trunk_sums, enrolled_indexes)
     if format_version >= 4:
-        squared_ratios += (1 - squared_ratios) * (1 - trunk_sums / MIN_NORM_SAMPLES).clip(0)
+        coverages = np.maximum(trunk_sums, rows["squared_encoder_norm"] / ENCODER_COVERAGE_DIVISOR)
+        squared_ratios += (1 - squared_ratios) * (1 - coverages / MIN_NORM_SAMPLES).clip(0)
     latest_values = {
         "norm_ratios": np.sqrt(squared_ratios),
         "novelty_deficits": 1 - _compare_with_median(novelty_sums, rows["compared_count"], enrolled_indexes),
