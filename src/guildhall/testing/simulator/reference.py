@@ -154,7 +154,8 @@ class StepReplay:
             (Status.APPLIED, self.paid_sample_counts),
             (Status.VETOED, self.vetoed_sample_counts),
         ):
-            counts = used_counts * (1000 - entries["discount"]) * (entries["status"] == status)
+            counts = used_counts * (1000 - entries["discount"] + entries["norm_discount"])
+            counts *= entries["status"] == status
             steps.append(Counter(dict(zip(enrolled, counts.tolist(), strict=True))))
         self.scores.append(dict(zip(enrolled, entries["score"].tolist(), strict=True)))
         if payload.checkpoint:

@@ -1,0 +1,20 @@
+# An honest protected newcomer lost most of its pay to the norm discount
+
+**Found by** the independent privacy tester (a model).
+
+**Symptom.** A protected member that joined a converged model was discounted by 80 to 99%, and received 7.6% of a founder's amount. A consenting member with the same kind of data had no discount.
+
+**Cause.** The founders' rows were memorized, so new rows had 20 to 100 times their norm. An unprotected member's ratio cancels that with the trunk part, which the worker computes.
+A protected update has no such part. The discount also kept the model from learning the new rows, so it never ended.
+
+**Fix.** The discount still shrinks the update to 150% of the median norm, but no longer lowers the count of its samples. The entry records that part as `norm_discount`, and the audit recomputes it.
+A node that inflates its updates thus earns what it could already earn by inflating them to just below the limit.
+
+**Rejected.** Without any norm discount, one protected node could dominate the model's change. A discount that depends on the score would make the next step wait for the scores.
+
+**What remains.** The model learns such a newcomer's rows slowly, and its shrunken update counts for less in the minimum group.
+A protected member's wrong labels also have large norms, and now cost it only their lower scores.
+
+**Test.** `tests/testing/simulator/test_norm_discount.py`.
+
+**Cost.** One more column in the entries of format version 4, and two more computations of the discounts in a step with a custodian.
