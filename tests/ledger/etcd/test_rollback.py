@@ -14,7 +14,7 @@ from guildhall.ledger.etcd.recovery import RecoveryBlockedError, choose_seed
 from guildhall.ledger.etcd.rollback import RollbackDetector
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.keyspace.transactions import Get
-from tests.ledger.etcd.test_recovery import LOST, SHORT, TOPOLOGY, create_report
+from tests.ledger.etcd.test_recovery import BOOTSTRAP, LOST, SHORT, TOPOLOGY, create_report
 from tests.support.commands import run_guildhall
 from tests.support.coroutines import run_async
 from tests.support.etcd import copy_directory, retry_until_available, with_etcd_cluster
@@ -200,3 +200,13 @@ def test_log_of_an_earlier_release_is_refused_only_if_it_is_not_behind_a_commit_
     ):
         with pytest.raises(RecoveryBlockedError, match=expected_message):
             choose_seed_name(create_position(generation, 5))
+
+
+def test_contradictory_commits_of_an_abandoned_ledger_do_not_block_its_restore():
+    position = create_position(2, 9, ledger_id=8)
+    positions = (position, position, replace(position, origin=replace(ORIGIN, round_digest=2)))
+    for report in (BOOTSTRAP, SHORT):
+        reports = {
+            name: replace(report, commit_position=each) for name, each in zip("abc", positions, strict=True)
+        }
+        assert choose_seed(TOPOLOGY, reports)[0] == "a"

@@ -6,6 +6,7 @@ from collections.abc import Collection, Iterable, Mapping
 
 from guildhall.config import Topology
 from guildhall.errors import UnavailableError
+from guildhall.ledger.etcd.commit_position import CommitPosition
 from guildhall.ledger.etcd.generations import LogPosition, create_cluster_id, split_cluster_id
 from guildhall.ledger.etcd.messages import (
     AssignLedgerId,
@@ -93,16 +94,24 @@ def _format_first_remedy(topology: Topology, reports: Mapping[str, Report]) -> s
     return f"first start or reconnect {absent_names}; otherwise " if absent_names else ""
 
 
+def _get_commit_positions(reports: Mapping[str, Report], ledger_id: int) -> dict[str, CommitPosition]:
+    """Omit the positions of other ledgers, which `guildhall ledger replace` keeps through a restore."""
+    return {
+        name: commit
+        for name, report in reports.items()
+        if (commit := report.commit_position) and split_cluster_id(commit.cluster_id)[0] == ledger_id
+    }
+
+
 def _check_earlier_release(reports: Mapping[str, Report], position: LogPosition) -> None:
     """Two ledgers that a release before 0.4.0 restored from one backup share their ID.
 
     Only later releases record commit positions, and they start a generation after all those of their history.
     """
     names = [name for name, report in reports.items() if report.position == position]
-    commits = (report.commit_position for report in reports.values() if report.commit_position)
     has_committed_since_upgrade = any(
-        ledger_id == position.ledger_id and generation <= position.generation
-        for ledger_id, generation in (split_cluster_id(commit.cluster_id) for commit in commits)
+        split_cluster_id(commit.cluster_id)[1] <= position.generation
+        for commit in _get_commit_positions(reports, position.ledger_id).values()
     )
     if has_committed_since_upgrade and all(reports[name].is_from_earlier_release for name in names):
         raise RecoveryBlockedError(
@@ -113,7 +122,7 @@ def _check_earlier_release(reports: Mapping[str, Report], position: LogPosition)
 
 def _check_commit_positions(topology: Topology, reports: Mapping[str, Report], position: LogPosition) -> None:
     """Detect damage beyond the tolerance. Within it, the latest position includes every committed entry."""
-    commits = {name: report.commit_position for name, report in reports.items() if report.commit_position}
+    commits = _get_commit_positions(reports, position.ledger_id)
     # A generation that was seeded from old disks can have the latest and longest log.
     observer_names = [
         name
