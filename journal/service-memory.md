@@ -60,4 +60,20 @@ Commit 8e8b618 ran 25,000 steps with 8 members, 20 reads/s and an edit every 2 s
 | Leading orchestrator | 50.7 | 51.9 | 52.4 | 53.3 |
 
 Agents did not grow, and etcd stayed between 40 and 52 MiB. The API server's first step came with 100 more descriptors. Workers thus lose nothing per step.
-The other roles still gained 2 to 3 MiB per hour, and this run does not show the cause or that it stops.
+The other roles still gained 2 to 3 MiB per hour.
+
+## What grows
+
+Commit 7c46d32 ran 17,500 steps in an hour with 4 members, continuous reads and 840 edits, on 2 cores that tests shared. `tracemalloc` recorded one process of each role every two minutes.
+
+| Cause | Growth | Bound |
+| --- | --- | --- |
+| Pooled connections to etcd. aiohttp uses them in turn, so none expires, and each peak of concurrent requests adds some. | 1.5 to 3 MiB of buffers per process, the only source line above 0.4 MiB that kept growing | 64 connections of 260 KiB per etcd member |
+| A replica's cache of record locations | 0.4 MiB | Full after 8,192 steps |
+| The leader's index of repeated samples, whose pages become resident as it fills | 57 MiB | 101 MiB; it was level after about 7,000 steps |
+
+The number of Python's allocated blocks had no trend after the first ten minutes, apart from those connections. Over the last 24 minutes, the busy API server gained 16 KiB and the leader 0.8 MiB, and the replicas varied by up to 7 MiB without a trend.
+A replica also keeps one hash per 256 steps for good.
+
+The pools stay as they are. aiohttp has no option for the order of reuse, and a shorter idle timeout would close the connections on which a hedged request avoids a handshake.
+`tests/known_issues/test_memory.py` shows the rotation.
