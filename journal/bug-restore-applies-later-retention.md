@@ -1,6 +1,6 @@
 # A restore omitted models that its backup held
 
-**Found by** a model that read the backup code.
+**Found by** a model that read the backup code, and shown on a cluster by the third independent operator tester (a model).
 
 **Symptom.** The retention policy was tightened during an update of a backup. The restore had the earlier policy, but copied 1 of 41 models and gave no warning.
 

@@ -36,6 +36,20 @@ def test_moved_worker_is_found_after_a_change_of_the_data_and_after_a_restart(no
             new_worker.wait_for_labels({1})
 
 
+def test_worker_outside_the_route_is_found_after_the_routed_one_is_retired(node):
+    with run_recording_worker(node.certificates, "worker-1") as new_worker:
+        with contextlib.ExitStack() as stack:
+            with run_recording_worker(node.certificates) as old_worker:
+                old_worker.all_workers = (old_worker.endpoint, new_worker.endpoint)
+                node.save_config(workers=(old_worker.endpoint,))
+                stack.enter_context(node.run_agent())
+                old_worker.wait_for_labels({0})
+                assert not new_worker.hellos
+            new_worker.wait_for_labels({0})
+        with node.run_agent():
+            new_worker.wait_for_labels({0})
+
+
 def test_renewal_also_dials_a_learned_worker(node, monkeypatch):
     moved_worker = Endpoint(name="moved", host="127.0.0.1", port=1)
     get_known_workers(node.config).add_workers([moved_worker])

@@ -74,6 +74,7 @@ class RecordingWorker:
     def __init__(self, endpoint):
         self.endpoint = endpoint
         self.route = (endpoint,)
+        self.all_workers = ()
         self.hellos = []
         # The time.monotonic before each request, and the labels of its reply.
         self._visits = []
@@ -93,7 +94,7 @@ class RecordingWorker:
         route = None
         for step in itertools.count():
             if route != self.route:
-                connection.send_message(Route(route := self.route))
+                connection.send_message(Route(route := self.route, all_workers=self.all_workers))
             if hello.sample_count:
                 key, send_time = VisitKey(VisitIdentity(0, step, ""), 0), time.monotonic()
                 start = step * VISIT_SAMPLE_COUNT

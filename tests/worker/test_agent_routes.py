@@ -1,18 +1,20 @@
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 from msgspec.structs import replace
 
 from guildhall.accounting.entries import decode_entries
 from guildhall.agent import visits
 from guildhall.agent.connector import Connector
+from guildhall.config import Endpoint
 from guildhall.formats.wire.agent_messages import Hello, Route
 from guildhall.formats.wire.step_messages import SessionKey
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.loop import Scheduler
 from guildhall.testing.simulator.network import Partition
 from guildhall.worker.actions import Reject, Send
+from guildhall.worker.admission import AgentAdmission
 from guildhall.worker.core import ROUTE_EXPIRY_SECONDS
-from guildhall.worker.sessions import AgentSession
+from guildhall.worker.sessions import AgentSession, SessionRegistry
 from tests.support.worker import ARCHIVE_LINKS
 
 
@@ -63,3 +65,12 @@ def test_preflight_before_0_4_0_fails_while_the_agent_of_its_node_is_refused(wor
     assert isinstance(admit_agent(is_preflight=True, precise_output=(1.0,)), Send)
     assert isinstance(admit_agent(discloses_to_members=True), Send)
     assert isinstance(admit_agent(is_preflight=True), Send)
+
+
+def test_admitted_agent_is_told_every_worker():
+    workers = tuple(Endpoint(name=f"worker-{index}", host="localhost", port=1 + index) for index in range(4))
+    admission = AgentAdmission(SessionRegistry(), workers, "digest", (), ())
+    admission.update_routes({"archive": ("worker-0", "worker-1")})
+    hello = Hello("digest", 1, "data", discloses_to_members=True)
+    [action] = admission.admit_agent(AgentSession("link", Mock(member_id="archive"), hello), None)
+    assert action.message == Route(workers[:2], all_workers=workers)

@@ -48,6 +48,10 @@ class Connector:
                     task.add_done_callback(functools.partial(self._remove_task, endpoint))
                 await self._has_changed.wait()
 
+    def add_workers(self, workers: Sequence[Endpoint]) -> None:
+        """Make workers candidates for the time when no connected worker knows the route."""
+        self._known_workers += [endpoint for endpoint in workers if endpoint not in self._known_workers]
+
     def set_route(self, sender: Endpoint, route: Sequence[Endpoint]) -> None:
         self._routes_by_sender[sender] = route
         self._retry_seconds = MIN_RETRY_SECONDS
@@ -60,7 +64,7 @@ class Connector:
             return
         self._route = route
         self._searched_workers = []
-        self._known_workers += [endpoint for endpoint in route if endpoint not in self._known_workers]
+        self.add_workers(route)
         self._has_changed.set()
         if self._drain_timer:
             self._drain_timer.cancel()

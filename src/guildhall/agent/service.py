@@ -89,7 +89,8 @@ class AgentService:
             while True:
                 request = await receive_request(connection)
                 if isinstance(request, Route):
-                    self._known_workers.add_workers(request.workers)
+                    self._known_workers.add_workers([*request.all_workers, *request.workers])
+                    self._connector.add_workers(request.all_workers)
                     self._connector.set_route(endpoint, request.workers)
                 elif isinstance(request, Ping):
                     self._answer_ping(connection, request)

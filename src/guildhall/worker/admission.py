@@ -64,7 +64,8 @@ class AgentAdmission:
             return [Reject(session.link, reason)]
         if session.hello.is_preflight:
             return [self._send_route(session, session_keys)]
-        return [*self._sessions.add_session(session), self._send_route(session)]
+        route = Route(self._list_route(session), all_workers=tuple(self._endpoints.values()))
+        return [*self._sessions.add_session(session), Send(session.link, route)]
 
     def reject_unauthorized_agents(
         self, control: ControlState, exempt_member_ids: Container[str] = ()
@@ -96,9 +97,11 @@ class AgentAdmission:
         return sends
 
     def _send_route(self, session: AgentSession, session_keys: tuple[SessionKey, ...] | None = None) -> Send:
+        return Send(session.link, Route(self._list_route(session), session_keys))
+
+    def _list_route(self, session: AgentSession) -> tuple[Endpoint, ...]:
         names = self._routes.get(session.peer.member_id, ())
-        endpoints = tuple(self._endpoints[name] for name in names if name in self._endpoints)
-        return Send(session.link, Route(endpoints, session_keys))
+        return tuple(self._endpoints[name] for name in names if name in self._endpoints)
 
     def _record_agent_release(self, session: AgentSession) -> None:
         node_key = (session.peer.member_id, session.peer.name)

@@ -150,6 +150,8 @@ class Route(Message, frozen=True, omit_defaults=True):
     workers: tuple[Endpoint, ...]
     # Only in the answer to a preflight: the keys of the custodian processes that the worker is connected to.
     session_keys: tuple[SessionKey, ...] | None = None
+    # Only in the answer to an agent's Hello: the workers to try once those of the route are gone.
+    all_workers: tuple[Endpoint, ...] = ()
 
 
 class Rejection(Message, frozen=True):
