@@ -2,13 +2,16 @@
 
 **Found by** the independent privacy tester (a model).
 
-**Symptom.** A protected member that joined a converged model was discounted by 80 to 99%, and received 7.6% of a founder's amount. A consenting member with the same kind of data had no discount.
+**Symptom.** A protected member that joined a converged model was discounted by 80 to 99% and lost that share of its pay. A consenting member with the same kind of data had no discount.
 
 **Cause.** The founders' rows were memorized, so new rows had 20 to 100 times their norm. An unprotected member's ratio cancels that with the trunk part, which the worker computes.
 A protected update has no such part. The discount also kept the model from learning the new rows, so it never ended.
 
 **Fix.** The discount still shrinks the update to 150% of the median norm, but no longer lowers the count of its samples. The entry records that part as `norm_discount`, and the audit recomputes it.
 A node that inflates its updates thus earns what it could already earn by inflating them to just below the limit.
+
+**Measurement.** On a cluster with CLINC150, a protected member started its agent at step 800 of 1,000, and was discounted by 98%. Its amount rose from 0.5% to 36% of a founder's per sample.
+The settlement also counted the month that it had missed, which alone leaves it about a third. Each case ran once, and the audit passed.
 
 **Rejected.** Without any norm discount, one protected node could dominate the model's change. A discount that depends on the score would make the next step wait for the scores.
 
