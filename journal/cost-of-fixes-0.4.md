@@ -1,11 +1,13 @@
 # The cost of the fixes of release 0.4.0
 
-`guildhall bench` ran the reference workload on 32 cores, alternating between release 0.3.0 and the fixes. All runs were valid.
+`guildhall bench` ran on 32 cores, alternating between release 0.3.0 and the fixes. All runs were valid.
 
-| Commit | Steps per second | Seconds that the processors waited for their host |
-| --- | --- | --- |
-| 7f0f425 | 6.45, 6.57, 6.12 | 38, 56, 146 |
-| a8df6d7 | 6.30, 7.20, 7.18 | 82, 3, 7 |
+| Workload | Commit | Steps per second of 7f0f425 | With the fixes |
+| --- | --- | --- | --- |
+| Reference | a8df6d7 | 6.45, 6.57, 6.12 | 6.30, 7.20, 7.18 |
+| Reference | 7c46d32 | 6.67, 7.42, 6.77 | 6.77, 6.70, 6.77 |
+| Half protected | 7c46d32 | 2.17, 2.30, 2.23 | 1.53, 1.60, 1.65 |
 
-No cost is measurable. The two faster runs had the least contention, so they show no gain either. This workload has no protected
-nodes and no pretrained model, so the costs on those paths are not measured.
+The reference workload has no measurable cost. **With half of 400 members protected, the rate is 28% lower**, probably because the custodian expands each update's noise.
+That workload ran for 40 s with `rules.member_fraction = 0.3`. With the default fraction, vetoes left the protected members below their minimum group, and the runs of both releases were invalid.
+A pretrained model was not measured.
