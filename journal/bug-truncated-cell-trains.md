@@ -8,7 +8,9 @@
 
 **Fix.** If the open cell is ignored or precedes an ignored one, the file is indexed only up to that record, and its problem names the quote.
 
-**Limit.** Lines with a valid label still count as rows. So do the lines after `\"` and a line break in a truncated cell of Spark, because the same bytes are a complete standard file.
+An independent reviewer (a model) showed that the first fix missed a file that ended at the cell's first line break.
+
+**Limit.** Lines with a valid label still count as rows. So do the lines after `\"` and a line break in a truncated cell of Spark, because the same bytes are a complete standard file. `tests/known_issues/test_node_data.py` shows both.
 
 **Test.** `test_new_file_that_ends_within_a_quoted_cell_is_indexed_up_to_that_record`.
 

@@ -108,6 +108,9 @@ def test_lines_of_an_unfinished_csv_cell_do_not_train_as_rows(tmp_path):
     ("header", "start", "remainder"),
     [
         ("text,note", 'first,\nsecond,"secret\nsecret\nsecret', '\nsecret"\n'),
+        ("text,note", 'first,\nsecond,"secret\n', 'secret\nsecret"\n'),
+        ("text,note", 'first,\nsecond,"secret', '\nsecret\nsecret"\n'),
+        ("id,text,note", '1,first,\n2,"second\n', 'end",secret\n'),
         ("id,text,note", '1,first,\n2,"second\nline\n', 'end",secret\n'),
     ],
 )
@@ -132,7 +135,12 @@ def test_labelled_line_of_an_unfinished_note_does_not_make_its_other_lines_rows(
 
 
 @pytest.mark.parametrize(
-    "content", ['id,text\n1,"unclosed\n2,second\n3,third\n', 'text,note\nfirst,"C:\\"\nsecond,\n']
+    "content",
+    [
+        'text,note\nfirst,\nsecond,a 5" screen',
+        'id,text\n1,"unclosed\n2,second\n3,third\n',
+        'text,note\nfirst,"C:\\"\nsecond,\n',
+    ],
 )
 def test_new_file_keeps_the_rows_after_a_quote_that_hides_no_ignored_cell(tmp_path, monkeypatch, content):
     monkeypatch.setattr(file_scan, "NEW_FILE_IDLE_SECONDS", 0)

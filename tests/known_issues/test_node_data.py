@@ -12,3 +12,18 @@ def test_unlabelled_csv_rows_after_an_unclosed_quote_are_indexed_at_once(tmp_pat
     open_files(path, spec=MASKED_SPEC)
     append_bytes(path, b'"unclosed\nsecond\nthird\n')
     assert open_files(path, spec=MASKED_SPEC).sample_count == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the same bytes are a file with separate rows")
+@pytest.mark.parametrize(
+    "content",
+    [
+        'text,label,task,note\nfirst,1,stars,\nsecond,1,stars,"note\nsecret,1,stars,\n',
+        'text,note\nfirst,\nsecond,"a 5\\"\nsecret\n',
+    ],
+    ids=["labelled_line", "spark_quote"],
+)
+def test_file_that_ends_within_an_ignored_cell_supplies_none_of_its_lines(tmp_path, monkeypatch, content):
+    monkeypatch.setattr("guildhall.data.index.file_scan.NEW_FILE_IDLE_SECONDS", 0)
+    (path := tmp_path / "rows.csv").write_text(content)
+    assert open_files(path, spec=MASKED_SPEC).sample_count == 1

@@ -113,12 +113,14 @@ class DelimitedParser:
         )
 
     def may_hide_ignored_cell(self, data: bytes) -> bool:
-        """Return whether the unterminated data is a multi-line record that ends before an ignored cell does.
+        """Return whether the unterminated data ends within a quoted cell, before an ignored cell does.
 
         If its lines were indexed as rows, they or the rest of the record could put that cell into a text.
         """
         lines = data.splitlines()
-        if len(lines) <= 1 or any(each.match(data) for each in _compile_strict_patterns(self._delimiter)):
+        if any(each.match(data) for each in _compile_strict_patterns(self._delimiter)):
+            return False
+        if find_last_record_end(b"".join(line + b"\n" for line in lines), self._delimiter):
             return False
         cells = _split_quoted_cells(decode_line(b"\n".join(lines)) + ' "', self._delimiter)
         used_indexes = {index for _, index in self._columns}
