@@ -9,6 +9,10 @@ directory `Exports [2026]` selected the files of `Exports 2`.
 
 **Fix.** Only a name with `*` or `?` is a pattern, and the existing directories at the start of a path are literal.
 
-**Tests.** `test_removed_file_with_square_brackets_is_not_replaced_by_an_unlisted_one`, and two tests of patterns in `tests/data/test_file_dataset.py`.
+An independent reviewer (a model) showed that this dropped the files of a working pattern such as `2026-0[1-2]/*.jsonl`, and with them the index's row order.
+In a path with a wildcard, a range now keeps its meaning. Other sets stay literal there, or a removed `Exports [2026]` would again select `Exports 2`.
+An index is archived before its reset if a file that it loses still exists.
 
-**Cost.** A pattern such as `2027-0[1-6].csv`, which the manual never described, needs a `*` in the same name. Until then the agent reports that it matches no file.
+**Tests.** `test_removed_file_with_square_brackets_is_not_replaced_by_an_unlisted_one`, `test_unlisted_file_keeps_the_row_order`, and the tests of patterns in `tests/data/test_file_dataset.py`.
+
+**Cost.** A pattern such as `2027-0[1-6].csv` or `202[67]/*.csv`, which the manual never described, needs a `*` in the same name. Until then the agent reports that it matches no file.

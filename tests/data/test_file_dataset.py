@@ -188,6 +188,14 @@ def test_recursive_pattern_ends_at_a_cycle_of_links(tmp_path):
     assert list_data_files([tmp_path / "**" / "*.jsonl"]).files == expected
 
 
+@pytest.mark.parametrize(
+    ("pattern", "expected_count"), [("0[1-2]/*.jsonl", 2), ("0[2026]/*.jsonl", 0), ("0[1-2]/a.jsonl", 0)]
+)
+def test_range_is_a_pattern_in_any_name_of_a_path_with_a_wildcard(tmp_path, pattern, expected_count):
+    files = [write_examples(tmp_path / name / "a.jsonl", EXAMPLES[:1]) for name in ("01", "02", "03")]
+    assert list_data_files([tmp_path / pattern]).files == files[:expected_count]
+
+
 def test_existing_directory_above_a_pattern_is_literal(tmp_path):
     write_examples(tmp_path / "why?" / "rows.jsonl", EXAMPLES[:1])
     write_examples(tmp_path / "whys" / "rows.jsonl", EXAMPLES[1:2])

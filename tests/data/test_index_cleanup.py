@@ -2,6 +2,7 @@
 
 import fcntl
 import hashlib
+import shutil
 from types import SimpleNamespace
 
 import numpy as np
@@ -80,6 +81,15 @@ def test_row_order_survives_the_absence_of_one_of_two_volumes(tmp_path, volume):
     moved = volume.rename(tmp_path / "moved")
     assert open_files(volume, write_examples(tmp_path / "other.jsonl", EXAMPLES[:1])).sample_count == 1
     assert_recorded_order(moved.rename(volume), digest)
+
+
+def test_unlisted_file_keeps_the_row_order(tmp_path, volume):
+    first = write_examples(tmp_path / "first.jsonl", [])
+    for path in sorted(volume.iterdir(), reverse=True):
+        dataset = open_files(first, *(each for each in volume.iterdir() if each >= path))
+    assert open_files(first, volume / "a.jsonl").sample_count == 100
+    shutil.rmtree(open_catalog(volume).directory)
+    assert_recorded_order(volume, dataset.digest)
 
 
 @pytest.mark.parametrize("change", ["deleted", "rewritten", "unlisted"])

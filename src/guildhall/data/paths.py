@@ -2,6 +2,7 @@
 
 import glob
 import os
+import re
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -12,6 +13,8 @@ from guildhall.errors import InvalidInputError
 
 # Hidden files, Spark's _SUCCESS and _temporary, and the lock files of spreadsheets.
 _IGNORED_PREFIXES = (".", "_", "~$")
+_WILDCARD = re.compile(r"[*?]")
+_WILDCARD_OR_RANGE = re.compile(r"[*?]|\[!?(?:\w-\w)+\]")
 
 
 @dataclass
@@ -64,9 +67,13 @@ def _expand_pattern(path: Path) -> list[str]:
     So is an existing directory, such as that of the configuration file, which precedes a relative pattern.
     """
     directory = next(filter(os.path.isdir, path.parents), path.parent)
+    names = path.relative_to(directory).parts
+    # In a path with a wildcard, a range such as [1-6] also makes its name a pattern.
+    syntax = _WILDCARD_OR_RANGE if any(map(_WILDCARD.search, names)) else _WILDCARD
+    patterns = [name if syntax.search(name) else glob.escape(name) for name in names]
     # The suffix gives the order of glob.glob, on which the digests of released datasets depend.
     suffix = os.sep if path.name == "**" else ""
-    return sorted(f"{match}{suffix}" for match in _match_names(directory, path.relative_to(directory).parts))
+    return sorted(f"{match}{suffix}" for match in _match_names(directory, patterns))
 
 
 def _match_names(path: Path, names: Sequence[str], ancestors: tuple[str, ...] = ()) -> Iterator[Path]:
@@ -74,8 +81,7 @@ def _match_names(path: Path, names: Sequence[str], ancestors: tuple[str, ...] = 
     if not names:
         yield path
     elif names[0] != "**":
-        pattern = names[0] if "*" in names[0] or "?" in names[0] else glob.escape(names[0])
-        for name in glob.iglob(pattern, root_dir=path):
+        for name in glob.iglob(names[0], root_dir=path):
             yield from _match_names(path / name, names[1:])
     elif os.path.isdir(path) and (directory := os.path.realpath(path)) not in ancestors:
         yield from _match_names(path, names[1:])

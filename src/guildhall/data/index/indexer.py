@@ -112,13 +112,14 @@ class Indexer:
             path = self._detector.find_changed_file(signatures, catalog.files, catalog.segments)
             if not signatures or not path:
                 return
-            logger.warning("%s was edited or removed, so the index is rebuilt", path)
+            logger.warning("%s was edited, removed or dropped from paths, so the index is rebuilt", path)
             is_repartitioned = any(
                 has_other_partition(state)
                 for state in catalog.files.values()
                 if state.path == bytes(path) and state.path in signatures
             )
-            if is_repartitioned or not any(glob.iglob("*", root_dir=path.parent)):
+            is_unlisted = bytes(path) not in signatures and os.path.isfile(path)
+            if is_repartitioned or is_unlisted or not any(glob.iglob("*", root_dir=path.parent)):
                 archive_index(catalog)
         reset_index(catalog)
 
