@@ -25,5 +25,6 @@ generation is the Unix time of that round. A replica checks the ID before it sta
 return to their state before the first start, the ledger pauses, because a restore that omitted a replica leaves the same disks.
 
 **Earlier releases.** Two ledgers that one of them restored from one backup still share their ID. A new ID at the upgrade was rejected, because a replica that misses that round would look foreign.
-Instead, a recovery pauses if an earlier release wrote its latest log, although a replica has recorded a commit in that generation or an earlier one. Only 0.4.0 records commits, so such a log is of another history.
+Instead, a log counts as damaged if an earlier release wrote it, although a replica has recorded a commit in that generation or an earlier one. Only 0.4.0 records commits, so such a log is of another history.
+The first version paused instead. The independent reviewer (a model) showed that one deleted file, which marks a log as new, then blocked a recovery that must tolerate one damaged disk.
 That costs one directory synchronization per member. It does not cover a disk that is attached at the first start after the upgrade, or an abandoned ledger that was upgraded too.

@@ -12,7 +12,7 @@ from guildhall.ledger.etcd.raft_log import read_log
 from guildhall.ledger.etcd.wal_end import WAL_END_FILE_NAME
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.keyspace.transactions import Get
-from tests.ledger.etcd.test_rollback import replace_replica, wait_for_positions
+from tests.ledger.etcd.test_rollback import wait_for_positions
 from tests.support.etcd import COUNTER_KEY, copy_directory, with_etcd_cluster
 
 RESTORED_EPOCH = get_restored_epoch(5)
@@ -91,10 +91,6 @@ async def test_abandoned_disk_of_an_earlier_release_with_the_same_ledger_id_is_n
     cluster.erase_disk(0)
     abandoned_directory.rename(cluster.get_data_directory(0))
     cluster.start_replicas(0, 1, 2)
-    await cluster.wait_for_output(1, "the disk of ledger-0 belongs to another history")
-    cluster.kill_replicas(0)
-    replace_replica(cluster, 0)
-    cluster.start_replicas(0)
     assert await cluster.read_counter() == 1
 
 

@@ -186,20 +186,17 @@ async def test_replaced_replica_still_shows_that_the_other_disks_are_old(cluster
     await cluster.wait_for_output(0, "lacks entries that were committed on ledger-2")
 
 
-def test_log_of_an_earlier_release_is_refused_only_if_it_is_not_behind_a_commit_of_its_ledger():
-    def choose_seed_name(position):
+def test_log_of_an_earlier_release_counts_as_damaged_unless_it_precedes_the_commits_of_its_ledger():
+    def choose_seed_name(position, generation=2, other=SHORT):
         earlier_report = replace(create_report(9, generation=2), is_from_earlier_release=True)
-        reports = {"a": replace(SHORT, commit_position=position), "b": earlier_report, "c": SHORT}
-        return choose_seed(TOPOLOGY, reports)[0]
+        report = replace(create_report(5, generation), commit_position=position)
+        return choose_seed(TOPOLOGY, {"a": report, "b": earlier_report, "c": other})[0]
 
     assert choose_seed_name(None) == choose_seed_name(create_position(1, 5, ledger_id=8)) == "b"
-    for generation, expected_message in (
-        (1, "another history"),
-        (2, "another history"),
-        (3, "lacks entries"),
-    ):
-        with pytest.raises(RecoveryBlockedError, match=expected_message):
-            choose_seed_name(create_position(generation, 5))
+    assert choose_seed_name(create_position(1, 5)) == choose_seed_name(create_position(2, 5)) == "a"
+    assert choose_seed_name(create_position(3, 5), generation=3, other=LOST) == "a"
+    with pytest.raises(RecoveryBlockedError, match="absent or corrupt on b, c"):
+        choose_seed_name(create_position(2, 5), other=LOST)
 
 
 def test_contradictory_commits_of_an_abandoned_ledger_do_not_block_its_restore():

@@ -78,7 +78,6 @@ def choose_seed(topology: Topology, reports: Mapping[str, Report]) -> tuple[str,
         raise RecoveryBlockedError(
             f"a new ledger needs every replica, initialized identically: initialize and start {needed_names}"
         )
-    _check_earlier_release(reports, last_position)
     _check_commit_positions(topology, reports, last_position)
     errors = {name: report.storage_error for name, report in reports.items() if report.storage_error}
     seed_names = {name for name, position in positions.items() if position == last_position} - errors.keys()
@@ -103,21 +102,15 @@ def _get_commit_positions(reports: Mapping[str, Report], ledger_id: int) -> dict
     }
 
 
-def _check_earlier_release(reports: Mapping[str, Report], position: LogPosition) -> None:
+def _is_abandoned_log(reports: Mapping[str, Report], name: str, position: LogPosition) -> bool:
     """Two ledgers that a release before 0.4.0 restored from one backup share their ID.
 
     Only later releases record commit positions, and they start a generation after all those of their history.
     """
-    names = [name for name, report in reports.items() if report.position == position]
-    has_committed_since_upgrade = any(
+    return reports[name].is_from_earlier_release and any(
         split_cluster_id(commit.cluster_id)[1] <= position.generation
         for commit in _get_commit_positions(reports, position.ledger_id).values()
     )
-    if has_committed_since_upgrade and all(reports[name].is_from_earlier_release for name in names):
-        raise RecoveryBlockedError(
-            f"the disk of {_join_names(names)} belongs to another history, which a release before 0.4.0 "
-            "wrote: attach the right disk, or run `guildhall ledger replace`"
-        )
 
 
 def _check_commit_positions(topology: Topology, reports: Mapping[str, Report], position: LogPosition) -> None:
@@ -179,7 +172,11 @@ def _covers_position(report: Report, position: LogPosition, revision: int) -> bo
 
 def _get_comparable_positions(reports: Mapping[str, Report]) -> dict[str, LogPosition]:
     """Return the positions in the ledger that most replicas hold. Another ledger's data counts as lost."""
-    positions = {name: report.position for name, report in sorted(reports.items()) if report.position}
+    positions = {
+        name: report.position
+        for name, report in sorted(reports.items())
+        if report.position and not _is_abandoned_log(reports, name, report.position)
+    }
     # An interrupted assignment leaves equal bootstraps with different ledger IDs.
     is_used = any(position.generation for position in positions.values())
     identifiers = {
