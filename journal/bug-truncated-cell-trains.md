@@ -14,4 +14,4 @@ An independent reviewer (a model) showed that the first fix missed a file that e
 
 **Test.** `test_new_file_that_ends_within_a_quoted_cell_is_indexed_up_to_that_record`.
 
-**Cost.** If such a quote really is a stray one and the last in its file, the unlabelled rows after it are left out until it is corrected.
+**Cost.** If such a quote really is a stray one and the last in its file, and a row after it has no label, all rows after it are left out until it is corrected.

@@ -127,6 +127,17 @@ def test_new_file_that_ends_within_a_quoted_cell_is_indexed_up_to_that_record(
     assert open_files(path, spec=MASKED_SPEC).sample_count == 2
 
 
+def test_rows_that_wait_after_a_final_backslash_name_the_quote(tmp_path):
+    path = write_rows(tmp_path / "rows.csv", [["text"], ["first"]])
+    open_files(path, spec=MASKED_SPEC)
+    append_bytes(path, b'"see, C:\\"\nthird\n')
+    open_files(path, spec=MASKED_SPEC)
+    [problem] = list_problems(Catalog((path,), MASKED_SPEC, tmp_path / "cache"))
+    assert "may still be open" in problem
+    append_bytes(path, b'"fourth"\n')
+    assert open_files(path, spec=MASKED_SPEC).sample_count == 4
+
+
 def test_labelled_line_of_an_unfinished_note_does_not_make_its_other_lines_rows(tmp_path):
     path = write_rows(tmp_path / "rows.csv", [["text", "label", "task", "note"], ["first", "", "", ""]])
     open_files(path, spec=MASKED_SPEC)

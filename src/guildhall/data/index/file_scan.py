@@ -100,6 +100,11 @@ class FileScan:
                     break
                 if not chunk.is_terminated and not self._wait_for_last_row(layout, chunk):
                     problem = "the last row is incomplete; it is used once a line break ends it"
+                    if layout.format == "delimited" and chunk.count_lines():
+                        problem = (
+                            f"a double quote in the record at byte offset {chunk.start} may still be open; "
+                            "the rows from there are used after another quote, or once the file is idle"
+                        )
                     is_complete = not layout.is_seekable
                     break
                 result = executor.submit(index_chunk, spec, layout, chunk)
