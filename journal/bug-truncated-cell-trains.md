@@ -9,6 +9,7 @@
 **Fix.** If the open cell is ignored or precedes an ignored one, the file is indexed only up to that record, and its problem names the quote.
 
 An independent reviewer (a model) showed that the first fix missed a file that ended at the cell's first line break.
+Random stalls showed a TSV line that ended after a quoted note with a tab, and was read as plain. Such a line now keeps its quoting.
 
 **Limit.** Lines with a valid label still count as rows. So do the lines after `\"` and a line break in a truncated cell of Spark, because the same bytes are a complete standard file. `tests/known_issues/test_node_data.py` shows both.
 

@@ -138,6 +138,13 @@ def test_rows_that_wait_after_a_final_backslash_name_the_quote(tmp_path):
     assert open_files(path, spec=MASKED_SPEC).sample_count == 4
 
 
+def test_tsv_that_ends_after_a_note_with_a_tab_supplies_no_part_of_it(tmp_path):
+    (path := tmp_path / "rows.tsv").write_text('note\ttext\n\tfirst\n"secret\tsecret"')
+    document, error = stream_documents(path, MASKED_SPEC)
+    assert document.text == "first"
+    assert "has 1 fields" in str(error)
+
+
 def test_labelled_line_of_an_unfinished_note_does_not_make_its_other_lines_rows(tmp_path):
     path = write_rows(tmp_path / "rows.csv", [["text", "label", "task", "note"], ["first", "", "", ""]])
     open_files(path, spec=MASKED_SPEC)

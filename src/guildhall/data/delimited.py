@@ -134,7 +134,11 @@ class DelimitedParser:
     def _split_record(self, lines: list[bytes]) -> Sequence[list[str] | str]:
         """Return the cells of each row in record, or the reason why each cannot be parsed."""
         cells = _split_quoted_cells(decode_line(b"\n".join(lines)), self._delimiter, self._reader_version)
-        if cells is not None and len(lines) <= 1 and len(cells) >= self._column_count:
+        if (
+            cells is not None
+            and len(lines) <= 1
+            and (len(cells) >= self._column_count or self._has_ignored_tab(cells))
+        ):
             return [cells]
         literal_rows = [decode_line(line).split(self._delimiter) for line in lines]
         is_ambiguous = joins_examples = self.joins_examples(lines, requires_label=self._reader_version >= 3)
@@ -150,6 +154,15 @@ class DelimitedParser:
             cause = f"a double quote joins {len(lines)} lines that may be separate rows; {_QUOTING_ADVICE}"
             return [cause] * len(lines)
         return [f"has unbalanced double quotes; {_QUOTING_ADVICE}"] if cells is None else [cells]
+
+    def _has_ignored_tab(self, cells: list[str]) -> bool:
+        """Return whether reading a short TSV line as plain would split an ignored cell."""
+        used_indexes = {index for _, index in self._columns}
+        return (
+            self._reader_version >= 3
+            and self._delimiter == "\t"
+            and any("\t" in cell for index, cell in enumerate(cells) if index not in used_indexes)
+        )
 
     def _has_columns_in_text(self, lines: list[bytes], cells: list[str]) -> bool:
         """Return whether a CSV text may consist of unquoted rows, including their ignored columns."""
