@@ -7,7 +7,7 @@
 | Test | Cause | Fix |
 | --- | --- | --- |
 | `test_listener.py` | The forked server closed its inherited descriptors. Finalizers of inherited objects then close numbers that the server has reused. | The server is spawned. |
-| `test_revenue_field_accepts_grouping_and_follows_the_history` | A panel loaded between `mousedown` and `mouseup`, which then reached a table cell. | `click_element` checks that the element can be clicked, and activates it in one event. |
+| `test_revenue_field_accepts_grouping_and_follows_the_history` | A panel loaded between `mousedown` and `mouseup`, which then reached a table cell. | `click_element` repeats a click that missed its element. |
 | `test_resumed_leader_cannot_commit_on_the_unchanged_head` | Its run ended at version 33, where the loss rose from 1.19 to 1.45, above the initial 1.38. | Every scenario trains past version 120. |
 | `test_edit_during_a_pause_takes_effect_and_refuses_a_concurrent_edit` | It expected the old profile to be impossible before the edit's `effective_step`, which is only an upper bound. | It forges an entry from that step on. |
 

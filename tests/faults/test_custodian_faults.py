@@ -1,16 +1,28 @@
 """Protected members train through faults of the custodian, and of the processes that hold their shares."""
 
+import numpy as np
+
+from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.testing.workload.spec import Cohort, Fault, RuleMix
+from guildhall.testing.checks.evidence import Evidence
+from guildhall.testing.recording.run_directory import RunDirectory
+from guildhall.testing.workload.spec import Cohort, Fault, RuleMix, Stragglers
 from tests.support.scenarios import (
     continue_through_faults,
     create_test_workload,
+    read_step,
     run_verified_scenario,
     wait_for_recovery,
 )
 
-# The minimum group is 8 protected members with 128 samples each. The rest of the quota covers a discount.
+# The minimum group is 8 protected members with this many samples each.
+MIN_QUOTA = 128
+# The rest covers a discount.
 QUOTA = 160
+PROTECTED_COUNT = 10
+UNPROTECTED = Cohort(name="unprotected", member_count=2, nodes_per_member=2)
+# The reference workload's limit, for the median of the last 10 of this many steps with protected updates.
+MAX_LOSS, PROTECTED_STEP_COUNT = 0.3, 70
 PAUSE = Fault(kind="pause", role="custodian")
 
 
@@ -19,6 +31,14 @@ async def continue_on_standby_and_through_faults(driver):
         await driver.wait_for_new_steps(10)
         await wait_for_recovery(driver)
     await continue_through_faults(driver, driver.workload.faults[1:])
+
+
+async def wait_for_protected_steps(driver):
+    """The number of steps that the faults leave to the protected members depends on the machine's speed."""
+    end_step = (await driver.get_status()).model_version
+    steps = [await read_step(driver, number) for number in range(end_step)]
+    count = sum(step.entries[-1].status == "applied" for step in steps)
+    await driver.wait_for_new_steps(max(1, PROTECTED_STEP_COUNT - count))
 
 
 def test_training_continues_through_faults_with_protected_members(tmp_path):
@@ -31,11 +51,71 @@ def test_training_continues_through_faults_with_protected_members(tmp_path):
         Fault(kind="pause", role="orchestrator"),
         policy=TrainingPolicy(target_batch_size=12 * QUOTA, min_quota=QUOTA, max_quota=QUOTA),
         cohorts=(
-            Cohort(name="unprotected", member_count=2, nodes_per_member=2),
-            Cohort(name="protected", member_count=10, nodes_per_member=2, is_protected=True),
+            UNPROTECTED,
+            Cohort(name="protected", member_count=PROTECTED_COUNT, nodes_per_member=2, is_protected=True),
         ),
         # Every update passes these rules, so that only a fault makes the group too small.
         rules=RuleMix(member_fraction=0.5, probe_sample_count=16, skill_gain_limit=1),
         recomputed_step_count=2,
     )
-    run_verified_scenario(tmp_path, workload, continue_on_standby_and_through_faults)
+
+    async def continue_and_train(driver):
+        await continue_on_standby_and_through_faults(driver)
+        await wait_for_protected_steps(driver)
+
+    run_verified_scenario(tmp_path, workload, continue_and_train)
+    ledger = Evidence.load(RunDirectory(tmp_path)).ledger
+    steps = np.flatnonzero((ledger.is_applied & ledger.entries["is_protected"]).any(axis=1))
+    assert np.median(np.take(ledger.validation_losses, steps[:PROTECTED_STEP_COUNT][-10:])) < MAX_LOSS
+
+
+def count_group_members(entries, is_included):
+    """Return, by step, the number of undiscounted members whose noise equals that of the included ones."""
+    sample_counts = MIN_QUOTA * (1000 - entries["discount"].astype(int)) ** 2 // 1000**2
+    return (sample_counts * is_included).sum(axis=1) / MIN_QUOTA
+
+
+def excuse_groups_below_the_minimum(ledger):
+    entries = ledger.entries[:, :PROTECTED_COUNT]
+    is_withheld = entries["reason"] == Reason.SMALL_GROUP
+    member_counts = count_group_members(entries, is_withheld | (entries["status"] == Status.APPLIED))
+    entries["status"][is_withheld & (member_counts < 8)[:, np.newaxis]] = Status.VETOED
+
+
+def test_vetoes_and_faults_withhold_only_groups_below_the_minimum(tmp_path):
+    """No member has a spare node or sample, and three can veto, so the group is often 7 or 8 members."""
+    # The sizes are equal, because a small member would be discounted in every step.
+    protected = Cohort(
+        name="protected",
+        member_count=PROTECTED_COUNT,
+        nodes_per_member=1,
+        min_node_gigabytes=200,
+        is_protected=True,
+    )
+    workload = create_test_workload(
+        PAUSE,
+        Fault(kind="kill", role="custodian", count="all"),
+        Fault(kind="kill", role="worker"),
+        policy=TrainingPolicy(target_batch_size=12 * MIN_QUOTA, min_quota=MIN_QUOTA, max_quota=MIN_QUOTA),
+        cohorts=(protected, UNPROTECTED),
+        # Every node is then healthy, so that any other skip outside a fault is a shortfall.
+        stragglers=Stragglers(absent_fraction=0, delayed_fraction=0),
+        rules=RuleMix(member_fraction=0.25, probe_sample_count=16),
+        # Most steps withhold most data, so a single loss can be twice the median, whose limit applies.
+        max_loss_at_step_120=2,
+        recomputed_step_count=2,
+    )
+    # Local agents have a low priority, so on busy cores these large visits can miss the default deadline.
+    workload.service.overrides["worker"] = {"min_deadline_seconds": 5.0}
+    run_verified_scenario(
+        tmp_path,
+        workload,
+        continue_on_standby_and_through_faults,
+        excuse_skips=excuse_groups_below_the_minimum,
+    )
+    entries = Evidence.load(RunDirectory(tmp_path)).ledger.entries[:, :PROTECTED_COUNT]
+    member_counts = count_group_members(entries, entries["status"] == Status.APPLIED)
+    has_veto = (entries["status"] == Status.VETOED).any(axis=1)
+    assert member_counts[member_counts > 0].min() == 8
+    assert (has_veto & (member_counts > 0)).any()
+    assert (has_veto & (entries["reason"] == Reason.SMALL_GROUP).any(axis=1)).any()
