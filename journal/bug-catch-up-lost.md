@@ -25,3 +25,5 @@ without a reconnection is not tried again, because periodic tries would be paid 
 **Later finds** of the independent privacy tester (a model). Connected members that had never had a minimum group counted as an outage, so one member's return waited for them,
 and all new data waited with it. They are no longer awaited, unless the standings show that they once trained. A reconnection was also forgotten after one step,
 even if the member was not due in it. `test_connected_members_that_never_had_a_group_block_no_return_or_change` and `tests/orchestrator/test_reconnections.py` show both. A reconnection can now cause as many steps as its member needs to become due.
+An independent review (by a model) showed that such a member still blocked a return while it was offline, and that their permanent outage timed out the wait for nine tenths.
+Members that never trained now delay only the return of their like, and only the timeout of a member that has trained ends that wait.

@@ -322,3 +322,25 @@ def test_connected_members_that_never_had_a_group_block_no_return_or_change(run,
     assert train_steps(run) >= 200
     run.append_changes(events.NodeDataChanged(MEMBER_ID, "extra", 101, "appended"))
     assert train_steps(run) >= 200
+
+
+@pytest.mark.parametrize("reason", [Reason.ABSENT, Reason.NO_CUSTODIAN])
+def test_return_awaits_no_offline_member_that_never_trained(run, reason):
+    set_reasons(run, reason, 5)
+    train_steps(run, 50)
+    set_reasons(run, reason, 6)
+    train_steps(run)
+    set_reasons(run, reason, 5)
+    assert train_steps(run) >= 200
+
+
+def test_members_that_never_had_a_group_do_not_time_out_the_wait_for_nine_tenths(run):
+    set_reasons(run, Reason.SMALL_GROUP, 5)
+    run.lacks_group, run.is_ready = ~run.is_ready, run.is_ready | True
+    train_steps(run)
+    end_months(run, 2)
+    run.is_ready[4] = False
+    run.append_changes(events.NodeDataChanged(MEMBER_ID, "extra", 101, "appended"))
+    assert train_steps(run) == 0
+    run.is_ready[4] = True
+    assert train_steps(run) >= 200

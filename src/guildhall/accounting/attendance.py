@@ -1,6 +1,6 @@
 """Which members miss steps against their will. A plateau without them says nothing of their data. No I/O."""
 
-from collections.abc import Container, Iterable
+from collections.abc import Collection, Container, Iterable
 
 import numpy as np
 from msgspec import Struct
@@ -79,11 +79,19 @@ class Attendance(Struct, frozen=True):
         absences = self.absences if absences == self.absences else absences
         return Attendance(absences, minority_step_count, outage_step)
 
-    def has_outage_timed_out(self, months: Iterable[Month]) -> bool:
-        """The calendar measures the outage, because it follows a majority of the replicas' clocks."""
-        if (outage_step := self.outage_step) is None:
-            return False
-        return sum(month.start_step > outage_step for month in months) >= OUTAGE_TIMEOUT_MONTH_COUNT
+    def list_timed_out_members(self, months: Collection[Month]) -> set[int]:
+        """Return the indexes of the members that have missed the current outage for its whole timeout.
+
+        The calendar measures the outage, because it follows a majority of the replicas' clocks.
+        """
+        if self.outage_step is None or len(months) < OUTAGE_TIMEOUT_MONTH_COUNT:
+            return set()
+        start_step = sorted(month.start_step for month in months)[-OUTAGE_TIMEOUT_MONTH_COUNT]
+        return {
+            index
+            for index, absence in self.absences.items()
+            if max(self.outage_step, absence.first_step) < start_step
+        }
 
     def list_outage_members(self) -> set[int]:
         """Return the indexes of the members that miss the outage, but had no long absence before it."""

@@ -4,7 +4,7 @@ Replicas and the leader derive it from committed records alone, so a failover or
 """
 
 import math
-from collections.abc import Container, Iterable
+from collections.abc import Collection, Container
 from fractions import Fraction
 
 import numpy as np
@@ -165,7 +165,7 @@ def describe_convergence(
     is_ready: NDArray[np.bool_],
     can_contribute: NDArray[np.bool_],
     reconnected_indexes: Container[int],
-    months: Iterable[Month],
+    months: Collection[Month],
     standings: FlatRows,
 ) -> str | None:
     """Return why no step should begin, or None. control includes the pending events.
@@ -184,25 +184,29 @@ def describe_convergence(
         set(np.flatnonzero(is_ready).tolist()),
         set(progress.active_member_indexes),
     )
-    has_timed_out = attendance.has_outage_timed_out(months)
-    outage_indexes = set() if has_timed_out else attendance.list_outage_members()
+    trained_indexes, timed_out_indexes = (
+        list_trained_members(standings),
+        attendance.list_timed_out_members(months),
+    )
+    outage_indexes = set() if timed_out_indexes else attendance.list_outage_members()
     contributor_indexes = set(np.flatnonzero(can_contribute).tolist())
     groupless_indexes = (ready_indexes & outage_indexes) - contributor_indexes
     ready_indexes -= groupless_indexes
-    # A connected member that has never trained has lost no group, and may never get one.
-    outage_indexes -= groupless_indexes - list_trained_members(standings)
-    # A member that has missed every step of the ledger delays no other member's change.
-    quorum_indexes = {index for index in outage_indexes if attendance.absences[index].first_step}
+    returning_indexes = attendance.list_awaited_members(version, reconnected_indexes) & contributor_indexes
+    # A member that has never trained may never do so. It delays only the return of other such members,
+    # and not if it is connected without a group.
+    has_untrained_return = not returning_indexes <= trained_indexes
+    outage_indexes -= (groupless_indexes if has_untrained_return else outage_indexes) - trained_indexes
     pending_count = control.sequence - progress.control_sequence
-    if attendance.list_awaited_members(version, reconnected_indexes) & contributor_indexes:
+    if returning_indexes:
         # Otherwise each member that returns would add steps that most members miss.
         active_indexes |= outage_indexes
     elif progress.has_converged(control) and pending_count < MAX_PENDING_EVENTS_IN_PAUSE:
         return f"{cause}; training resumes when data or a task is added, or with `guildhall training resume`"
     eligible_indexes = _list_eligible_members(control, outage_indexes)
-    quorum_indexes = (quorum_indexes | active_indexes | ready_indexes) & eligible_indexes
+    quorum_indexes = (outage_indexes | active_indexes | ready_indexes) & eligible_indexes
     missing_count = len(quorum_indexes) // 2 + bool(quorum_indexes) - len(quorum_indexes & ready_indexes)
-    if has_converged and not has_timed_out:
+    if has_converged and timed_out_indexes.isdisjoint(trained_indexes):
         active_indexes &= eligible_indexes
         min_count = math.ceil(MIN_CONNECTED_SHARE * len(active_indexes))
         missing_count = max(missing_count, min_count - len(active_indexes & ready_indexes))
