@@ -60,6 +60,26 @@ MiniLM, visits of 2 samples and runs with vetoes were not decoded.
 
 **Pay.** In one cluster run of `workloads/half-protected.toml`, settling 2,000 steps gave the protected members 99.4 ± 0.8% of the others' amount and 99.0 ± 1.4% of their net score. Steps 1,000 to 2,000 as a second month gave 98.7 ± 1.1%.
 Nobody was discounted, and the audit passed.
+Two runs with 10 members of each kind gave the protected ones 101 and 102% in steps 0 to 250. In steps 250 to 1,000, when the model had nearly converged, they received 96 ± 5 and 94 ± 7%, and those with `operator` 97 and 93%.
+Those errors are too large to confirm the target of 3% for such a month.
+
+## A late newcomer
+
+**This case is open.** The independent privacy tester (a model) let a member with `operator` and 8,192 new rows join a minimum group at step 1,216. The detector listed 8.1 and 6.5% of its unique tokens, and about 2% of absent ones.
+The founders' rows are memorized by then, so the newcomer is the whole sum. It stays at the norm limit, which does not decay, and the noise is as large as the sum instead of twice as large.
+
+These attempts ran without a cluster, with two seeds each. The newcomer took part in 512 steps.
+
+| Change | Tokens listed, % | Fall of the loss | Why it was not kept |
+| --- | --- | --- | --- |
+| None | 6.6, 5.2 | 0.54, 0.57 | |
+| Limit each update to half of a minimum group's noise | 3.5, 4.8 | 0.41, 0.43 | A consenting member would score a third more with the same rows. |
+| Limit it to a third | 2.9, 2.7 | 0.29, 0.30 | The same, by more |
+| `second_moment_rate` of 0.2 | 3.5, 5.0 | 0.67, 0.71, from a higher loss | The newcomer stayed at the limit, with the same noise. |
+| A noise level of 0.95 | 4.4, 3.8 | 0.45, 0.47 | The cluster had listed more than this simulation, so the margin is too small. |
+| A noise level of 0.97 | 3.3, 3.6 | 0.40, 0.42 | In one cluster run, protected members then earned 90 ± 8% of the consenting ones' pay in steps 250 to 1,000, against 96 ± 5% at 0.9. That does not exclude a loss of pay. |
+
+Two cluster runs of the newcomer at 0.97 were starved of CPU time, and gave no usable figure. `tests/known_issues/test_disclosure.py` shows the cause.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-"""Groups that the schedule of expensive profiles splits. See journal/bug-long-profile-intervals.md."""
+"""Members that miss their minimum group because of other members. See docs/privacy.md."""
 
 import pytest
 
@@ -19,3 +19,9 @@ def test_group_with_a_profile_interval_above_256_is_visited_together():
     disclosures = ["members"] * 252 + ["protected"] * 9
     membership = create_membership(disclosures, events.PolicyChanged(policy), *profiles)
     assert SESSION_KEY in [plan.session_key for plan in build_plans(membership, range(0, 1024, 256))]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the others alone are below the minimum")
+def test_loss_of_the_custodian_skips_only_protected_members():
+    membership = create_membership(["protected"] * 32 + ["operator"] * 8, session_keys=())
+    assert membership.can_contribute[32:].all()

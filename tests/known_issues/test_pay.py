@@ -23,6 +23,7 @@ from guildhall.models.factory import build_model
 from guildhall.protection.projections import NORM_TOLERANCE_FACTOR, Projector, estimate_norm
 from guildhall.protection.shares import SEED_BYTES
 from guildhall.testing.checks.reference_weights import MemberMonth
+from tests.accounting.test_discounts import History
 from tests.accounting.test_valuation import LEARNING_MONTH, create_month, settle_months
 from tests.learning import test_passes as passes
 from tests.learning.test_inspection import read_rows
@@ -124,3 +125,9 @@ def test_nine_of_ten_protected_scores_are_within_a_tenth_of_the_direct_score():
         )
         errors.append(abs(score / direct_score - 1))
     assert np.quantile(errors, 0.9) <= 0.1
+
+
+def test_updates_of_a_protected_newcomer_are_not_shrunk_for_its_new_rows():
+    history = History(is_protected=1)
+    history.add_steps(20, update_norm=0.2)
+    assert history.plan_discounts()[0] == 0
