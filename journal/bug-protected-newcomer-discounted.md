@@ -16,7 +16,17 @@ The settlement also counted the month that it had missed, which alone leaves it 
 **Rejected.** Without any norm discount, one protected node could dominate the model's change. A discount that depends on the score would make the next step wait for the scores.
 
 **What remains.** The model learns such a newcomer's rows slowly, and its shrunken update counts for less in the minimum group.
-A protected member's wrong labels also have large norms, and now cost it only their lower scores.
+
+**The fix overpays a protected member's random labels,** which also have large norms. An independent review (by a model) measured these values per sample in five months of one run, in percent of the median:
+
+| Member | Without the fix | With it |
+| --- | --- | --- |
+| Protected, random labels | 7, 0, 0, 7, 16 | 7, 0, 0, 22, 95 |
+| Protected newcomer in month 3 | 34, 46, 61 | 66, 98, 104 |
+| Consenting newcomer | 69, 99, 98 | 80, 102, 104 |
+
+Computing the rate per discounted sample would not help in the last month, in which the random labels' shrunken updates had positive scores. Neither norms nor scores separate the two members.
+We kept the fix, because the operator can discount useless data in a settlement, but cannot raise an honest member's pay. `tests/known_issues/test_pay.py` shows both remainders.
 
 **Test.** `tests/testing/simulator/test_norm_discount.py`.
 

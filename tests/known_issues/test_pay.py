@@ -4,7 +4,9 @@ import numpy as np
 import pytest
 
 from experiments.step_recovery import Training
+from guildhall.accounting.discounts import compute_discounts, compute_norm_discounts
 from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.pay_rules import PayRules
 from guildhall.data.synthetic import create_validation_set
 from guildhall.formats.wire.custodian_messages import Basis
 from guildhall.learning.curvature import (
@@ -23,7 +25,7 @@ from guildhall.models.factory import build_model
 from guildhall.protection.projections import NORM_TOLERANCE_FACTOR, Projector, estimate_norm
 from guildhall.protection.shares import SEED_BYTES
 from guildhall.testing.checks.reference_weights import MemberMonth
-from tests.accounting.test_discounts import History
+from tests.accounting.test_discounts import ALLOCATION, History
 from tests.accounting.test_valuation import LEARNING_MONTH, create_month, settle_months
 from tests.learning import test_passes as passes
 from tests.learning.test_inspection import read_rows
@@ -131,3 +133,11 @@ def test_updates_of_a_protected_newcomer_are_not_shrunk_for_its_new_rows():
     history = History(is_protected=1)
     history.add_steps(20, update_norm=0.2)
     assert history.plan_discounts()[0] == 0
+
+
+def test_random_labels_of_a_protected_member_lower_its_paid_samples():
+    # Its entries have no evidence on labels. Random labels had about ten times the median norm.
+    history = History(is_protected=1, compared_count=0, agreement_count=0, expected_agreement=0)
+    history.add_steps(100, update_norm=0.1)
+    inputs = PayRules(), ALLOCATION, history.standings[-1]
+    assert (compute_discounts(*inputs) - compute_norm_discounts(*inputs))[0] > REPEAT_DISCOUNT
