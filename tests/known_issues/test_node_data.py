@@ -27,3 +27,9 @@ def test_file_that_ends_within_an_ignored_cell_supplies_none_of_its_lines(tmp_pa
     monkeypatch.setattr("guildhall.data.index.file_scan.NEW_FILE_IDLE_SECONDS", 0)
     (path := tmp_path / "rows.csv").write_text(content)
     assert open_files(path, spec=MASKED_SPEC).sample_count == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the same bytes are a file without quoting")
+def test_quoted_text_in_a_tsv_file_with_one_column_is_one_sample(tmp_path):
+    (path := tmp_path / "rows.tsv").write_text('text\n"first line\nsecond line"\n')
+    assert open_files(path, spec=MASKED_SPEC).sample_count <= 1
