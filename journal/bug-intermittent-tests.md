@@ -28,3 +28,6 @@ Its loss exceeded the initial one as late as version 77, so it could easily have
 - `run_recording_worker` returned before its server listened.
 - Any eager pass could consume the trigger of `test_failed_compilation.py`, and a worker that started late could clear the host's failure flag.
 - `test_ledger_restarts_after_etcd_has_purged_the_first_segment` assumed that the last entry is never that of a snapshot.
+
+**A partition without an effect.** A partition test failed once because its agent had been sent no byte. The first steps took 3 s each on a busy machine, and none of those during the fault chose that node.
+The scenario now waits until each partition has held a byte, and only then counts its three steps. No limit changed.

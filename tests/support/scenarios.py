@@ -1,6 +1,7 @@
 """Fault scenarios on small real clusters, under training, profile edits, reads and month closes."""
 
 import asyncio
+import operator
 import statistics
 
 from guildhall.accounting.manifest import TrainingPolicy
@@ -89,6 +90,8 @@ async def continue_through_faults(driver, faults=None):
     for fault in faults or driver.workload.faults:
         async with driver.injector.inject_fault(fault):
             await asyncio.gather(asyncio.sleep(MIN_FAULT_SECONDS), driver.traffic.close_month(REVENUE_CENTS))
+            # An agent that no step visits receives only a heartbeat every 10 s.
+            await poll_until(driver.injector.count_unused_partitions, operator.not_, "a partition's effect")
             await driver.wait_for_new_steps(3)
         await wait_for_recovery(driver)
 

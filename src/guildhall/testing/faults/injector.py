@@ -53,6 +53,9 @@ class FaultInjector:
         # A name appears once for each active fault that targets it.
         self._faulty_names: list[str] = []
 
+    async def count_unused_partitions(self) -> int:
+        return await self._network.count_unused_partitions()
+
     async def run_scheduled_fault(self, fault: Fault, start_time: float) -> None:
         await sleep_until(start_time + fault.at_seconds)
         async with self.inject_fault(fault):

@@ -131,6 +131,10 @@ class ProxyNetwork:
                 copy_stream(client_reader, server_writer), copy_stream(server_reader, client_writer)
             )
 
+    async def count_unused_partitions(self) -> int:
+        """Return how many active partitions have held no byte yet."""
+        return sum(not partition.held_byte_count for partition in self._partitions)
+
     async def _wait_for_route(self, link: Link, is_from_client: bool, byte_count: int) -> None:
         for partition in list(self._partitions):
             if await partition.is_blocked(link, is_from_client):
