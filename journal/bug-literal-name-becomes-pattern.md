@@ -13,6 +13,9 @@ An independent reviewer (a model) showed that this dropped the files of a workin
 In a path with a wildcard, a range now keeps its meaning. Other sets stay literal there, or a removed `Exports [2026]` would again select `Exports 2`.
 An index is archived before its reset if a file that it loses still exists.
 
+**What remains.** A removed name that is itself a valid pattern, such as the directory in `customers [1-3]/*.jsonl`, selects the files that match it. The configuration cannot say which was meant.
+`tests/known_issues/test_node_data.py` shows that.
+
 **Tests.** `test_removed_file_with_square_brackets_is_not_replaced_by_an_unlisted_one`, `test_unlisted_file_keeps_the_row_order`, and the tests of patterns in `tests/data/test_file_dataset.py`.
 
 **Cost.** A pattern such as `2027-0[1-6].csv` or `202[67]/*.csv`, which the manual never described, needs a `*` in the same name. Until then the agent reports that it matches no file.

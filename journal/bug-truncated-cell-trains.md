@@ -16,3 +16,6 @@ Random stalls showed a TSV line that ended after a quoted note with a tab, and w
 **Test.** `test_new_file_that_ends_within_a_quoted_cell_is_indexed_up_to_that_record`.
 
 **Cost.** If such a quote really is a stray one and the last in its file, and a row after it has no label, all rows after it are left out until it is corrected.
+
+**A second review** (by a model) found three more files whose ignored cell trained: a stall in a text after a note with tabs, a stall after a cell that ends in a backslash, and a plain TSV row with a quotation mark in two ignored columns.
+The first two now wait, and the third is refused as ambiguous. So is a quoted TSV record of which only one line has a valid label. `tests/data/test_multiline_records.py` shows all four.

@@ -111,6 +111,7 @@ def test_lines_of_an_unfinished_csv_cell_do_not_train_as_rows(tmp_path):
         ("text,note", 'first,\nsecond,"secret\n', 'secret\nsecret"\n'),
         ("text,note", 'first,\nsecond,"secret', '\nsecret\nsecret"\n'),
         ("id,text,note", '1,first,\n2,"second\n', 'end",secret\n'),
+        ("note,text", ',first\n"secret,secret\nsecret,secret\nend","second\n', 'end"\n'),
         ("id,text,note", '1,first,\n2,"second\nline\n', 'end",secret\n'),
     ],
 )
@@ -175,3 +176,24 @@ def test_stray_quotes_do_not_join_ignored_csv_columns_into_a_text(tmp_path, deli
     *errors, document = stream_documents(directory / "a.csv", MASKED_SPEC)
     assert ["a double quote joins 4 lines" in str(error) for error in errors] == [True] * 4
     assert document.text == "last"
+
+
+def test_note_that_stalls_after_a_cell_with_a_final_backslash_does_not_train(tmp_path, monkeypatch):
+    monkeypatch.setattr(file_scan, "NEW_FILE_IDLE_SECONDS", 0)
+    (path := tmp_path / "rows.csv").write_text('text,note\nfirst,\nsecond,"see, C:\\"\nthird,"secret')
+    open_files(path, spec=MASKED_SPEC)
+    append_bytes(path, b'\nsecret\nsecret"\n')
+    monkeypatch.setattr(file_scan, "GROWING_FILE_IDLE_SECONDS", 0)
+    assert open_files(path, spec=MASKED_SPEC).sample_count == 3
+
+
+def test_quotes_in_two_ignored_tsv_columns_do_not_shift_a_note_into_the_text(tmp_path):
+    (path := tmp_path / "rows.tsv").write_text('date\tclerk\ttext\tnote\n"\t"\tpublic\tsecret\n')
+    (error,) = stream_documents(path, MASKED_SPEC)
+    assert "a double quote joins" in str(error)
+
+
+def test_last_line_of_a_quoted_tsv_note_is_no_row_although_the_label_follows_it(tmp_path):
+    rows = [["text", "note", "label", "task"], ["a\tb\tc", "secret\nsecret\tsecret", "1", "stars"]]
+    results = list(stream_documents(write_rows(tmp_path / "rows.tsv", rows), MASKED_SPEC))
+    assert results and all("a double quote joins" in str(each) for each in results)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.data.test_file_dataset import append_bytes, open_files
+from tests.data.test_file_dataset import EXAMPLES, append_bytes, open_files, write_examples
 from tests.support.masked_tokens import MASKED_SPEC
 
 
@@ -33,3 +33,10 @@ def test_file_that_ends_within_an_ignored_cell_supplies_none_of_its_lines(tmp_pa
 def test_quoted_text_in_a_tsv_file_with_one_column_is_one_sample(tmp_path):
     (path := tmp_path / "rows.tsv").write_text('text\n"first line\nsecond line"\n')
     assert open_files(path, spec=MASKED_SPEC).sample_count <= 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the name is also a valid pattern")
+def test_removed_directory_with_a_range_in_its_name_selects_no_other(tmp_path):
+    write_examples(tmp_path / "customers 1" / "rows.jsonl", EXAMPLES[:1])
+    listed_path = write_examples(tmp_path / "listed.jsonl", EXAMPLES[1:2])
+    assert open_files(listed_path, tmp_path / "customers [1-3]" / "*.jsonl").sample_count == 1

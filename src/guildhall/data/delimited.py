@@ -113,18 +113,25 @@ class DelimitedParser:
         )
 
     def may_hide_ignored_cell(self, data: bytes) -> bool:
-        """Return whether the unterminated data ends within a quoted cell, before an ignored cell does.
+        """Return whether the unterminated data ends within a quoted cell that can expose an ignored one.
 
         If its lines were indexed as rows, they or the rest of the record could put that cell into a text.
         """
-        lines = data.splitlines()
-        if any(each.match(data) for each in _compile_strict_patterns(self._delimiter)):
-            return False
-        if find_last_record_end(b"".join(line + b"\n" for line in lines), self._delimiter):
+        # Complete records precede the open cell if one of their cells ends in a backslash.
+        start, patterns = 0, _compile_strict_patterns(self._delimiter)
+        while start < len(data) and (
+            match := patterns[0].match(data, start) or patterns[1].match(data, start)
+        ):
+            start = match.end()
+        lines = data[start:].splitlines()
+        if not lines or find_last_record_end(b"".join(line + b"\n" for line in lines), self._delimiter):
             return False
         cells = _split_quoted_cells(decode_line(b"\n".join(lines)) + ' "', self._delimiter)
         used_indexes = {index for _, index in self._columns}
-        return not used_indexes.issuperset(range(len(cells) - 1 if cells else 0, self._column_count))
+        ignored_cells = (cell for index, cell in enumerate(cells or ()) if index not in used_indexes)
+        return any(
+            self._delimiter in cell or "\n" in cell for cell in ignored_cells
+        ) or not used_indexes.issuperset(range(len(cells) - 1 if cells else 0, self._column_count))
 
     def _is_header(self, cells: list[str]) -> bool:
         return len(cells) == len(self._header) and all(
@@ -134,12 +141,12 @@ class DelimitedParser:
     def _split_record(self, lines: list[bytes]) -> Sequence[list[str] | str]:
         """Return the cells of each row in record, or the reason why each cannot be parsed."""
         cells = _split_quoted_cells(decode_line(b"\n".join(lines)), self._delimiter, self._reader_version)
-        if (
-            cells is not None
-            and len(lines) <= 1
-            and (len(cells) >= self._column_count or self._has_ignored_tab(cells))
-        ):
-            return [cells]
+        if cells is not None and len(lines) <= 1:
+            if len(cells) >= self._column_count:
+                return [cells]
+            if self._has_ignored_tab(cells):
+                cause = f"a double quote joins fields that may be separate; {_QUOTING_ADVICE}"
+                return [self._check_cells(cells) or cause]
         literal_rows = [decode_line(line).split(self._delimiter) for line in lines]
         is_ambiguous = joins_examples = self.joins_examples(lines, requires_label=self._reader_version >= 3)
         if self._delimiter == "\t":
@@ -187,8 +194,8 @@ class DelimitedParser:
         is_aligned = all(line.count(b"\t") == len(cells) - 1 for line in lines if line)
         if is_aligned and split_indexes <= used_indexes:
             return False
-        # Otherwise, only a valid label shows that a line is a row and not part of an ignored cell.
-        return any(self._is_unlabelled_example(line) for line in lines)
+        # Otherwise, only valid labels show that the lines are rows and not part of an ignored cell.
+        return not self.joins_examples(lines) or any(self._is_unlabelled_example(line) for line in lines)
 
     def _is_unlabelled_example(self, line: bytes) -> bool:
         cells = decode_line(line).split(self._delimiter)
