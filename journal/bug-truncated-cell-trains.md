@@ -19,3 +19,4 @@ Random stalls showed a TSV line that ended after a quoted note with a tab, and w
 
 **A second review** (by a model) found three more files whose ignored cell trained: a stall in a text after a note with tabs, a stall after a cell that ends in a backslash, and a plain TSV row with a quotation mark in two ignored columns.
 The first two now wait, and the third is refused as ambiguous. So is a quoted TSV record of which only one line has a valid label. `tests/data/test_multiline_records.py` shows all four.
+The first version of that fix withheld the last rows of some complete Spark files, because it mixed the two conventions for quotes.

@@ -6,6 +6,7 @@
 | --- | --- | --- | --- |
 | Reference | a8df6d7 | 6.45, 6.57, 6.12 | 6.30, 7.20, 7.18 |
 | Reference | 7c46d32 | 6.67, 7.42, 6.77 | 6.77, 6.70, 6.77 |
+| Reference | 7ae5200 | 6.23, 7.35, 7.15 | 6.50, 7.20, 6.73 |
 | Half protected | 7c46d32 | 2.17, 2.30, 2.23 | 1.53, 1.60, 1.65 |
 
 The reference workload has no measurable cost. **With half of 400 members protected, the rate is 28% lower**, probably because the custodian expands each update's noise.

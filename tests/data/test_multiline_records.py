@@ -197,3 +197,9 @@ def test_last_line_of_a_quoted_tsv_note_is_no_row_although_the_label_follows_it(
     rows = [["text", "note", "label", "task"], ["a\tb\tc", "secret\nsecret\tsecret", "1", "stars"]]
     results = list(stream_documents(write_rows(tmp_path / "rows.tsv", rows), MASKED_SPEC))
     assert results and all("a double quote joins" in str(each) for each in results)
+
+
+def test_complete_spark_note_that_ends_in_a_quote_and_a_line_break_is_indexed(tmp_path, monkeypatch):
+    monkeypatch.setattr(file_scan, "NEW_FILE_IDLE_SECONDS", 0)
+    (path := tmp_path / "rows.csv").write_text('text,note\nfirst,\nsecond,"secret\\"\n"\n')
+    assert open_files(path, spec=MASKED_SPEC).sample_count == 2

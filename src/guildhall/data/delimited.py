@@ -118,11 +118,8 @@ class DelimitedParser:
         If its lines were indexed as rows, they or the rest of the record could put that cell into a text.
         """
         # Complete records precede the open cell if one of their cells ends in a backslash.
-        start, patterns = 0, _compile_strict_patterns(self._delimiter)
-        while start < len(data) and (
-            match := patterns[0].match(data, start) or patterns[1].match(data, start)
-        ):
-            start = match.end()
+        patterns = _compile_strict_patterns(self._delimiter)
+        start = max(sum(map(len, _match_records(pattern, data, 0))) for pattern in patterns)
         lines = data[start:].splitlines()
         if not lines or find_last_record_end(b"".join(line + b"\n" for line in lines), self._delimiter):
             return False

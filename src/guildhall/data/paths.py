@@ -44,7 +44,8 @@ def list_data_files(paths: Sequence[Path]) -> FileListing:
         if len(listing.files) == file_count:
             cause = f"has no {', '.join(FORMATS)} file" if matches else "does not exist and matches no file"
             if not matches and "[" in str(path):
-                cause += "; square brackets are a pattern only in a name that also has * or ?"
+                cause += "; square brackets are a pattern only in a name that also has * or ?, "
+                cause += "or as a range in a path that has one"
             listing.problems.append(f"{path}: {cause}")
     finder = TableFinder()
     table_problems = {file: finder.find_problem(file) for file in listing.files}
