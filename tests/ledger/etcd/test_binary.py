@@ -1,10 +1,12 @@
+import asyncio
 import multiprocessing
 from concurrent.futures import ProcessPoolExecutor
 
 import pytest
 
-from guildhall.errors import InvalidInputError, NotFoundError
+from guildhall.errors import IntegrityError, InvalidInputError, NotFoundError, UnavailableError
 from guildhall.ledger.etcd.binary import find_etcd_binary
+from guildhall.ledger.etcd.verification import verify_database
 
 
 def write_script(path, commands):
@@ -63,3 +65,21 @@ def test_failed_download_gives_the_cause_and_the_install_command(path_directory)
     write_script(path_directory / "apt-get", "echo 'no network' >&2; exit 100")
     with pytest.raises(NotFoundError, match=r"no network.*sudo apt-get install etcd-server"):
         find_etcd_binary(None)
+
+
+@pytest.mark.parametrize(
+    ("output", "error_type", "expected_message"),
+    [
+        # The output of etcd 3.4.23 for a database of etcd 3.5.16.
+        (
+            "invalid downgrade; server version is lower than determined cluster version",
+            UnavailableError,
+            "a later etcd release .* set etcd_binary",
+        ),
+        ("failed to open database", IntegrityError, "cannot be loaded"),
+    ],
+)
+def test_database_of_a_later_etcd_is_not_corrupt(tmp_path, output, error_type, expected_message):
+    binary = write_script(tmp_path / "etcd", f"echo '{output}' >&2; exit 1")
+    with pytest.raises(error_type, match=expected_message):
+        asyncio.run(verify_database(binary, tmp_path))

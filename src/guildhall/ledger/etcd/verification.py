@@ -21,6 +21,8 @@ POLL_INTERVAL_SECONDS = 0.02
 # etcd requires the form host:port, and uses it as the name of a socket file in its working directory.
 CLIENT_SOCKET_NAME = "client:0"
 PEER_URL = "unix://peer:0"
+# etcd exits with this message if a later release series has used the database.
+DOWNGRADE_MESSAGE = "server version is lower than determined cluster version"
 ISOLATED_OPTIONS = {
     "listen-client-urls": f"unix://{CLIENT_SOCKET_NAME}",
     "advertise-client-urls": f"unix://{CLIENT_SOCKET_NAME}",
@@ -59,6 +61,10 @@ async def verify_database(binary: Path, scratch_directory: Path) -> dict[int, in
     except EtcdExitedError as error:
         if error.exit_status < 0:
             raise
+        if DOWNGRADE_MESSAGE in str(error):
+            raise UnavailableError(
+                f"a later etcd release than {binary} wrote the database: add it to PATH, or set etcd_binary"
+            ) from error
         raise IntegrityError(f"the database cannot be loaded: {error}") from error
     except TimeoutError:
         raise UnavailableError(f"the database check exceeded timeout_seconds={TIMEOUT_SECONDS}") from None
