@@ -23,7 +23,7 @@ class ClusterMonitor:
         # None for a replica that did not answer the last poll.
         self.replica_statuses: dict[str, ReplicaStatus | None] = {}
         self._quorum_size = topology.quorum_size
-        # The head's model_version when a majority of the replicas has not answered for the leader timeout.
+        # The head's model_version when no majority of the replicas has accepted steps for the leader timeout.
         self._stalled_version: int | None = None
         self.is_heartbeat_overdue = False
         self._orchestrators = PresenceTracker(self._leader_timeout_seconds)
@@ -35,7 +35,8 @@ class ClusterMonitor:
             self.replica_statuses = await self._ledger.replicas.get_statuses()
             view = self._ledger.metadata.latest_view
             version = view.head.model_version if view else None
-            if version != last_version or sum(map(bool, self.replica_statuses.values())) >= self._quorum_size:
+            accepting_count = len(self.replica_statuses) - len(self.list_pause_reasons())
+            if version != last_version or accepting_count >= self._quorum_size:
                 last_version, progress_time = version, time.monotonic()
             is_stalled = time.monotonic() - progress_time > self._leader_timeout_seconds
             self._stalled_version = version if is_stalled else None
@@ -63,6 +64,8 @@ class ClusterMonitor:
         """The leader reports no reason while its requests to hung replicas are pending."""
         if view.head.model_version != self._stalled_version:
             return view.leader_status.pause_reason
+        if sum(map(bool, self.replica_statuses.values())) >= self._quorum_size:
+            return view.leader_status.pause_reason or "; ".join(self.list_pause_reasons())
         return "; ".join(["no majority of the replicas answers", *self.list_pause_reasons()])
 
     def list_standbys(self, leader: str | None) -> list[str]:

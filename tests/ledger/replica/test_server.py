@@ -2,6 +2,7 @@ import contextlib
 import errno
 import os
 import shutil
+import threading
 from unittest.mock import Mock
 
 import pytest
@@ -10,6 +11,7 @@ from guildhall.accounting.events import RetentionChanged, SkillRegistered
 from guildhall.accounting.manifest import RetentionPolicy
 from guildhall.errors import ConflictError, ExpiredError, UnavailableError
 from guildhall.ledger.months.treasury import Treasury
+from guildhall.ledger.replica import server
 from guildhall.ledger.replica.capacity import CapacityMonitor
 from guildhall.ledger.replica.sweeper import Sweeper
 from guildhall.ledger.store.layout import STEPS_PER_SEGMENT, get_segment_index
@@ -205,4 +207,34 @@ def test_deleted_versions_stay_expired_after_the_policy_is_lifted(tmp_path):
         with pytest.raises(ExpiredError):
             await replicas.client.get_weights(replicas.head, 7)
 
+    run_with_replicas(tmp_path, run_scenario)
+
+
+@pytest.mark.parametrize("file_kind", ["blob", "records", "asset"])
+def test_status_reports_a_disk_write_until_it_completes(tmp_path, monkeypatch, file_kind):
+    fsync, is_released = os.fsync, threading.Event()
+    marker = {"blob": "weights-", "records": "records", "asset": "assets"}[file_kind]
+
+    def block_fsync(descriptor):
+        path = os.readlink(f"/proc/self/fd/{descriptor}").removeprefix(str(tmp_path))
+        if "ledger-1" in path and marker in path:
+            is_released.wait()
+        fsync(descriptor)
+
+    async def run_scenario(replicas):
+        async def is_stall_reported(is_expected):
+            status = (await replicas.client.get_statuses())["ledger-1"]
+            return status and ("disk write of ledger-1" in (status.pause_reason or "")) == is_expected
+
+        await replicas.commit_steps(2)
+        await replicas.wait_until_identical()
+        monkeypatch.setattr(os, "fsync", block_fsync)
+        try:
+            await (replicas.client.put_asset(b"probe") if file_kind == "asset" else replicas.commit_steps(1))
+            await wait_until_async(lambda: is_stall_reported(True))
+        finally:
+            is_released.set()
+        await wait_until_async(lambda: is_stall_reported(False))
+
+    monkeypatch.setattr(server, "STALLED_WRITE_SECONDS", 0.2)
     run_with_replicas(tmp_path, run_scenario)

@@ -42,6 +42,8 @@ POLL_INTERVAL_SECONDS = 1.0
 SCRUB_INTERVAL_SECONDS = 10.0
 # How long a request waits for a starting replica to verify its history.
 VERIFY_TIMEOUT_SECONDS = 2.0
+# The status reports a disk write that has been in progress for this long.
+STALLED_WRITE_SECONDS = 10.0
 
 MODEL_VERSION = Gauge("guildhall_ledger_model_version", "The latest committed version that the replica holds")
 STORAGE_BYTES = Gauge("guildhall_ledger_storage_bytes", "The size of the step store")
@@ -202,12 +204,21 @@ class ReplicaServer:
             model_version=self._core.committed_version,
             storage_bytes=self._capacity.storage_bytes,
             seconds_until_full=self._capacity.estimate_seconds_until_full(),
-            pause_reason=self._capacity.get_pause_reason(time.monotonic())
+            pause_reason=self._describe_stalled_write()
+            or self._capacity.get_pause_reason(time.monotonic())
             or self._get_etcd_pause_reason()
             or self._rollback_reason
             or self._catch_up_failure,
             clock_time=time.time(),
             pending_repair_count=self._count_pending_repairs(),
+        )
+
+    def _describe_stalled_write(self) -> str | None:
+        if self._store.measure_pending_write_seconds() < STALLED_WRITE_SECONDS:
+            return None
+        return (
+            f"a disk write of {self._config.name} has not completed within {STALLED_WRITE_SECONDS:g} s: "
+            "check or replace that disk"
         )
 
     def _count_pending_repairs(self) -> int:

@@ -6,7 +6,7 @@ import logging
 import os
 import time
 from collections import Counter, deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import BinaryIO, TypeVar
 
@@ -72,14 +72,17 @@ class FileTree:
         self._changed_directories: set[Path] = set()
         # The bytes that each write has added to a directory since measure_size.
         self._additions: deque[tuple[Path, int]] = deque()
+        # The monotonic start time of each write in progress.
+        self._write_start_times: dict[object, float] = {}
 
     def mark_changed(self, directory: Path) -> None:
         self._changed_directories.add(directory)
 
     def replace_file(self, path: Path, data: bytes) -> None:
-        create_directory(path.parent)
-        is_new = not path.exists()
-        write_file_atomically(path, data, PRIVATE_FILE_MODE)
+        with self._track_write():
+            create_directory(path.parent)
+            is_new = not path.exists()
+            write_file_atomically(path, data, PRIVATE_FILE_MODE)
         if is_new:
             self._additions.append((path.parent, len(data)))
         else:
@@ -92,7 +95,7 @@ class FileTree:
         journal. An existing file may have been acknowledged, so it is replaced atomically.
         """
         new_files: dict[Path, io.BufferedWriter] = {}
-        with contextlib.ExitStack() as open_files, contextlib.ExitStack() as rollback:
+        with self._track_write(), contextlib.ExitStack() as open_files, contextlib.ExitStack() as rollback:
             for path, data in contents.items():
                 create_directory(path.parent)
                 try:
@@ -118,7 +121,7 @@ class FileTree:
     def append_to_file(self, path: Path, data: bytes, expected_size: int) -> bool:
         """Durably append data. Returns False, without writing, unless path has expected_size bytes."""
         try:
-            with path.open("r+b") as file:
+            with self._track_write(), path.open("r+b") as file:
                 if file.seek(0, os.SEEK_END) != expected_size:
                     return False
                 if data:
@@ -155,3 +158,16 @@ class FileTree:
                 with contextlib.suppress(OSError):
                     self._directory_sizes[directory] += os.path.getsize(os.path.join(directory, name))
         return sum(self._directory_sizes.values())
+
+    def measure_pending_write_seconds(self) -> float:
+        """Return the age of the oldest write in progress, or 0. Never blocks on the disk."""
+        now = time.monotonic()
+        return now - min(self._write_start_times.copy().values(), default=now)
+
+    @contextlib.contextmanager
+    def _track_write(self) -> Iterator[None]:
+        self._write_start_times[key := object()] = time.monotonic()
+        try:
+            yield
+        finally:
+            del self._write_start_times[key]

@@ -73,6 +73,9 @@ class StepStore:
     def measure_size(self) -> int:
         return self._files.measure_size()
 
+    def measure_pending_write_seconds(self) -> float:
+        return self._files.measure_pending_write_seconds()
+
     def check_formats(self) -> None:
         """Raise UnsupportedFormatError unless the latest snapshot and the records after it are readable."""
         try:
