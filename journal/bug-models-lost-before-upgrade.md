@@ -13,6 +13,3 @@ a replaced disk's data once the replicas are ready.
 **Test.** `test_upgraded_ledger_is_ready_and_backs_up_without_a_model_that_its_release_lost` in `tests/cli/test_ledger.py`.
 
 **Cost.** After `ledger replace --force` on the only holder of such a model, the replicas become ready without it.
-
-**Open.** A probe or validation set that every replica lacks still has that effect, until it is uploaded again. The state does not record which release stored it, and an export with assets must hold it.
-`tests/known_issues/test_ledger.py` shows that.

@@ -147,7 +147,7 @@ def test_export_passes_the_audit_and_reproduces_the_month_to_the_cent(release, d
 
 
 def test_backup_restores_every_model_version(release, directory, tmp_path):
-    head, lost_versions, _ = restore_replica(directory / "backup", tmp_path)
+    head, lost_versions, *_ = restore_replica(directory / "backup", tmp_path)
     assert (head.model_version, lost_versions) == (release.model_version, [])
 
 

@@ -2,16 +2,13 @@
 
 import pytest
 
-from guildhall.accounting.events import LedgerRestored, SkillRegistered
-from guildhall.accounting.records import compute_sha256
-from guildhall.errors import NotFoundError
+from guildhall.accounting.events import LedgerRestored
 from guildhall.ledger.control.control_log import decode_events
 from guildhall.ledger.keyspace.transactions import Get, KeyValue, TransactionResult
-from guildhall.ledger.maintenance.backup import create_backup, read_manifest
+from guildhall.ledger.maintenance.backup import read_manifest
 from tests.ledger.etcd.test_rollback import read_rollback_reason, save_disks_and_commit
 from tests.support.etcd import COUNTER_KEY, retry_until_available, with_etcd_cluster
 from tests.support.released import RELEASE_0_1
-from tests.support.replica_set import run_with_replicas
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="that release restores these keys unchanged")
@@ -34,13 +31,3 @@ async def test_rollback_of_every_disk_without_a_running_client_loses_nothing_or_
     gateway = cluster.create_gateway(0)
     result = await retry_until_available(lambda: gateway.run_transaction([], [Get(COUNTER_KEY)]))
     assert result.values[COUNTER_KEY].value == b"1" or await read_rollback_reason(cluster)
-
-
-@pytest.mark.xfail(strict=True, raises=NotFoundError, reason="a backup needs every asset of the history")
-def test_ledger_backs_up_without_a_probe_that_every_replica_lacks(tmp_path):
-    async def run_scenario(replicas):
-        await replicas.metadata.append_change(SkillRegistered("skill", compute_sha256(b"lost"), 1))
-        await replicas.commit_steps(1)
-        assert await create_backup(replicas.metadata, replicas.client, tmp_path / "backup") == replicas.head
-
-    run_with_replicas(tmp_path / "ledger", run_scenario)

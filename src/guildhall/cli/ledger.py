@@ -94,13 +94,15 @@ def restore_from_backup(
 ) -> None:
     """Fill one empty replica from BACKUP_DIRECTORY. Run this for every replica, then start them."""
     config = load_config(config_file, LedgerConfig)
-    head, lost_versions, control = restore_replica(backup_directory, config.data_directory)
+    head, lost_versions, control, lost_assets = restore_replica(backup_directory, config.data_directory)
     if lost_versions:
         typer.echo(
             f"Warning: the backup has missing or damaged files for {len(lost_versions)} old model versions, "
             f"from {lost_versions[0]} to {lost_versions[-1]}. Their entries are intact.",
             err=True,
         )
+    if lost_assets:
+        typer.echo(f"Warning: the backup lacks the probes or validation sets {lost_assets}.", err=True)
     typer.echo(f"Restored {config.name} to model version {head.model_version} with hash {head.hash}.")
     # A replica's configuration need not be part of a host directory.
     if ((host_directory := config_file.absolute().parent.parent) / HOST_FILE).is_file():
@@ -125,6 +127,13 @@ def _print_statuses(states: dict[str, Readiness]) -> None:
             decimal(status.storage_bytes),
             "not growing" if seconds is None else str(timedelta(seconds=round(min(seconds, 1e12)))),
             str(status.pending_repair_count),
-            state.problem or "ready",
+            state.problem or ("serving, with lost files" if status.lost_assets else "ready"),
         )
     Console(markup=False).print(table)
+    statuses = (state.status for state in states.values() if state.status)
+    for sha256 in sorted({sha256 for status in statuses for sha256 in status.lost_assets}):
+        typer.echo(
+            f"Warning: every replica lacks the probe or validation set with sha256={sha256}. Upload it "
+            "again, or copy it from a backup or a replaced-* directory into one replica's store/assets.",
+            err=True,
+        )

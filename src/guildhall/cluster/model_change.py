@@ -1,6 +1,7 @@
 """Moves a running cooperative to the model of a cooperative file. This module imports PyTorch."""
 
 import asyncio
+import contextlib
 import functools
 from dataclasses import dataclass
 
@@ -18,7 +19,7 @@ from guildhall.cluster.generation import complete_existing_model
 from guildhall.cluster.spec import CooperativeSpec
 from guildhall.data.batch import Batch, decode_batch, encode_batch
 from guildhall.data.tokenizer import load_tokenizer, pin_revision
-from guildhall.errors import ConflictError, InvalidInputError
+from guildhall.errors import ConflictError, InvalidInputError, NotFoundError
 from guildhall.formats.weights import Vector, decode_weights
 from guildhall.learning.carry_over import carry_samples, carry_weights
 from guildhall.learning.evaluation import LossEvaluator
@@ -71,11 +72,12 @@ class ModelChange:
         if control.manifest != self._previous:
             raise ConflictError("another command has changed the model meanwhile")
         weights = await replicas.get_weights(head, head.model_version)
-        probes = {
-            name: await replicas.get_asset(skill.probe)
-            for name, skill in control.skills.items()
-            if name not in control.outdated_skills
-        }
+        probes = {}
+        for name, skill in control.skills.items():
+            # A skill whose probe every replica lacks becomes outdated, so its owner can register it again.
+            with contextlib.suppress(NotFoundError):
+                if name not in control.outdated_skills:
+                    probes[name] = await replicas.get_asset(skill.probe)
         return await asyncio.to_thread(self._compute_plan, head, control, weights, probes)
 
     async def commit_change(self, ledger: LedgerClient) -> ControlState:

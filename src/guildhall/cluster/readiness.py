@@ -35,7 +35,9 @@ class Readiness(Struct, frozen=True):
         """Why the replica is not ready; otherwise None."""
         if self.status is None:
             return f"unreachable: {self.request_error}"
-        return self.status.pause_reason or ("repairing" if self.status.pending_repair_count else None)
+        # Neither waiting nor keeping another replica running would bring back a lost asset.
+        is_repairing = self.status.pending_repair_count > len(self.status.lost_assets)
+        return self.status.pause_reason or ("repairing" if is_repairing else None)
 
 
 async def fetch_readiness(topology: Topology, tls: TlsConfig) -> dict[str, Readiness]:

@@ -115,7 +115,7 @@ def test_damaged_backup_is_refused_and_leaves_no_data(tmp_path, backup_directory
 
 def test_damaged_old_weights_are_reported_without_blocking_the_restore(tmp_path, backup_directory):
     corrupt_file(next(backup_directory.rglob("weights-3.*")))
-    head, lost_versions, _ = restore_replica(backup_directory, tmp_path / "restored")
+    head, lost_versions, *_ = restore_replica(backup_directory, tmp_path / "restored")
     assert (head.model_version, lost_versions) == (10, [3])
 
 

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from guildhall.accounting.events import list_event_assets
 from guildhall.accounting.records import Head, RecordHeader, StepRecord, decode_record, decode_record_header
-from guildhall.errors import ConflictError, ExpiredError, IntegrityError, InvalidInputError
+from guildhall.errors import ConflictError, ExpiredError, GuildhallError, IntegrityError, InvalidInputError
 from guildhall.formats.documents import decode_document
 from guildhall.formats.frames import encode_frames, read_frames
 from guildhall.formats.versions import BACKUP_FORMAT
@@ -42,6 +42,10 @@ MANIFEST_FILE = "manifest"
 MAX_ATTEMPTS = 3
 
 
+class IncompleteBackupError(GuildhallError):
+    """The backup is written and can be restored, but lacks assets that the ledger names."""
+
+
 class BackupManifest(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = BACKUP_FORMAT.version
     # The keys that a new etcd cluster starts with, in the order of writing.
@@ -56,7 +60,10 @@ class BackupManifest(msgspec.Struct, frozen=True, kw_only=True):
 
 
 async def create_backup(metadata: MetadataStore, replicas: ReplicaClient, backup_directory: Path) -> Head:
-    """Copy the committed ledger to backup_directory, or update the backup there. Returns its head."""
+    """Copy the committed ledger to backup_directory, or update the backup there. Returns its head.
+
+    Raises IncompleteBackupError afterward if neither the backup nor any replica holds an asset.
+    """
     with lock_data_directory(backup_directory):
         for _ in range(MAX_ATTEMPTS - 1):
             # The next attempt has a later head, and less to copy.
@@ -109,9 +116,15 @@ async def _update_backup(metadata: MetadataStore, replicas: ReplicaClient, backu
         incomplete_records = await _verify_stored_files(history, writer, head)
     state = history.get_state(head.model_version)
     retention = await _explain_missing_versions(metadata, replicas, state, incomplete_records)
-    _write_manifest(
-        backup_directory, BackupManifest(key_values=key_values, assets=sorted(assets), retention=retention)
-    )
+    lost_assets = history.repairs.lost_assets
+    manifest = BackupManifest(key_values=key_values, assets=sorted(assets - lost_assets), retention=retention)
+    _write_manifest(backup_directory, manifest)
+    if lost_assets:
+        raise IncompleteBackupError(
+            f"{backup_directory} can restore model_version={head.model_version}, but it is incomplete: "
+            f"every replica lacks the probes or validation sets with sha256={sorted(lost_assets)}. Keep "
+            "older backups, and copy the files from one into a replica's store/assets, or upload them again"
+        )
     return head
 
 

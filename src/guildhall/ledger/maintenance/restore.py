@@ -9,7 +9,7 @@ from typing import NamedTuple
 import msgspec
 
 from guildhall.accounting.control import ControlState
-from guildhall.accounting.events import LedgerRestored, RetentionChanged
+from guildhall.accounting.events import LedgerRestored, RetentionChanged, list_event_assets
 from guildhall.accounting.records import Head, StepRecord, decode_record
 from guildhall.errors import IntegrityError
 from guildhall.ledger.control.control_log import add_initial_changes
@@ -36,6 +36,8 @@ class RestoredLedger(NamedTuple):
     lost_versions: list[int]
     # At head, without the pending events.
     control: ControlState
+    # The SHA-256 of each asset that the ledger names, and that every replica lacked during the backup.
+    lost_assets: list[str]
 
 
 def restore_replica(backup_directory: Path, data_directory: Path) -> RestoredLedger:
@@ -60,7 +62,8 @@ def restore_replica(backup_directory: Path, data_directory: Path) -> RestoredLed
             shutil.rmtree(destination.directory, ignore_errors=True)
             raise
         write_bootstrap(data_directory, add_initial_changes(manifest.key_values, [LedgerRestored()]))
-    return RestoredLedger(manifest.head, lost_versions, state.control)
+    assets = state.assets.union(list_event_assets(decode_pending_events(manifest.key_values)))
+    return RestoredLedger(manifest.head, lost_versions, state.control, sorted(assets - set(manifest.assets)))
 
 
 def _copy_records(source: StepStore, destination: StepStore, head: Head) -> LedgerState:

@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from guildhall.accounting.records import Head, decode_record
-from guildhall.errors import ExpiredError, GuildhallError, UnavailableError
+from guildhall.errors import ExpiredError, GuildhallError, NotFoundError, UnavailableError
 from guildhall.ledger.replica.history import History
 from guildhall.ledger.replica.record_copies import fetch_verified_records
 from guildhall.ledger.replica.writer import Writer
@@ -46,14 +46,21 @@ class Repairer:
         self._known_assets: frozenset[str] = frozenset()
 
     def count_pending_repairs(self) -> int:
-        """Includes the assets that repair_assets has not queued yet."""
+        """Includes the assets that repair_assets has not queued yet, but no lost ones."""
         return self._queue.pending_count + len(self._history.list_assets() - self._known_assets)
 
     async def repair_assets(self) -> None:
         assets = self._history.list_assets()
         self._queue.unverified_assets |= assets - self._known_assets
         self._known_assets |= assets
+        self._queue.unverified_assets -= self._queue.lost_assets
         await self._drain_queue(self._queue.unverified_assets, self._repair_asset, is_descending=False)
+
+    async def retry_lost_assets(self) -> None:
+        """An upload or the operator can put a lost asset back on any replica."""
+        for sha256 in sorted(self._queue.lost_assets):
+            with contextlib.suppress(UnavailableError):
+                await self._repair_asset(sha256)
 
     async def repair_segments(self) -> None:
         """Records newest first, as the next segment has their hash. Then snapshots, oldest first."""
@@ -105,8 +112,16 @@ class Repairer:
     async def _repair_asset(self, sha256: str) -> None:
         if await asyncio.to_thread(self._store.read_asset, sha256) is None:
             self._check_capacity(await asyncio.to_thread(self._store.has_asset_file, sha256))
-            await asyncio.to_thread(self._store.write_asset, await self._peers.get_asset(sha256))
+            try:
+                data = await self._peers.get_asset(sha256)
+            except NotFoundError:
+                if sha256 not in self._queue.lost_assets:
+                    logger.warning("every replica lacks the asset with sha256=%s", sha256)
+                    self._queue.lost_assets.add(sha256)
+                return
+            await asyncio.to_thread(self._store.write_asset, data)
             logger.info("restored the asset with sha256=%s", sha256)
+        self._queue.lost_assets.discard(sha256)
 
     async def _repair_records(self, segment_index: int) -> None:
         """Restore the segment's records unless they link to the head, then check its snapshot."""

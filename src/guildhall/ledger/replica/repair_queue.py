@@ -18,13 +18,15 @@ class RepairQueue:
     # Blobs to verify again, by model version and kind. A corrupt file stays until a copy replaces it.
     damaged_blobs: set[tuple[int, BlobKind]] = field(default_factory=set)
     unverified_assets: set[str] = field(default_factory=set)
+    # Assets that every peer lacked too. Only the event loop changes this set, and pending_count omits it.
+    lost_assets: set[str] = field(default_factory=set)
     # Repairs that have left the sets and are in progress.
     active_count: int = 0
 
     @property
     def pending_count(self) -> int:
         segments = self.damaged_segments | self.damaged_snapshots | self.incomplete_segments
-        return len(segments) + len(self.unverified_assets) + self.active_count
+        return len(segments) + len(self.unverified_assets - self.lost_assets) + self.active_count
 
     def add_versions(self, first_version: int, last_version: int) -> None:
         """Schedule a check of the files of the model versions from first_version to last_version."""

@@ -106,6 +106,7 @@ class ReplicaServer:
                 await self._writer.is_history_verified.wait()
                 for action, interval_seconds in (
                     (self._repairer.repair_assets, REPAIR_INTERVAL_SECONDS),
+                    (self._repairer.retry_lost_assets, POLL_INTERVAL_SECONDS),
                     (self._repairer.repair_segments, REPAIR_INTERVAL_SECONDS),
                     (self._repairer.repair_blobs, REPAIR_INTERVAL_SECONDS),
                     (self._index_next_segment, POLL_INTERVAL_SECONDS),
@@ -200,6 +201,7 @@ class ReplicaServer:
         self._capacity.record_write_result(time.monotonic(), None)
 
     def _get_status(self) -> messages.ReplicaStatus:
+        lost_assets = tuple(sorted(self._history.repairs.lost_assets))
         return messages.ReplicaStatus(
             model_version=self._core.committed_version,
             storage_bytes=self._capacity.storage_bytes,
@@ -210,7 +212,8 @@ class ReplicaServer:
             or self._rollback_reason
             or self._catch_up_failure,
             clock_time=time.time(),
-            pending_repair_count=self._count_pending_repairs(),
+            pending_repair_count=self._count_pending_repairs() + len(lost_assets),
+            lost_assets=lost_assets,
         )
 
     def _describe_stalled_write(self) -> str | None:

@@ -17,6 +17,7 @@ from guildhall.accounting.profiles import Profile
 from guildhall.accounting.progress import Progress
 from guildhall.accounting.records import Head, StepPayload, compute_sha256, decode_record_header
 from guildhall.config import TlsConfig, Topology
+from guildhall.errors import NotFoundError, UnavailableError
 from guildhall.ledger.replication import replica_messages as messages
 from guildhall.ledger.replication.replica_group import ReplicaGroup
 from guildhall.ledger.replication.replica_messages import ReplicaStatus
@@ -62,7 +63,14 @@ class ReplicaClient:
         return compute_sha256(data)
 
     async def get_asset(self, sha256: str) -> bytes:
-        return await self._group.read_from_any(messages.GetAsset(sha256), bytes)
+        """Raises NotFoundError if every replica lacks the asset, or did when all were last reachable."""
+        try:
+            return await self._group.read_from_any(messages.GetAsset(sha256), bytes)
+        except UnavailableError:
+            statuses = list(filter(None, (await self.get_statuses()).values()))
+            if statuses and all(sha256 in status.lost_assets for status in statuses):
+                raise NotFoundError(f"no asset has sha256={sha256}") from None
+            raise
 
     async def get_records(self, head: Head, start_step: int, end_step: int) -> list[bytes]:
         """Return the encoded records of a prefix of [start_step, end_step). The genesis step is -1."""

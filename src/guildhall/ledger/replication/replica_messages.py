@@ -165,3 +165,5 @@ class ReplicaStatus(Struct, frozen=True, kw_only=True):
     # Segments and assets that wait to be checked or copied from peers. 0 only if the replica has read
     # from etcd what it must hold, has all of those files, and has verified that its records link to the head.
     pending_repair_count: int = 0
+    # The SHA-256 of each asset that the replica lacks and no peer had. pending_repair_count includes them.
+    lost_assets: tuple[str, ...] = ()
