@@ -40,5 +40,5 @@ Each process therefore adds to a bucket in etcd once per 16 KB. A member adds at
 "Tightening is always free" is unbounded, because a limit can be lowered without end. Adding a rule or `deny_all` can happen at most 33 times
 without loosening, so those are never refused. Lowering a limit has a reserve, and after that the member adds the stricter rule beside the old one.
 
-Not bounded by the budget: each snapshot repeats a member's current tokens, nodes and skills. With all at their limits they take 12.8, 10.3 and
-3.8 KB, or 9 MB per day for each step/s. Beyond 7 steps/s, the sum can exceed 100 MB. Snapshots would have to share their control state.
+Not bounded by the budget: each snapshot repeats a member's current tokens, nodes and skills. With all at their limits they take
+[120 KB](bug-snapshots-outside-budget.md), or 40 MB per day for each step/s. Beyond 2 steps/s, the sum can exceed 100 MB.
