@@ -25,8 +25,7 @@ The settlement also counted the month that it had missed, which alone leaves it 
 | Protected newcomer in month 3 | 34, 46, 61 | 66, 98, 104 |
 | Consenting newcomer | 69, 99, 98 | 80, 102, 104 |
 
-Computing the rate per discounted sample would not help in the last month, in which the random labels' shrunken updates had positive scores. Neither norms nor scores separate the two members.
-We kept the fix, because the operator can discount useless data in a settlement, but cannot raise an honest member's pay. `tests/known_issues/test_pay.py` shows both remainders.
+[Later attempts](bug-protected-random-labels-paid.md) found no rule that separates the two members, so we kept the fix. `tests/known_issues/test_pay.py` shows both remainders.
 
 **Test.** `tests/testing/simulator/test_norm_discount.py`.
 

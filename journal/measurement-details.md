@@ -126,6 +126,30 @@ Those members have 221 rows each. Large datasets hide more, as three runs with 1
 
 When all members are honest, the limits change the model's final accuracy by -0.2 to +0.4 points. [Another entry](pay-limits.md#strategies-under-the-monthly-rule) has further strategies and larger cooperatives, measured under the monthly rule.
 
+### Release 0.4.0
+
+The list of strategies behind the first table was not recorded. Two developers (models) rebuilt it, and each ran three seeds of both cooperatives. Cells cover all five months.
+
+| Member | First list, release 0.3.0 | First list, 0.4.0 | Second list, 0.4.0 |
+| --- | --- | --- | --- |
+| Random labels | 0-4 | 0-4 | 0-5 |
+| Flipped labels | 0-5 | 0-4 | 1-13 |
+| 61 rows, repeated | 20-36 | 19-36 | 23-33 |
+| Crafted gradients, just below the norm limit | up to 125 | up to 126 | 101-127 |
+| Gradients of 1,000 times the norm | 1-2 | 1-2 | 1-2 |
+
+This is the second list, for seeds 1 to 3, with and without the further strategy `late-rare`:
+
+```sh
+python -m experiments.pay /tmp/pay.npz late hard random flipped random-words degraded-labels degraded-words small-50 numbered-50 \
+    repeated-61 repeated-token-noise copies hidden-copies overstated leaked scaled-1000 negated-step-matched crafted-public-matched \
+    --clinc-directory CLINC --reduced-model --member-count 60 --rule-fraction 0.25 --join-step 900 --seed 1 &&
+  python -m experiments.pay_report 0:300,300:600,600:900,900:1200,1200:1500 /tmp/pay.npz
+```
+
+The discounts of the first steps are from `python -m experiments.pay /tmp/first.npz clean --member-count 400 --step-count 60`, for seeds 1 to 5. Of the 351 members without label noise, only seed 3 discounted any.
+There, about 2% of the samples that were compared in steps 13 to 25 counted as copies, and 50 members were discounted for 6 to 41 steps. The label test discounted none.
+
 ## What a decoder recovers from a protected node
 
 The mask has 2^31 possible values per element, and no modulus. The operator's share is therefore independent of the update, except at an element whose mask falls near the end of that range, where it

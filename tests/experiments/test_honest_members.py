@@ -71,6 +71,6 @@ def test_random_labels_and_exact_repeats_earn_no_more_than_documented(entries):
     amounts = settle_last_month(entries, [(0, len(entries))], "smoothed", PayRules())
     _, repeater_percent, random_percent, *_ = 100 * amounts / amounts[3:].mean()
 
-    # The limits are those of "What strategies earn" in docs/pay-limits.md.
+    # The limits are within the ranges of "What strategies earn" in docs/pay-limits.md.
     assert repeater_percent <= 34
     assert random_percent <= 4
