@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from guildhall.accounting.events import Change, Event, TokenIssued
 from guildhall.api.access import authorize_change
 from guildhall.api.breakdowns import BreakdownReader
+from guildhall.api.cache import LoadingCache
 from guildhall.api.connection_order import RevisionHistory
 from guildhall.api.monitor import ClusterMonitor
 from guildhall.api.overload import ReadAdmission, RefusalPacer
@@ -13,6 +14,7 @@ from guildhall.api.rate_limits import RequestQueues
 from guildhall.api.reader import LedgerReader
 from guildhall.api.views import ViewThrottle
 from guildhall.config import Topology
+from guildhall.data.tokenizer import Tokenizer
 from guildhall.ledger.client import LedgerClient
 from guildhall.ledger.control.admission import Precondition
 from guildhall.ledger.control.metadata import LedgerView
@@ -32,6 +34,8 @@ class Services:
         self.views = ViewThrottle(ledger.metadata.read_view, ledger.max_running_reads)
         self.reader = LedgerReader(ledger.replicas)
         self.breakdowns = BreakdownReader(ledger)
+        # By ModelSpec. A download from the model hub can hang, so all uploads wait for one thread.
+        self.tokenizers: LoadingCache[Tokenizer] = LoadingCache(max_size=1)
         self.monitor = ClusterMonitor(ledger, topology)
         self.revisions = RevisionHistory(ledger.metadata, ledger.store)
         self.long_task_lock = asyncio.Lock()

@@ -259,10 +259,13 @@ async def _tokenize_examples(
         raise InvalidInputError(f"sample_count={len(examples)} exceeds {max_sample_count=}")
     manifest = context.view.control.manifest
     try:
-        digest = (await asyncio.to_thread(load_tokenizer, manifest.model)).digest
+        tokenizer = await context.services.tokenizers.get_value(
+            msgspec.json.encode(manifest.model), lambda: asyncio.to_thread(load_tokenizer, manifest.model)
+        )
     except InvalidInputError as error:
         # The ledger names the tokenizer, so the request is not the cause, and another server may have it.
         raise UnavailableError(f"this API server cannot load the tokenizer: {error}") from error
+    digest = tokenizer.digest
     if manifest.tokenizer_digest not in (digest, msgspec.UNSET):
         raise UnavailableError(
             f"this API server's tokenizer has {digest=} instead of {manifest.tokenizer_digest!r}; "
