@@ -1,4 +1,5 @@
 import asyncio
+import json
 import math
 import shutil
 
@@ -93,6 +94,24 @@ def test_host_up_fails_if_its_replica_exits_and_does_not_wait_for_other_hosts(tm
         assert "ledger-0 exited" in result.stderr
         assert "ledger-0 is not ready yet" in run_guildhall("host", "up", tmp_path, "--name=ledger-0").stderr
         assert asyncio.run(wait_for_replicas(cluster.admin_config, ["ledger-0"], timeout_seconds=math.inf))
+
+
+def test_cluster_up_does_not_wait_for_an_api_that_cannot_answer(tmp_path):
+    with local.LocalCluster.create(tmp_path, create_test_spec(1, 1, api_count=1)) as cluster:
+        output = run_guildhall("cluster", "up", tmp_path, "--name=ledger-0").stdout
+        assert "These are stopped: ledger-1, ledger-2, api-0." in output
+        output = run_guildhall("cluster", "up", tmp_path, "--name=ledger-1", "--name=ledger-2").stdout
+        assert "These are stopped: api-0." in output
+        assert "the dashboard answer at" in run_guildhall("cluster", "up", tmp_path, "--name=api-0").stdout
+        assert cluster.admin.is_api_ready(cluster.admin.api_urls[0])
+
+
+def test_json_status_says_why_a_replica_is_unreachable(tmp_path):
+    cluster = local.LocalCluster.create(tmp_path, create_test_spec(1, 1))
+    option = ("--config", cluster.get_config_path("ledger-0"))
+    result = run_guildhall("ledger", "status", "--json", *option, expected_exit_code=1)
+    assert json.loads(result.stdout) == dict.fromkeys(cluster.list_names("ledger"))
+    assert "ledger-1 is unreachable: cannot connect to ledger-1" in result.stderr
 
 
 def test_start_logs_why_the_api_does_not_answer(tmp_path, monkeypatch, caplog):

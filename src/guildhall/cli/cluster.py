@@ -68,7 +68,13 @@ def initialize_cluster(
 def start_cluster(directory: DirectoryArgument, names: NamesOption = None) -> None:
     """Start each process that is not running, and return when the API answers and replicas are ready."""
     cluster = LocalCluster(directory)
-    wait_for_processes(cluster, cluster.start(names))
+    missing_names = cluster.list_missing_api_dependencies(names)
+    started_names = cluster.start(names, wait=not missing_names)
+    wait_for_processes(cluster, started_names)
+    if missing_names:
+        typer.echo(f"Started {len(started_names)} processes.")
+        typer.echo(f"The API does not answer yet. These are stopped: {', '.join(missing_names)}.")
+        return
     typer.echo(f"The API and the dashboard answer at {', '.join(cluster.admin.api_urls)}")
     quoted_directory = shlex.quote(str(directory))
     typer.echo("By default, training runs until it no longer improves, or until the disk is nearly full.")

@@ -47,6 +47,9 @@ def show_status(config_file: AccessConfigOption, as_json: JsonOption = False) ->
     states = asyncio.run(fetch_readiness(config.topology, config.tls))
     if as_json:
         print_json({name: state.status for name, state in states.items()})
+        for name, state in states.items():
+            if state.status is None:
+                typer.echo(f"{name} is {state.problem}", err=True)
     else:
         _print_statuses(states)
     if sum(state.problem is None for state in states.values()) < config.topology.quorum_size:

@@ -137,6 +137,21 @@ class LocalCluster(Host):
             time.sleep(PROBE_INTERVAL_SECONDS)
         return started_names
 
+    def list_missing_api_dependencies(self, names: Sequence[str] | None) -> list[str]:
+        """Return the stopped processes of each role that has too few for the API, once names are started."""
+        missing_names: list[str] = []
+        min_counts: dict[Role, int] = {"ledger": self.admin_config.topology.quorum_size, "api": 1}
+        for role, min_count in min_counts.items():
+            role_names = self.list_names(role)
+            stopped_names = [
+                name
+                for name in role_names
+                if names is not None and name not in names and not self.get_pid(name)
+            ]
+            if len(role_names) - len(stopped_names) < min_count:
+                missing_names += stopped_names
+        return missing_names
+
     def _log_api_error(self) -> None:
         """A 503 names the replicas that a safe recovery needs."""
         admin = self.admin
