@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from guildhall.api import monitor
+from tests.api.test_delayed_writes import create_api
 from tests.support.coroutines import run_async
 
 ANSWER = SimpleNamespace(pause_reason=None)
@@ -43,3 +44,11 @@ async def test_stalled_head_without_a_majority_of_replicas_is_a_pause(
     with pytest.raises(asyncio.CancelledError):
         await cluster_monitor.poll_replicas()
     assert cluster_monitor.get_pause_reason(view) == expected
+
+
+@run_async
+async def test_status_has_the_pause_reason_of_the_monitor(monkeypatch):
+    monkeypatch.setattr(monitor.ClusterMonitor, "get_pause_reason", lambda self, view: OUTAGE_REASON)
+    api = await create_api()
+    headers = {"Authorization": f"Bearer {await api.issue_token('operator')}"}
+    assert (await api.http.get("/v1/status", headers=headers)).json()["pause_reason"] == OUTAGE_REASON
