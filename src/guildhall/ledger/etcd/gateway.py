@@ -6,6 +6,7 @@ from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
+from aiohttp.connector import Connection
 
 from guildhall.config import ReplicaEndpoint
 from guildhall.errors import InvalidInputError, UnavailableError
@@ -24,6 +25,8 @@ from guildhall.ledger.keyspace.transactions import (
 T = TypeVar("T")
 
 MAX_CONNECTIONS_PER_MEMBER = 64
+# This many idle connections stay in use, so that hedged requests and probes rarely need a TLS handshake.
+SPARE_CONNECTIONS_PER_MEMBER = 4
 SCAN_PAGE_KEY_COUNT = 1000
 FIRST_KEY = b"\0"
 GRPC_INVALID_ARGUMENT = 3
@@ -91,8 +94,20 @@ def get_client_url(replica: ReplicaEndpoint) -> str:
     return f"https://{format_address(replica.host, replica.etcd_client_port)}"
 
 
+class _ShrinkingConnector(aiohttp.TCPConnector):
+    """aiohttp reuses the connection that has been idle longest, so the surplus of a burst never expires."""
+
+    async def connect(self, req: aiohttp.ClientRequest, *arguments: Any, **options: Any) -> Connection:
+        idle_connections = self._conns.get(req.connection_key)
+        if idle_connections and len(idle_connections) > SPARE_CONNECTIONS_PER_MEMBER:
+            oldest_spare = idle_connections[-SPARE_CONNECTIONS_PER_MEMBER]
+            del idle_connections[-SPARE_CONNECTIONS_PER_MEMBER]
+            idle_connections.appendleft(oldest_spare)
+        return await super().connect(req, *arguments, **options)
+
+
 def create_session(context: ssl.SSLContext) -> aiohttp.ClientSession:
-    connector = aiohttp.TCPConnector(ssl=context, limit=0, limit_per_host=MAX_CONNECTIONS_PER_MEMBER)
+    connector = _ShrinkingConnector(ssl=context, limit=0, limit_per_host=MAX_CONNECTIONS_PER_MEMBER)
     return aiohttp.ClientSession(connector=connector)
 
 
