@@ -12,7 +12,7 @@
 | The checkers of noise | They replayed whatever `has_noise` said, and accepted a repeated nonce. | `reference_noise.py` checks both against the nodes' configurations. |
 | The decoder test | A level of 0.002 already defeated its only decoder. | A second test uses the [experiments' decoders](bug-words-in-model-versions.md#tests), and fails at 0.2. |
 | The simulator | A protected score could be too low by any amount. | It recomputes each with the step's curvature directions. |
-| The simulator's coverage | Directed runs hid whether random seeds reach every phase. | Further random seeds must reach a missed phase. |
+| The simulator's coverage | Directed runs hid whether random seeds reach every phase. | Each 70 seeds must again reach every phase. A third of the seeds now end with a fault in each phase between workers, so that 10 to 19 of 70 reach each. Their earlier faults are unchanged. |
 | The sum of protected scores | Its tolerance of 1e-4 was as large as its whole curvature term. | That term must be 0.5 to 1.75 times the exact one. In eight runs it was 0.83 to 1.30. |
 | The dashboard | A click through the DOM succeeds even if a mouse click cannot. | The tests use the mouse, and repeat only a click that missed its element. |
 | Alignment and preview | The rules had tests, but five of their call sites had none. | Each has a test that fails without the call. |

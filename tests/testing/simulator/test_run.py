@@ -15,32 +15,16 @@ from guildhall.testing.simulator.run import draw_shape, run_seed
 from tests.support.commands import run_guildhall
 
 SEEDS_PER_TEST = 70
-# Only some topologies have these phases, so each has a fault in only 4 to 9% of the seeds.
-TOPOLOGY_PHASES = {
-    Phase.SHARE_MODEL,
-    Phase.SHARD_SUM,
-    Phase.SLICE_TERM,
-    Phase.REGION_TOTAL,
-    Phase.SLICE_TOTAL,
-}
-
-
-def list_missed_phases(results):
-    return set(Phase) - {phase for result in results for phase, _ in result.coverage}
 
 
 @pytest.mark.parametrize("first_seed", [0, SEEDS_PER_TEST])
 def test_seeds_keep_every_guarantee_and_cover_every_fault_and_occurrence(first_seed):
     results = [run_seed(seed) for seed in range(first_seed, first_seed + SEEDS_PER_TEST)]
-    first_results = list(results)
-    while list_missed_phases(results) and len(results) < 3 * SEEDS_PER_TEST:
-        results.append(run_seed(first_seed + len(results)))
 
     assert {result.seed: result.violation for result in results if result.violation} == {}
-    assert list_missed_phases(results) == set()
-    assert list_missed_phases(first_results) <= TOPOLOGY_PHASES
-    assert {fault for result in first_results for _, fault in result.coverage} == set(Fault)
-    assert set(sum((result.occurrences for result in first_results), Counter())) == set(Occurrence)
+    assert {phase for result in results for phase, _ in result.coverage} == set(Phase)
+    assert {fault for result in results for _, fault in result.coverage} == set(Fault)
+    assert set(sum((result.occurrences for result in results), Counter())) == set(Occurrence)
 
 
 def test_half_of_the_seeds_fail_one_scorer_job_in_200():

@@ -94,6 +94,8 @@ class ClusterShape:
     has_long_absence: bool = False
     # At the end, training continues until it pauses on convergence, and further faults follow.
     has_convergence_pause: bool = False
+    # Otherwise, after the recovery, each phase between workers gets a fault, and a second recovery follows.
+    has_peer_faults: bool = False
 
     def list_identities(self) -> Iterator[PeerIdentity]:
         counts = {

@@ -95,6 +95,8 @@ _PHASE_WEIGHTS: dict[PacketKind, int] = {Phase.COMMIT: 5} | dict.fromkeys(ShareP
 _IMPOSSIBLE_PAIRS = {(Phase.START_EPOCH, Fault.DUPLICATE), (Phase.START_STEP, Fault.DUPLICATE)}
 PAIRS = [pair for pair in itertools.product(Phase, Fault) if pair not in _IMPOSSIBLE_PAIRS]
 SHARE_PAIRS = list(itertools.product(SharePhase, Fault))
+# Only some topologies have these phases, so few of the faults that arm_faults chooses reach them.
+PEER_PHASES = (Phase.SHARE_MODEL, Phase.SHARD_SUM, Phase.SLICE_TERM, Phase.REGION_TOTAL, Phase.SLICE_TOTAL)
 Coverage = Counter[tuple[PacketKind, Fault]]
 
 
@@ -121,9 +123,11 @@ class FaultInjector:
         """Choose a phase, and up to MAX_FAULTS_PER_PACKET faults for its next packet."""
         phases = list(dict.fromkeys(phase for phase, _ in self._pairs))
         (phase,) = self._random.choices(phases, [_PHASE_WEIGHTS.get(phase, 1) for phase in phases])
+        self.arm_phase(phase, self._random.randint(1, MAX_FAULTS_PER_PACKET))
+
+    def arm_phase(self, phase: PacketKind, fault_count: int) -> None:
         pairs = [pair for pair in self._pairs if pair[0] is phase]
         weights = [_FAULT_WEIGHTS.get(fault, 1) for _, fault in pairs]
-        fault_count = self._random.randint(1, MAX_FAULTS_PER_PACKET)
         self._armed_pairs += self._random.choices(pairs, weights, k=fault_count)
 
     def isolate_replica(self, seconds: float) -> None:

@@ -11,6 +11,7 @@ from guildhall.testing.simulator.convergence import check_convergence_pause
 from guildhall.testing.simulator.faults import (
     MAX_ROUND_TRIP_SECONDS,
     PAIRS,
+    PEER_PHASES,
     SHARE_PAIRS,
     Coverage,
     Fault,
@@ -26,6 +27,7 @@ MAX_ROUND_SECONDS = 3.0
 DEGRADED_PROBABILITY = 0.3
 LONG_ABSENCE_PROBABILITY = 0.15
 CONVERGENCE_PAUSE_PROBABILITY = 0.02
+PEER_FAULT_PROBABILITY = 0.4
 # Some rounds first wait for steps to commit, so that faults meet a full pipeline, and members with periods.
 WARM_UP_PROBABILITY = 0.3
 WARM_UP_STEP_COUNT = 8
@@ -55,7 +57,9 @@ def run_protected_seed(
     seed: int, pairs: Sequence[tuple[PacketKind, Fault]] = (*PAIRS, *SHARE_PAIRS)
 ) -> SeedResult:
     """Like run_seed, with four or five protected members and at most one other."""
-    shape = replace(draw_shape(seed), member_count=5, protected_member_count=4 + seed % 2)
+    shape = replace(
+        draw_shape(seed), member_count=5, protected_member_count=4 + seed % 2, has_peer_faults=False
+    )
     return run_scenario(seed, shape, pairs)
 
 
@@ -72,6 +76,9 @@ def run_scenario(
             check_liveness(cluster)
             if shape.has_convergence_pause:
                 check_convergence_pause(cluster, injector)
+            elif shape.has_peer_faults and shape.worker_count > 1:
+                _inject_peer_faults(cluster, injector)
+                check_liveness(cluster)
         except ViolationError as error:
             logger.exception("seed=%d failed", seed)
             violation = str(error)
@@ -114,6 +121,7 @@ def draw_shape(seed: int) -> ClusterShape:
         settlement_rule=generator.choice(("monthly", "smoothed")),
         has_long_absence=generator.random() < LONG_ABSENCE_PROBABILITY,
         has_convergence_pause=generator.random() < CONVERGENCE_PAUSE_PROBABILITY,
+        has_peer_faults=generator.random() < PEER_FAULT_PROBABILITY,
     )
 
 
@@ -130,6 +138,13 @@ def _inject_faults(cluster: SimulatedCluster, injector: FaultInjector) -> None:
     injector.wait_for_heal()
     if cluster.shape.has_long_absence:
         inject_long_absence(cluster)
+
+
+def _inject_peer_faults(cluster: SimulatedCluster, injector: FaultInjector) -> None:
+    for phase in PEER_PHASES:
+        injector.arm_phase(phase, fault_count=1)
+    cluster.scheduler.advance_time(MAX_ROUND_SECONDS)
+    injector.wait_for_heal()
 
 
 def _warm_up_pipeline(cluster: SimulatedCluster) -> None:
