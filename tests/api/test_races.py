@@ -9,6 +9,7 @@ from guildhall import schemas
 from guildhall.accounting.events import TokenIssued, TokenRevoked, ValidationSetReplaced
 from guildhall.accounting.records import compute_sha256
 from guildhall.accounting.tokens import create_token, hash_token
+from guildhall.api.cache import LoadingCache
 from guildhall.api.context import RequestContext
 from guildhall.api.routes import datasets, members, pay, tokens
 from guildhall.data.batch import encode_batch
@@ -43,7 +44,9 @@ async def create_contexts(role, member_id=None):
     callers = [TokenIssued(hash_token(create_token()), role, member_id) for _ in range(2)]
     for change in (ValidationSetReplaced(sha256), *callers):
         await ledger.metadata.append_change(change)
-    services = SimpleNamespace(ledger=ledger, agent_authority=Authority.create("agents"))
+    services = SimpleNamespace(
+        ledger=ledger, agent_authority=Authority.create("agents"), tokenizers=LoadingCache(1)
+    )
     view = await ledger.metadata.read_view()
     return [RequestContext(services, caller, view) for caller in callers]
 
