@@ -31,6 +31,6 @@ def test_interrupted_reset_completes_when_repeated_and_a_later_reset_fails(tmp_p
         )
 
         cluster.stop(["worker-0"])
-        with pytest.raises(ConflictError, match="--reset-weights had no effect"):
+        with pytest.raises(ConflictError, match=r"--reset-weights had no effect .* since version \d+ remain"):
             reset_model()
         assert cluster.get_pid("worker-0") is None

@@ -46,7 +46,9 @@ def change_model(
     # Reported last, because the hosts of an interrupted command need their update in any case.
     if is_reset_refused:
         raise ConflictError(
-            "--reset-weights had no effect: it needs another model, so the trained weights remain"
+            "--reset-weights had no effect in this run: it needs another model, and the weights that were "
+            f"trained since version {control.first_model_version} remain. If you repeated an interrupted "
+            "command, that command reset the weights at this version, and the change is now complete"
         )
 
 
