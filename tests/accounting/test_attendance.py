@@ -344,3 +344,41 @@ def test_members_that_never_had_a_group_do_not_time_out_the_wait_for_nine_tenths
     assert train_steps(run) == 0
     run.is_ready[4] = True
     assert train_steps(run) >= 200
+
+
+def set_absences_beside_groupless_members(run, absent_count):
+    """The last 5 members are connected without a group, and the absent_count before them are offline."""
+    set_reasons(run, Reason.ABSENT, 5 + absent_count)
+    entries = decode_entries(run.entries).copy()
+    run.lacks_group = entries["member_index"] >= 5
+    entries["reason"][run.lacks_group] = Reason.SMALL_GROUP
+    run.entries, run.is_ready = encode_entries(entries), run.is_ready | run.lacks_group
+
+
+@pytest.mark.parametrize("absence_step", [50, 400])
+def test_timeout_of_one_trained_member_keeps_the_wait_for_nine_tenths_of_the_others(run, absence_step):
+    set_absences_beside_groupless_members(run, 0)
+    train_steps(run, absence_step)
+    set_absences_beside_groupless_members(run, 1)
+    append_rows(run, 1)
+    train_steps(run)
+    end_months(run, 2)
+    set_absences_beside_groupless_members(run, 2)
+    assert append_rows(run, 1) == 0
+    set_absences_beside_groupless_members(run, 1)
+    assert train_steps(run) >= 200
+
+
+@pytest.mark.parametrize(("absent_count", "is_outage"), [(2, False), (4, True)])
+def test_timeout_of_members_that_never_trained_keeps_the_wait_after_a_later_outage(
+    run, absent_count, is_outage
+):
+    set_absences_beside_groupless_members(run, 0)
+    train_steps(run, 50)
+    end_months(run, 2)
+    set_absences_beside_groupless_members(run, absent_count)
+    train_steps(run)
+    set_absences_beside_groupless_members(run, absent_count - 1)
+    assert (train_steps(run) == 0) == is_outage
+    set_absences_beside_groupless_members(run, 0)
+    assert train_steps(run) >= 200

@@ -22,7 +22,7 @@ def test_reconnection_of_a_node_is_remembered_until_its_member_is_due():
     record_step(Reason.NODE_ERROR)
     assert report_nodes(0) == set()
     assert report_nodes(0, 2) == {1}
-    for reason in Reason.NOT_DUE, Reason.PROFILE_COST:
+    for reason in Reason.NOT_DUE, Reason.PROFILE_COST, Reason.SLOW_NODES:
         record_step(reason)
         assert report_nodes(0, 2) == {1}
     record_step(Reason.NODE_ERROR)

@@ -172,7 +172,7 @@ def describe_convergence(
 
     is_ready has whether a node of the member is connected, and can_contribute whether it also has any minimum
     group that it needs. Both are by member index, and may omit the last members. reconnected_indexes are
-    the members of which a node has connected since they were last due.
+    the members of which a node has connected since a step last scheduled a visit to them.
     """
     if not (progress.best and progress.convergence and progress.can_be_paused(control)):
         return None
@@ -188,7 +188,11 @@ def describe_convergence(
         list_trained_members(standings),
         attendance.list_timed_out_members(months),
     )
-    outage_indexes = set() if timed_out_indexes else attendance.list_outage_members()
+    outage_indexes = attendance.list_outage_members() - timed_out_indexes
+    remaining_indexes = _list_eligible_members(control, outage_indexes) - timed_out_indexes
+    # Members that have timed out keep outage_step set, so the others' absences must amount to an outage too.
+    if timed_out_indexes and 2 * len(outage_indexes) < len(remaining_indexes):
+        outage_indexes = set()
     contributor_indexes = set(np.flatnonzero(can_contribute).tolist())
     groupless_indexes = (ready_indexes & outage_indexes) - contributor_indexes
     ready_indexes -= groupless_indexes
@@ -206,8 +210,10 @@ def describe_convergence(
     eligible_indexes = _list_eligible_members(control, outage_indexes)
     quorum_indexes = (outage_indexes | active_indexes | ready_indexes) & eligible_indexes
     missing_count = len(quorum_indexes) // 2 + bool(quorum_indexes) - len(quorum_indexes & ready_indexes)
-    if has_converged and timed_out_indexes.isdisjoint(trained_indexes):
-        active_indexes &= eligible_indexes
+    timed_out_count = len(timed_out_indexes & trained_indexes)
+    has_outage_timed_out = timed_out_count >= max(1, len(remaining_indexes & trained_indexes))
+    if has_converged and not has_outage_timed_out:
+        active_indexes &= eligible_indexes - timed_out_indexes
         min_count = math.ceil(MIN_CONNECTED_SHARE * len(active_indexes))
         missing_count = max(missing_count, min_count - len(active_indexes & ready_indexes))
     if missing_count > 0:

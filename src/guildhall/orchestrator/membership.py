@@ -60,7 +60,7 @@ class Membership:
         self.visit_quotas = np.zeros(0, np.int64)
         # Whether the member is visited, and has a ready node with any minimum group that it needs.
         self.can_contribute = np.zeros(0, bool)
-        # The members of which a node has connected since the last step in which they were due.
+        # The members of which a node has connected since the last step that scheduled a visit to them.
         self.reconnected_indexes: set[int] = set()
         self._connected_node_indexes: set[int] = set()
         # Since the nodes or the control state last changed.
@@ -149,7 +149,7 @@ class Membership:
 
     def record_entries(self, entries: Entries) -> None:
         if self.reconnected_indexes:
-            is_waiting = np.isin(entries["reason"], (Reason.NOT_DUE, Reason.PROFILE_COST))
+            is_waiting = np.isin(entries["reason"], (Reason.NOT_DUE, Reason.PROFILE_COST, Reason.SLOW_NODES))
             self.reconnected_indexes.intersection_update(entries["member_index"][is_waiting].tolist())
         indexes, is_invalid = entries["member_index"], entries["reason"] == Reason.INVALID
         self._invalid_counts[indexes[is_invalid]] += 1
