@@ -11,6 +11,7 @@ import msgspec
 from guildhall.config import Topology
 from guildhall.formats.wire.peer_messages import PeerMessage, Topic
 from guildhall.formats.wire.protocols import PEER_PROTOCOL
+from guildhall.transport.congestion import CongestionDetector
 from guildhall.transport.connection import (
     Channel,
     Connection,
@@ -41,7 +42,10 @@ class PeerNetwork:
         self.unreachable_names: set[str] = set()
         self.name = name
         self.channel = Channel(
-            PEER_PROTOCOL, msgspec.msgpack.Decoder(PeerMessage), topology.failure_timeout_seconds
+            PEER_PROTOCOL,
+            msgspec.msgpack.Decoder(PeerMessage),
+            topology.failure_timeout_seconds,
+            congestion_detector=CongestionDetector(topology.failure_timeout_seconds),
         )
         self._endpoints = {endpoint.name: endpoint for endpoint in topology.workers}
         self._context = context

@@ -14,6 +14,7 @@ from guildhall.formats.wire.step_messages import WorkerMessage
 from guildhall.orchestrator.metrics import CONNECTED_WORKERS
 from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.workers import WorkerPool
+from guildhall.transport.congestion import CongestionDetector
 from guildhall.transport.connection import (
     Channel,
     Connection,
@@ -45,7 +46,13 @@ class WorkerConnections:
         self.listener: WorkerListener | None = None
         self._context = create_tls_context(config.tls, is_server=False)
         self._channel = Channel(
-            ORCHESTRATOR_PROTOCOL, msgspec.msgpack.Decoder(WorkerMessage), self._timeout_seconds
+            ORCHESTRATOR_PROTOCOL,
+            msgspec.msgpack.Decoder(WorkerMessage),
+            self._timeout_seconds,
+            # Training without a minority of congested workers is faster than waiting for them.
+            congestion_detector=CongestionDetector(
+                self._timeout_seconds, min_peer_count=len(config.topology.workers) // 2 + 1
+            ),
         )
         self._connections: dict[str, Connection] = {}
 

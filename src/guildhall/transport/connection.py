@@ -10,6 +10,7 @@ import logging
 import socket
 import ssl
 import struct
+import time
 from collections import deque
 from collections.abc import Callable, Coroutine, Mapping
 from dataclasses import dataclass
@@ -20,6 +21,7 @@ import msgspec
 from guildhall.config import Endpoint
 from guildhall.errors import UnavailableError
 from guildhall.formats.wire.protocols import WireProtocol
+from guildhall.transport.congestion import CongestionDetector
 from guildhall.transport.listener import get_descriptor_ceiling, open_listener
 from guildhall.transport.proxy import find_proxy, open_tunnel
 from guildhall.transport.tls import PeerIdentity, get_peer_identity
@@ -63,6 +65,8 @@ class Channel:
     max_buffered_bytes: int = 1 << 30
     # Send each heartbeat in answer to one of the peer's, which saves a wake-up. At most one end may set this.
     answers_heartbeats: bool = False
+    # Extends idle_timeout_seconds at this end. The heartbeats keep their interval.
+    congestion_detector: CongestionDetector | None = None
 
 
 def encode_frame(message: msgspec.Struct, protocol: WireProtocol) -> bytearray:
@@ -202,6 +206,8 @@ class Connection(asyncio.BufferedProtocol):
         return self._buffer[count:]
 
     def buffer_updated(self, byte_count: int) -> None:
+        if not self._error and (detector := self._channel.congestion_detector):
+            detector.record_data(self.peer.name, time.monotonic())
         self._idle_tick_count = 0
         self._received_count += byte_count
         while not self._error and self._received_count >= FRAME_HEADER.size:
@@ -260,8 +266,12 @@ class Connection(asyncio.BufferedProtocol):
     def _handle_tick(self) -> None:
         # Counting ticks instead of elapsed time keeps a pause of this process from expiring its peers.
         self._idle_tick_count += len(self._messages) < MAX_QUEUED_MESSAGES
-        if self._idle_tick_count > HEARTBEATS_PER_TIMEOUT:
-            self.close(f"no data within idle_timeout_seconds={self._channel.idle_timeout_seconds}")
+        factor = 1
+        if self._idle_tick_count > HEARTBEATS_PER_TIMEOUT and (detector := self._channel.congestion_detector):
+            detector.record_silence(self.peer.name, now := time.monotonic())
+            factor = detector.get_timeout_factor(self.peer.name, now)
+        if self._idle_tick_count > factor * HEARTBEATS_PER_TIMEOUT:
+            self.close(f"no data within idle_timeout_seconds={factor * self._channel.idle_timeout_seconds}")
         elif self.peer.get_remaining_seconds() <= 0:
             logger.warning("closing the connection to %s: %s", self.peer.name, self.peer.describe_expiry())
             self.close(self.peer.describe_expiry())

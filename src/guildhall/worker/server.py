@@ -24,6 +24,7 @@ from guildhall.protection.links import CustodianLinks
 from guildhall.scoring.assets import preload_assets
 from guildhall.scoring.service import ScoringService
 from guildhall.system.computation_runner import ComputationRunner
+from guildhall.transport.congestion import CongestionDetector
 from guildhall.transport.connection import Channel, Connection, ProtocolError, serve_connections
 from guildhall.transport.tls import create_tls_context
 from guildhall.worker.actions import Reject, Send
@@ -108,6 +109,7 @@ class WorkerServer:
                 ORCHESTRATOR_PROTOCOL,
                 msgspec.msgpack.Decoder(step_messages.OrchestratorMessage),
                 config.topology.failure_timeout_seconds,
+                congestion_detector=CongestionDetector(config.topology.failure_timeout_seconds),
             ),
         }
         context = self._certificates.create_server_context()
