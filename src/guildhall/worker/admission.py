@@ -63,9 +63,12 @@ class AgentAdmission:
             self._sessions.record_refusal(session.peer)
             return [Reject(session.link, reason)]
         if session.hello.is_preflight:
-            return [self._send_route(session, session_keys)]
+            return [Send(session.link, Route(self._list_route(session), session_keys))]
         route = Route(self._list_route(session), all_workers=tuple(self._endpoints.values()))
-        return [*self._sessions.add_session(session), Send(session.link, route)]
+        return [
+            *self._sessions.add_session(session),
+            Send(session.link, route, self._announce_workers(session)),
+        ]
 
     def reject_unauthorized_agents(
         self, control: ControlState, exempt_member_ids: Container[str] = ()
@@ -80,11 +83,13 @@ class AgentAdmission:
 
     def update_routes(self, routes: dict[str, tuple[str, ...]]) -> list[Send | Reject]:
         previous_routes, self._routes = self._routes, routes
-        return [
-            self._send_route(session)
-            for session in self._sessions.by_link.values()
-            if routes.get(session.peer.member_id) != previous_routes.get(session.peer.member_id)
-        ]
+        sends: list[Send | Reject] = []
+        for session in self._sessions.by_link.values():
+            previous_route = previous_routes.get(session.peer.member_id)
+            if routes.get(session.peer.member_id) != previous_route:
+                announcement = None if previous_route else self._announce_workers(session)
+                sends.append(Send(session.link, Route(self._list_route(session)), announcement))
+        return sends
 
     def redirect_older_agents(self, round_index: int) -> list[Send | Reject]:
         """Agents before 0.4.0 send no precise_output, and never leave a worker that sends an empty route."""
@@ -96,8 +101,14 @@ class AgentAdmission:
                 sends.append(Send(session.link, Route((endpoints[index],))))
         return sends
 
-    def _send_route(self, session: AgentSession, session_keys: tuple[SessionKey, ...] | None = None) -> Send:
-        return Send(session.link, Route(self._list_route(session), session_keys))
+    def _announce_workers(self, session: AgentSession) -> Route | None:
+        """Agents before 0.4.0 ignore all_workers, but remember the workers of every route.
+
+        The agent's own route must replace this one before the agent dials, which an empty route would not.
+        """
+        if session.hello.precise_output or not 0 < len(self._list_route(session)) < len(self._endpoints):
+            return None
+        return Route(tuple(self._endpoints.values()))
 
     def _list_route(self, session: AgentSession) -> tuple[Endpoint, ...]:
         names = self._routes.get(session.peer.member_id, ())
