@@ -1,4 +1,4 @@
-"""The pause reason that an API server reports while replicas do not answer."""
+"""The pause reason that an API server reports while replicas do not answer or accept no steps."""
 
 import asyncio
 from types import SimpleNamespace
@@ -11,15 +11,21 @@ from tests.support.coroutines import run_async
 
 ANSWER = SimpleNamespace(pause_reason=None)
 OUTAGE_REASON = "no majority of the replicas answers; ledger-1: unreachable; ledger-2: unreachable"
+REFUSAL = SimpleNamespace(pause_reason="stalled write")
+REFUSAL_REASON = "ledger-1: stalled write; ledger-2: stalled write"
 
 
 @pytest.mark.parametrize(
-    ("answer_count", "steps_per_poll", "poll_count", "expected"),
-    [(1, 0, 5, OUTAGE_REASON), (1, 0, 3, None), (1, 1, 5, None), (2, 0, 5, None)],
+    ("fault", "answer_count", "steps_per_poll", "poll_count", "expected"),
+    [
+        (fault, *case)
+        for fault, reason in ((None, OUTAGE_REASON), (REFUSAL, REFUSAL_REASON))
+        for case in ((1, 0, 5, reason), (1, 0, 3, None), (1, 1, 5, None), (2, 0, 5, None))
+    ],
 )
 @run_async
 async def test_stalled_head_without_a_majority_of_replicas_is_a_pause(
-    monkeypatch, answer_count, steps_per_poll, poll_count, expected
+    monkeypatch, fault, answer_count, steps_per_poll, poll_count, expected
 ):
     view = SimpleNamespace(
         head=SimpleNamespace(model_version=0), leader_status=SimpleNamespace(pause_reason=None)
@@ -33,7 +39,7 @@ async def test_stalled_head_without_a_majority_of_replicas_is_a_pause(
             raise asyncio.CancelledError
         clock.seconds += 1
         view.head.model_version += steps_per_poll
-        return {f"ledger-{index}": ANSWER if index < answer_count else None for index in range(3)}
+        return {f"ledger-{index}": ANSWER if index < answer_count else fault for index in range(3)}
 
     ledger = SimpleNamespace(
         replicas=SimpleNamespace(get_statuses=get_statuses), metadata=SimpleNamespace(latest_view=view)
