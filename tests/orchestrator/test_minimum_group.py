@@ -8,7 +8,7 @@ import pytest
 
 from guildhall.accounting import events
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.profiles import DenyAll, MaxSkillGain
+from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxSkillGain
 from guildhall.formats.weights import Checkpoint
 from guildhall.formats.wire.step_messages import SessionKey, WorkerStatus
 from guildhall.orchestrator.durations import ROUND_TRIP_COUNT, Visits
@@ -123,6 +123,22 @@ def test_expensive_members_are_visited_together_only_if_their_group_needs_it(mem
     plans = build_plans(membership, range(4))
     assert [plan.reasons.count(0) for plan in plans] == expected_counts
     assert plans[0].session_key == SESSION_KEY
+
+
+@pytest.mark.parametrize("disclosure", ["operator", "protected"])
+@pytest.mark.parametrize(
+    ("member_count", "exclusion_count", "is_aligned"),
+    [(33, 0, False), (33, 1, True), (33, 3, True), (34, 1, False)],
+)
+def test_expensive_members_are_visited_together_if_exclusions_can_leave_no_other_step_a_group(
+    disclosure, member_count, exclusion_count, is_aligned
+):
+    membership = create_membership([disclosure] * member_count, *create_expensive_profiles([0, 2]))
+    rules = (ExcludeTask(membership.control.manifest.model.tasks[0].name),)
+    edits = [events.ProfileEdited(f"member-{3 + index}", 1, rules) for index in range(exclusion_count)]
+    apply_changes(membership, *edits)
+    plans = build_plans(membership, range(4))
+    assert max(plan.reasons.count(0) for plan in plans) == member_count - (not is_aligned)
 
 
 def test_member_is_not_ready_while_it_is_withheld_or_lacks_a_custodian():

@@ -14,6 +14,8 @@ from guildhall.accounting.schedule import (
     compute_step_quotas,
     count_probe_samples,
 )
+from guildhall.formats.entries import DISCOUNT_SCALE
+from guildhall.learning.exclusion import list_excluded_tasks
 from guildhall.orchestrator.durations import Integers
 from guildhall.orchestrator.membership import Membership
 from guildhall.protection.planning import Flags, plan_shares
@@ -46,26 +48,39 @@ class GroupSchedule:
                     self.max_quotas[index] = min(self.max_quotas[index], max_quota)
         self._intervals = np.array([compute_profile_interval(control, rules) for rules in profiles], np.int64)
         self._spec = control.manifest.model
+        self._has_exclusion = np.array(
+            [bool(list_excluded_tasks(self._spec, rules)) for rules in profiles], bool
+        )
         self._visit_quotas = membership.visit_quotas
         self._enrolled_indexes = membership.allocation.member_indexes
 
     def update_alignment(self, discounts: Integers) -> None:
-        """Visit the members with expensive profiles in the same steps if fewer visits then lack a group."""
+        """Visit the members with expensive profiles in the same steps if fewer visits then lack a group.
+
+        Also do so if a member's every group would otherwise depend on samples that a rule may exclude.
+        """
         is_contributor = self._find_contributors(self._visit_quotas, discounts)
         # A member is due in step -offset, so these steps include a visit of every member in both schedules.
         max_offset = self._compute_offsets(1, True).max(initial=0)
         steps = -np.arange(min(self._intervals.max(initial=1), max_offset + 1))
 
-        def count_exclusions(is_aligned: bool) -> int:
-            count = 0
+        def count_visits(is_aligned: bool, discounts: Integers) -> tuple[Integers, Integers]:
+            """Return each contributor's number of visits with a group, and without one."""
+            counts = np.zeros((2, len(discounts)), np.int64)
             step_counts = Counter(map(bytes, self._is_profile_due(steps[:, np.newaxis], 1, is_aligned)))
             for due_flags, step_count in step_counts.items():
                 is_due = np.frombuffer(due_flags, bool)
                 has_group = self._find_contributors(self._visit_quotas * is_due, discounts)
-                count += step_count * int((is_contributor & is_due & ~has_group).sum())
-            return count
+                counts += step_count * (is_contributor & is_due & np.stack([has_group, ~has_group]))
+            return counts[0], counts[1]
 
-        self.is_aligned = count_exclusions(True) < count_exclusions(False)
+        self.is_aligned = bool(
+            count_visits(True, discounts)[1].sum() < count_visits(False, discounts)[1].sum()
+        )
+        if len(steps) > 1 and self._has_exclusion.any():
+            # The ledger does not know a member's tasks, so an exclusion may omit all of its samples.
+            group_counts, _ = count_visits(False, np.where(self._has_exclusion, DISCOUNT_SCALE, discounts))
+            self.is_aligned |= not group_counts[is_contributor].all()
 
     def keeps_minimum_group(self, base_quotas: Integers, new_periods: Integers, discounts: Integers) -> bool:
         """Return whether new_periods cost no visit its group. The first two omit departed members."""
