@@ -18,7 +18,7 @@ from guildhall.api.access import VETO_OPERATIONS
 from guildhall.api.app import OPERATIONS
 from guildhall.cli.main import main
 from guildhall.client import Client, statements
-from guildhall.errors import PermissionDeniedError
+from guildhall.errors import PermissionDeniedError, UnavailableError
 from guildhall.ledger.client import LedgerClient
 from tests.accounting.test_reports import read_rows
 from tests.support.api import assert_problem, create_examples, send_request
@@ -104,6 +104,21 @@ def test_token_is_revoked_by_its_identifier(run_command, tmp_path):
     assert list(balances) == ["member-001"]
     run_command("token", "revoke", hash_token(token)[:16])
     assert "revoked" in run_command("balance", "--token-file", token_file, expected_exit_code=1)
+
+
+def test_repeated_renewal_revokes_the_token_of_the_interrupted_one(clients, run_command, tmp_path):
+    def list_hashes():
+        return {token.token_sha256 for token in clients["operator"].list_tokens()}
+
+    token_file, other_hashes = tmp_path / "token", list_hashes()
+    run_command("token", "issue", "auditor", "--output", token_file)
+    with mock.patch.object(Client, "revoke_token", side_effect=UnavailableError("no server answers")):
+        run_command("token", "renew", "--token-file", token_file, expected_exit_code=1)
+    run_command("token", "renew", "--token-file", token_file)
+    token_sha256 = hash_token(token_file.read_text().strip())
+    assert list_hashes() == other_hashes | {token_sha256}
+    assert list(tmp_path.iterdir()) == [token_file]
+    clients["operator"].revoke_token(token_sha256)
 
 
 def issue_expired_token(cluster, role, member_id=None):

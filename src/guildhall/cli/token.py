@@ -96,16 +96,27 @@ def renew_token(
 ) -> None:
     """Replace the token in the token file with a new one, then revoke the old one."""
     old = client.get_identity()
+    path = token_file.expanduser().resolve()
+    # The SHA-256 of each token that this command, or an interrupted one, has yet to revoke.
+    replaced_file = path.with_name(f"{path.name}.replaced")
+    replaced_hashes = {
+        old.token_sha256,
+        *(replaced_file.read_text().split() if replaced_file.exists() else ()),
+    }
     new = client.issue_token(old.role, old.member_id, validity_days)
     try:
-        write_file_atomically(token_file.expanduser().resolve(), f"{new.token}\n".encode(), PRIVATE_FILE_MODE)
+        write_file_atomically(replaced_file, "\n".join(replaced_hashes).encode(), PRIVATE_FILE_MODE)
+        write_file_atomically(path, f"{new.token}\n".encode(), PRIVATE_FILE_MODE)
     except PermissionError:
         client.revoke_token(new.token_sha256)
         raise
     print(f"Wrote the token {new.token_sha256[:TOKEN_ID_LENGTH]} to {token_file}.")
     with Client(client.api_urls, new.token, client.ca_file) as new_client:
-        new_client.revoke_token(old.token_sha256)
-    print(f"Revoked the token {old.token_sha256[:TOKEN_ID_LENGTH]}.")
+        for token in new_client.list_tokens():
+            if token.token_sha256 in replaced_hashes:
+                new_client.revoke_token(token.token_sha256)
+                print(f"Revoked the token {token.token_sha256[:TOKEN_ID_LENGTH]}.")
+    replaced_file.unlink()
 
 
 @app.command("recover")
