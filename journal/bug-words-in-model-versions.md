@@ -61,7 +61,17 @@ MiniLM, visits of 2 samples and runs with vetoes were not decoded.
 **Pay.** In one cluster run of `workloads/half-protected.toml`, settling 2,000 steps gave the protected members 99.4 ± 0.8% of the others' amount and 99.0 ± 1.4% of their net score. Steps 1,000 to 2,000 as a second month gave 98.7 ± 1.1%.
 Nobody was discounted, and the audit passed.
 Two runs with 10 members of each kind gave the protected ones 101 and 102% in steps 0 to 250. In steps 250 to 1,000, when the model had nearly converged, they received 96 ± 5 and 94 ± 7%, and those with `operator` 97 and 93%.
-Those errors are too large to confirm the target of 3% for such a month.
+Those errors are too large to confirm the target of 3% for such a month, so we ran 17 more seeds on a local cluster, with synthetic data and quotas of 128. Nobody was discounted.
+Their entries were settled offline with different months. Cells are the last month's amount in percent of the consenting members', with the standard error over runs.
+
+| Months end at steps | Protected | `operator` | Points lost to the noise |
+| --- | --- | --- | --- |
+| 250 | 100.6 ± 0.2 | 99.8 ± 0.2 | 0.2 |
+| 250 and 1,000 | 98.9 ± 1.7 | 98.0 ± 1.2 | 1.7 ± 0.3 |
+| 250, 500 and 1,000 | 100.1 ± 1.1 | 99.9 ± 0.9 | 0.8 ± 0.1 |
+
+Noise raises the loss through the curvature term, by about 7% of a mean score after step 250. For the last column, we took that term from two simulations of this cooperative, added it back to the scores and settled again.
+The mean is thus within the target, although the second row's error alone does not exclude a larger loss. A single month is often outside it by chance, in either direction.
 
 ## A late newcomer
 
