@@ -116,6 +116,19 @@ def test_unprotected_entries_without_a_trunk_part_keep_the_standings_of_released
     assert copy_rows(history.standings[-1], 0)["squared_trunk_norm"] == pytest.approx(expected)
 
 
+@pytest.mark.parametrize(("format_version", "is_discounted"), [(3, True), (4, False)])
+def test_unlabelled_text_is_not_compared_with_protected_updates(format_version, is_discounted):
+    history = History(format_version, is_protected=[0, 0, 1, 1, 1], update_norm=[3, 3, 1, 1, 1])
+    history.add_steps(300)
+    assert [discount > 0 for discount in history.plan_discounts()] == [is_discounted] * 2 + [False] * 3
+
+
+def test_inflated_unlabelled_text_is_discounted_beside_protected_updates():
+    history = History(is_protected=[0, 0, 0, 1, 1], update_norm=[18, 3, 3, 1, 1])
+    history.add_steps(300)
+    assert history.plan_discounts() == [pytest.approx(750, abs=2), 0, 0, 0, 0]
+
+
 def test_vetoed_steps_do_not_clear_a_discount():
     history = History()
     history.add_steps(50, agreement_count=5)

@@ -54,7 +54,7 @@ def advance_standings(
     applied = entries.compress(entries["update_norm"] > 0)
     rows = copy_rows(standings, int(applied["member_index"][-1]) + 1 if len(applied) else 0)
     if len(applied):
-        _add_entries(rows, applied)
+        _add_entries(rows, applied, format_version)
     if format_version >= 4:
         _decay_idle_members(rows, entries)
     enrolled_indexes = entries["member_index"][entries["member_index"] < len(rows)]
@@ -95,25 +95,29 @@ def _decay_idle_members(rows: NDArray[np.void], entries: Entries) -> None:
     rows["squared_encoder_norm"][indexes] *= np.maximum(median_factors, IDLE_DECAY)
 
 
-def _add_entries(rows: NDArray[np.void], applied: Entries) -> None:
+def _add_entries(rows: NDArray[np.void], applied: Entries, format_version: int) -> None:
     indexes = applied["member_index"].astype(np.intp)
     # Only an invalid entry has no samples. A checker may replay one before it reports it.
     sample_counts = count_used_samples(applied).clip(1).astype(np.float64)
     trunk_squares = np.square(applied["trunk_norm"], dtype=np.float64)
     encoder_squares = np.square(applied["update_norm"], dtype=np.float64) - trunk_squares
     encoder_squares *= encoder_squares > NORM_ROUNDING_ERROR * trunk_squares
+    is_protected, has_trunk = applied["is_protected"] > 0, trunk_squares > 0
+    kinds = [has_trunk, ~has_trunk]
+    if format_version >= 4:
+        # Unlabelled text has no trunk part either, but other norms than protected labelled rows.
+        kinds.append(~has_trunk & ~is_protected)
     # Hard or rare data enlarges both parts of an update, but a node can scale only the encoder's. Without a
     # trunk part, a member is compared as if its data were of median difficulty.
     terms = {
-        "squared_encoder_norm": _normalize_squares(encoder_squares, sample_counts, trunk_squares > 0),
+        "squared_encoder_norm": _normalize_squares(encoder_squares, sample_counts, kinds),
         "squared_trunk_norm": np.where(
-            trunk_squares > 0,
-            _normalize_squares(trunk_squares, sample_counts, trunk_squares > 0),
+            has_trunk,
+            _normalize_squares(trunk_squares, sample_counts, kinds),
             sample_counts,
         ),
     }
     # Released ledgers have unprotected entries without a trunk part, whose discounts must stay reproducible.
-    is_protected = applied["is_protected"] > 0
     horizons = np.where(is_protected, PROTECTED_NORM_HORIZON_SAMPLES, NORM_HORIZON_SAMPLES)
     decay = horizons / (horizons + sample_counts)
     for name, values in terms.items():
@@ -139,11 +143,14 @@ def _calibrate_trunk_norms(rows: NDArray[np.void], indexes: NDArray[np.intp], sa
     rows["squared_trunk_norm"][indexes] += sample_counts * np.median(excesses / sample_counts).clip(0)
 
 
-def _normalize_squares(squares: Floats, sample_counts: Floats, has_trunk: NDArray[np.bool_]) -> Floats:
-    """Norms shrink as the model converges, so each is relative to the step's median for its kind of visit."""
+def _normalize_squares(squares: Floats, sample_counts: Floats, kinds: list[NDArray[np.bool_]]) -> Floats:
+    """Norms shrink as the model converges, so each is relative to the step's median for its kind of visit.
+
+    The last of kinds that includes an entry applies to it.
+    """
     normalized = np.zeros(len(squares))
-    for is_included in has_trunk & (squares > 0), ~has_trunk & (squares > 0):
-        if is_included.any():
+    for is_of_kind in kinds:
+        if (is_included := is_of_kind & (squares > 0)).any():
             normalized[is_included] = squares[is_included] / np.median((squares / sample_counts)[is_included])
     return normalized
 

@@ -26,9 +26,9 @@ NEWCOMER_INDEX = 5
 def enlarge_newcomers_norms(monkeypatch):
     add_entries = standings._add_entries
 
-    def add_larger_norms(rows, applied):
+    def add_larger_norms(rows, applied, *arguments):
         applied["update_norm"][applied["member_index"] == NEWCOMER_INDEX] *= 50
-        add_entries(rows, applied)
+        add_entries(rows, applied, *arguments)
 
     monkeypatch.setattr(standings, "_add_entries", add_larger_norms)
 
