@@ -13,5 +13,4 @@ The step already records that choice, so no stored format or replayed rule chang
 
 **Cost.** The leader assumes that an exclusion omits all samples. If it omits few, members that need the expensive ones for their group may now train once per profile interval instead of more often.
 
-**What remains.** The choice of the schedule expects no vetoes, and that of the periods expects neither vetoes nor exclusions. A distant member's period can then leave the others without a group in the steps between its visits,
-as `tests/known_issues/test_distant_members.py` shows. Assuming the worst there would make steps wait for distant members wherever many members have rules, so it was not built.
+**What remains.** This choice expects no vetoes. [Periods](bug-period-ignores-rules.md) had the same mistake.

@@ -8,7 +8,7 @@ import pytest
 
 from guildhall.accounting import events
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxSkillGain
+from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxSkillGain, MaxUpdateNorm
 from guildhall.formats.weights import Checkpoint
 from guildhall.formats.wire.step_messages import SessionKey, WorkerStatus
 from guildhall.orchestrator.durations import ROUND_TRIP_COUNT, Visits
@@ -115,6 +115,26 @@ def test_distant_members_get_periods_only_if_the_others_keep_their_group(protect
     record_distant_members(membership, 12)
     (plan,) = build_plans(membership, [1024])
     assert any(plan.period_exponents) == has_periods
+
+
+@pytest.mark.parametrize("disclosure", ["operator", "protected"])
+@pytest.mark.parametrize(("rule_count", "has_periods"), [(0, True), (4, True), (24, False)])
+def test_period_shrinks_no_group_that_depends_on_members_with_rules(disclosure, rule_count, has_periods):
+    membership = create_membership(["members"] * 36 + [disclosure] * 64)
+    rules = (ExcludeTask(membership.control.manifest.model.tasks[0].name),)
+    edits = [events.ProfileEdited(f"member-{36 + index}", 1, rules) for index in range(rule_count)]
+    apply_changes(membership, *edits)
+    record_distant_members(membership, 12)
+    (plan,) = build_plans(membership, [1024])
+    assert any(plan.period_exponents) == has_periods
+
+
+def test_rules_prevent_no_period_in_a_large_group():
+    edits = [events.ProfileEdited(f"member-{index}", 1, (MaxUpdateNorm(1),)) for index in range(400)]
+    membership = create_membership(["protected"] * 400, *edits)
+    record_distant_members(membership, 12)
+    (plan,) = build_plans(membership, [1024])
+    assert any(plan.period_exponents)
 
 
 @pytest.mark.parametrize(("member_count", "expected_counts"), [(40, [40, 0, 0, 0]), (62, [32] * 4)])

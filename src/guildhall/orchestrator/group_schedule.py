@@ -7,6 +7,7 @@ from collections import Counter
 
 import numpy as np
 
+from guildhall.accounting.groups import count_masking_samples, get_min_sample_count
 from guildhall.accounting.schedule import (
     MAX_ALIGNMENT_STEP_COUNT,
     MAX_STEP_QUOTA,
@@ -23,6 +24,10 @@ from guildhall.protection.shares import MIN_ROWS_PER_SAMPLE, describe_row_shorta
 
 # The steps between two choices of the alignment, and the consecutive due steps in which a period is checked.
 ALIGNMENT_STEP_COUNT = 16
+# Periods that leave a group this share of its samples hardly change what vetoes and exclusions do to it.
+MIN_UNAFFECTED_GROUP_SHARE = 63 / 64
+# A group of this multiple of the minimum is expected to outlast vetoes and exclusions.
+LARGE_GROUP_FACTOR = 3
 
 
 class GroupSchedule:
@@ -51,6 +56,7 @@ class GroupSchedule:
         self._has_exclusion = np.array(
             [bool(list_excluded_tasks(self._spec, rules)) for rules in profiles], bool
         )
+        self._has_rules = np.array([bool(rules) for rules in profiles], bool)
         self._visit_quotas = membership.visit_quotas
         self._enrolled_indexes = membership.allocation.member_indexes
 
@@ -83,7 +89,10 @@ class GroupSchedule:
             self.is_aligned |= not group_counts[is_contributor].all()
 
     def keeps_minimum_group(self, base_quotas: Integers, new_periods: Integers, discounts: Integers) -> bool:
-        """Return whether new_periods cost no visit its group. The first two omit departed members."""
+        """Return whether new_periods cost no visit its group. The first two omit departed members.
+
+        A small group that the periods shrink must hold without the members that have rules.
+        """
         if new_periods.max(initial=1) == 1:
             return True
         periods, quotas = np.ones_like(discounts), np.zeros_like(discounts)
@@ -95,8 +104,10 @@ class GroupSchedule:
         for step in np.union1d(first_steps, aligned_steps).tolist():
             quotas[self._enrolled_indexes] = compute_step_quotas(base_quotas, new_periods, step)
             quotas *= self._is_profile_due(step, periods, self.is_aligned) & (self._visit_quotas > 0)
-            if (is_excluded := (quotas > 0) & ~self._find_contributors(quotas, discounts)).any():
-                nearby_quotas = self._visit_quotas * self._is_profile_due(step, 1, self.is_aligned)
+            nearby_quotas = self._visit_quotas * self._is_profile_due(step, 1, self.is_aligned)
+            is_uncertain = self._has_rules & self._is_group_reduced(quotas, nearby_quotas, discounts)
+            has_group = self._find_contributors(quotas, np.where(is_uncertain, DISCOUNT_SCALE, discounts))
+            if (is_excluded := (quotas > 0) & ~has_group).any():
                 is_expected = is_distant_contributor | self._find_contributors(nearby_quotas, discounts)
                 if (is_excluded & is_expected).any():
                     return False
@@ -109,6 +120,18 @@ class GroupSchedule:
         # Rounding can add one sample in another step.
         quotas = compute_step_quotas(base_quotas, new_periods, 1) + 1
         return bool((quotas <= self.max_quotas[self._enrolled_indexes]).all())
+
+    def _is_group_reduced(self, quotas: Integers, nearby_quotas: Integers, discounts: Integers) -> bool:
+        """Return whether quotas leave either kind of node a small group, and nearby_quotas a larger one."""
+        for is_included in self.nodes.has_share_node, self.nodes.needs_group & ~self.nodes.has_share_node:
+            sample_count, nearby_count = (
+                count_masking_samples(self._spec, each[is_included], discounts[is_included])
+                for each in (quotas, nearby_quotas)
+            )
+            large_count = LARGE_GROUP_FACTOR * get_min_sample_count(self._spec)
+            if sample_count < min(MIN_UNAFFECTED_GROUP_SHARE * nearby_count, large_count):
+                return True
+        return False
 
     def _compute_offsets(self, periods: Integers | int, is_aligned: bool) -> Integers:
         """Return each member's offset in find_reason_without_visit."""

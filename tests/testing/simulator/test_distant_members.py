@@ -5,7 +5,9 @@ from dataclasses import replace
 
 import pytest
 
+from guildhall.accounting import events
 from guildhall.accounting.entries import Reason, decode_entries
+from guildhall.accounting.profiles import MaxUpdateNorm
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.liveness import check_liveness
 from guildhall.testing.simulator.loop import Scheduler
@@ -196,3 +198,23 @@ def test_distant_standby_of_an_unreliable_nearby_node_is_not_slow(protected_memb
 
     reasons = {decode_entries(record.entries)["reason"][0] for record in cluster.checker.records[10:]}
     assert reasons <= {Reason.NONE, Reason.NOT_DUE}
+
+
+def list_recent_reasons(cluster, member_index):
+    return [decode_entries(each.entries)["reason"][member_index] for each in cluster.checker.records[-16:]]
+
+
+def test_period_leaves_the_others_their_minimum_group_despite_constant_vetoes():
+    """Two protected members form a group here. The first is distant, and the second vetoes every update."""
+    shape = ClusterShape(
+        client_count=0,
+        protected_member_count=3,
+        member_round_trips=(0.3,),
+        small_member_count=1,
+        target_batch_size=48,
+    )
+    with simulate_cluster(Scheduler(seed=0), shape) as cluster:
+        cluster.has_random_failures = False
+        cluster.append_changes(lambda _: [events.ProfileEdited("member-1", 1, (MaxUpdateNorm(1e-9),))])
+        cluster.scheduler.advance_time(20)
+        assert Reason.SMALL_GROUP not in list_recent_reasons(cluster, 2)
