@@ -3,8 +3,10 @@
 from msgspec.structs import replace
 
 from guildhall.accounting.profiles import MaxSkillLoss
+from guildhall.accounting.records import compute_sha256
 from guildhall.config import write_config
 from guildhall.data.examples import Example
+from tests.support.api import create_examples
 from tests.support.cluster import create_test_spec, run_cluster, wait_for_steps
 from tests.support.commands import run_guildhall
 
@@ -37,3 +39,18 @@ def test_cluster_trains_backs_up_and_changes_its_model_without_a_probe(tmp_path)
         output = run_guildhall("model", "change", cluster.directory, *arguments).stdout
         assert "Skills to register again: lost" in output
         assert "must confirm their profile: member-000\n" in output
+
+
+def test_training_resumes_after_a_lost_pool_and_held_out_set_are_replaced(tmp_path):
+    spec = create_test_spec(2, 1, orchestrator_count=1, worker_count=1, api_count=1)
+    with run_cluster(tmp_path / "cluster", spec) as cluster, cluster.create_client("operator") as client:
+        assets = client.download_validation_set(), client.download_held_out_set()
+        cluster.stop([*cluster.list_names("ledger"), "worker-0"])
+        for asset in assets:
+            for path in cluster.directory.rglob(compute_sha256(asset)):
+                path.unlink()
+        run_guildhall("cluster", "up", cluster.directory)
+        client.replace_held_out_set(create_examples("held-out", 64))
+        client.replace_validation_set(create_examples("pool", 256))
+        version = client.get_status().model_version
+        assert wait_for_steps(cluster, 3) > version

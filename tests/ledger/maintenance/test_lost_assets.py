@@ -1,6 +1,7 @@
 """A probe or validation set that every replica lacks is reported, and blocks no other operation."""
 
 import shutil
+from unittest.mock import Mock
 
 import pytest
 
@@ -10,6 +11,7 @@ from guildhall.errors import NotFoundError, UnavailableError
 from guildhall.ledger.maintenance.backup import IncompleteBackupError, create_backup
 from guildhall.ledger.maintenance.restore import restore_replica
 from guildhall.ledger.replica import server
+from guildhall.ledger.store.step_store import StepStore
 from tests.support.replica_set import REPLICA_NAMES, read_store_files, run_with_replicas
 from tests.support.waiting import wait_until_async
 
@@ -78,6 +80,24 @@ def test_loss_stays_known_while_one_replica_is_down_and_another_is_replaced(tmp_
         await wait_for_reported_loss(replicas, REPLICA_NAMES[:2])
         with pytest.raises(NotFoundError):
             await replicas.client.get_asset(SHA256)
+
+    run_with_replicas(tmp_path, run_scenario)
+
+
+def test_probe_that_a_peer_has_again_is_not_lost_although_it_cannot_be_written(tmp_path, monkeypatch):
+    async def run_scenario(replicas):
+        await replicas.metadata.append_change(SkillRegistered("skill", SHA256, 1))
+        await wait_for_reported_loss(replicas)
+
+        async def have_pending_repairs():
+            statuses = map((await replicas.client.get_statuses()).get, REPLICA_NAMES[1:])
+            return all(s and s.pending_repair_count and not s.lost_assets for s in statuses)
+
+        with monkeypatch.context() as patch:
+            patch.setattr(StepStore, "write_asset", Mock(side_effect=OSError("the write failed")))
+            (replicas.directory / "ledger-0/store/assets" / SHA256).write_bytes(PROBE)
+            await wait_until_async(have_pending_repairs)
+        assert PROBE in (await replicas.wait_until_identical()).values()
 
     run_with_replicas(tmp_path, run_scenario)
 

@@ -200,13 +200,19 @@ async def _append_disjoint_samples(
     while True:
         for sha256, description in _list_counterparts(context.view.control, change).items():
             if sha256 not in checked_assets:
-                counterpart = decode_batch(await context.ledger.replicas.get_asset(sha256))
+                checked_assets.add(sha256)
+                try:
+                    counterpart = decode_batch(await context.ledger.replicas.get_asset(sha256))
+                except NotFoundError:
+                    # Every replica has lost the pool, and its next upload leaves out the held-out samples.
+                    if isinstance(change, HeldOutSetReplaced):
+                        continue
+                    raise
                 await _require_disjoint(description, samples, counterpart)
                 # A pool or probe may be from release 0.1.0, which had no held-out set.
                 if sha256 != context.view.control.held_out_set:
                     truncated_samples = await asyncio.to_thread(get_truncated_samples)
                     await _require_disjoint(description, truncated_samples, counterpart)
-                checked_assets.add(sha256)
         await _store_asset(context, encode_batch(samples))
         with contextlib.suppress(_UncheckedAssetError):
             await context.append_change(change, require_checked_assets)

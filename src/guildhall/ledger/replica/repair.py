@@ -119,6 +119,10 @@ class Repairer:
                     logger.warning("every replica lacks the asset with sha256=%s", sha256)
                     self._queue.lost_assets.add(sha256)
                 return
+            if sha256 in self._queue.lost_assets:
+                # A peer has the asset, so it is an ordinary pending repair if the write fails.
+                self._queue.lost_assets.remove(sha256)
+                self._queue.unverified_assets.add(sha256)
             await asyncio.to_thread(self._store.write_asset, data)
             logger.info("restored the asset with sha256=%s", sha256)
         self._queue.lost_assets.discard(sha256)
