@@ -1,5 +1,8 @@
+import hashlib
+
 import numpy as np
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from guildhall.accounting.profiles import MaxSkillGain, MaxUpdateNorm
@@ -9,6 +12,7 @@ from guildhall.custodian.core import CustodianCore
 from guildhall.data.synthetic import SyntheticDataset
 from guildhall.errors import PermissionDeniedError
 from guildhall.formats.wire import agent_messages as messages
+from guildhall.models import local_copies
 from guildhall.models.factory import build_model
 from guildhall.protection.noise import compute_noise_deviation
 from guildhall.transport.certificates import Authority
@@ -65,6 +69,23 @@ def test_node_refuses_a_visit_that_would_repeat_too_many_of_its_rows(model, row_
     request = replace(request, forward=replace(request.forward, sample_count=sample_count))
     with pytest.raises(PermissionDeniedError, match=f"this node has {row_count:,}"):
         ShareRunner(model, dataset, "", 0.0, CUSTODIAN_KEY, NOISE_KEY).run_request(request)
+
+
+@pytest.mark.parametrize(
+    ("weights", "revision", "min_row_count"),
+    [(b"MiniLM", "0" * 40, "1,024"), (b"other", "0" * 40, "2,048"), (b"MiniLM", UNSET, "2,048")],
+)
+def test_local_copy_of_minilm_has_its_minimum(model, tmp_path, monkeypatch, weights, revision, min_row_count):
+    monkeypatch.setattr(local_copies, "MINILM_WEIGHTS_SHA256", hashlib.sha256(b"MiniLM").hexdigest())
+    (tmp_path / "model.safetensors").write_bytes(weights)
+    dataset = SyntheticDataset(SyntheticSource(seed=0, sample_count=1000), model.spec)
+    options = {"adapted_layer_count": 3, "pretrained_dropout": False}
+    spec = replace(
+        model.spec, factory="huggingface", tokenizer=str(tmp_path), revision=revision, options=options
+    )
+    monkeypatch.setattr(model, "spec", spec)
+    with pytest.raises(PermissionDeniedError, match=min_row_count):
+        ShareRunner(model, dataset, "", 0.0, CUSTODIAN_KEY, NOISE_KEY).run_request(create_request(model))
 
 
 def test_protected_node_refuses_a_service_that_adds_no_noise(model, runner):

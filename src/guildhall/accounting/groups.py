@@ -25,7 +25,7 @@ EARLY_ADAPTER_MIN_SAMPLE_COUNT = 8192
 # second moment includes the noise, and would diverge from 1 on. Recorded steps depend on this value.
 NOISE_LEVEL = 0.9
 _DEFAULT_LAYER_COUNT = 3
-_MINILM_NAME = "sentence-transformers/all-MiniLM-L6-v2"
+MINILM_NAME = "sentence-transformers/all-MiniLM-L6-v2"
 _MINILM_OPTIONS = {"adapted_layer_count": _DEFAULT_LAYER_COUNT, "pretrained_dropout": False}
 # The columns that only an applied entry has.
 _APPLIED_COLUMNS = ("fingerprint", "update_norm", "trunk_norm", "skill_gains")
@@ -57,7 +57,7 @@ def get_min_sample_count(spec: ModelSpec) -> int:
     is_default_standin = spec.factory == "standin" and not spec.options
     is_default_minilm = (spec.factory, spec.tokenizer, spec.options) == (
         "huggingface",
-        _MINILM_NAME,
+        MINILM_NAME,
         _MINILM_OPTIONS,
     )
     is_measured = (is_default_standin or is_default_minilm) and not spec.has_masked_task

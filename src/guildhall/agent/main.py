@@ -22,6 +22,7 @@ from guildhall.errors import GuildhallError
 from guildhall.models.disclosure import check_disclosure
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
+from guildhall.models.local_copies import resolve_local_copy
 from guildhall.protection.noise_keys import ensure_noise_key
 from guildhall.protection.shares import describe_row_shortage
 from guildhall.system.computation_runner import ComputationRunner
@@ -153,11 +154,12 @@ async def _serve_config(
         while True:
             await run_until_renewal(config, _stay_idle(config))
     sample_seconds = warm_up_agent(model)
+    group_spec = resolve_local_copy(model.spec)
 
     async def serve_dataset(dataset: Dataset) -> None:
         is_protected = get_disclosure(config) == "protected"
         # Without a session, the node does not count toward a group that it could not join.
-        while is_protected and (shortage := describe_row_shortage(model.spec, dataset.sample_count)):
+        while is_protected and (shortage := describe_row_shortage(group_spec, dataset.sample_count)):
             await run_until_renewal(config, _log_periodically(shortage))
         while True:
             logger.info("serving sample_count=%d, dataset_digest=%s", dataset.sample_count, dataset.digest)

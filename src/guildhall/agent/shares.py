@@ -29,6 +29,7 @@ from guildhall.learning.traversal import run_visit
 from guildhall.learning.update import build_update, discount_update
 from guildhall.learning.verdict import Verdict
 from guildhall.models.flat import FlatModel
+from guildhall.models.local_copies import resolve_local_copy
 from guildhall.protection.noise import add_noise, compute_noise_deviation
 from guildhall.protection.noise_keys import create_noise_seed
 from guildhall.protection.sealing import ShareSeeds, seal_seed, verify_session_key
@@ -57,6 +58,7 @@ class ShareRunner(VisitRunner):
     ) -> None:
         super().__init__(model, dataset, region, sample_seconds)
         self.hello = replace(self.hello, can_run_trunk=True, sends_shares=True)
+        self._group_spec = resolve_local_copy(model.spec)
         self._custodian_key = custodian_key
         self._share_noise_key = noise_key
         self._backend = get_backend(model).description
@@ -77,7 +79,7 @@ class ShareRunner(VisitRunner):
                 "upgrade to release 0.4.0 or later"
             )
         public_key = verify_session_key(request.session_key, self._custodian_key)
-        forward, spec = request.forward, self._model.spec
+        forward, spec = request.forward, self._group_spec
         if shortage := describe_row_shortage(spec, self.hello.sample_count, forward.sample_count):
             raise PermissionDeniedError(shortage)
         step = StepKey(forward.visit.identity.epoch, forward.visit.identity.step)

@@ -23,6 +23,7 @@ from guildhall.member.node_data import index_current_files
 from guildhall.models.disclosure import check_disclosure
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
+from guildhall.models.local_copies import resolve_local_copy
 from guildhall.protection.noise_keys import get_noise_key_path, read_noise_key
 from guildhall.protection.sealing import verify_session_key
 from guildhall.protection.shares import describe_row_shortage
@@ -126,7 +127,7 @@ def _check_data(config: AgentConfig) -> Check:
 
 def _require_protected_rows(config: AgentConfig, row_count: int) -> None:
     sends_shares = get_disclosure(config) == "protected" and config.custodian_key
-    if sends_shares and (shortage := describe_row_shortage(config.model, row_count)):
+    if sends_shares and (shortage := describe_row_shortage(resolve_local_copy(config.model), row_count)):
         raise InvalidInputError(shortage)
 
 
