@@ -19,3 +19,4 @@ and a return awaits the other absent members if they are at least half of the re
 **Cost.** A slow member's reconnection now runs steps until its next visit, instead of one step.
 
 **What remains.** While the first outage stays open, the members of a later one get 200 steps after their return, not nine times the steps that they missed.
+`tests/known_issues/test_accounting.py` shows that. A fix needs a second outage in the replayed attendance, and was not attempted.

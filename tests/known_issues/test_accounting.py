@@ -5,7 +5,12 @@ import pytest
 from guildhall.accounting import events
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.quotas import count_distinct_samples
-from tests.accounting.test_attendance import create_run, set_reasons, train_steps
+from tests.accounting.test_attendance import (
+    create_run,
+    set_absences_beside_groupless_members,
+    set_reasons,
+    train_steps,
+)
 from tests.accounting.test_dataset_priority import (
     COPIER_ID,
     MODEL_CHANGE,
@@ -44,6 +49,16 @@ def test_founders_that_report_their_first_data_after_the_pause_catch_up():
         )
     set_reasons(run, Reason.NO_DATA, 0)
     assert train_steps(run) >= 9 * earlier_count
+
+
+def test_members_catch_up_after_an_outage_beside_members_that_never_train():
+    run = create_run()
+    set_absences_beside_groupless_members(run, 0)
+    train_steps(run, 50)
+    set_absences_beside_groupless_members(run, 4)
+    missed_count = train_steps(run)
+    set_absences_beside_groupless_members(run, 0)
+    assert train_steps(run) >= 9 * missed_count
 
 
 def test_failing_member_that_recovers_without_a_reconnection_resumes_training():
