@@ -176,6 +176,21 @@ def test_first_member_after_new_held_out_samples_cannot_resume_alone(run):
     assert append_rows(run, 3) == 0
 
 
+@pytest.mark.parametrize("earlier_report_count", [0, 1])
+def test_new_held_out_samples_keep_the_majority_of_a_members_resumption(run, earlier_report_count):
+    set_reasons(run, Reason.NONE, 0)
+    train_steps(run)
+    append_rows(run, earlier_report_count)
+    run.append_changes(
+        events.HeldOutSetReplaced("1" * 64), events.NodeDataChanged(MEMBER_ID, "extra", 10_000, "new")
+    )
+    assert train_steps(run, 20) == 20
+    set_reasons(run, Reason.ABSENT, 9)
+    assert train_steps(run) == 0
+    set_reasons(run, Reason.ABSENT, 4)
+    assert train_steps(run) >= 100
+
+
 def test_outage_does_not_pause_a_model_that_improves(run):
     for missing_count in 0, *[9] * 9:
         set_reasons(run, Reason.ABSENT, missing_count)

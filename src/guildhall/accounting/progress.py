@@ -237,16 +237,24 @@ def _apply_events(
     progress: Progress, parent_control: ControlState, control: ControlState, record: StepRecord
 ) -> Progress:
     has_other_samples = get_held_out_samples(control) != get_held_out_samples(parent_control)
+    is_resumed_by_operator = control.operator_resume_sequence > progress.resume_sequence
     if has_other_samples or events.has_model_change(record.events):
+        # New held-out samples resume nothing, so steps that a member's change causes still need a majority.
+        quorum_version = progress.quorum_version
+        if progress.convergence and progress.convergence.has_converged:
+            quorum_version = progress.convergence.latest_version
+        if record.format_version < 4 or is_resumed_by_operator:
+            quorum_version = None
         return Progress(
             earlier_best_versions=tuple(sorted(progress.retained_versions)),
             active_member_indexes=progress.active_member_indexes if record.format_version >= 4 else (),
             attendance=progress.attendance,
+            quorum_version=quorum_version,
             catch_up_version=progress.catch_up_version,
         )
     if control.resume_sequence != progress.resume_sequence:
         progress = _resume_training(progress, record, MIN_PLATEAU_STEP_COUNT)
-        if control.operator_resume_sequence > progress.resume_sequence:
+        if is_resumed_by_operator:
             progress = replace(progress, quorum_version=None)
     if convergence := progress.convergence:
         for event in record.events:
