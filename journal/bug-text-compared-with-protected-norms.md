@@ -6,8 +6,9 @@
 
 **Cause.** Norms are compared within two kinds of update, with and without a trunk part. Protected updates have none, so unlabelled text was compared with the smaller norms of protected labelled rows.
 
-**Fix.** In records of format 4, an unprotected update without a trunk part is compared only with the other unprotected ones. Earlier records replay as before.
+**Fix.** In records of format 4, protected and unprotected updates without a trunk part are separate kinds. Earlier records replay as before.
+The first version separated only the unprotected ones. The independent checker of the documents (a model) showed that large unlabelled norms then still hid an inflated protected update.
 
-**Tests.** `test_unlabelled_text_is_not_compared_with_protected_updates` and `test_inflated_unlabelled_text_is_discounted_beside_protected_updates`.
+**Tests.** `test_unlabelled_text_is_not_compared_with_protected_updates` and the two tests of inflated updates that follow it.
 
-**Cost.** One more median per step. The only unprotected member of that kind has no norm discount, as in a cooperative without protected members.
+**Cost.** One more median per step. The only member of a kind has no norm discount.

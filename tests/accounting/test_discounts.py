@@ -129,6 +129,12 @@ def test_inflated_unlabelled_text_is_discounted_beside_protected_updates():
     assert history.plan_discounts() == [pytest.approx(750, abs=2), 0, 0, 0, 0]
 
 
+def test_inflated_protected_update_is_discounted_beside_unlabelled_text():
+    history = History(is_protected=[1, 1, 1, 0, 0], update_norm=[4, 1, 1, 3, 3])
+    history.add_steps(300)
+    assert history.plan_discounts() == [pytest.approx(625, abs=2), 0, 0, 0, 0]
+
+
 def test_vetoed_steps_do_not_clear_a_discount():
     history = History()
     history.add_steps(50, agreement_count=5)

@@ -103,10 +103,9 @@ def _add_entries(rows: NDArray[np.void], applied: Entries, format_version: int) 
     encoder_squares = np.square(applied["update_norm"], dtype=np.float64) - trunk_squares
     encoder_squares *= encoder_squares > NORM_ROUNDING_ERROR * trunk_squares
     is_protected, has_trunk = applied["is_protected"] > 0, trunk_squares > 0
-    kinds = [has_trunk, ~has_trunk]
-    if format_version >= 4:
-        # Unlabelled text has no trunk part either, but other norms than protected labelled rows.
-        kinds.append(~has_trunk & ~is_protected)
+    # Unlabelled text has no trunk part either, but other norms than protected labelled rows.
+    is_separate = is_protected & (format_version >= 4)
+    kinds = [has_trunk, ~has_trunk & is_separate, ~has_trunk & ~is_separate]
     # Hard or rare data enlarges both parts of an update, but a node can scale only the encoder's. Without a
     # trunk part, a member is compared as if its data were of median difficulty.
     terms = {
@@ -144,10 +143,7 @@ def _calibrate_trunk_norms(rows: NDArray[np.void], indexes: NDArray[np.intp], sa
 
 
 def _normalize_squares(squares: Floats, sample_counts: Floats, kinds: list[NDArray[np.bool_]]) -> Floats:
-    """Norms shrink as the model converges, so each is relative to the step's median for its kind of visit.
-
-    The last of kinds that includes an entry applies to it.
-    """
+    """Norms shrink as the model converges, so each is relative to the step's median for its kind of visit."""
     normalized = np.zeros(len(squares))
     for is_of_kind in kinds:
         if (is_included := is_of_kind & (squares > 0)).any():
