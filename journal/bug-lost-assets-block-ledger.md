@@ -14,7 +14,7 @@ A model change makes the skill outdated.
 Exiting with 0 and a warning was rejected, because a script could then delete an older backup that holds the only copy.
 
 The independent reviewer (a model) found two gaps. A replica that fetched the asset but could not write it still listed it as lost, so `ledger replace` accepted the only holder.
-A lost pool and a lost held-out set each blocked the other's replacement. The asset now becomes an ordinary repair before the write, and a new held-out set is not compared with a lost pool.
+A lost pool and a lost held-out set each blocked the other's replacement. The asset now becomes an ordinary repair before the write, and a new held-out set is not compared with a lost pool if the held-out set is lost too.
 
 **Test.** `tests/ledger/maintenance/test_lost_assets.py` and `tests/e2e/test_lost_probe.py`.
 

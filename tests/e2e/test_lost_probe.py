@@ -1,11 +1,13 @@
 """A cluster whose replicas all lack a probe that a rule names."""
 
+import pytest
 from msgspec.structs import replace
 
 from guildhall.accounting.profiles import MaxSkillLoss
 from guildhall.accounting.records import compute_sha256
 from guildhall.config import write_config
 from guildhall.data.examples import Example
+from guildhall.errors import NotFoundError
 from tests.support.api import create_examples
 from tests.support.cluster import create_test_spec, run_cluster, wait_for_steps
 from tests.support.commands import run_guildhall
@@ -44,12 +46,19 @@ def test_cluster_trains_backs_up_and_changes_its_model_without_a_probe(tmp_path)
 def test_training_resumes_after_a_lost_pool_and_held_out_set_are_replaced(tmp_path):
     spec = create_test_spec(2, 1, orchestrator_count=1, worker_count=1, api_count=1)
     with run_cluster(tmp_path / "cluster", spec) as cluster, cluster.create_client("operator") as client:
-        assets = client.download_validation_set(), client.download_held_out_set()
-        cluster.stop([*cluster.list_names("ledger"), "worker-0"])
-        for asset in assets:
+
+        def delete_asset(asset):
+            cluster.stop([*cluster.list_names("ledger"), "worker-0"])
             for path in cluster.directory.rglob(compute_sha256(asset)):
                 path.unlink()
-        run_guildhall("cluster", "up", cluster.directory)
+            run_guildhall("cluster", "up", cluster.directory)
+
+        pool, held_out_set = client.download_validation_set(), client.download_held_out_set()
+        delete_asset(pool)
+        # The pool can be uploaded first, so the check for an overlap must not be skipped.
+        with pytest.raises(NotFoundError):
+            client.replace_held_out_set(create_examples("held-out", 64))
+        delete_asset(held_out_set)
         client.replace_held_out_set(create_examples("held-out", 64))
         client.replace_validation_set(create_examples("pool", 256))
         version = client.get_status().model_version

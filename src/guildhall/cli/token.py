@@ -116,7 +116,7 @@ def renew_token(
             if token.token_sha256 in replaced_hashes:
                 new_client.revoke_token(token.token_sha256)
                 print(f"Revoked the token {token.token_sha256[:TOKEN_ID_LENGTH]}.")
-    replaced_file.unlink()
+    replaced_file.unlink(missing_ok=True)
 
 
 @app.command("recover")

@@ -21,6 +21,7 @@ from guildhall.cluster.ports import allocate_ports
 from guildhall.cluster.spec import ClusterSpec
 from guildhall.config import DEFAULT_MIN_FREE_BYTES, ServiceConfig
 from guildhall.errors import GuildhallError, UnavailableError
+from guildhall.ledger.etcd.recovery import get_required_report_count
 from guildhall.system.limits import count_available_cores
 from guildhall.system.output_directory import create_output_directory
 
@@ -140,7 +141,14 @@ class LocalCluster(Host):
     def list_missing_api_dependencies(self, names: Sequence[str] | None) -> list[str]:
         """Return the stopped processes of each role that has too few for the API, once names are started."""
         missing_names: list[str] = []
-        min_counts: dict[Role, int] = {"ledger": self.admin_config.topology.quorum_size, "api": 1}
+        topology = self.admin_config.topology
+        has_quorum = (
+            sum(bool(self.get_pid(name)) for name in self.list_names("ledger")) >= topology.quorum_size
+        )
+        min_counts: dict[Role, int] = {
+            "ledger": topology.quorum_size if has_quorum else get_required_report_count(topology),
+            "api": 1,
+        }
         for role, min_count in min_counts.items():
             role_names = self.list_names(role)
             stopped_names = [

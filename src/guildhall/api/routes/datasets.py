@@ -204,8 +204,9 @@ async def _append_disjoint_samples(
                 try:
                     counterpart = decode_batch(await context.ledger.replicas.get_asset(sha256))
                 except NotFoundError:
-                    # Every replica has lost the pool, and its next upload leaves out the held-out samples.
-                    if isinstance(change, HeldOutSetReplaced):
+                    # A lost pool cannot be uploaded while the held-out set is lost too. Its next upload
+                    # leaves out the new held-out samples.
+                    if isinstance(change, HeldOutSetReplaced) and await _is_held_out_set_lost(context):
                         continue
                     raise
                 await _require_disjoint(description, samples, counterpart)
@@ -218,6 +219,15 @@ async def _append_disjoint_samples(
             await context.append_change(change, require_checked_assets)
             return
         await context.refresh_view()
+
+
+async def _is_held_out_set_lost(context: RequestContext) -> bool:
+    try:
+        if sha256 := context.view.control.held_out_set:
+            await context.ledger.replicas.get_asset(sha256)
+    except NotFoundError:
+        return True
+    return False
 
 
 async def _store_asset(context: RequestContext, data: bytes) -> None:
