@@ -9,7 +9,7 @@
 **Fix.** A group that the periods shrink must reach the minimum without the members that have rules. The periods are recorded, so no replayed rule changes.
 
 Applying that to every group was rejected: a large cooperative in which most members have rules would then wait for each distant member in every step.
-It therefore applies only if the group loses more than 1/64 of its samples and has less than three times the minimum. A period can still cost a step its group if vetoes had already left it within 1/64 of the minimum, or remove two thirds of it.
+It therefore applies only if the group loses more than 1/64 of its samples and has less than three times the minimum. A period can still cost a step its group if vetoes had already left it within 1/64 of the minimum, or remove two thirds of it. `tests/known_issues/test_distant_members.py` shows the second case.
 
 **Tests.** `test_period_shrinks_no_group_that_depends_on_members_with_rules` and `test_period_leaves_the_others_their_minimum_group_despite_constant_vetoes`.
 
