@@ -6,7 +6,8 @@
 
 **Cause.** New held-out samples reset the progress, including the version from which every step needs a majority. Only the operator's resumption may clear that version.
 
-**Fix.** The reset keeps that version, or sets it if training had converged. Records before format 4 replay as before. The requirement applies from the first measurement on the new samples.
+**Fix.** The reset keeps that version, or sets it if training had converged. Records before format 4 replay as before.
+The first version waited for a measurement on the new samples, so the member still trained alone for up to 15 steps.
 
 **Test.** `test_new_held_out_samples_keep_the_majority_of_a_members_resumption`.
 

@@ -176,15 +176,18 @@ def test_first_member_after_new_held_out_samples_cannot_resume_alone(run):
     assert append_rows(run, 3) == 0
 
 
+@pytest.mark.parametrize("step_count", [1, 20])
 @pytest.mark.parametrize("earlier_report_count", [0, 1])
-def test_new_held_out_samples_keep_the_majority_of_a_members_resumption(run, earlier_report_count):
+def test_new_held_out_samples_keep_the_majority_of_a_members_resumption(
+    run, earlier_report_count, step_count
+):
     set_reasons(run, Reason.NONE, 0)
     train_steps(run)
     append_rows(run, earlier_report_count)
     run.append_changes(
         events.HeldOutSetReplaced("1" * 64), events.NodeDataChanged(MEMBER_ID, "extra", 10_000, "new")
     )
-    assert train_steps(run, 20) == 20
+    assert train_steps(run, step_count) == step_count
     set_reasons(run, Reason.ABSENT, 9)
     assert train_steps(run) == 0
     set_reasons(run, Reason.ABSENT, 4)

@@ -72,16 +72,12 @@ class Progress(Struct, frozen=True, kw_only=True):
 
     def can_be_paused(self, control: ControlState) -> bool:
         """Return whether training has converged or reached quorum_version since the operator resumed it."""
-        return (
-            control.policy.pause_on_convergence
-            and control.operator_resume_sequence <= self.resume_sequence
-            and self.convergence is not None
-            and (
-                self.convergence.has_converged
-                or (
-                    self.quorum_version is not None and self.convergence.latest_version >= self.quorum_version
-                )
-            )
+        if not control.policy.pause_on_convergence or control.operator_resume_sequence > self.resume_sequence:
+            return False
+        if self.convergence is None:
+            return self.quorum_version is not None
+        return self.convergence.has_converged or (
+            self.quorum_version is not None and self.convergence.latest_version >= self.quorum_version
         )
 
 
@@ -174,12 +170,16 @@ def describe_convergence(
     group that it needs. Both are by member index, and may omit the last members. reconnected_indexes are
     the members of which a node has connected since a step last scheduled a visit to them.
     """
-    if not (progress.best and progress.convergence and progress.can_be_paused(control)):
+    if not progress.can_be_paused(control):
         return None
-    convergence, attendance, best_version = progress.convergence, progress.attendance, progress.best.version
-    has_converged, version = convergence.has_converged, convergence.latest_version
-    step_count = convergence.plateau_step_count if has_converged else version - best_version
-    cause = f"the model has not improved for {step_count:,} steps, and its best version is {best_version}"
+    attendance = progress.attendance
+    if (convergence := progress.convergence) and (best := progress.best):
+        has_converged, version = convergence.has_converged, convergence.latest_version
+        step_count = convergence.plateau_step_count if has_converged else version - best.version
+        cause = f"the model has not improved for {step_count:,} steps, and its best version is {best.version}"
+    else:
+        has_converged, version = False, progress.quorum_version or 0
+        cause = "the model had stopped improving before the held-out samples were replaced"
     ready_indexes, active_indexes = (
         set(np.flatnonzero(is_ready).tolist()),
         set(progress.active_member_indexes),
