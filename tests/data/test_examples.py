@@ -12,6 +12,7 @@ from guildhall.data import formats
 from guildhall.data.examples import Example, encode_examples, read_examples
 from guildhall.data.tokenizer import HashingTokenizer
 from guildhall.errors import InvalidInputError
+from tests.support.masked_tokens import MASKED_SPEC
 from tests.support.models import TEXT_SPEC
 
 EXAMPLES = [Example('Café, "great"\nreally', "sentiment", "positive"), Example("fine", "stars", "2")]
@@ -154,6 +155,12 @@ def test_literal_quotes_are_kept_in_tsv_and_refused_where_they_join_csv_rows(tmp
     assert read_examples(tmp_path / "rows.tsv", TEXT_SPEC) == [Example(text, "stars", "1") for text in texts]
     with pytest.raises(InvalidInputError, match="line 2: a double quote joins 3 lines"):
         read_examples(tmp_path / "rows.csv", TEXT_SPEC)
+
+
+def test_file_that_ends_within_an_ignored_cell_is_refused(tmp_path):
+    (tmp_path / "rows.tsv").write_text('text\tnote\nfirst\tnone\nsecond\t"private\nsecret text\tmore\n')
+    with pytest.raises(InvalidInputError, match=r"line 3: .* may belong to an ignored column"):
+        read_examples(tmp_path / "rows.tsv", MASKED_SPEC)
 
 
 def test_partitioned_parquet_takes_columns_from_directory_names(tmp_path):

@@ -12,7 +12,13 @@ import numpy as np
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.data.batch import Batch, Indexes
-from guildhall.data.formats import parse_rows, read_chunks, read_layout
+from guildhall.data.formats import (
+    may_hide_ignored_cell,
+    parse_rows,
+    read_chunks,
+    read_layout,
+    split_open_record,
+)
 from guildhall.data.masking import add_masks
 from guildhall.data.names import NameIndex
 from guildhall.data.paths import require_data_files
@@ -201,8 +207,15 @@ def stream_documents(
     parser = ExampleParser(spec, reader_version)
     try:
         layout = read_layout(path)
-        line_count = layout.header_line_count
+        line_count, is_example = layout.header_line_count, functools.partial(parser.is_example, layout)
         for chunk in read_chunks(path, layout, layout.start):
+            if reader_version == READER_VERSION and any(
+                may_hide_ignored_cell(part, layout) for part in split_open_record(chunk, layout, is_example)
+            ):
+                raise InvalidInputError(
+                    f"line {line_count + 1}: a double quote in this record is never closed, so the lines "
+                    "after it may belong to an ignored column; close or remove it"
+                )
             for _, line_index, result in parser.parse_chunk(chunk.content, layout):
                 if isinstance(result, Document):
                     yield result
