@@ -13,4 +13,7 @@ The step already records that choice, so no stored format or replayed rule chang
 
 **Cost.** The leader assumes that an exclusion omits all samples. If it omits few, members that need the expensive ones for their group may now train once per profile interval instead of more often.
 
+The independent reviewer (a model) measured that on a cluster: six members had 48 instead of 192 applied updates. We kept the fix, because without it such a group can fail to train at all.
+`tests/known_issues/test_minimum_group.py` shows this cost.
+
 **What remains.** This choice expects no vetoes. [Periods](bug-period-ignores-rules.md) had the same mistake.
