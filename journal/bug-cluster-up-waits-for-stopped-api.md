@@ -9,3 +9,6 @@
 **Test.** `test_cluster_up_does_not_wait_for_an_api_that_cannot_answer`.
 
 **Cost.** None.
+
+**Review.** An independent reviewer (a model) showed that a stopped ledger needs more replicas than a majority, which the command now counts.
+Another showed that replicas which run, but still await that recovery, count as a quorum. That remains open; see `tests/known_issues/test_partial_start.py`.

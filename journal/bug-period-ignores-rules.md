@@ -11,6 +11,8 @@
 Applying that to every group was rejected: a large cooperative in which most members have rules would then wait for each distant member in every step.
 It therefore applies only if the group loses more than 1/64 of its samples and has less than three times the minimum. A period can still cost a step its group if vetoes had already left it within 1/64 of the minimum, or remove two thirds of it. `tests/known_issues/test_distant_members.py` shows the second case.
 
+The first version also examined the nodes with `operator` when the protected ones formed the group. The independent reviewer (a model) showed that one distant such node then prevented all periods.
+
 **Tests.** `test_period_shrinks_no_group_that_depends_on_members_with_rules` and `test_period_leaves_the_others_their_minimum_group_despite_constant_vetoes`.
 
 **Cost.** Steps wait for distant members while such a group depends on members with rules, even if those never veto.

@@ -129,9 +129,10 @@ def test_period_shrinks_no_group_that_depends_on_members_with_rules(disclosure, 
     assert any(plan.period_exponents) == has_periods
 
 
-def test_rules_prevent_no_period_in_a_large_group():
+@pytest.mark.parametrize("first_disclosure", ["protected", "operator"])
+def test_rules_prevent_no_period_in_a_large_group(first_disclosure):
     edits = [events.ProfileEdited(f"member-{index}", 1, (MaxUpdateNorm(1),)) for index in range(400)]
-    membership = create_membership(["protected"] * 400, *edits)
+    membership = create_membership([first_disclosure] + ["protected"] * 399, *edits)
     record_distant_members(membership, 12)
     (plan,) = build_plans(membership, [1024])
     assert any(plan.period_exponents)

@@ -122,16 +122,18 @@ class GroupSchedule:
         return bool((quotas <= self.max_quotas[self._enrolled_indexes]).all())
 
     def _is_group_reduced(self, quotas: Integers, nearby_quotas: Integers, discounts: Integers) -> bool:
-        """Return whether quotas leave either kind of node a small group, and nearby_quotas a larger one."""
-        for is_included in self.nodes.has_share_node, self.nodes.needs_group & ~self.nodes.has_share_node:
-            sample_count, nearby_count = (
-                count_masking_samples(self._spec, each[is_included], discounts[is_included])
-                for each in (quotas, nearby_quotas)
-            )
-            large_count = LARGE_GROUP_FACTOR * get_min_sample_count(self._spec)
-            if sample_count < min(MIN_UNAFFECTED_GROUP_SHARE * nearby_count, large_count):
-                return True
-        return False
+        """Return whether the kind of node that forms the group has few samples, and more in nearby_quotas."""
+        nodes = self.nodes
+        has_shares = plan_shares(self._spec, nodes, nearby_quotas, discounts).session_key is not None
+        is_included = (
+            nodes.has_share_node if has_shares else nodes.has_plain_node & ~nodes.has_consenting_node
+        )
+        sample_count, nearby_count = (
+            count_masking_samples(self._spec, each[is_included], discounts[is_included])
+            for each in (quotas, nearby_quotas)
+        )
+        large_count = LARGE_GROUP_FACTOR * get_min_sample_count(self._spec)
+        return sample_count < min(MIN_UNAFFECTED_GROUP_SHARE * nearby_count, large_count)
 
     def _compute_offsets(self, periods: Integers | int, is_aligned: bool) -> Integers:
         """Return each member's offset in find_reason_without_visit."""
