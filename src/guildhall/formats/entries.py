@@ -78,9 +78,12 @@ ENTRY_DTYPE = np.dtype(
         ("norm_discount", "<u2"),
     ]
 )
-_VERSION_3_DTYPE = np.dtype(ENTRY_DTYPE.descr[: (ENTRY_DTYPE.names or ()).index("has_noise")])
-_VERSION_2_DTYPE = np.dtype(ENTRY_DTYPE.descr[: (ENTRY_DTYPE.names or ()).index("period_exponent")])
-_DTYPES_BY_VERSION = {2: _VERSION_2_DTYPE, 3: _VERSION_3_DTYPE}
+# Each version appended columns to those of the previous one.
+_LAST_COLUMNS = {2: "is_migrated", 3: "is_protected", 4: "norm_discount"}
+_DTYPES_BY_VERSION = {
+    version: np.dtype(ENTRY_DTYPE.descr[: (ENTRY_DTYPE.names or ()).index(name) + 1])
+    for version, name in _LAST_COLUMNS.items()
+}
 _VERSION_1_DTYPE = np.dtype(
     [
         ("member_index", "<u4"),
