@@ -13,20 +13,12 @@ from numpy.typing import ArrayLike
 
 from guildhall.accounting.entries import Entries, Reason, Status
 from guildhall.accounting.manifest import ModelSpec
+from guildhall.accounting.noise_floor import NOISE_LEVEL as NOISE_LEVEL
+from guildhall.accounting.noise_floor import get_min_sample_count as get_min_sample_count
 from guildhall.formats.entries import DISCOUNT_SCALE
 
 # A member can subtract its own update from the sum, so it counts for at most this fraction of the minimum.
 MIN_MEMBER_COUNT = 8
-MIN_SAMPLE_COUNT = 1024
-UNMEASURED_MIN_SAMPLE_COUNT = 2048
-# For adapters on more layers than by default. The input of the first layer is the token embeddings.
-EARLY_ADAPTER_MIN_SAMPLE_COUNT = 8192
-# The standard deviation of a whole batch's noise per element, relative to the step's learning rate. The
-# second moment includes the noise, and would diverge from 1 on. Recorded steps depend on this value.
-NOISE_LEVEL = 0.9
-_DEFAULT_LAYER_COUNT = 3
-MINILM_NAME = "sentence-transformers/all-MiniLM-L6-v2"
-_MINILM_OPTIONS = {"adapted_layer_count": _DEFAULT_LAYER_COUNT, "pretrained_dropout": False}
 # The columns that only an applied entry has.
 _APPLIED_COLUMNS = ("fingerprint", "update_norm", "trunk_norm", "skill_gains")
 
@@ -47,21 +39,6 @@ class GroupCounts(NamedTuple):
 
 def add_group_counts(terms: Iterable[GroupCounts]) -> GroupCounts:
     return GroupCounts(*map(sum, zip(*terms, strict=True)))
-
-
-def get_min_sample_count(spec: ModelSpec) -> int:
-    """No policy changes this, because nodes consent on the basis of it."""
-    layer_count = spec.options.get("adapted_layer_count")
-    if spec.factory == "huggingface" and layer_count not in range(1, _DEFAULT_LAYER_COUNT + 1):
-        return EARLY_ADAPTER_MIN_SAMPLE_COUNT
-    is_default_standin = spec.factory == "standin" and not spec.options
-    is_default_minilm = (spec.factory, spec.tokenizer, spec.options) == (
-        "huggingface",
-        MINILM_NAME,
-        _MINILM_OPTIONS,
-    )
-    is_measured = (is_default_standin or is_default_minilm) and not spec.has_masked_task
-    return MIN_SAMPLE_COUNT if is_measured else UNMEASURED_MIN_SAMPLE_COUNT
 
 
 def describe_minimum_group(spec: ModelSpec) -> str:

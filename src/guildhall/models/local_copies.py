@@ -1,4 +1,4 @@
-"""Recognizes a node's local copy of the default MiniLM, whose minimum group depends on its name."""
+"""Recognizes a node's local copy of the default MiniLM, whose noise floor depends on its name."""
 
 import functools
 import hashlib
@@ -6,8 +6,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from guildhall.accounting.groups import MINILM_NAME
 from guildhall.accounting.manifest import ModelSpec
+from guildhall.accounting.noise_floor import MINILM_NAME
 
 MINILM_WEIGHTS_SHA256 = "53aa51172d142c89d9012cce15ae4d6cc0ca6895895114379cacb4fab128d9db"
 

@@ -5,8 +5,8 @@ from typing import TypeVar
 
 import msgspec
 
-from guildhall.accounting.groups import MIN_SAMPLE_COUNT, get_min_sample_count
 from guildhall.accounting.manifest import ModelSpec
+from guildhall.accounting.noise_floor import MIN_SAMPLE_COUNT, get_min_sample_count
 from guildhall.data.masking import MASK_TOKEN_OPTION
 from guildhall.data.tokenizer import load_tokenizer
 from guildhall.errors import InvalidInputError
@@ -27,7 +27,7 @@ def complete_options(
     defaults: dict[str, bool | int | float | str] = {"pretrained_dropout": False}
     if not spec.options.get("target_modules"):
         defaults["adapted_layer_count"] = 3
-    # The default MiniLM has no functional dropout, and any further option would raise its minimum group.
+    # The default MiniLM has no functional dropout, and any further option would raise its noise floor.
     if (
         get_min_sample_count(msgspec.structs.replace(spec, options=defaults | spec.options))
         > MIN_SAMPLE_COUNT

@@ -1,0 +1,112 @@
+"""The noise floor: the least noise in a step's sum that hides the words of each noisy update in it.
+
+A noisy update is one from a node that has not consented to disclosure to members. It has its own noise, and a
+norm limit relative to its floor. Supplementary noise raises the step's noise to the highest floor, so no
+update depends on the presence of another. A weight is a variance, of which the noise of one undiscounted
+sample has SAMPLE_WEIGHT. Weights are integers, so all parties agree. See journal/noise-floor.md.
+"""
+
+import math
+from collections.abc import Collection, Iterable
+from typing import NamedTuple
+
+from guildhall.accounting.entries import Entries, Status
+from guildhall.accounting.manifest import ModelSpec
+from guildhall.formats.entries import DISCOUNT_SCALE, count_used_samples
+
+# Recorded steps depend on these constants.
+SAMPLE_WEIGHT = DISCOUNT_SCALE**2
+# The standard deviation of a whole batch's noise per element, relative to the step's learning rate.
+NOISE_LEVEL = 0.9
+# A floor is the noise of at least this many times its visit's samples. A member can subtract its own noise
+# from a sum, which is therefore at most the inverse of this.
+FLOOR_VISIT_COUNT = 8
+# The norm limit of a noisy update before its noise, relative to the norm of the noise at its floor.
+MAX_SIGNAL_RATIO = 0.3
+MIN_SAMPLE_COUNT = 1024
+UNMEASURED_MIN_SAMPLE_COUNT = 2048
+# For adapters on more layers than by default. The input of the first layer is the token embeddings.
+EARLY_ADAPTER_MIN_SAMPLE_COUNT = 8192
+_DEFAULT_LAYER_COUNT = 3
+MINILM_NAME = "sentence-transformers/all-MiniLM-L6-v2"
+_MINILM_OPTIONS = {"adapted_layer_count": _DEFAULT_LAYER_COUNT, "pretrained_dropout": False}
+
+
+class NoiseTerms(NamedTuple):
+    """The weight of one update's own noise, and the least weight of a sum that includes the update."""
+
+    weight: int
+    floor: int
+
+
+class SupplementWeights(NamedTuple):
+    custodian: int
+    service: int
+
+
+def get_min_sample_count(spec: ModelSpec) -> int:
+    """Return the samples whose noise is the lowest floor. No policy changes it, because nodes rely on it."""
+    layer_count = spec.options.get("adapted_layer_count")
+    if spec.factory == "huggingface" and layer_count not in range(1, _DEFAULT_LAYER_COUNT + 1):
+        return EARLY_ADAPTER_MIN_SAMPLE_COUNT
+    is_default_standin = spec.factory == "standin" and not spec.options
+    is_default_minilm = (spec.factory, spec.tokenizer, spec.options) == (
+        "huggingface",
+        MINILM_NAME,
+        _MINILM_OPTIONS,
+    )
+    is_measured = (is_default_standin or is_default_minilm) and not spec.has_masked_task
+    return MIN_SAMPLE_COUNT if is_measured else UNMEASURED_MIN_SAMPLE_COUNT
+
+
+def count_floor_samples(spec: ModelSpec, sample_count: int) -> int:
+    """Return the number of samples whose noise is the floor of an undiscounted visit of sample_count."""
+    return max(get_min_sample_count(spec), FLOOR_VISIT_COUNT * sample_count)
+
+
+def compute_weight(sample_count: int, discount: int = 0) -> int:
+    """A discount shrinks an update and its noise, so it lowers a variance quadratically."""
+    return sample_count * (DISCOUNT_SCALE - discount) ** 2
+
+
+def compute_noise_terms(spec: ModelSpec, sample_count: int, discount: int) -> NoiseTerms:
+    floor_count = count_floor_samples(spec, sample_count)
+    return NoiseTerms(compute_weight(sample_count, discount), compute_weight(floor_count, discount))
+
+
+def compute_deviation(learning_rate: float, batch_size: int, weight: int) -> float:
+    """Return the standard deviation per element of noise with weight."""
+    return NOISE_LEVEL * learning_rate * math.sqrt(weight / SAMPLE_WEIGHT / batch_size)
+
+
+def compute_supplement_weights(
+    protected_terms: Collection[NoiseTerms], operator_terms: Collection[NoiseTerms] = ()
+) -> SupplementWeights:
+    """The service knows the noise of operator_terms, so that does not count toward the custodian's sum."""
+    custodian_weight = _compute_shortfall(protected_terms, 0)
+    protected_weight = custodian_weight + sum(terms.weight for terms in protected_terms)
+    return SupplementWeights(custodian_weight, _compute_shortfall(operator_terms, protected_weight))
+
+
+def derive_supplement_weights(spec: ModelSpec, entries: Entries) -> SupplementWeights:
+    """Return the supplementary noise that a step with entries requires."""
+    noisy = entries[(entries["status"] == Status.APPLIED) & (entries["has_noise"] > 0)]
+    terms: tuple[list[NoiseTerms], list[NoiseTerms]] = ([], [])
+    columns = noisy["is_protected"], count_used_samples(noisy), noisy["discount"]
+    for is_protected, sample_count, discount in zip(*(column.tolist() for column in columns), strict=True):
+        terms[not is_protected].append(compute_noise_terms(spec, sample_count, discount))
+    return compute_supplement_weights(*terms)
+
+
+def count_admitted_members(min_member_counts: Iterable[int], other_member_count: int = 0) -> int:
+    """Return the size of the largest sum that satisfies the min_member_count of each of its nodes.
+
+    That sum has other_member_count members, and exactly the nodes whose value is at most the result.
+    """
+    sizes = enumerate(sorted(min_member_counts), other_member_count + 1)
+    return max((size for size, min_count in sizes if min_count <= size), default=other_member_count)
+
+
+def _compute_shortfall(terms: Collection[NoiseTerms], other_weight: int) -> int:
+    floor = max((each.floor for each in terms), default=0)
+    return max(0, floor - other_weight - sum(each.weight for each in terms))
