@@ -1,3 +1,6 @@
+import csv
+import re
+
 import pytest
 
 from guildhall.accounting.currencies import Currency
@@ -53,3 +56,47 @@ def test_ambiguous_file_is_refused_with_its_cause(tmp_path, data, expected_messa
     (tmp_path / "paid.csv").write_bytes(data)
     with pytest.raises(InvalidInputError, match=expected_message):
         read_payments(tmp_path / "paid.csv")
+
+
+def export_payments(path, member_ids, reference=None):
+    payouts = [
+        Payout(
+            payout_id=f"payout-2027-01-{member_id}",
+            month="2027-01",
+            member_id=member_id,
+            amount_cents=5,
+            payment_reference=reference,
+        )
+        for member_id in member_ids
+    ]
+    path.write_bytes(format_payments(payouts, Currency("EUR", 2)))
+    return path
+
+
+@pytest.mark.parametrize(
+    "reference",
+    ["2.02701E+15", "2,02701E+15", "1E+15", "2027011500004470", "4471.0", "4,471,000", "####", "#NAME?"],
+)
+def test_damaged_reference_is_refused_unless_it_has_an_apostrophe(tmp_path, reference):
+    path = export_payments(tmp_path / "paid.csv", ["north"], reference)
+    assert read_payments(path) == [Payment("2027-01", "north", 5, reference)]
+
+    path.write_bytes(path.read_bytes().replace(b"'", b""))
+    with pytest.raises(InvalidInputError, match=f"row 2: payment_reference='{re.escape(reference)}"):
+        read_payments(path)
+
+
+@pytest.mark.parametrize("reference", ["2027011500004471", "447100", "7E15", "#4471", "2027.15", "'t Hooft"])
+def test_intact_reference_is_read_unchanged(tmp_path, reference):
+    [payment] = read_payments(export_payments(tmp_path / "paid.csv", ["north"], reference))
+    assert payment.payment_reference == reference
+
+
+def test_transfer_ids_are_distinct_and_fit_a_sepa_transfer(tmp_path):
+    member_ids = ["a" * 20, "a" * 21, "a" * 62 + "b", "a" * 63, "a_b", "a-b", "regional-hospital-north"]
+    path = export_payments(tmp_path / "payments.csv", member_ids)
+    transfer_ids = [row["transfer_id"] for row in csv.DictReader(path.read_text("utf-8-sig").splitlines())]
+
+    assert len(set(transfer_ids)) == len(member_ids)
+    assert all(re.fullmatch(r"[a-z0-9.-]{1,35}", transfer_id) for transfer_id in transfer_ids)
+    assert transfer_ids[0] == f"payout-2027-01-{member_ids[0]}"

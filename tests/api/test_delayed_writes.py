@@ -221,8 +221,15 @@ def test_every_write_is_covered():
 
 
 # Each attempt to issue a token has its own secret, which only its response contains.
-@parametrize_pairs([pair for pair in ALL_PAIRS if pair[0] is not TOKEN_ISSUE])
-@pytest.mark.parametrize(("link", "has_ticket"), [("api", True), ("etcd", True), ("etcd", False)])
+@pytest.mark.parametrize(
+    ("write", "opposite", "link", "has_ticket"),
+    [
+        pytest.param(write, opposite, link, has_ticket, id=f"{write.operation}-{link}-{has_ticket}")
+        for write, opposite in ALL_PAIRS
+        for link, has_ticket in [("api", True), ("etcd", True), ("etcd", False)]
+        if write is not TOKEN_ISSUE and (has_ticket or opposite is None)
+    ],
+)
 @run_async
 async def test_attempt_has_no_effect_after_its_retry(write, opposite, link, has_ticket):
     api = await create_api(write, opposite)
@@ -234,18 +241,46 @@ async def test_attempt_has_no_effect_after_its_retry(write, opposite, link, has_
 
 
 @parametrize_pairs(OPPOSITE_PAIRS)
-@pytest.mark.parametrize(("link", "has_ticket"), [("api", True), ("etcd", True), ("etcd", False)])
+@run_async
+async def test_write_without_a_precondition_needs_a_ticket(write, opposite):
+    api = await create_api(write, opposite)
+    send_attempt = await api.prepare_request(write, has_ticket=False)
+    with api.expect_no_write():
+        response = await send_attempt()
+    assert response.status_code == 428
+    assert "POST /v1/tickets" in response.json()["detail"]
+
+
+@run_async
+async def test_delayed_renewal_without_a_ticket_has_no_effect_after_a_revocation():
+    api = await create_api()
+    send_attempt = await api.prepare_request(RENEWAL, has_ticket=False)
+    await api.complete_write(Write(f"DELETE {NODE_PATH}/certificates", "member"))
+    with api.expect_no_write():
+        assert (await send_attempt()).status_code == 409
+
+
+@run_async
+async def test_reference_that_a_spreadsheet_damaged_is_not_recorded():
+    api = await create_api()
+    send_attempt = await api.prepare_request(OTHER_WRITES[-1])
+    with api.expect_no_write():
+        assert (await send_attempt(content=b'{"payment_reference": "2.02701E+15"}')).status_code == 422
+
+
+@parametrize_pairs(OPPOSITE_PAIRS)
+@pytest.mark.parametrize("link", ["api", "etcd"])
 @pytest.mark.parametrize("is_retried", [False, True])
 @run_async
-async def test_attempt_has_no_effect_after_an_opposite_write(write, opposite, link, has_ticket, is_retried):
+async def test_attempt_has_no_effect_after_an_opposite_write(write, opposite, link, is_retried):
     api = await create_api(write, opposite)
-    send_attempt = await api.prepare_request(write, has_ticket=has_ticket)
+    send_attempt = await api.prepare_request(write)
     # Issued in advance, because any later control event would by itself invalidate a delayed append.
     token = await api.issue_token(opposite.role)
     complete_attempt = await api.delay_attempt(send_attempt, link)
     if is_retried:
         (await send_attempt(2)).raise_for_status()
-    (await (await api.prepare_request(opposite, token, has_ticket))()).raise_for_status()
+    (await (await api.prepare_request(opposite, token))()).raise_for_status()
     with api.expect_no_write():
         await complete_attempt()
 

@@ -1,15 +1,10 @@
 """Changes to profiles, datasets, members, nodes and tokens on a running cluster."""
 
-import contextlib
-import ssl
-import time
 from concurrent.futures import ThreadPoolExecutor
-from http.client import HTTPSConnection
 
 import pytest
 
 from guildhall.accounting.profiles import DenyAll, MaxSkillGain, MaxSkillLoss, MaxUpdateNorm
-from guildhall.api.connection_order import MAX_TRANSIT_SECONDS
 from guildhall.data.batch import decode_batch
 from guildhall.errors import ConflictError, InvalidInputError, NotFoundError
 from guildhall.schemas.problems import AuthenticationError
@@ -18,7 +13,6 @@ from tests.support.api import (
     assert_problem,
     create_client,
     create_examples,
-    create_headers,
     open_http,
     send_request,
 )
@@ -171,27 +165,3 @@ def test_departed_member_still_reads_and_requests_its_payout(clients):
     assert member.get_balance("member-003").credit > 0
     assert member.request_payout(month, "member-003").amount_cents == settlement.amounts["member-003"]
     assert operator.admit_member("member-003").index == 3
-
-
-@pytest.mark.parametrize("is_reused", [False, True])
-def test_write_without_a_ticket_that_is_delayed_on_its_connection_is_refused(cluster, clients, is_reused):
-    operator, headers = clients["operator"], create_headers(cluster.admin.read_token("operator"))
-    context = ssl.create_default_context(cafile=cluster.admin.ca_file)
-    connection = HTTPSConnection(cluster.admin.api_urls[0].removeprefix("https://"), context=context)
-
-    def send_limit(max_sample_count):
-        body = f'{{"max_sample_count": {max_sample_count}}}'
-        connection.request("PUT", "/v1/members/member-003/sample-limit", body, headers)
-        with connection.getresponse() as response:
-            response.read()
-            return response.status
-
-    with contextlib.closing(connection):
-        connection.connect()
-        if is_reused:
-            wait_until(lambda: send_limit(1000) == 200)
-        time.sleep(MAX_TRANSIT_SECONDS + 0.1)
-        operator.set_sample_limit("member-003", 2000)
-        assert send_limit(3000) == 503
-        assert operator.get_member("member-003").max_sample_count == 2000
-        wait_until(lambda: send_limit("null") == 200)

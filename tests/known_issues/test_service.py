@@ -8,7 +8,7 @@ from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profiles import MaxUpdateNorm
 from guildhall.ledger.control.record_budget import measure_change
 from guildhall.ledger.store.state import advance_state, encode_snapshot
-from tests.api.test_delayed_writes import PAUSES, VETO, Write, create_api
+from tests.api.test_delayed_writes import VETO, Write, create_api
 from tests.support.cluster import run_cluster
 from tests.support.coroutines import run_async
 from tests.support.replica_chain import Chain
@@ -57,13 +57,3 @@ def test_record_budget_covers_the_growth_of_snapshots():
 
     token = TokenIssued("0123456789abcdef" * 4, "member", "member-0")
     assert measure_snapshots(token) - measure_snapshots() <= measure_change(token)
-
-
-@expect_failure("a write without a ticket is ordered only from its last connection, such as that of a proxy")
-@run_async
-async def test_delayed_write_without_a_ticket_does_not_override_a_later_one():
-    api = await create_api()
-    send_delayed_pause = await api.prepare_request(PAUSES[0], has_ticket=False)
-    await api.complete_write(PAUSES[1])
-    with api.expect_no_write():
-        await send_delayed_pause()

@@ -6,6 +6,7 @@ import io
 import re
 from pathlib import Path
 
+from guildhall.accounting.bank_identifiers import may_be_damaged_reference, unescape_reference
 from guildhall.accounting.settlement import Payment
 from guildhall.errors import InvalidInputError
 
@@ -28,8 +29,13 @@ def read_payments(path: Path) -> list[Payment]:
             raise InvalidInputError(
                 f"{location}: payment_reference is empty; enter the bank's, or delete an unpaid row"
             )
-        # format_payments puts an apostrophe before text that a spreadsheet would evaluate.
-        reference = re.sub(r"^'(?=\s*[=+@-])", "", reference)
+        if may_be_damaged_reference(reference):
+            raise InvalidInputError(
+                f"{location}: payment_reference={reference!r} looks like a value that a spreadsheet has "
+                "changed; format the column as text and enter the bank's reference again. If it is the "
+                "bank's, put an apostrophe before it in the file"
+            )
+        reference = unescape_reference(reference)
         payments.append(Payment(match["month"], match["member_id"], int(amount_cents), reference))
     return payments
 

@@ -6,13 +6,22 @@ from collections.abc import Iterable, Mapping, Sequence
 from itertools import accumulate, pairwise
 from typing import NamedTuple
 
+from guildhall.accounting.bank_identifiers import escape_reference, format_transfer_id
 from guildhall.accounting.currencies import Currency
 from guildhall.accounting.money import format_decimal
 from guildhall.accounting.pay_rules import SettlementRule
 from guildhall.accounting.settlement import Payout, Settlement
 from guildhall.errors import IntegrityError
 
-PAYMENT_COLUMNS = ("payout_id", "member_id", "currency", "amount", "amount_cents", "payment_reference")
+PAYMENT_COLUMNS = (
+    "payout_id",
+    "member_id",
+    "currency",
+    "amount",
+    "amount_cents",
+    "transfer_id",
+    "payment_reference",
+)
 STATEMENT_COLUMNS = ("step", "status", "reason", "profile_version", "credit", "penalty", "share_cents")
 SUMMARY_COLUMNS = ("start_step", "end_step", "credit", "penalty", "share_cents")
 # Both kinds of statement end with these columns. The time zone is the one in which the month ends.
@@ -41,7 +50,8 @@ def format_payments(payments: Iterable[Payout], currency: Currency) -> bytes:
             currency.code,
             format_decimal(payment.payment_cents, digit_count),
             payment.payment_cents,
-            _escape_formula(payment.payment_reference or ""),
+            format_transfer_id(payment.payout_id),
+            escape_reference(payment.payment_reference or ""),
         )
         for payment in payments
     )
@@ -118,11 +128,6 @@ def _divide_cents(cents: int, lines: Sequence[StatementLine], rule: SettlementRu
     # Rounding the running total, not each share, keeps rounding errors from accumulating.
     totals = (cents * 10**_SHARE_DIGITS * weight // total_weight for weight in accumulate(weights, initial=0))
     return [end - start for start, end in pairwise(totals)]
-
-
-def _escape_formula(text: str) -> str:
-    """Keep a spreadsheet from evaluating text. Identifiers cannot start with any of these characters."""
-    return f"'{text}" if text.lstrip().startswith(("=", "+", "-", "@")) else text
 
 
 def _format_csv(columns: Sequence[str], rows: Iterable[Sequence[object]]) -> bytes:

@@ -7,7 +7,6 @@ from guildhall.accounting.events import Change, Event, TokenIssued
 from guildhall.api.access import authorize_change
 from guildhall.api.breakdowns import BreakdownReader
 from guildhall.api.cache import LoadingCache
-from guildhall.api.connection_order import RevisionHistory
 from guildhall.api.monitor import ClusterMonitor
 from guildhall.api.overload import ReadAdmission, RefusalPacer
 from guildhall.api.rate_limits import RequestQueues
@@ -37,7 +36,6 @@ class Services:
         # By ModelSpec. A download from the model hub can hang, so all uploads wait for one thread.
         self.tokenizers: LoadingCache[Tokenizer] = LoadingCache(max_size=1)
         self.monitor = ClusterMonitor(ledger, topology)
-        self.revisions = RevisionHistory(ledger.metadata, ledger.store)
         self.long_task_lock = asyncio.Lock()
         self.queues = RequestQueues()
         self.reads = ReadAdmission(self.views.read_view)

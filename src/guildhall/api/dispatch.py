@@ -20,7 +20,6 @@ from guildhall.api.access import (
     parse_bearer_token,
 )
 from guildhall.api.anonymous import KNOWN_TOKEN_KEY
-from guildhall.api.connection_order import IDLE_TIME_KEY
 from guildhall.api.context import RequestContext, Services
 from guildhall.api.operations import Operation
 from guildhall.api.overload import OverloadError
@@ -32,8 +31,8 @@ from guildhall.ledger.control.metadata import LedgerView
 from guildhall.ledger.keyspace.write_guard import GuardedStore, StaleReadError
 from guildhall.ledger.request_cost import add_cost
 from guildhall.schemas.bulk_requests import UPLOAD_SECONDS_PER_BYTE
-from guildhall.schemas.ordered_writes import TICKET_HEADER
-from guildhall.schemas.problems import BodyTooLargeError
+from guildhall.schemas.ordered_writes import TICKET_HEADER, requires_ticket
+from guildhall.schemas.problems import BodyTooLargeError, MissingTicketError
 
 # A request's deadline in units of Topology.failure_timeout_seconds. It covers one etcd election.
 DEADLINE_FACTOR = 2
@@ -129,6 +128,12 @@ class Exchange:
         add_cost(operation.base_cost_seconds)
         parameters = operation.parse_url_parameters(self._request)
         authorize_caller(context.caller, operation.roles, parameters.get("member_id"))
+        if requires_ticket(operation.method, operation.path) and TICKET_HEADER not in self._request.headers:
+            raise MissingTicketError(
+                f"{operation.method} {operation.path} needs a ticket, so that a delayed copy cannot override "
+                'a later decision: POST /v1/tickets returns {"ticket": "TICKET"}; send this request with '
+                f"the header `{TICKET_HEADER}: TICKET.1`, and its first retry with TICKET.2"
+            )
         self._require_connection()
         if operation.body_type is not None:
             data = await read_body(self._request, operation.max_body_bytes)
@@ -149,9 +154,6 @@ class Exchange:
         header = self._request.headers.get(TICKET_HEADER)
         ticket = Ticket.create(context.view) if header is None else Ticket.parse_header(header, context.view)
         subject, store = self._operation.get_subject(parameters), context.ledger.store
-        if header is None and subject:
-            idle_time = self._request.scope.get(IDLE_TIME_KEY, self._start_time)
-            await self._services.revisions.require_unchanged_subject(subject, idle_time, self._start_time)
         while True:
             try:
                 guard = await read_write_guard(store, context.caller.token_sha256, subject, ticket)

@@ -9,9 +9,8 @@ import msgspec
 
 from guildhall.api.operations import Operation, OperationGroup
 from guildhall.api.responses import BINARY_MEDIA_TYPE, JSON_MEDIA_TYPE
-from guildhall.api.url_parameters import UrlParameter
 from guildhall.schemas import ServerHealth
-from guildhall.schemas.ordered_writes import TICKET_HEADER, is_ordered_write
+from guildhall.schemas.ordered_writes import TICKET_HEADER, is_ordered_write, requires_ticket
 from guildhall.schemas.problems import ERROR_TYPES_BY_STATUS, PROBLEM_MEDIA_TYPE, Problem
 
 JsonObject = dict[str, Any]
@@ -24,7 +23,6 @@ API_DESCRIPTION = (
 TICKET_PARAMETER = {
     "name": TICKET_HEADER,
     "in": "header",
-    "required": False,
     "description": "A ticket from POST /v1/tickets, a period, and the number of the attempt.",
     "schema": {"type": "string", "title": "Ticket"},
 }
@@ -96,7 +94,8 @@ def _describe_operation(operation: Operation, tag: str, components: _Components)
             _describe_parameter(parameter, operation.path) for parameter in operation.url_parameters
         ]
     if is_ordered_write(operation.method, operation.path):
-        description.setdefault("parameters", []).append(TICKET_PARAMETER)
+        is_required = requires_ticket(operation.method, operation.path)
+        description.setdefault("parameters", []).append(TICKET_PARAMETER | {"required": is_required})
     errors = {str(status): _refer_to_error(status) for status in ERROR_TYPES_BY_STATUS}
     description |= {
         "security": [{"token": [role]} for role in operation.roles],
@@ -111,12 +110,13 @@ def _describe_operation(operation: Operation, tag: str, components: _Components)
     return description
 
 
-def _describe_parameter(parameter: UrlParameter, path: str) -> JsonObject:
+def _describe_parameter(parameter: inspect.Parameter, path: str) -> JsonObject:
     schema = msgspec.json.schema(parameter.annotation) | {"title": _format_title(parameter.name)}
-    if not parameter.is_required and parameter.default is not None:
+    is_required = parameter.default is parameter.empty
+    if not is_required and parameter.default is not None:
         schema["default"] = parameter.default
     location = "path" if f"{{{parameter.name}}}" in path else "query"
-    return {"name": parameter.name, "in": location, "required": parameter.is_required, "schema": schema}
+    return {"name": parameter.name, "in": location, "required": is_required, "schema": schema}
 
 
 def _format_title(identifier: str) -> str:

@@ -6,12 +6,12 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Annotated, Any, TypeVar
 
-from msgspec import Meta
+from msgspec import Meta, ValidationError, convert
 from starlette.requests import Request
 
 from guildhall.api.access import Roles
 from guildhall.api.rate_limits import RequestKind
-from guildhall.api.url_parameters import UrlParameter, parse_arguments
+from guildhall.errors import InvalidInputError
 from guildhall.schemas.bulk_requests import is_bulk_request
 from guildhall.schemas.ordered_writes import SUBJECTS_BY_OPERATION
 
@@ -53,13 +53,9 @@ class Operation:
         return self.handler.__annotations__["return"]
 
     @functools.cached_property
-    def url_parameters(self) -> list[UrlParameter]:
+    def url_parameters(self) -> list[inspect.Parameter]:
         parameters = inspect.signature(self.handler).parameters
-        return [
-            UrlParameter(parameter)
-            for name, parameter in parameters.items()
-            if name not in ("context", "body")
-        ]
+        return [parameter for name, parameter in parameters.items() if name not in ("context", "body")]
 
     def get_subject(self, arguments: dict[str, Any]) -> str | None:
         """Return what the handler overwrites with arguments, or None if the operation needs no order."""
@@ -71,7 +67,18 @@ class Operation:
         values = request.path_params
         if request.scope["query_string"]:
             values = {**request.query_params, **values}
-        return parse_arguments(self.url_parameters, values)
+        arguments = {}
+        for parameter in self.url_parameters:
+            text = values.get(parameter.name)
+            if text is None and parameter.default is parameter.empty:
+                raise InvalidInputError(f"the query parameter {parameter.name} is required")
+            try:
+                arguments[parameter.name] = (
+                    parameter.default if text is None else convert(text, parameter.annotation, strict=False)
+                )
+            except ValidationError as error:
+                raise InvalidInputError(f"{parameter.name}={text!r}: {error}") from error
+        return arguments
 
 
 class OperationGroup:

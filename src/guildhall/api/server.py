@@ -3,17 +3,15 @@
 import asyncio
 import contextlib
 import socket
-import time
 from collections import OrderedDict
 from collections.abc import Generator
-from typing import Any, ClassVar, cast
+from typing import ClassVar, cast
 
 import uvicorn
 from starlette.types import ASGIApp, Scope
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
 from guildhall.api.anonymous import KNOWN_TOKEN_KEY
-from guildhall.api.connection_order import IDLE_TIME_KEY
 from guildhall.api.dispatch import DISCONNECTED_KEY
 from guildhall.api.rate_limits import TokenBucket
 from guildhall.api.responses import encode_problem
@@ -43,11 +41,6 @@ class _BoundedHttpProtocol(HttpToolsProtocol):
     # In order of connection.
     _anonymous_connections: ClassVar[OrderedDict["_BoundedHttpProtocol", None]] = OrderedDict()
     _discard_bucket = TokenBucket(DISCARDED_BYTES_PER_SECOND, capacity=DISCARDED_BYTES_PER_SECOND)
-
-    def __init__(self, *arguments: Any, **options: Any) -> None:
-        super().__init__(*arguments, **options)
-        # connection_made follows the TLS handshake, whose end can be delayed together with the request.
-        self._idle_time = time.monotonic()
 
     def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
         super().connection_made(transport)
@@ -88,10 +81,6 @@ class _BoundedHttpProtocol(HttpToolsProtocol):
         if self.transport.is_closing():
             self.transport.abort()
 
-    def on_message_begin(self) -> None:
-        super().on_message_begin()
-        cast(Scope, self.scope)[IDLE_TIME_KEY] = self._idle_time
-
     def on_body(self, body: bytes) -> None:
         self._header_byte_count = 0
         super().on_body(body)
@@ -103,7 +92,6 @@ class _BoundedHttpProtocol(HttpToolsProtocol):
         super().on_message_complete()
 
     def on_response_complete(self) -> None:
-        self._idle_time = time.monotonic()
         self._header_timer.cancel()
         if not self.transport.is_closing():
             self._start_header_timer()

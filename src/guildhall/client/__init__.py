@@ -21,7 +21,7 @@ from guildhall.accounting.profiles import Profile, Rule
 from guildhall.accounting.settlement import Payment, Payout, Settlement
 from guildhall.accounting.tokens import DEFAULT_VALIDITY_DAYS
 from guildhall.data.examples import Example
-from guildhall.errors import GuildhallError, NotFoundError
+from guildhall.errors import GuildhallError
 from guildhall.schemas.bulk_requests import UPLOAD_SECONDS_PER_BYTE, is_bulk_request
 from guildhall.schemas.ordered_writes import TICKET_HEADER, is_ordered_write
 from guildhall.schemas.pay_schemas import AdjustmentRequest, Breakdown, Explanation, PayRulesInfo, Standing
@@ -440,11 +440,7 @@ class Client:
         return send_request()
 
     def _send_with_ticket(self, send_request: Callable[..., T], ticket_count: int = 1) -> T:
-        try:
-            ticket = self.create_ticket().ticket
-        except NotFoundError:
-            # A member may upgrade before the service, which has no tickets before release 0.4.0.
-            return send_request()
+        ticket = self.create_ticket().ticket
         attempt_count = 0
 
         def create_headers() -> dict[str, str]:

@@ -22,9 +22,19 @@ SUBJECTS_BY_OPERATION = {
     "PUT /v1/training/retention": "retention",
     "PUT /v1/validation-set": "validation-set",
 }
+# A delayed copy fails on its base_version or current_serial, so the ticket of these is optional.
+_CONDITIONAL_OPERATIONS = (
+    "PUT /v1/members/{member_id}/profile",
+    "POST /v1/members/{member_id}/nodes/{node_id}/certificates",
+)
 _ORDERED_PATTERN = re.compile(re.sub(r"\{\w+\}", "[^/]+", "|".join(SUBJECTS_BY_OPERATION)))
 
 
 def is_ordered_write(method: str, path: str) -> bool:
     """path is either a request's path without its query, or an operation's path template."""
     return _ORDERED_PATTERN.fullmatch(f"{method} {path}") is not None
+
+
+def requires_ticket(method: str, path_template: str) -> bool:
+    operation = f"{method} {path_template}"
+    return operation in SUBJECTS_BY_OPERATION and operation not in _CONDITIONAL_OPERATIONS

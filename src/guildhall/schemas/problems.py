@@ -19,6 +19,10 @@ class SupersededError(errors.ConflictError):
     """A write with a later ticket prevails over this request, including any earlier attempt of it."""
 
 
+class MissingTicketError(errors.InvalidInputError):
+    """The write has no precondition of its own, so it needs the header Guildhall-Ticket."""
+
+
 ERROR_TYPES_BY_STATUS: dict[int, type[errors.GuildhallError]] = {
     401: AuthenticationError,
     403: errors.PermissionDeniedError,
@@ -28,6 +32,7 @@ ERROR_TYPES_BY_STATUS: dict[int, type[errors.GuildhallError]] = {
     412: SupersededError,
     413: BodyTooLargeError,
     422: errors.InvalidInputError,
+    428: MissingTicketError,
     429: errors.RateLimitError,
     503: errors.UnavailableError,
 }

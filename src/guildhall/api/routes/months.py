@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from guildhall import schemas
 from guildhall.accounting.adjustments import Adjustment
+from guildhall.accounting.bank_identifiers import is_damaged_reference
 from guildhall.accounting.currencies import Currency
 from guildhall.accounting.events import CurrencyDecimalsRecorded
 from guildhall.accounting.months import Month, parse_month
@@ -14,7 +15,7 @@ from guildhall.accounting.settlement import Payout, Settlement
 from guildhall.api.access import READERS, can_access_member
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import ETCD_SCAN_COST_SECONDS, OperationGroup
-from guildhall.errors import ConflictError
+from guildhall.errors import ConflictError, InvalidInputError
 from guildhall.schemas.pay_schemas import AdjustmentRequest
 
 group = OperationGroup("months")
@@ -133,6 +134,11 @@ async def mark_paid(
     context: RequestContext, month: str, member_id: str, body: schemas.PaymentRequest
 ) -> Payout:
     """Record the transfer of a payout. Idempotent; another payment_reference gets 409."""
+    if is_damaged_reference(body.payment_reference):
+        raise InvalidInputError(
+            f"payment_reference={body.payment_reference!r} is a value that a spreadsheet has changed; "
+            "copy the reference from the bank's record"
+        )
     return await context.treasury.mark_paid(month, member_id, body.payment_reference)
 
 
