@@ -55,6 +55,11 @@ async def test_flood_refuses_no_valid_token_health_check_or_other_address(server
     assert (await server.send_request(None, address="127.0.0.2")).is_success
 
 
+@pytest.mark.parametrize("path", ["/", "/dashboard", "/dashboard/", "/dashboard/main.js"])
+def test_flood_refuses_no_file_of_the_dashboard(server, path):
+    assert asyncio.run(server.send_request(None, path)).is_success
+
+
 @run_async
 async def test_token_that_becomes_known_during_the_delay_is_admitted(server, monkeypatch):
     monkeypatch.setattr(anonymous, "asyncio", SimpleNamespace(sleep=lambda _: server.issue_token("new")))

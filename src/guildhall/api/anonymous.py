@@ -8,6 +8,7 @@ from starlette.types import ASGIApp, Receive, Scope, Send
 
 from guildhall.accounting.events import TokenIssued
 from guildhall.api.access import authenticate_token, parse_bearer_token
+from guildhall.api.dashboard import is_dashboard_path
 from guildhall.api.openapi import HEALTH_PATH
 from guildhall.api.rate_limits import AddressLimiter
 from guildhall.api.responses import encode_error
@@ -45,7 +46,9 @@ class AnonymousRequestLimit:
             # A token that another server has just issued is known after the delay.
             await asyncio.sleep(REFUSAL_DELAY_SECONDS)
             # A refused health check would make a load balancer exclude this server for every client.
-            if scope["path"] != HEALTH_PATH and not self._find_known_token(scope):
+            # A browser sends no token for the dashboard's files, and runs no module if one is refused.
+            is_exempt = scope["path"] == HEALTH_PATH or is_dashboard_path(scope["path"])
+            if not is_exempt and not self._find_known_token(scope):
                 return encode_error(error)
         return self._app
 

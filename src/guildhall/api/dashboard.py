@@ -1,38 +1,53 @@
 """Serves the dashboard's static files. They hold no data: the page calls the API with the user's token."""
 
+import base64
+import hashlib
+import re
 from pathlib import Path
 
+from starlette.exceptions import HTTPException
 from starlette.requests import Request
 from starlette.responses import RedirectResponse, Response
-from starlette.routing import BaseRoute, Mount, Route
-from starlette.staticfiles import StaticFiles
-from starlette.types import Scope
+from starlette.routing import BaseRoute, Route
 
-DASHBOARD_PATH = "/dashboard"
-_SECURITY_HEADERS = {
-    # With Trusted Types and no policy, the browser refuses to parse any string as markup or script.
-    "Content-Security-Policy": (
-        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; "
-        "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
-        "require-trusted-types-for 'script'; trusted-types 'none'"
-    ),
-    "X-Content-Type-Options": "nosniff",
-    "Referrer-Policy": "no-referrer",
-    "Cache-Control": "no-cache",
-}
+DASHBOARD_PATH = "/dashboard/"
+_MEDIA_TYPES = {".css": "text/css", ".html": "text/html", ".js": "text/javascript", ".svg": "image/svg+xml"}
 
 
-class _DashboardFiles(StaticFiles):
-    async def get_response(self, path: str, scope: Scope) -> Response:
-        response = await super().get_response(path, scope)
-        response.headers.update(_SECURITY_HEADERS)
-        return response
+def is_dashboard_path(path: str) -> bool:
+    return path in ("/", DASHBOARD_PATH.rstrip("/")) or path.startswith(DASHBOARD_PATH)
 
 
 def create_dashboard_routes() -> list[BaseRoute]:
-    files = _DashboardFiles(directory=Path(__file__).with_name("static"), html=True)
-    return [Mount(DASHBOARD_PATH, files), Route("/", _redirect_to_dashboard)]
+    """The files stay in memory, so that a response costs no more than the refusal of a flood's request."""
+    paths = Path(__file__).with_name("static").iterdir()
+    contents = {path.name: path.read_bytes() for path in paths if path.suffix in _MEDIA_TYPES}
+    headers = _create_security_headers(contents["index.html"])
+
+    async def get_file(request: Request) -> Response:
+        name = request.path_params["name"] or "index.html"
+        if name not in contents:
+            raise HTTPException(404)
+        return Response(contents[name], headers=headers, media_type=_MEDIA_TYPES[Path(name).suffix])
+
+    return [Route(DASHBOARD_PATH + "{name:path}", get_file), Route("/", _redirect_to_dashboard)]
+
+
+def _create_security_headers(page: bytes) -> dict[str, str]:
+    (inline_script,) = re.findall(rb"<script>(.*?)</script>", page, re.DOTALL)
+    script_digest = base64.b64encode(hashlib.sha256(inline_script).digest()).decode()
+    return {
+        # With Trusted Types and no policy, the browser refuses to parse any string as markup or script.
+        "Content-Security-Policy": (
+            f"default-src 'none'; script-src 'self' 'sha256-{script_digest}'; style-src 'self'; "
+            "img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; "
+            "frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+        ),
+        "X-Content-Type-Options": "nosniff",
+        "Referrer-Policy": "no-referrer",
+        "Cache-Control": "no-cache",
+    }
 
 
 async def _redirect_to_dashboard(_: Request) -> Response:
-    return RedirectResponse(f"{DASHBOARD_PATH}/")
+    return RedirectResponse(DASHBOARD_PATH)

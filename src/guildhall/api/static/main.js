@@ -111,6 +111,7 @@ function showAlert(message) {
 
 function startSession() {
   const isSignedIn = getToken() !== null;
+  getElement("loading").hidden = true;
   getElement("sign-in").hidden = isSignedIn;
   getElement("sign-out").hidden = !isSignedIn;
   showAlert(sessionStorage.getItem(MESSAGE_KEY) ?? "");
