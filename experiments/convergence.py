@@ -107,7 +107,7 @@ def _find_pause(
         if exclusion_steps.start in steps:
             convergence = convergence.restrict_tasks({0})
         if exclusion_steps.stop in steps:
-            convergence = convergence.resume_training()
+            convergence = convergence.resume_training(steps.start)
         best = best.add_measurement(versions[index], task_losses[index])
         convergence = convergence.add_measurement(versions[index], task_losses[index])
         if convergence.has_converged and exclusion_steps.stop not in range(steps.stop, versions[-1]):

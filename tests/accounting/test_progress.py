@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from guildhall.accounting import events
 from guildhall.accounting.control import apply_events
-from guildhall.accounting.entries import Reason, create_entries
 from guildhall.accounting.manifest import Task, TrainingPolicy
 from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxSkillGain
 from guildhall.accounting.progress import (
@@ -19,8 +18,6 @@ from guildhall.accounting.progress import (
 )
 from guildhall.accounting.records import decode_record
 from guildhall.accounting.validation_draw import is_held_out_loss_due
-from guildhall.formats.entries import decode_entries, encode_entries
-from guildhall.formats.standings import copy_rows
 from guildhall.ledger.control.admission import MAX_PENDING_EVENTS_PER_MEMBER
 from tests.support.replica_chain import Chain
 
@@ -38,22 +35,11 @@ class Run:
         skills = {"skill": events.SkillRegistered("skill", "0" * 64, 64)}
         self.control = self.committed_control = replace(control, manifest=manifest, skills=skills)
         self.progress, self.version, self._pending_events = Progress(), 0, []
-        self.is_ready, self.entries = np.zeros(0, bool), GENESIS.entries
-        self.lacks_group, self.reconnected_indexes, self.months = np.False_, set(), []
-        self.standings = copy_rows(np.zeros(0), 100)
+        self.available_indexes, self.entries = set(), GENESIS.entries
 
     @property
     def pause_reason(self):
-        can_contribute = self.is_ready & ~self.lacks_group
-        return describe_convergence(
-            self.progress,
-            self.control,
-            self.is_ready,
-            can_contribute,
-            self.reconnected_indexes,
-            self.months,
-            self.standings.view(np.float64),
-        )
+        return describe_convergence(self.progress, self.control, self.available_indexes)
 
     def append_changes(self, *changes):
         log = [events.Event(*each) for each in enumerate(changes, self.control.sequence + 1)]
@@ -78,9 +64,6 @@ class Run:
             )
             self.progress = advance_progress(self.progress, self.committed_control, self.control, record)
             self.committed_control, self._pending_events = self.control, []
-            self.reconnected_indexes.clear()
-            entries = decode_entries(self.entries)
-            self.standings["squared_trunk_norm"][entries["member_index"]] += entries["sample_count"]
             self.version += 1
         return self.pause_reason is not None
 
@@ -261,67 +244,3 @@ def test_one_step_embeds_pending_events_before_they_reach_a_limit(paused_run):
 
     assert paused_run.train_until(2000, compute_overfitting_loss, compute_overfitting_loss)
     assert paused_run.version == pause_version + 1
-
-
-@pytest.fixture
-def deserted_run():
-    """Of 20 members that were active until the pause, only the first is still connected.
-
-    The second one is distant, and 5 further members were already absent before the pause.
-    """
-    run = Run()
-    for member_id in (f"member-{index}" for index in range(25)):
-        if member_id not in run.control.members:
-            run.append_changes(events.MemberAdmitted(member_id))
-        run.append_changes(
-            events.NodeEnrolled(member_id, "extra", (member_id,)),
-            events.NodeDataChanged(member_id, "extra", 100, member_id),
-        )
-    entries = create_entries(25)
-    entries["member_index"] = range(25)
-    entries["sample_count"][[0, *range(2, 20)]] = 10
-    entries["reason"][1], entries["reason"][20:] = Reason.NOT_DUE, Reason.ABSENT
-    run.entries, run.is_ready = encode_entries(entries), np.arange(25) == 0
-    assert run.train_until(1000, compute_overfitting_loss, compute_overfitting_loss)
-    return run
-
-
-@pytest.mark.parametrize(
-    "changes",
-    [
-        [events.NodeDataChanged(MEMBER_ID, "extra", 101, "appended")],
-        [events.SampleLimitChanged(MEMBER_ID, None)] * MAX_PENDING_EVENTS_IN_PAUSE,
-    ],
-    ids=["new-data", "pending-events"],
-)
-def test_changes_cause_no_step_until_nine_tenths_of_the_active_members_are_connected(deserted_run, changes):
-    deserted_run.append_changes(*changes)
-    assert "when 17 more of the members have connected" in deserted_run.pause_reason
-    deserted_run.is_ready[:17] = deserted_run.is_ready[20:] = True
-    assert "when 1 more" in deserted_run.pause_reason
-    deserted_run.is_ready[17] = True
-    assert deserted_run.pause_reason is None
-
-
-def test_members_that_left_or_refuse_all_training_are_not_awaited(deserted_run):
-    deserted_run.append_changes(events.NodeDataChanged(MEMBER_ID, "extra", 101, "appended"))
-    deserted_run.append_changes(*(events.MemberRemoved(f"member-{index}") for index in range(2, 20)))
-    assert "when 1 more" in deserted_run.pause_reason
-    version = deserted_run.control.members["member-1"].profile.version + 1
-    deserted_run.append_changes(events.ProfileEdited("member-1", version, (DenyAll(),)))
-    assert deserted_run.pause_reason is None
-
-
-def test_operator_resumes_once_without_the_members(deserted_run):
-    entries = create_entries(25)
-    entries["member_index"] = range(25)
-    entries["sample_count"][0], entries["reason"][1:] = 10, Reason.ABSENT
-    deserted_run.entries = encode_entries(entries)
-    pause_version = deserted_run.version
-    deserted_run.append_changes(
-        events.PauseChanged(False), events.NodeDataChanged(MEMBER_ID, "extra", 101, "appended")
-    )
-    assert deserted_run.train_until(2000, compute_overfitting_loss, compute_overfitting_loss)
-    assert deserted_run.version >= pause_version + 200
-    deserted_run.append_changes(events.NodeDataChanged(MEMBER_ID, "extra", 102, "appended again"))
-    assert "when 17 more" in deserted_run.pause_reason

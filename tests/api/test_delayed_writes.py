@@ -181,7 +181,7 @@ class MemoryApi:
 
 async def create_api(write=None, earlier_write=None):
     async def get_progress(head):
-        return SimpleNamespace(can_be_paused=lambda control: False)
+        return SimpleNamespace(has_converged=lambda control: False)
 
     ledger, assets = MemoryLedger(currency="HUF"), MemoryAssets()
     vars(ledger.replicas).update(

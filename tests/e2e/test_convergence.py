@@ -15,7 +15,7 @@ from guildhall.models.export import read_model_export
 from tests.support.chromium import launch_chromium, requires_chromium, submit_token
 from tests.support.cluster import run_cluster, wait_for_status, wait_for_steps
 from tests.support.commands import run_guildhall
-from tests.support.training import create_training_spec
+from tests.support.training import create_training_spec, wait_for_entry
 from tests.support.waiting import wait_until
 
 MEMBERS = tuple(
@@ -57,12 +57,6 @@ def request_resumption(cluster):
             client.edit_profile("member-0", client.get_profile("member-0").version, rules)
 
 
-def wait_for_second_member(cluster):
-    return wait_for_status(
-        cluster, lambda status: "when 1 more of the members" in (status.pause_reason or "")
-    )
-
-
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     spec = create_training_spec(
@@ -100,9 +94,7 @@ def settlements(cluster, tmp_path_factory):
             return treasurer.get_settlement(month)
 
     settle_open_month()
-    with stop_second_agent(cluster):
-        request_resumption(cluster)
-        wait_for_second_member(cluster)
+    request_resumption(cluster)
     wait_for_steps(cluster, 20)
     return settle_open_month(), settle_open_month()
 
@@ -162,7 +154,7 @@ def test_converged_cooperative_pauses_keeps_its_best_version_and_resumes(cluster
 
         with stop_second_agent(cluster):
             request_resumption(cluster)
-            assert wait_for_second_member(cluster).model_version == paused.model_version
-            run_guildhall("training", "resume")
             wait_for_steps(cluster, 20)
+            solitary_version = wait_for_convergence(cluster).model_version
+        assert wait_for_entry(cluster, "member-1", start_step=solitary_version + 20).status == "applied"
         assert client.get_best_model() == best

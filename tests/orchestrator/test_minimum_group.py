@@ -162,14 +162,6 @@ def test_expensive_members_are_visited_together_if_exclusions_can_leave_no_other
     assert max(plan.reasons.count(0) for plan in plans) == member_count - (not is_aligned)
 
 
-def test_member_is_not_ready_while_it_is_withheld_or_lacks_a_custodian():
-    membership = create_membership(["protected", "protected operator", "members"], session_keys=())
-    assert membership.is_ready.tolist() == [False, True, True]
-    apply_changes(membership, events.LedgerRestored())
-    membership.update_routes(0.0)
-    assert not membership.is_ready.any()
-
-
 def test_training_pauses_if_the_only_consenting_member_has_deny_all():
     edit = events.ProfileEdited("member-0", 1, (DenyAll(),))
     assert create_membership(["members"] + ["operator"] * 4, edit).get_pause_reason(NOW)

@@ -94,6 +94,6 @@ def test_training_pauses_until_a_change_only_if_every_member_stays_invalid(other
     entries["sample_count"] = entries["reason"] != Reason.NOT_DUE
     for _ in range(64):
         assert membership.get_pause_reason(NOW) is None
-        membership.record_entries(entries)
+        membership.record_entries(entries, NOW)
     assert ("diverged" in (membership.get_pause_reason(NOW) or "")) == (other_reason == Reason.INVALID)
     assert apply_changes(membership, events.PauseChanged(False)) is None

@@ -72,11 +72,6 @@ class Member(Struct, frozen=True, array_like=True):
         reported_count = sum(node.sample_count for node in self.nodes.values() if node.certificate_serials)
         return min(reported_count, self.max_sample_count or reported_count)
 
-    @property
-    def has_reported_data(self) -> bool:
-        """Whether a node has had samples, even if it is revoked or empty now."""
-        return any(node.sample_count or node.earlier_reports for node in self.nodes.values())
-
     def get_node(self, node_id: str) -> Node:
         if node_id not in self.nodes:
             raise NotFoundError(f"member_id={self.member_id!r} has no node_id={node_id!r}")
@@ -95,8 +90,6 @@ class ControlState(Struct, frozen=True, kw_only=True):
     # The sequence of the last event that ends a pause on convergence. It advances only while the policy has
     # such pauses, so it is 0 in every state of a release before 0.3.0.
     resume_sequence: int = 0
-    # The same for the operator's events alone, which end that pause without waiting for the members.
-    operator_resume_sequence: int = 0
     # None in a cooperative that version 0.1 created, until it adopts pay rules.
     pay_rules: PayRules | None = None
     scheduled_pay_rules: events.PayRulesScheduled | None = None
@@ -186,13 +179,10 @@ def apply_events(state: ControlState | None, log: Iterable[events.Event]) -> Con
         if event.sequence != expected_sequence:
             raise IntegrityError(f"event has sequence={event.sequence}; expected {expected_sequence}")
         if state is not None:
-            is_resumed_by_operator = _is_resumption_by_operator(event.change)
-            is_resumed = is_resumed_by_operator or _can_add_data(state, event.change)
+            is_resumed = _resumes_training(state, event.change)
             state = replace(_apply_change(state, event), sequence=event.sequence)
             if is_resumed and state.policy.pause_on_convergence:
                 state = replace(state, resume_sequence=event.sequence)
-                if is_resumed_by_operator:
-                    state = replace(state, operator_resume_sequence=event.sequence)
         elif isinstance(first := event.change, events.CooperativeCreated):
             state = ControlState(
                 sequence=1, manifest=first.manifest, policy=first.policy, validation_set=first.validation_set
@@ -240,21 +230,17 @@ def validate_rules(state: ControlState, member_id: str, rules: Sequence[Rule]) -
         )
 
 
-def _is_resumption_by_operator(change: events.Change) -> bool:
-    if isinstance(change, events.PauseChanged):
-        return not change.is_paused
-    return isinstance(change, events.ModelChanged | events.PolicyChanged)
-
-
-def _can_add_data(state: ControlState, change: events.Change) -> bool:
+def _resumes_training(state: ControlState, change: events.Change) -> bool:
     """Return whether change, which follows state, can let a converged model improve again."""
     match change:
+        case events.PauseChanged(is_paused=False) | events.ModelChanged() | events.PolicyChanged():
+            return True
         case events.NodeDataChanged(sample_count=sample_count):
             return sample_count > 0
         case events.ProfileEdited(member_id, _, rules):
             return any(rule not in rules for rule in state.get_member(member_id).profile.rules)
         case events.MemberAdmitted(member_id):
-            # A new member has no node yet, so the resumed steps would count as its absence.
+            # A new member has no node yet, and resumes training when that reports its data.
             return member_id in state.members and state.members[member_id].sample_count > 0
     return False
 

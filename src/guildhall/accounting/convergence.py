@@ -33,8 +33,6 @@ class Convergence(Struct, frozen=True, kw_only=True):
     # Both count the steps since training resumed, except intervals that left the model unchanged.
     step_count: int = 0
     improving_step_count: int = 0
-    # Training continues until step_count reaches this, even on a plateau.
-    min_step_count: int = 0
 
     @classmethod
     def create_initial(cls, version: int, losses: TaskLosses) -> Self:
@@ -54,7 +52,7 @@ class Convergence(Struct, frozen=True, kw_only=True):
     def remaining_step_count(self) -> int:
         """The steps until the pause, if none of them improves the model."""
         plateau_end = self.improving_step_count + max(MIN_PLATEAU_STEP_COUNT, self.improving_step_count // 2)
-        return max(plateau_end, self.min_step_count) - self.step_count
+        return plateau_end - self.step_count
 
     @property
     def has_converged(self) -> bool:
@@ -82,25 +80,17 @@ class Convergence(Struct, frozen=True, kw_only=True):
             return state
         return replace(state, reference_losses=losses, improving_step_count=state.step_count)
 
-    def resume_training(self) -> Self:
-        """Measure progress from the current losses, which may be above the best ones."""
+    def resume_training(self, step: int) -> Self:
+        """Measure progress from step on, starting at the current losses, which may be above the best ones."""
         if self.remaining_step_count > MIN_PLATEAU_STEP_COUNT:
             # A reset would shorten the plateau, and pause a model that still improves slowly.
             return self
         latest = self.latest_losses
+        # The next measurement counts the steps since latest_version, of which those before step are over.
+        step_count = self.latest_version - step
         return replace(
-            self,
-            losses=latest,
-            reference_losses=latest,
-            step_count=0,
-            improving_step_count=0,
-            min_step_count=0,
+            self, losses=latest, reference_losses=latest, step_count=step_count, improving_step_count=0
         )
-
-    def extend_training(self, step: int, step_count: int) -> Self:
-        """Let at least step_count steps run from step on. The next measurement also counts some before it."""
-        min_step_count = self.step_count + step - self.latest_version + step_count
-        return replace(self, min_step_count=max(self.min_step_count, min_step_count))
 
     def restrict_tasks(self, task_indexes: Container[int]) -> Self:
         """Record that these tasks may have lost their data."""

@@ -75,11 +75,6 @@ def advance_standings(
     return rows.view(np.float64)
 
 
-def list_trained_members(standings: FlatRows) -> set[int]:
-    """Return the indexes of the members that have had an applied update since standings began."""
-    return set(np.flatnonzero(copy_rows(standings, 0)["squared_trunk_norm"]).tolist())
-
-
 def _decay_idle_members(rows: NDArray[np.void], entries: Entries) -> None:
     """Discounts can keep a group below its minimum, and then no applied entry could ever lower them."""
     is_idle = (entries["reason"] == Reason.SMALL_GROUP) & (entries["sample_count"] == 0)

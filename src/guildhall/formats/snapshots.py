@@ -36,3 +36,7 @@ def _decompress_snapshot(data: bytes) -> bytes:
 
 def _migrate_snapshot(snapshot: Fields, version: int) -> None:
     migrate_policy(snapshot["control"], version)
+    if version == 4:
+        progress = snapshot["progress"]
+        absences = progress["attendance"]["absences"]
+        progress["absences"] = {index: first_step for index, (first_step, _) in absences.items()}

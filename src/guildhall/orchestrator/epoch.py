@@ -7,11 +7,8 @@ import random
 import time
 from dataclasses import dataclass
 
-import numpy as np
-
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.events import NodeDataChanged, NodeEnrolled
-from guildhall.accounting.progress import describe_convergence
 from guildhall.errors import (
     ConflictError,
     GuildhallError,
@@ -97,7 +94,7 @@ class EpochRunner:
         return self._pipeline.get_warm_up()
 
     def get_pause_reason(self, now: float) -> str | None:
-        return self.membership.get_pause_reason(now) or self._pipeline.describe_convergence()
+        return self.membership.get_pause_reason(now) or self._pipeline.describe_convergence(now)
 
     def handle_connect(self, name: str) -> None:
         self._connections.send_messages(self.membership.initialize_workers([name]))
@@ -201,7 +198,6 @@ class EpochRunner:
         metadata, statuses = self._components.metadata, self._connections.pool.statuses
         while True:
             await asyncio.sleep(CONTROL_INTERVAL_SECONDS)
-            await self._update_months()
             changes = {
                 (change.member_id, change.node_id): change
                 for status in statuses.values()
@@ -215,16 +211,10 @@ class EpochRunner:
                     # A worker reports a change until it receives the event, so compare with the log itself.
                     control = (await metadata.read_view()).control
                     new_changes = (change for change in changes.values() if not _is_recorded(change, control))
-                    is_step_due = self._is_step_due(control, {member_id for member_id, _ in changes})
+                    is_step_due = not control.pause_reason
                     await asyncio.gather(
                         *(self._append_data_change(each, is_step_due) for each in new_changes)
                     )
-
-    async def _update_months(self) -> None:
-        progress = self._pipeline.committed.progress
-        if progress.attendance.outage_step is not None and progress.can_be_paused(self.membership.control):
-            with contextlib.suppress(UnavailableError):
-                self._pipeline.months = (await self._components.metadata.read_view()).months
 
     async def _revoke_replaced_node(self, member_id: str, node_id: str, serial: str) -> None:
         """Revoke the certificates that a restore has revived, although serial has succeeded them."""
@@ -239,18 +229,6 @@ class EpochRunner:
                 NodeEnrolled(member_id, node_id, ()), require_lost_certificate
             )
             logger.warning("revoked node_id=%s, because a restore has lost its serial=%s", node_id, serial)
-
-    def _is_step_due(self, control: ControlState, changed_member_ids: set[str]) -> bool:
-        """Return whether no pause would remain once the data of changed_member_ids is recorded."""
-        statuses = self._connections.pool.statuses.values()
-        connected_ids = changed_member_ids.union(*(status.ready_member_ids for status in statuses))
-        is_connected = np.array([member_id in connected_ids for member_id in control.members], bool)
-        committed, months = self._pipeline.committed, self._pipeline.months
-        progress, standings = committed.progress, committed.state.checkpoint.standings
-        return not (
-            control.pause_reason
-            or describe_convergence(progress, control, is_connected, is_connected, (), months, standings)
-        )
 
     async def _append_data_change(self, change: NodeDataChanged, is_step_due: bool) -> None:
         """Only a step makes room for further events, and it needs nodes whose data is recorded."""

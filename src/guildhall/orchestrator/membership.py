@@ -5,8 +5,9 @@ from collections.abc import Iterable, Sequence
 
 import numpy as np
 
+from guildhall.accounting.absences import UNSCHEDULED_REASONS
 from guildhall.accounting.control import ControlState, apply_events
-from guildhall.accounting.entries import Entries, Reason
+from guildhall.accounting.entries import Entries, Reason, Status
 from guildhall.accounting.events import Event
 from guildhall.accounting.groups import describe_minimum_group
 from guildhall.accounting.profiles import DenyAll
@@ -33,6 +34,17 @@ from guildhall.transport.routes import Readiness, Route, Router
 REBALANCE_INTERVAL_SECONDS = 1.0
 # Training pauses once this many consecutive updates of every member that can contribute were invalid.
 MAX_INVALID_UPDATE_COUNT = 64
+# During a pause on convergence, a member whose visits fail is tried this often, and when a node connects.
+RETRY_INTERVAL_SECONDS = 3600.0
+# The leader sees without a step when these end.
+_UNAVAILABLE_REASONS = (
+    Reason.ABSENT,
+    Reason.UNRESPONSIVE,
+    Reason.NO_DATA,
+    Reason.UNCONFIRMED,
+    Reason.UNREVIEWED,
+    Reason.NO_CUSTODIAN,
+)
 
 
 class Membership:
@@ -54,14 +66,12 @@ class Membership:
         self.shard_costs: dict[str, float] = {}
         # These have one element per member, and follow the statuses and control state at each update_routes.
         self.nodes = find_ready_nodes(control, (), None)
-        # Whether the member is not withheld, and has a ready node that needs no missing custodian.
-        self.is_ready = np.zeros(0, bool)
         # The quota of allocation, or 0 if no step visits the member.
         self.visit_quotas = np.zeros(0, np.int64)
         # Whether the member is visited, and has a ready node with any minimum group that it needs.
         self.can_contribute = np.zeros(0, bool)
-        # The members of which a node has connected since the last step that scheduled a visit to them.
-        self.reconnected_indexes: set[int] = set()
+        # By member index: when its visit last failed, unless one of its nodes has connected since.
+        self._failure_times: dict[int, float] = {}
         self._connected_node_indexes: set[int] = set()
         # Since the nodes or the control state last changed.
         self._invalid_counts = np.zeros(0, np.int64)
@@ -147,10 +157,18 @@ class Membership:
         self._update_nodes(now)
         return None if self.pool.is_discovering(now) else self._node_pause_reason
 
-    def record_entries(self, entries: Entries) -> None:
-        if self.reconnected_indexes:
-            is_waiting = np.isin(entries["reason"], (Reason.NOT_DUE, Reason.PROFILE_COST, Reason.SLOW_NODES))
-            self.reconnected_indexes.intersection_update(entries["member_index"][is_waiting].tolist())
+    def list_available_members(self, now: float) -> set[int]:
+        """Return the indexes of the members that a step would probably not skip."""
+        return {
+            index
+            for index in np.flatnonzero(self.can_contribute).tolist()
+            if now - self._failure_times.get(index, -math.inf) >= RETRY_INTERVAL_SECONDS
+        }
+
+    def record_entries(self, entries: Entries, now: float) -> None:
+        skipped = entries[entries["status"] == Status.SKIPPED]
+        has_failed = ~np.isin(skipped["reason"], UNSCHEDULED_REASONS + _UNAVAILABLE_REASONS)
+        self._failure_times |= dict.fromkeys(skipped["member_index"][has_failed].tolist(), now)
         indexes, is_invalid = entries["member_index"], entries["reason"] == Reason.INVALID
         self._invalid_counts[indexes[is_invalid]] += 1
         self._invalid_counts[indexes[~is_invalid & (entries["sample_count"] > 0)]] = 0
@@ -180,16 +198,12 @@ class Membership:
         members = self.control.members.values()
         node_indexes = set[int]().union(*(status.node_indexes for status in statuses))
         if new_indexes := node_indexes - self._connected_node_indexes:
-            self.reconnected_indexes.update(
-                member.index
-                for member in members
-                for node in member.nodes.values()
-                if node.index in new_indexes
-            )
+            for member in members:
+                if any(node.index in new_indexes for node in member.nodes.values()):
+                    self._failure_times.pop(member.index, None)
         self._connected_node_indexes = node_indexes
         nodes = self.nodes = find_ready_nodes(self.control, *inputs)
         is_allowed = np.array([not member.withholding_reason for member in members], bool)
-        self.is_ready = is_allowed & (nodes.has_plain_node | (nodes.has_share_node & bool(nodes.session_key)))
         quotas = np.array([self.allocation.quotas.get(member.member_id, 0) for member in members], np.int64)
         is_allowed &= np.array([DenyAll() not in member.profile.rules for member in members], bool)
         self.visit_quotas = quotas * is_allowed

@@ -14,7 +14,6 @@ from dataclasses import dataclass
 
 from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.events import Event
-from guildhall.accounting.months import Month
 from guildhall.accounting.progress import Progress, describe_convergence
 from guildhall.accounting.records import Head
 from guildhall.errors import IntegrityError
@@ -65,8 +64,6 @@ class Pipeline:
         self.committed = committed
         self.membership = membership
         self.abort_reason: str | None = None
-        # The driver updates these while an outage of the members can pause training.
-        self.months: tuple[Month, ...] = ()
         self._pool = membership.pool
         self._pacer = pacer
         self._on_stage_end = on_stage_end
@@ -112,20 +109,14 @@ class Pipeline:
             and self._pacer.has_capacity(self._count_unreduced_steps(), len(self._pending), len(self._scored))
             and self.membership.can_start_step(now)
             and not self.membership.describe_invalid_updates()
-            and not self.describe_convergence()
+            and not self.describe_convergence(now)
         )
 
-    def describe_convergence(self) -> str | None:
-        membership, progress = self.membership, self.committed.progress
-        return describe_convergence(
-            progress,
-            membership.control,
-            membership.is_ready,
-            membership.can_contribute,
-            membership.reconnected_indexes,
-            self.months,
-            self.committed.state.checkpoint.standings,
-        )
+    def describe_convergence(self, now: float) -> str | None:
+        progress, membership = self.committed.progress, self.membership
+        if not progress.has_converged(membership.control):
+            return None
+        return describe_convergence(progress, membership.control, membership.list_available_members(now))
 
     def get_warm_up(self) -> WarmUp | None:
         """Return the progress toward the first commit of workers that have all just started."""
@@ -287,7 +278,7 @@ class Pipeline:
         self._pool.durations.reset_round_trips(member_indexes[reasons == Reason.NO_CUSTODIAN])
         self._pool.warm_up.absent_member_indexes = set(member_indexes[reasons == Reason.ABSENT].tolist())
         self._pool.group_gate.record_step(step.entries, step.group_counts, is_withheld=step.is_withheld)
-        self.membership.record_entries(step.entries)
+        self.membership.record_entries(step.entries, now)
         self._pacer.record_reduction(is_productive=bool((step.entries["status"] == Status.APPLIED).any()))
         self._on_stage_end(step.key.step, "reduce")
         self._pool.slow_hosts.record_step(self.membership.hosts, now)

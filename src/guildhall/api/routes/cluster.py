@@ -130,7 +130,7 @@ async def _needs_resumption(context: RequestContext) -> bool:
     if ChangeAdmission(context.view.control, context.view.pending_events).needs_resumption:
         return True
     progress = await context.ledger.replicas.get_progress(context.view.head)
-    return progress.can_be_paused(context.view.control)
+    return progress.has_converged(context.view.control)
 
 
 def _describe_replica(name: str, status: ReplicaStatus | None) -> schemas.ReplicaHealth:

@@ -132,11 +132,7 @@ class ChangeAdmission:
         """Exempt changes cannot repeat without a limited change in between, so the log stays bounded."""
         match change:
             case events.PauseChanged(is_paused=False):
-                # A pause on convergence does not empty the log while too few members are connected.
-                control = self._control
-                is_resumed = control.operator_resume_sequence > control.sequence - self._pending.total
-                can_be_paused = control.policy.pause_on_convergence and not is_resumed
-                return control.is_paused or can_be_paused or self.needs_resumption
+                return self._control.is_paused or self.needs_resumption
             case events.ProfileEdited(member_id) if member_id not in self._pending.edits_by_member:
                 return True
             # A backup can hold a full log, and training resumes only after these changes.
