@@ -59,6 +59,7 @@ class Reason(enum.IntEnum):
     MODEL_CHANGE = 22
     NO_CUSTODIAN = 23
     SMALL_NODES = 24
+    PROFILE_REFUSED = 25
 
 
 SKIP_REASONS = frozenset(
@@ -80,5 +81,6 @@ SKIP_REASONS = frozenset(
         Reason.MODEL_CHANGE,
         Reason.NO_CUSTODIAN,
         Reason.SMALL_NODES,
+        Reason.PROFILE_REFUSED,
     }
 )
