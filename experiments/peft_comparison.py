@@ -26,8 +26,8 @@ from guildhall.data.batch import Batch
 from guildhall.data.examples import Example, encode_examples
 from guildhall.formats.weights import Vector, decode_weights
 from guildhall.learning.evaluation import LossEvaluator
+from guildhall.models.checkpoint import load_checkpoint
 from guildhall.models.factory import build_model
-from guildhall.models.huggingface import load_backbone
 from guildhall.models.modeling_guildhall import create_trunk
 from guildhall.models.options import complete_options
 from guildhall.models.split import pool_tokens
@@ -54,7 +54,7 @@ def train_centrally(
     torch.manual_seed(seed)
     start_time = time.monotonic()
     training, test = (encode_examples(spec, splits[name]) for name in ("train", "test"))
-    backbone = load_backbone(spec)
+    backbone = load_checkpoint(spec).backbone
     encoder = peft.get_peft_model(backbone, peft.LoraConfig(r=8, lora_alpha=16))
     trunk = create_trunk(backbone.config.hidden_size, 128, LABELS_PER_TASK * len(spec.tasks))
     module = torch.nn.ModuleList([encoder, trunk])

@@ -1,6 +1,7 @@
 """Downloads of a pretrained model from a mock hub that closes connections early."""
 
 import hashlib
+import json
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from unittest.mock import Mock
@@ -10,14 +11,17 @@ from msgspec.structs import replace
 
 from guildhall.data.tokenizer import pin_revision
 from guildhall.errors import InvalidInputError
+from guildhall.models.export import write_model_export
 from guildhall.models.factory import build_model
-from tests.support.pretrained import write_random_encoder
+from tests.support.models import create_initial_export
+from tests.support.pretrained import update_config, write_random_encoder
 
 huggingface_hub = pytest.importorskip("huggingface_hub")
 
 
 class HubHandler(BaseHTTPRequestHandler):
     def do_GET(self):
+        self.server.requested_paths.append(self.path)
         path = self.server.directory / self.path.rpartition("/")[2]
         if not path.is_file():
             self.send_headers(404, {"X-Error-Code": "EntryNotFound", "Content-Length": 0})
@@ -48,6 +52,7 @@ class HubHandler(BaseHTTPRequestHandler):
 def hub(tmp_path, monkeypatch):
     with ThreadingHTTPServer(("127.0.0.1", 0), HubHandler) as server:
         server.directory, server.downloads, server.max_response_bytes = tmp_path / "repository", [], {}
+        server.requested_paths = []
         # Models are cached by spec, so each test has its own repository name.
         server.spec = replace(
             write_random_encoder(server.directory, "bert"), tokenizer=f"example/{tmp_path.name}"
@@ -91,3 +96,43 @@ def test_cache_with_one_file_is_completed(hub, file_name):
     huggingface_hub.hf_hub_download(hub.spec.tokenizer, file_name)
     build_model(pin_revision(hub.spec))
     assert sorted(hub.downloads) == [("config.json", 0), ("model.safetensors", 0), ("tokenizer.json", 0)]
+
+
+@pytest.mark.parametrize("key", ["attn_implementation", "_attn_implementation", "experts_implementation"])
+@pytest.mark.parametrize("value", ["flash_attention_2", "kernels-community/example", {"": "other/example"}])
+def test_kernel_that_a_checkpoint_names_is_not_requested(hub, tmp_path, key, value):
+    expected_output = build_model(pin_revision(hub.spec)).precise_output
+    hub.requested_paths.clear()
+    update_config(hub.directory, **{key: value})
+    spec = replace(hub.spec, tokenizer=str(hub.directory))
+
+    write_model_export(tmp_path / "export", *create_initial_export(spec))
+
+    assert hub.requested_paths == []
+    assert build_model(spec).precise_output == expected_output
+    assert "_implementation" not in (tmp_path / "export/config.json").read_text()
+
+
+@pytest.mark.parametrize("is_directory", [False, True])
+@pytest.mark.parametrize("has_base_files", [False, True])
+def test_adapter_is_refused_without_a_request_for_its_base_model(hub, is_directory, has_base_files):
+    adapter = {"peft_type": "LORA", "base_model_name_or_path": "other/base"}
+    (hub.directory / "adapter_config.json").write_text(json.dumps(adapter))
+    if not has_base_files:
+        for name in "config.json", "model.safetensors":
+            (hub.directory / name).unlink()
+    spec = replace(hub.spec, tokenizer=str(hub.directory)) if is_directory else pin_revision(hub.spec)
+
+    with pytest.raises(InvalidInputError, match="merge_and_unload"):
+        build_model(spec)
+
+    assert all(hub.spec.tokenizer in path for path in hub.requested_paths)
+
+
+def test_repository_without_safetensors_is_refused_without_a_conversion(hub):
+    (hub.directory / "model.safetensors").rename(hub.directory / "pytorch_model.bin")
+
+    with pytest.raises(InvalidInputError, match=r"model\.safetensors"):
+        build_model(pin_revision(hub.spec))
+
+    assert not any("discussions" in path or "refs" in path for path in hub.requested_paths)

@@ -1,6 +1,7 @@
 """The pretrained model of the tests that need the huggingface extra."""
 
 import functools
+import json
 
 import pytest
 from msgspec.structs import replace
@@ -45,3 +46,8 @@ def write_random_encoder(directory, model_type):
     tokenizers.Tokenizer(tokenizers.models.BPE(vocabulary, [])).save(str(directory / "tokenizer.json"))
     spec = replace(TEXT_SPEC, factory="huggingface", options={}, tokenizer=str(directory))
     return complete_options(replace(spec, vocabulary_size=config.vocab_size, sequence_length=32))
+
+
+def update_config(directory, **settings):
+    path = directory / "config.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | settings))

@@ -27,7 +27,7 @@ from guildhall.learning.evaluation import LossEvaluator
 from guildhall.learning.step_scoring import choose_held_out_interval
 from guildhall.learning.update import create_second_moment
 from guildhall.ledger.training.genesis import create_genesis_payload
-from guildhall.models.factory import build_model
+from guildhall.models.factory import build_new_model
 from guildhall.models.flat import FlatModel
 
 
@@ -35,7 +35,7 @@ def create_genesis(
     spec: CooperativeSpec, certificate_serials: Mapping[str, str], tokens: Iterable[events.TokenIssued]
 ) -> Genesis:
     """Return the initial ledger content. certificate_serials maps each node_id of spec to its serial."""
-    model = build_model(spec.model)
+    model = build_new_model(spec.model)
     manifest = create_manifest(spec, model)
     validation, held_out_set = load_validation_samples(spec)
     held_out_sets = [held_out_set] if held_out_set else []

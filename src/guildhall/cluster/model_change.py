@@ -28,7 +28,7 @@ from guildhall.ledger.client import LedgerClient
 from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.ledger.training.model_change import NextModel, commit_model_change
 from guildhall.models.code_identity import find_code_mismatch
-from guildhall.models.factory import build_exported_model, build_model
+from guildhall.models.factory import build_exported_model, build_new_model
 from guildhall.models.options import complete_options
 
 
@@ -52,7 +52,7 @@ class ModelChange:
         self._spec = replace(spec, model=_complete_model(spec.model, manifest.model))
         self._previous = manifest
         self._reset_weights = reset_weights
-        self._model = build_model(self._spec.model)
+        self._model = build_new_model(self._spec.model)
         permanent_fields = {name: getattr(manifest, name) for name in PERMANENT_MANIFEST_FIELDS}
         self._manifest = genesis.create_manifest(replace(self._spec, **permanent_fields), self._model)
         has_same_code = find_code_mismatch(self._model, manifest) is None

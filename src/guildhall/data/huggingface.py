@@ -9,7 +9,7 @@ import tokenizers
 from huggingface_hub.errors import HTTPError  # type: ignore[attr-defined]
 
 from guildhall.accounting.records import compute_sha256
-from guildhall.data.tokenizer import count_parts, split_tokens
+from guildhall.data.token_parts import count_parts, split_tokens
 from guildhall.errors import InvalidInputError
 
 TOKENIZER_FILE_NAME = "tokenizer.json"
@@ -23,7 +23,8 @@ class HuggingFaceTokenizer:
         definition = read_definition(name, revision)
         self.digest = compute_sha256(definition)
         self._tokenizer = parse_definition(definition)
-        if (token_count := self._tokenizer.get_vocab_size()) > vocabulary_size:
+        # The indexes of a vocabulary may have gaps.
+        if (token_count := 1 + max(self._tokenizer.get_vocab().values(), default=0)) > vocabulary_size:
             raise InvalidInputError(
                 f"tokenizer={name!r} has more tokens than vocabulary_size={vocabulary_size}; "
                 f"set vocabulary_size={token_count}"
@@ -33,14 +34,20 @@ class HuggingFaceTokenizer:
             raise InvalidInputError(
                 f"sequence_length={sequence_length} holds only the special tokens of tokenizer={name!r}"
             )
-        prefix, _, suffix = self._tokenize_text("a")
+        try:
+            prefix, _, suffix = self._tokenize_text("a")
+        except Exception as error:
+            raise InvalidInputError(f"tokenizer={name!r} cannot encode text: {error}") from error
         self.special_token_counts = len(prefix), len(suffix)
 
     def get_mask_token(self) -> int:
         for name in MASK_TOKEN_NAMES:
             if (token := self._tokenizer.token_to_id(name)) is not None:
                 return int(token)
-        raise InvalidInputError(f"kind='masked-token' requires a tokenizer with one of {MASK_TOKEN_NAMES}")
+        raise InvalidInputError(
+            f"kind='masked-token' requires a tokenizer with one of {MASK_TOKEN_NAMES}, or "
+            "factory='huggingface' with the option mask_token_index"
+        )
 
     def encode_text(self, text: str) -> list[int]:
         prefix, tokens, suffix = self._tokenize_text(text)
@@ -94,9 +101,15 @@ def read_definition(name: str, revision: str | None) -> bytes:
 
 
 def parse_definition(definition: bytes) -> tokenizers.Tokenizer:
-    tokenizer: tokenizers.Tokenizer = tokenizers.Tokenizer.from_buffer(definition)
+    """Return a tokenizer without the saved settings that pad, truncate or randomize its tokens."""
+    try:
+        tokenizer: tokenizers.Tokenizer = tokenizers.Tokenizer.from_buffer(definition)
+    except ValueError as error:
+        raise InvalidInputError(f"{TOKENIZER_FILE_NAME} is invalid: {error}") from error
     tokenizer.no_padding()
     tokenizer.no_truncation()
+    if isinstance(tokenizer.model, tokenizers.models.BPE):
+        tokenizer.model.dropout = None
     return tokenizer
 
 

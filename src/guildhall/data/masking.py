@@ -28,6 +28,22 @@ def get_mask_token(spec: ModelSpec) -> int:
     return index
 
 
+def verify_mask_option(spec: ModelSpec) -> None:
+    """Raise InvalidInputError if a new model's mask token is not the option's, or is in every sample."""
+    index = spec.options.get(MASK_TOKEN_OPTION)
+    if index is None or not spec.has_masked_task:
+        return
+    if index != get_mask_token(spec):
+        raise InvalidInputError(
+            f"{MASK_TOKEN_OPTION}={index!r} requires factory='huggingface'; factory={spec.factory!r} masks "
+            f"with the tokenizer's token {get_mask_token(spec)}"
+        )
+    if index in load_tokenizer(spec).encode_text(""):
+        raise InvalidInputError(
+            f"{MASK_TOKEN_OPTION}={index} is a token that the tokenizer adds to every text"
+        )
+
+
 def find_masked_rows(spec: ModelSpec, tasks: IntArray) -> Indexes:
     return np.flatnonzero(tasks == spec.masked_task_index)
 

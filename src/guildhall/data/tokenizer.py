@@ -14,8 +14,8 @@ from msgspec.structs import replace
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.data.normalization import normalize_text
+from guildhall.data.token_parts import count_parts, split_tokens
 from guildhall.errors import InvalidInputError
-from guildhall.system.slices import split_range
 
 
 class Tokenizer(Protocol):
@@ -35,16 +35,6 @@ class Tokenizer(Protocol):
 
     def count_samples(self, text: str) -> int:
         """Return len(split_text(text))."""
-
-
-def count_parts(token_count: int, max_length: int) -> int:
-    return -(-token_count // max_length) or 1
-
-
-def split_tokens(tokens: list[int], max_length: int) -> list[list[int]]:
-    """Return parts of nearly equal length, because a short remainder would say nothing about its label."""
-    part_count = count_parts(len(tokens), max_length)
-    return [tokens[part] for part in split_range(0, len(tokens), part_count)]
 
 
 class HashingTokenizer:

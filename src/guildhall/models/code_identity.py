@@ -6,6 +6,9 @@ from msgspec import UnsetType
 
 from guildhall.accounting.manifest import PRECISE_OUTPUT_TOLERANCE, ReferenceOutput, is_same_output
 
+# Release 0.4.0 recorded only this prefix of precise_output, without the values of training mode.
+EVALUATION_VALUE_COUNT = 35
+
 
 class CodeIdentity(Protocol):
     """Implemented by FlatModel, Manifest and Hello. Releases before 0.4.0 stated no precise_output."""
@@ -24,10 +27,16 @@ def find_code_mismatch(actual: CodeIdentity, expected: CodeIdentity) -> str | No
     if (
         actual.precise_output
         and expected.precise_output
-        and not is_same_output(actual.precise_output, expected.precise_output, PRECISE_OUTPUT_TOLERANCE)
+        and not _is_same_precise_output(actual.precise_output, expected.precise_output)
     ):
         return (
             "precise_output, which covers the model's float64 outputs, gradient and dropout, differs from "
             "the cooperative's: install the same model code, and the same config.json of a pretrained model"
         )
     return None
+
+
+def _is_same_precise_output(actual: ReferenceOutput, expected: ReferenceOutput) -> bool:
+    if len(expected) == EVALUATION_VALUE_COUNT:
+        actual = actual[:EVALUATION_VALUE_COUNT]
+    return is_same_output(actual, expected, PRECISE_OUTPUT_TOLERANCE)

@@ -2,6 +2,8 @@
 
 from typing import Any
 
+import torch
+
 from guildhall.models.dispatch import DispatchMode
 
 
@@ -19,4 +21,10 @@ class DropoutCounter(DispatchMode):  # type: ignore[no-untyped-call]
             self.dropped_value_count += args[0].numel() * (1 - keep_probability)
             # Dropout divides the mask by this.
             return args[0].fill_(keep_probability)
+        # In these forms, the draws would depend on the CPU type.
+        if func.name() == "aten::bernoulli.p":
+            return torch.bernoulli(torch.full_like(args[0], args[1], dtype=torch.float64)).to(args[0].dtype)
+        if func.name() in ("aten::randn", "aten::normal.float_float"):
+            options = kwargs or {}
+            return func(*args, **options | {"dtype": torch.float64}).to(options.get("dtype") or torch.float32)
         return func(*args, **(kwargs or {}))

@@ -8,6 +8,7 @@ import torch
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.data.hashing import derive_seed
+from guildhall.data.masking import verify_mask_option
 from guildhall.errors import IntegrityError, InvalidInputError
 from guildhall.models.conformance import verify_conformance
 from guildhall.models.flat import FlatModel
@@ -25,12 +26,18 @@ def build_model(spec: ModelSpec) -> FlatModel:
 
     This imports the module that spec.factory names, so spec must come from a source that the caller trusts.
     """
-    return _require_conformance(build_stored_model(spec))
+    return _build_verified_model(_encode_spec(spec), is_new=False)
+
+
+def build_new_model(spec: ModelSpec) -> FlatModel:
+    """Like build_model, with the checks that must not stop a cooperative which already has the model."""
+    verify_mask_option(spec)
+    return _build_verified_model(_encode_spec(spec), is_new=True)
 
 
 def build_stored_model(spec: ModelSpec) -> FlatModel:
-    """Like build_model, for reading only. Releases before 0.4.0 trained models that build_model refuses."""
-    return _build_cached_model(msgspec.json.encode(spec, order="sorted"))
+    """Like build_model, for reading only. Releases before 0.5.0 trained models that build_model refuses."""
+    return _build_cached_model(_encode_spec(spec))
 
 
 def build_exported_model(spec: ModelSpec, model_digest: str) -> FlatModel:
@@ -42,6 +49,26 @@ def build_exported_model(spec: ModelSpec, model_digest: str) -> FlatModel:
             f"model_digest={model_digest}; its code, frozen weights or tokenizer differ"
         )
     return model
+
+
+def _encode_spec(spec: ModelSpec) -> bytes:
+    return msgspec.json.encode(spec, order="sorted")
+
+
+def _build_verified_model(encoded_spec: bytes, *, is_new: bool) -> FlatModel:
+    _verify_pretrained_model(encoded_spec, is_new)
+    return _require_conformance(_build_cached_model(encoded_spec))
+
+
+@functools.lru_cache(maxsize=4)
+def _verify_pretrained_model(encoded_spec: bytes, is_new: bool) -> None:
+    spec = msgspec.json.decode(encoded_spec, type=ModelSpec)
+    if spec.factory == "huggingface":
+        # This raises a clear error if the huggingface extra is not installed.
+        _import_factory(spec.factory)
+        from guildhall.models.huggingface import verify_pretrained_model
+
+        verify_pretrained_model(spec, lambda: _build_cached_model(encoded_spec).module, is_new)
 
 
 @functools.lru_cache(maxsize=4)

@@ -215,15 +215,27 @@ def _count_dropped_values(model: FlatModel) -> float:
 
 
 def _compute_precise_output(model: FlatModel) -> ReferenceOutput:
-    """Return a summary of all tasks' float64 logits, of their gradient, and of the dropout in visits."""
+    """Return a summary of all tasks' float64 logits, of their gradient, and of a visit's forward pass."""
     random = np.random.RandomState(1)
     weights, batch = _create_reference_weights(model, random), _create_reference_batch(model.spec, random)
     outputs = _differentiate_logits(model, weights, batch, random)
     if not all(output.isfinite().all() for output in outputs):
         # The model may take the root or the logarithm of a parameter.
-        outputs = _differentiate_logits(model, weights.abs(), batch, random)
+        weights = weights.abs()
+        outputs = _differentiate_logits(model, weights, batch, random)
     values = [value for output in outputs for value in _summarize_vector(output, random)]
-    return (*values, math.log1p(model.dropped_value_count))
+    visit_values = _summarize_vector(_compute_visit_logits(model, weights, batch), random)
+    # Ledgers store these values, so a new one is appended.
+    return (*values, math.log1p(model.dropped_value_count), *visit_values)
+
+
+@torch.no_grad()
+def _compute_visit_logits(model: FlatModel, weights: Tensor, batch: Batch) -> Tensor:
+    """Return seeded float64 logits in training mode, with all noise but that of PyTorch's own dropout."""
+    weights = weights.double()
+    with torch.random.fork_rng(devices=[]), DropoutCounter():
+        logits = model.run_trunk(weights, model.run_encoder(weights, batch, 0), batch.tasks, 0)
+    return model.select_task_logits(logits, 0).flatten()
 
 
 @torch.enable_grad()

@@ -1,7 +1,8 @@
 """A frozen pretrained Hugging Face encoder with trainable LoRA adapters, mean pooling and an MLP trunk."""
 
 import functools
-from typing import Annotated
+from collections.abc import Callable
+from typing import Annotated, cast
 
 import msgspec
 import torch
@@ -11,7 +12,7 @@ from guildhall.accounting.manifest import ModelSpec
 from guildhall.config import PositiveInt, Settings
 from guildhall.errors import InvalidInputError
 from guildhall.models.masked_tokens import TokenPooling, create_task_trunk
-from guildhall.models.options import parse_options
+from guildhall.models.options import DEFAULT_ADAPTED_LAYER_COUNT, parse_options
 from guildhall.models.post_norm import (
     Adapter,
     Embeddings,
@@ -26,7 +27,7 @@ try:
     import peft
     import transformers
 
-    from guildhall.data.huggingface import find_local_file
+    from guildhall.models.checkpoint import Checkpoint, load_checkpoint, verify_files
     from guildhall.models.modeling_guildhall import QUERY_AND_VALUE_NAMES, create_trunk
 except ImportError as error:
     raise ImportError(f"{error}; run pip install 'guildhall[huggingface]'") from error
@@ -55,11 +56,10 @@ class LoraOptions(Settings, frozen=True, kw_only=True):
 
 
 class PretrainedEncoder(PostNormEncoder):
-    def __init__(
-        self, backbone: transformers.PreTrainedModel, pooling: TokenPooling, permits_dropout: bool
-    ) -> None:
+    def __init__(self, checkpoint: Checkpoint, pooling: TokenPooling, permits_dropout: bool) -> None:
         super().__init__()
-        self.backbone = backbone
+        self.checkpoint = checkpoint
+        self.backbone = checkpoint.backbone
         self.pooling = pooling
         self._permits_dropout = permits_dropout
 
@@ -98,38 +98,14 @@ class PretrainedEncoder(PostNormEncoder):
         )
 
 
-def load_backbone(spec: ModelSpec) -> transformers.PreTrainedModel:
-    """Load the weights from the model or directory that spec.tokenizer names, so that the two match."""
-    if spec.tokenizer == "hashing":
-        raise InvalidInputError("factory='huggingface' requires tokenizer to name a pretrained model")
-    # Progress bars and Transformers' own log format would interleave with the process's JSON logs.
-    transformers.logging.disable_progress_bar()
-    transformers.logging.disable_default_handler()
-    transformers.logging.enable_propagation()
-    revision = spec.revision or None
-    weights_file = find_local_file(spec.tokenizer, transformers.utils.SAFE_WEIGHTS_NAME, revision)
-    config_file = find_local_file(spec.tokenizer, transformers.utils.CONFIG_NAME, revision)
-    # After an interrupted download, only loading by name fetches the missing files.
-    source = weights_file.parent if weights_file and config_file else spec.tokenizer
-    backbone = transformers.AutoModel.from_pretrained(
-        source, revision=revision, dtype=torch.float32, use_safetensors=True, trust_remote_code=False
-    )
-    # The pooler is unused, and where a checkpoint omits it, its random weights would enter the digest.
-    backbone.pooler = None
-    return backbone
-
-
 def create_lora_model(spec: ModelSpec) -> SplitModel:
     options = parse_options(spec, LoraOptions)
+    checkpoint = load_checkpoint(spec)
+    backbone = checkpoint.backbone
     try:
-        backbone = load_backbone(spec)
         _add_adapters(backbone, options)
-    except (OSError, ValueError) as error:
-        # Transformers words a network error as a missing file, and chains the real one.
-        cause = f" Caused by: {error.__context__}" if error.__context__ else ""
-        raise InvalidInputError(
-            f"pretrained model {spec.tokenizer!r} cannot be loaded: {error}{cause}"
-        ) from error
+    except ValueError as error:
+        raise InvalidInputError(f"pretrained model {spec.tokenizer!r} gets no adapters: {error}") from error
     max_length = spec.sequence_length
     if position_count := getattr(backbone.config, "max_position_embeddings", None):
         # RoBERTa and MPNet number their positions from padding_idx + 1.
@@ -144,7 +120,48 @@ def create_lora_model(spec: ModelSpec) -> SplitModel:
     create_classifier = functools.partial(create_trunk, width, options.trunk_width)
     trunk = create_task_trunk(spec, create_classifier, width, backbone.get_input_embeddings().weight)
     permits_dropout = options.pretrained_dropout or options.lora_dropout > 0
-    return SplitModel(PretrainedEncoder(backbone, TokenPooling(spec), permits_dropout), trunk)
+    return SplitModel(PretrainedEncoder(checkpoint, TokenPooling(spec), permits_dropout), trunk)
+
+
+def verify_pretrained_model(spec: ModelSpec, build_module: Callable[[], SplitModel], is_new: bool) -> None:
+    """Raise InvalidInputError unless the model has its checkpoint's weights. build_module loads them.
+
+    A model that is_new must also have the checkpoint's architecture, and options that all take effect.
+    """
+    verify_files(spec)
+    checkpoint = cast(PretrainedEncoder, build_module().encoder).checkpoint
+    checkpoint.verify_weights()
+    if is_new:
+        checkpoint.verify_architecture()
+        _verify_adapter_options(checkpoint.backbone, parse_options(spec, LoraOptions))
+
+
+def _verify_adapter_options(backbone: transformers.PreTrainedModel, options: LoraOptions) -> None:
+    """PEFT accepts target_modules if any one of its names matches."""
+    layer_count = options.adapted_layer_count
+    if layer_count and layer_count > max(backbone.config.num_hidden_layers, DEFAULT_ADAPTED_LAYER_COUNT):
+        raise InvalidInputError(
+            f"adapted_layer_count={layer_count} exceeds the pretrained model's "
+            f"num_hidden_layers={backbone.config.num_hidden_layers}"
+        )
+    layers = dict(backbone.named_modules())
+    adapted_names = [name for name, layer in layers.items() if isinstance(layer, peft.tuners.lora.LoraLayer)]
+    for target in _parse_targets(options):
+        if not any(f".{name}".endswith(f".{target}") for name in adapted_names):
+            linear_names = {
+                name.removesuffix(".base_layer").rpartition(".")[2]
+                for name, layer in layers.items()
+                if isinstance(layer, nn.Linear) and ".lora_" not in name
+            }
+            scope = f" in the last adapted_layer_count={layer_count} layers" if layer_count else ""
+            raise InvalidInputError(
+                f"target_modules has {target!r}, which matches no module{scope}; the model's linear "
+                f"modules are named {sorted(linear_names)}"
+            )
+
+
+def _parse_targets(options: LoraOptions) -> list[str]:
+    return options.target_modules.replace(",", " ").split()
 
 
 def _add_adapters(backbone: transformers.PreTrainedModel, options: LoraOptions) -> None:
@@ -174,7 +191,7 @@ def create_adapter_config(backbone: transformers.PreTrainedModel, options: LoraO
         r=options.lora_rank,
         lora_alpha=options.lora_alpha,
         lora_dropout=options.lora_dropout,
-        target_modules=options.target_modules.replace(",", " ").split() or default_targets,
+        target_modules=_parse_targets(options) or default_targets,
         layers_to_transform=layer_count and list(range(total_layer_count))[-layer_count:],
         layers_pattern=LAYER_LIST_PATTERN if layer_count else None,
     )

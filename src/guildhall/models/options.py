@@ -13,6 +13,8 @@ from guildhall.errors import InvalidInputError
 
 T = TypeVar("T")
 
+DEFAULT_ADAPTED_LAYER_COUNT = 3
+
 
 def complete_options(
     spec: ModelSpec, existing_options: Mapping[str, object] | None = None, had_masked_task: bool = True
@@ -23,10 +25,13 @@ def complete_options(
     """
     if spec.factory != "huggingface":
         return spec
+    has_mask_option = MASK_TOKEN_OPTION in spec.options
+    if has_mask_option and not spec.has_masked_task and MASK_TOKEN_OPTION not in (existing_options or {}):
+        raise InvalidInputError(f"{MASK_TOKEN_OPTION} has no effect without a task of kind='masked-token'")
     # These reach a given accuracy soonest; see journal/pretrained-encoders.md.
     defaults: dict[str, bool | int | float | str] = {"pretrained_dropout": False}
     if not spec.options.get("target_modules"):
-        defaults["adapted_layer_count"] = 3
+        defaults["adapted_layer_count"] = DEFAULT_ADAPTED_LAYER_COUNT
     # The default MiniLM has no functional dropout, and any further option would raise its noise floor.
     if (
         get_min_sample_count(msgspec.structs.replace(spec, options=defaults | spec.options))
@@ -37,7 +42,7 @@ def complete_options(
         defaults = {name: value for name, value in defaults.items() if name in existing_options}
     if existing_options and isinstance(index := existing_options.get(MASK_TOKEN_OPTION), int):
         defaults[MASK_TOKEN_OPTION] = index
-    elif spec.has_masked_task and (existing_options is None or not had_masked_task):
+    elif spec.has_masked_task and not has_mask_option and (existing_options is None or not had_masked_task):
         defaults |= _choose_mask_option(spec)
     return msgspec.structs.replace(spec, options=defaults | spec.options)
 

@@ -10,8 +10,9 @@ import transformers
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.data.huggingface import parse_definition, read_definition
 from guildhall.formats.weights import Vector
+from guildhall.models.checkpoint import load_checkpoint
 from guildhall.models.flat import FlatModel
-from guildhall.models.huggingface import LoraOptions, create_adapter_config, load_backbone
+from guildhall.models.huggingface import LoraOptions, create_adapter_config
 from guildhall.models.modeling_guildhall import GuildhallConfig, GuildhallForSequenceClassification
 from guildhall.models.options import parse_options
 
@@ -26,12 +27,14 @@ def write_transformers_files(directory: Path, model: FlatModel, weights: Vector)
     """
     spec = model.spec
     tensors = dict(zip(model.parameter_shapes, model.split_weights(torch.tensor(weights)), strict=True))
-    backbone = load_backbone(spec)
+    backbone = load_checkpoint(spec).backbone
     adapter_config = create_adapter_config(backbone, parse_options(spec, LoraOptions))
     adapter_config.task_type = peft.TaskType.FEATURE_EXTRACTION
     # PEFT records this name, which would otherwise be a path in this machine's cache.
     backbone.name_or_path = backbone.config.name_or_path = spec.tokenizer
     adapted = peft.get_peft_model(backbone, adapter_config, revision=spec.revision or None)
+    # Where a stored model's checkpoint lacks tensors, each load draws other random ones.
+    backbone.load_state_dict(model.module.encoder.get_submodule("backbone").state_dict())
     _set_parameters(backbone, "encoder.backbone.", tensors)
     adapted.save_pretrained(directory / ADAPTER_DIRECTORY_NAME, save_embedding_layers=False)
 

@@ -1,0 +1,190 @@
+"""Loads a pretrained Hugging Face model, and finds where the result differs from its files.
+
+Transformers only logs such differences. Loading tolerates them, because exports and past visits of a stored
+model must stay readable. See journal/bug-partial-checkpoints.md.
+"""
+
+import contextlib
+import json
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import torch
+import transformers
+from huggingface_hub.errors import EntryNotFoundError
+from transformers.utils import ADAPTER_CONFIG_NAME, CONFIG_NAME, SAFE_WEIGHTS_NAME
+
+from guildhall.accounting.manifest import ModelSpec
+from guildhall.data.huggingface import fetch_file, find_local_file
+from guildhall.errors import InvalidInputError
+
+# Any other implementation needs a GPU, or makes transformers download and run a kernel.
+LOCAL_ATTENTION_IMPLEMENTATIONS = ("eager", "sdpa")
+# These download a kernel whenever the machine has a GPU.
+REMOTE_KERNEL_MODEL_TYPES = ("mra", "rwkv", "yoso")
+# Constants that earlier versions of transformers saved.
+OBSOLETE_TENSOR_SUFFIXES = (".position_ids", ".token_type_ids", ".attn.bias", ".masked_bias", ".inv_freq")
+MAX_LISTED_NAME_COUNT = 3
+
+
+@dataclass(frozen=True)
+class Checkpoint:
+    name: str
+    backbone: transformers.PreTrainedModel
+    # Tensors of backbone that the files lack, and that are therefore random.
+    missing_names: list[str]
+    # Tensors of the files that backbone lacks, including those of task heads.
+    unused_names: list[str]
+
+    def verify_weights(self) -> None:
+        """Raise InvalidInputError unless every weight has a finite value from the files."""
+        if self.missing_names:
+            hint = f", and have {_format_names(self.unused_names)} instead" if self.unused_names else ""
+            raise _create_error(
+                self.name,
+                f"its weights lack the tensors {_format_names(self.missing_names)}, which would be "
+                f"random{hint}; save the model itself, without a wrapper or adapters, with save_pretrained",
+            )
+        parameters = self.backbone.named_parameters()
+        if names := [name for name, parameter in parameters if not parameter.isfinite().all()]:
+            raise _create_error(self.name, f"the tensors {_format_names(names)} contain NaN or infinity")
+
+    def verify_architecture(self) -> None:
+        """Raise InvalidInputError if the files describe another function than backbone computes."""
+        backbone, config = self.backbone, self.backbone.config
+        prefix = backbone.base_model_prefix + "."
+        part_names = {name.partition(".")[0] for name in backbone.state_dict()}
+        if names := [
+            name
+            for name in self.unused_names
+            if name.removeprefix(prefix).partition(".")[0] in part_names
+            and not name.endswith(OBSOLETE_TENSOR_SUFFIXES)
+        ]:
+            raise _create_error(
+                self.name,
+                f"the encoder that {CONFIG_NAME} describes would ignore the tensors {_format_names(names)}; "
+                f"correct {CONFIG_NAME}, or save the intended model with save_pretrained",
+            )
+        class_name = type(backbone).__name__
+        custom_class = getattr(config, "auto_map", {}).get("AutoModel", class_name)
+        if custom_class.rpartition(".")[2] != class_name:
+            raise _create_error(
+                self.name,
+                f"its auto_map requires {custom_class!r} instead of {class_name}, and remote code "
+                "is never run",
+            )
+        position_type = getattr(config, "position_embedding_type", "absolute")
+        if position_type != "absolute" and not hasattr(type(config)(), "position_embedding_type"):
+            raise _create_error(
+                self.name, f"{class_name} would ignore its position_embedding_type={position_type!r}"
+            )
+
+
+def verify_files(spec: ModelSpec) -> None:
+    """Refuse the files for which loading would fetch another model or a kernel, or change the weights."""
+    name, revision = _get_name(spec), spec.revision or None
+    with _report_errors(name):
+        if _has_adapter(name, revision):
+            raise _create_error(
+                name,
+                f"it has {ADAPTER_CONFIG_NAME}, and the new adapters would replace that adapter; merge it "
+                "with PEFT's merge_and_unload, and save the result to a new directory",
+            )
+        settings = _read_settings(name, revision)
+        if settings.get("quantization_config"):
+            raise _create_error(
+                name, f"its {CONFIG_NAME} has a quantization_config; use the unquantized model"
+            )
+        if (model_type := settings.get("model_type")) in REMOTE_KERNEL_MODEL_TYPES:
+            raise _create_error(name, f"{model_type=} downloads kernels, and remote code is never run")
+
+
+def load_checkpoint(spec: ModelSpec) -> Checkpoint:
+    """Load the weights from the model or directory that spec.tokenizer names, so that the two match."""
+    name, revision = _get_name(spec), spec.revision or None
+    # Progress bars and Transformers' own log format would interleave with the process's JSON logs.
+    transformers.logging.disable_progress_bar()
+    transformers.logging.disable_default_handler()
+    transformers.logging.enable_propagation()
+    with _report_errors(name):
+        settings = {} if _has_local_adapter(name, revision) else _read_settings(name, revision)
+        attention = settings.get("_attn_implementation") or settings.get("attn_implementation")
+        backbone, report = transformers.AutoModel.from_pretrained(
+            # After an interrupted download, only loading by name fetches the missing files.
+            _find_local_directory(name, revision) or name,
+            revision=revision,
+            dtype=torch.float32,
+            use_safetensors=True,
+            trust_remote_code=False,
+            use_kernels=False,
+            attn_implementation=attention if attention in LOCAL_ATTENTION_IMPLEMENTATIONS else None,
+            experts_implementation=None,
+            return_dict=True,
+            output_loading_info=True,
+            ignore_mismatched_sizes=True,
+        )
+    if mismatches := sorted(report["mismatched_keys"]):
+        tensor, shape, expected_shape = mismatches[0]
+        raise _create_error(
+            name, f"{tensor=} has shape={tuple(shape)}, but {CONFIG_NAME} requires {tuple(expected_shape)}"
+        )
+    # The pooler is unused, and where a checkpoint omits it, its random weights would enter the digest.
+    backbone.pooler = None
+    missing_names = sorted(backbone.state_dict().keys() & report["missing_keys"])
+    return Checkpoint(name, backbone, missing_names, sorted(report["unexpected_keys"]))
+
+
+def _get_name(spec: ModelSpec) -> str:
+    if spec.tokenizer == "hashing":
+        raise InvalidInputError("factory='huggingface' requires tokenizer to name a pretrained model")
+    return spec.tokenizer
+
+
+def _find_local_directory(name: str, revision: str | None) -> Path | None:
+    """Return the directory from which the model loads without a request, if there is one."""
+    weights_file, config_file = (
+        find_local_file(name, file_name, revision) for file_name in (SAFE_WEIGHTS_NAME, CONFIG_NAME)
+    )
+    return weights_file.parent if weights_file and config_file else None
+
+
+def _has_local_adapter(name: str, revision: str | None) -> bool:
+    path = find_local_file(name, ADAPTER_CONFIG_NAME, revision)
+    return path is not None and path.is_file()
+
+
+def _has_adapter(name: str, revision: str | None) -> bool:
+    if _find_local_directory(name, revision) is None:
+        with contextlib.suppress(EntryNotFoundError):
+            fetch_file(name, ADAPTER_CONFIG_NAME, revision)
+    return _has_local_adapter(name, revision)
+
+
+def _read_settings(name: str, revision: str | None) -> dict[str, Any]:
+    return dict(json.loads(fetch_file(name, CONFIG_NAME, revision).read_bytes()))
+
+
+@contextlib.contextmanager
+def _report_errors(name: str) -> Iterator[None]:
+    """The libraries raise many unrelated types for damaged files, such as SafetensorError and TypeError."""
+    try:
+        yield
+    except InvalidInputError:
+        raise
+    except Exception as error:
+        # Transformers words a network error as a missing file, and chains the real one.
+        cause = f" Caused by: {error.__context__}" if error.__context__ else ""
+        raise _create_error(name, f"{type(error).__name__}: {error}{cause}") from error
+
+
+def _create_error(name: str, cause: str) -> InvalidInputError:
+    return InvalidInputError(f"pretrained model {name!r} cannot be loaded: {cause}")
+
+
+def _format_names(names: list[str]) -> str:
+    remaining_count = len(names) - MAX_LISTED_NAME_COUNT
+    return str(names[:MAX_LISTED_NAME_COUNT]) + (
+        f" and {remaining_count} more" if remaining_count > 0 else ""
+    )
