@@ -13,6 +13,10 @@ class PermissionDeniedError(GuildhallError):
     """The caller's identity does not allow the operation."""
 
 
+class ProfileRefusedError(PermissionDeniedError):
+    """A node refuses a visit whose request would weaken its member's rules."""
+
+
 class NotFoundError(GuildhallError):
     """The named object does not exist."""
 

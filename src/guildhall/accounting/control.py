@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 
-from msgspec import UNSET, Struct
+from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
 from guildhall.accounting import events
@@ -11,6 +11,7 @@ from guildhall.accounting.dataset_priority import Node as Node
 from guildhall.accounting.dataset_priority import assign_priority, mark_copies
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.manifest import Manifest, RetentionPolicy, TrainingPolicy
+from guildhall.accounting.member_keys import ProfileTerms, Purpose, SignedProfile, verify_successor
 from guildhall.accounting.model_changes import (
     EarlierModel,
     can_carry_rules,
@@ -24,7 +25,9 @@ from guildhall.accounting.profiles import (
     Profile,
     Rule,
     SkillRule,
+    describe_rules,
     get_skill_names,
+    list_relaxed_rules,
     list_total_rules,
 )
 from guildhall.accounting.restores import RestoreState
@@ -58,6 +61,8 @@ class Member(Struct, frozen=True, array_like=True):
     # A model change sets the second if it cannot carry over the member's rules.
     needs_review: bool = False
     needs_confirmation: bool = False
+    # The latest one, with the member's keys; None until it has keys. profile is at least as strict.
+    signed_profile: SignedProfile | None = None
 
     @property
     def withholding_reason(self) -> Reason | None:
@@ -149,6 +154,22 @@ class ControlState(Struct, frozen=True, kw_only=True):
         end_versions = (model.end_version for model in self.earlier_models)
         first_version = max((version for version in end_versions if version <= model_version), default=0)
         return (self.find_earlier_model(model_version) or self).manifest, first_version
+
+    def get_probes(self, rules: Sequence[Rule]) -> dict[str, str]:
+        """Return the SHA-256 of the probe of each skill that rules name."""
+        return {name: self.skills[name].probe for name in sorted(get_skill_names(rules))}
+
+    def get_profile_terms(self, member: Member) -> ProfileTerms:
+        return ProfileTerms(
+            cooperative=self.manifest.name,
+            member_id=member.member_id,
+            version=member.profile.version,
+            rules=member.profile.rules,
+            probes=self.get_probes(member.profile.rules),
+            model_digest=self.manifest.model_digest,
+            first_model_version=self.first_model_version,
+            restore_step=self.restore.step,
+        )
 
     def list_enrolled_members(self) -> list[Member]:
         return [member for member in self.members.values() if member.is_enrolled]
@@ -246,6 +267,8 @@ def _resumes_training(state: ControlState, change: events.Change) -> bool:
 
 
 def _apply_change(state: ControlState, event: events.Event) -> ControlState:
+    if event.format_version < 5 and getattr(event.change, "signed_profile", UNSET) is not UNSET:
+        raise IntegrityError(f"an event with format_version={event.format_version} has a signed profile")
     match change := event.change:
         case events.CooperativeCreated():
             raise ConflictError(f"cooperative name={state.manifest.name!r} already exists")
@@ -261,18 +284,10 @@ def _apply_change(state: ControlState, event: events.Event) -> ControlState:
             return _enroll_node(state, change, event.format_version)
         case events.NodeDataChanged():
             return _change_node_data(state, change, event)
-        case events.ProfileEdited(member_id, version, rules):
-            member = state.get_member(member_id)
-            # A departed member may still add a rule, which a readmission then honors.
-            if all(rule in member.profile.rules for rule in rules):
-                state.get_enrolled_member(member_id)
-            if version != member.profile.version + 1:
-                raise ConflictError(
-                    f"base_version={version - 1} is not the current version={member.profile.version}"
-                )
-            validate_rules(state, member_id, rules)
-            profile = Profile(version, rules, event.effective_step)
-            return _replace_member(state, replace(member, profile=profile))
+        case events.ProfileEdited():
+            return _edit_profile(state, change, event.effective_step)
+        case events.MemberKeysChanged():
+            return _change_keys(state, change)
         case events.SkillRegistered():
             return _register_skill(state, change)
         case events.ValidationSetReplaced(validation_set):
@@ -352,9 +367,10 @@ def _change_model(state: ControlState, change: events.ModelChanged, event: event
     )
     for member in list(state.members.values()):
         rules = member.profile.rules
-        if may_lack_rules or not can_carry_rules(
-            rules, state.manifest, change, outdated_skills, event.format_version
-        ):
+        # The operator supplies the new probes and tasks, so only a signature can extend signed rules to them.
+        needs_signature = bool(member.signed_profile and rules)
+        is_carried = can_carry_rules(rules, state.manifest, change, outdated_skills, event.format_version)
+        if may_lack_rules or needs_signature or not is_carried:
             _replace_member(state, replace(member, needs_confirmation=True))
     earlier_model = EarlierModel(manifest=state.manifest, end_version=event.effective_step + 1, probes=probes)
     return replace(
@@ -430,12 +446,59 @@ def _suspend_after_restore(state: ControlState, step: int) -> ControlState:
     return replace(state, members=members, tokens={}, restore=restore)
 
 
+def _edit_profile(state: ControlState, change: events.ProfileEdited, effective_step: int) -> ControlState:
+    member = state.get_member(change.member_id)
+    # A departed member may still add a rule, which a readmission then honors.
+    if all(rule in member.profile.rules for rule in change.rules):
+        state.get_enrolled_member(change.member_id)
+    if change.version != member.profile.version + 1:
+        raise ConflictError(
+            f"base_version={change.version - 1} is not the current version={member.profile.version}"
+        )
+    validate_rules(state, member.member_id, change.rules)
+    relaxed_rules = list_relaxed_rules(member.profile.rules, change.rules)
+    if relaxed_rules and member.signed_profile and change.signed_profile is UNSET:
+        raise PermissionDeniedError(
+            f"removing or relaxing {describe_rules(relaxed_rules)} needs the signing key of "
+            f"member_id={member.member_id!r}; use `guildhall profile apply`. Adding rules beside the "
+            "existing ones needs no key"
+        )
+    member = replace(member, profile=Profile(change.version, change.rules, effective_step))
+    return _replace_member(state, _accept_signature(state, member, change.signed_profile, "edit"))
+
+
+def _change_keys(state: ControlState, change: events.MemberKeysChanged) -> ControlState:
+    member = state.get_member(change.member_id)
+    recovery_key = change.signed_profile.certificate.recovery_key
+    if member.signed_profile and member.signed_profile.certificate.recovery_key != recovery_key:
+        # Anyone with a token can claim that the keys are lost, so no enrolled node may follow the new ones.
+        nodes = {node_id: replace(node, certificate_serials=()) for node_id, node in member.nodes.items()}
+        member = replace(member, nodes=nodes, signed_profile=None)
+    return _replace_member(state, _accept_signature(state, member, change.signed_profile, "keys"))
+
+
+def _accept_signature(
+    state: ControlState, member: Member, signed_profile: SignedProfile | UnsetType, purpose: Purpose
+) -> Member:
+    """member already has the profile that signed_profile must state."""
+    if signed_profile is UNSET:
+        return member
+    verify_successor(member.signed_profile, signed_profile, purpose, state.get_profile_terms(member))
+    return replace(member, signed_profile=signed_profile)
+
+
 def _confirm_profile(state: ControlState, change: events.ProfileConfirmed) -> ControlState:
     member = state.get_enrolled_member(change.member_id)
     if change.version != member.profile.version:
         raise ConflictError(f"version={change.version} is not the current version={member.profile.version}")
     # After a model change, the rules can name an outdated skill or a removed task.
     validate_rules(state, member.member_id, member.profile.rules)
+    if member.signed_profile and change.signed_profile is UNSET:
+        raise PermissionDeniedError(
+            f"a confirmation needs the signing key of member_id={member.member_id!r}; "
+            "use `guildhall profile confirm`"
+        )
+    member = _accept_signature(state, member, change.signed_profile, "confirmation")
     return _replace_member(state, replace(member, needs_confirmation=False))
 
 

@@ -10,6 +10,7 @@ from typing import Annotated, Literal
 from msgspec import UNSET, Meta, Struct, UnsetType
 
 from guildhall.accounting.manifest import Identifier, Manifest, RetentionPolicy, Sha256, TrainingPolicy
+from guildhall.accounting.member_keys import SignedProfile
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.profiles import Rules
 from guildhall.formats.versions import RECORD_FORMAT
@@ -75,6 +76,15 @@ class ProfileEdited(BaseChange, frozen=True):
     member_id: Identifier
     version: int
     rules: Rules
+    # Required if the member has keys and rules relaxes its profile.
+    signed_profile: SignedProfile | UnsetType = UNSET
+
+
+class MemberKeysChanged(BaseChange, frozen=True):
+    """Registers the keys that signed the current profile. Another recovery key revokes the member's nodes."""
+
+    member_id: Identifier
+    signed_profile: SignedProfile
 
 
 class SkillRegistered(BaseChange, frozen=True):
@@ -155,6 +165,8 @@ class ProfileConfirmed(BaseChange, frozen=True):
 
     member_id: Identifier
     version: int
+    # Required if the member has keys.
+    signed_profile: SignedProfile | UnsetType = UNSET
 
 
 class TreasuryReconciled(BaseChange, frozen=True):
@@ -170,6 +182,7 @@ Change = (
     | NodeEnrolled
     | NodeDataChanged
     | ProfileEdited
+    | MemberKeysChanged
     | SkillRegistered
     | ValidationSetReplaced
     | HeldOutSetReplaced

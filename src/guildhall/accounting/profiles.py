@@ -1,9 +1,10 @@
 """Value profiles: immutable, versioned lists of declarative rules."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Annotated
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, to_builtins
+from msgspec.structs import asdict
 
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.manifest import Identifier
@@ -59,6 +60,32 @@ class Profile(Struct, frozen=True):
     version: int = 0
     rules: Rules = ()
     effective_step: int = 0
+
+
+def describe_rule(rule: Rule) -> str:
+    """Return text such as "max_skill_gain skill=pricing limit=0.0"."""
+    fields = to_builtins(rule)
+    return " ".join([fields.pop("type"), *(f"{name}={value}" for name, value in fields.items())])
+
+
+def describe_rules(rules: Iterable[Rule]) -> str:
+    return f"[{'; '.join(map(describe_rule, rules))}]"
+
+
+def list_relaxed_rules(rules: Sequence[Rule], next_rules: Sequence[Rule]) -> list[Rule]:
+    """Return the elements of rules that next_rules neither keeps nor tightens.
+
+    Only a lower limit tightens a rule; a change of any other field relaxes it. deny_all stands for no other
+    rule, because that rule and its total would be lost once deny_all is removed.
+    """
+    return [rule for rule in rules if not any(_implies_rule(next_rule, rule) for next_rule in next_rules)]
+
+
+def _implies_rule(rule: Rule, other: Rule) -> bool:
+    return type(rule) is type(other) and all(
+        value <= getattr(other, name) if name == "limit" else value == getattr(other, name)
+        for name, value in asdict(rule).items()
+    )
 
 
 def get_skill_names(rules: Iterable[Rule]) -> set[str]:

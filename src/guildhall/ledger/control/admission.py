@@ -10,7 +10,8 @@ from guildhall.accounting.control import ControlState, apply_events
 from guildhall.errors import InvalidInputError, RateLimitError
 from guildhall.ledger.control.restrictions import is_finite_restriction
 
-MAX_CHANGE_BYTES = 8192
+# A signed edit with 32 skill rules and the longest names has about 13,000 bytes.
+MAX_CHANGE_BYTES = 16384
 # A settlement lists every member, departed ones included, and must fit into one etcd request.
 MAX_MEMBER_COUNT = 3000
 # An event is pending until a committed step embeds it, so pending events accumulate while training pauses.

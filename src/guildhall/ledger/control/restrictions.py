@@ -1,10 +1,8 @@
 """Recognizes the changes by which a member withdraws consent or access, which limits must not refuse."""
 
-from msgspec.structs import asdict
-
 from guildhall.accounting import events
 from guildhall.accounting.control import ControlState
-from guildhall.accounting.profiles import DenyAll, Rule, list_total_rules
+from guildhall.accounting.profiles import DenyAll, list_relaxed_rules, list_total_rules
 
 
 def is_finite_restriction(control: ControlState, change: events.Change) -> bool:
@@ -26,7 +24,8 @@ def is_tighter_profile(control: ControlState, change: events.Change) -> bool:
     if not isinstance(change, events.ProfileEdited):
         return False
     current_rules = control.get_member(change.member_id).profile.rules
-    return _implies_rules(change.rules, current_rules) and not _implies_rules(current_rules, change.rules)
+    is_relaxed = list_relaxed_rules(current_rules, change.rules)
+    return not is_relaxed and bool(list_relaxed_rules(change.rules, current_rules))
 
 
 def is_veto(control: ControlState, change: events.Change) -> bool:
@@ -34,18 +33,7 @@ def is_veto(control: ControlState, change: events.Change) -> bool:
     if not isinstance(change, events.ProfileEdited):
         return False
     # Removing such a rule discards its total, even under deny_all, so the rule would later allow more.
-    total_rules = tuple(list_total_rules(control.get_member(change.member_id).profile.rules))
-    return _implies_rules(change.rules, total_rules) and (
+    total_rules = list_total_rules(control.get_member(change.member_id).profile.rules)
+    return not list_relaxed_rules(total_rules, change.rules) and (
         is_finite_restriction(control, change) or is_tighter_profile(control, change)
-    )
-
-
-def _implies_rules(rules: tuple[Rule, ...], other_rules: tuple[Rule, ...]) -> bool:
-    return all(any(_implies_rule(rule, other) for rule in rules) for other in other_rules)
-
-
-def _implies_rule(rule: Rule, other: Rule) -> bool:
-    return type(rule) is type(other) and all(
-        value <= getattr(other, name) if name == "limit" else value == getattr(other, name)
-        for name, value in asdict(rule).items()
     )
