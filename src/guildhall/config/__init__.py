@@ -184,10 +184,17 @@ class SyntheticSource(Settings, frozen=True, kw_only=True, tag="synthetic"):
     min_length: PositiveInt | None = None
 
 
+# How CSV and TSV files quote and escape their cells; see docs/data.md.
+DialectName = Literal["auto", "rfc4180", "spark", "mysql", "postgresql", "plain"]
+# One for all files, or one per pattern such as "*.tsv". The first pattern that matches a path's end applies.
+DialectSetting = DialectName | dict[Annotated[str, msgspec.Meta(pattern="[^./]")], DialectName]
+
+
 class FileSource(Settings, frozen=True, kw_only=True, tag="files"):
     """JSON Lines, CSV or Parquet files with text, task and label columns."""
 
     paths: tuple[Path, ...]
+    dialect: DialectSetting = "auto"
 
 
 class AgentConfig(Settings, frozen=True, kw_only=True):
