@@ -10,14 +10,14 @@ from msgspec.structs import replace
 from guildhall.accounting.audit import audit_export, audit_frames
 from guildhall.accounting.balances import Balances, encode_balances
 from guildhall.accounting.entries import Reason, Status, decode_entries, encode_entries
-from guildhall.accounting.events import MemberAdmitted, MemberRemoved, ProfileEdited, SkillRegistered
+from guildhall.accounting.events import MemberAdmitted, MemberRemoved, ProfileEdited
 from guildhall.accounting.export_format import (
     AssetFrame,
     BalancesFrame,
     ExportEncoder,
     read_export,
 )
-from guildhall.accounting.profiles import DenyAll, MaxSkillGain
+from guildhall.accounting.profiles import DenyAll
 from guildhall.accounting.records import Head, compute_sha256, encode_record
 from guildhall.errors import IntegrityError, InvalidInputError
 from guildhall.formats.exports import FORMAT_LINE
@@ -27,7 +27,7 @@ from guildhall.ledger.export import stream_credit_export, stream_export
 from guildhall.ledger.keyspace import keys
 from guildhall.ledger.keyspace.transactions import Put
 from tests.support.coroutines import run_async
-from tests.support.memory_ledger import FIRST_MONTH, PARAMETER_SHAPES, VALIDATION_SET, MemoryLedger
+from tests.support.memory_ledger import FIRST_MONTH, PARAMETER_SHAPES, MemoryLedger
 
 LAST_STEP = 6
 
@@ -101,16 +101,6 @@ def test_restarted_revisions_pass_only_after_a_restore(ledger, export_ledger):
     assert audit_export(export_ledger()).restored_steps == [LAST_STEP + 1]
     replace_last_record(ledger, epoch=2)
     with pytest.raises(IntegrityError, match="begin_revision"):
-        audit_export(export_ledger())
-
-
-def test_change_of_alignment_within_a_cycle_is_detected(ledger, export_ledger):
-    skill = SkillRegistered("skill", compute_sha256(VALIDATION_SET), 700)
-    for change in skill, ProfileEdited("elm", 1, (MaxSkillGain("skill"),)):
-        asyncio.run(ledger.metadata.append_change(change))
-    asyncio.run(ledger.commit_step())
-    replace_last_record(ledger, is_aligned=True)
-    with pytest.raises(IntegrityError, match=f"step={LAST_STEP + 1} changes to is_aligned=True"):
         audit_export(export_ledger())
 
 

@@ -54,7 +54,7 @@ def test_step_may_skip_all_expensive_members_together():
     entries["status"], entries["reason"] = Status.SKIPPED, Reason.PROFILE_COST
     entries["sample_count"] = entries["score"] = 0
 
-    record = replace(record, is_aligned=True)
+    record = replace(record, is_aligned=True, format_version=4)
 
     verify_entries(record, entries, chain.control)
     for invalid_record in (

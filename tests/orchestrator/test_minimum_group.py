@@ -8,7 +8,7 @@ import pytest
 
 from guildhall.accounting import events
 from guildhall.accounting.manifest import TrainingPolicy
-from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxSkillGain, MaxUpdateNorm
+from guildhall.accounting.profiles import DenyAll, MaxSkillGain
 from guildhall.formats.weights import Checkpoint
 from guildhall.formats.wire.step_messages import SessionKey, WorkerStatus
 from guildhall.orchestrator.durations import ROUND_TRIP_COUNT, Visits
@@ -109,59 +109,6 @@ def test_mixed_members_send_shares_only_if_the_group_needs_them(pure_count, pref
     assert (plan.session_key, plan.prefers_shares) == (SESSION_KEY, prefers_shares)
 
 
-@pytest.mark.parametrize(("protected_count", "has_periods"), [(36, False), (140, True)])
-def test_distant_members_get_periods_only_if_the_others_keep_their_group(protected_count, has_periods):
-    membership = create_membership(["protected"] * protected_count + ["members"] * 36)
-    record_distant_members(membership, 12)
-    (plan,) = build_plans(membership, [1024])
-    assert any(plan.period_exponents) == has_periods
-
-
-@pytest.mark.parametrize("disclosure", ["operator", "protected"])
-@pytest.mark.parametrize(("rule_count", "has_periods"), [(0, True), (4, True), (24, False)])
-def test_period_shrinks_no_group_that_depends_on_members_with_rules(disclosure, rule_count, has_periods):
-    membership = create_membership(["members"] * 36 + [disclosure] * 64)
-    rules = (ExcludeTask(membership.control.manifest.model.tasks[0].name),)
-    edits = [events.ProfileEdited(f"member-{36 + index}", 1, rules) for index in range(rule_count)]
-    apply_changes(membership, *edits)
-    record_distant_members(membership, 12)
-    (plan,) = build_plans(membership, [1024])
-    assert any(plan.period_exponents) == has_periods
-
-
-@pytest.mark.parametrize("first_disclosure", ["protected", "operator"])
-def test_rules_prevent_no_period_in_a_large_group(first_disclosure):
-    edits = [events.ProfileEdited(f"member-{index}", 1, (MaxUpdateNorm(1),)) for index in range(400)]
-    membership = create_membership([first_disclosure] + ["protected"] * 399, *edits)
-    record_distant_members(membership, 12)
-    (plan,) = build_plans(membership, [1024])
-    assert any(plan.period_exponents)
-
-
-@pytest.mark.parametrize(("member_count", "expected_counts"), [(40, [40, 0, 0, 0]), (62, [32] * 4)])
-def test_expensive_members_are_visited_together_only_if_their_group_needs_it(member_count, expected_counts):
-    membership = create_membership(["protected"] * member_count, *create_expensive_profiles(range(40)))
-    plans = build_plans(membership, range(4))
-    assert [plan.reasons.count(0) for plan in plans] == expected_counts
-    assert plans[0].session_key == SESSION_KEY
-
-
-@pytest.mark.parametrize("disclosure", ["operator", "protected"])
-@pytest.mark.parametrize(
-    ("member_count", "exclusion_count", "is_aligned"),
-    [(33, 0, False), (33, 1, True), (33, 3, True), (34, 1, False)],
-)
-def test_expensive_members_are_visited_together_if_exclusions_can_leave_no_other_step_a_group(
-    disclosure, member_count, exclusion_count, is_aligned
-):
-    membership = create_membership([disclosure] * member_count, *create_expensive_profiles([0, 2]))
-    rules = (ExcludeTask(membership.control.manifest.model.tasks[0].name),)
-    edits = [events.ProfileEdited(f"member-{3 + index}", 1, rules) for index in range(exclusion_count)]
-    apply_changes(membership, *edits)
-    plans = build_plans(membership, range(4))
-    assert max(plan.reasons.count(0) for plan in plans) == member_count - (not is_aligned)
-
-
 def test_training_pauses_if_the_only_consenting_member_has_deny_all():
     edit = events.ProfileEdited("member-0", 1, (DenyAll(),))
     assert create_membership(["members"] + ["operator"] * 4, edit).get_pause_reason(NOW)
@@ -173,23 +120,15 @@ def test_training_pauses_while_every_connected_member_has_deny_all():
     assert apply_changes(membership, events.ProfileEdited("member-0", 2, ())) is None
 
 
-@pytest.mark.parametrize(("cheap_count", "has_periods"), [(29, False), (50, True)])
-def test_periods_beside_expensive_profiles_leave_every_step_its_group(cheap_count, has_periods):
-    profiles = create_expensive_profiles(range(cheap_count, cheap_count + 12))
-    membership = create_membership(["protected"] * (cheap_count + 12) + ["members"] * 60, *profiles)
-    record_distant_members(membership, 4)
-    plans = build_plans(membership, range(1024, 1040))
-    assert [plan.session_key for plan in plans] == [SESSION_KEY] * 16
-    assert any(plans[0].period_exponents) == has_periods
-
-
-def test_expensive_members_are_visited_together_if_discounts_require_it(monkeypatch):
-    membership = create_membership(["protected"] * 62, *create_expensive_profiles(range(40)))
-    discounts = iter([0] * 8 + [100] * 24)
-    monkeypatch.setattr("guildhall.orchestrator.plans.compute_discounts", lambda *_: next(discounts))
-    plans = build_plans(membership, range(32))
-    assert all(plan.session_key for plan in plans[:8])
-    assert [plan.reasons.count(0) for plan in plans[16:] if plan.session_key] == [62] * 4
+@pytest.mark.parametrize("disclosure", ["protected", "operator", "members"])
+def test_periods_and_expensive_profiles_do_not_depend_on_disclosures_or_rules(disclosure):
+    membership = create_membership(
+        [disclosure] * 36 + ["members"] * 36, *create_expensive_profiles(range(12, 36))
+    )
+    record_distant_members(membership, 12)
+    plans = build_plans(membership, range(1024, 1028))
+    assert all(plans[0].period_exponents[:12]) and not any(plans[0].period_exponents[12:])
+    assert [plan.reasons[12:36].count(0) for plan in plans] == [6] * 4
 
 
 @pytest.mark.parametrize(("visit_count", "has_periods"), [(3, False), (7, False), (8, True)])
@@ -198,35 +137,6 @@ def test_short_congestion_after_a_takeover_gives_no_member_a_period(visit_count,
     record_distant_members(membership, 4, visit_count)
     (plan,) = build_plans(membership, [1024])
     assert any(plan.period_exponents) == has_periods
-
-
-def test_alignment_changes_only_between_cycles():
-    edits = [events.ProfileEdited(f"member-{index}", 1, (MaxSkillGain("skill"),)) for index in range(40)]
-    membership = create_membership(
-        ["protected"] * 40, events.SkillRegistered("skill", "1" * 64, 1024), *edits
-    )
-    assert [plan.is_aligned for plan in build_plans(membership, range(2, 6))] == [False, False, True, True]
-
-
-@pytest.mark.parametrize("interval", [16, 32, 256, 1024])
-@pytest.mark.parametrize("first_index", [1, 257])
-def test_members_with_a_long_profile_interval_reach_their_group(interval, first_index):
-    policy = TrainingPolicy(target_batch_size=1 << 17, max_quota=128, probe_sample_budget=64)
-    profiles = create_expensive_profiles(range(first_index, first_index + 9), int(64 * interval**0.5))
-    disclosures = ["members"] * first_index + ["protected"] * 9
-    membership = create_membership(disclosures, events.PolicyChanged(policy), *profiles)
-    # Alignment keeps each visit within its block of 256 steps.
-    (plan,) = build_plans(membership, [(1024 - first_index) // 256 * 256])
-    assert (plan.session_key, plan.reasons.count(0)) == (SESSION_KEY, first_index + 9)
-
-
-@pytest.mark.parametrize("interval", [16, 32, 256])
-def test_periods_do_not_split_the_group_of_a_long_profile_interval(interval):
-    profiles = create_expensive_profiles(range(32), int(512 * interval**0.5))
-    membership = create_membership(["protected"] * 32 + ["members"] * 90, *profiles)
-    record_distant_members(membership, 4)
-    plans = build_plans(membership, [1024, 1024 + interval])
-    assert [plan.session_key for plan in plans] == [SESSION_KEY] * 2
 
 
 @pytest.mark.parametrize(

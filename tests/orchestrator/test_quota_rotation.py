@@ -17,11 +17,6 @@ def test_members_of_one_size_supply_equally_many_samples():
     assert np.ptp(np.mean([plan.quotas for plan in plans], axis=0)) < 0.1
 
 
-def test_rotation_takes_no_group_below_its_minimum():
-    membership = create_verified_membership(["protected"] * 40 + ["members"] * 10, target_batch_size=1280)
-    assert min(sum(plan.quotas[:40]) for plan in build_plans(membership, range(32))) >= 1024
-
-
 def test_rotation_overfills_no_step_beside_periods():
     membership = create_verified_membership(["members"] * 16, target_batch_size=40, max_period_share=1)
     membership.pool.durations.estimate_distances = lambda _: np.where(np.arange(16) < 10, 0.001, 0.9)

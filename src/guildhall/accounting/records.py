@@ -45,7 +45,7 @@ class StepRecord(Struct, frozen=True, kw_only=True):
     timestamp: float
     # The largest lag of the entries, which is 0 from format version 3 on.
     staleness: int = 0
-    # Whether the members with expensive profiles are due in the same steps; see accounting.schedule.
+    # In format version 4 only: whether the members with expensive profiles are due in the same steps.
     is_aligned: bool = False
     # Whether the step uses the result of Allocation.rotate_quotas.
     has_rotated_quotas: bool = False

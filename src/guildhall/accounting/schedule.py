@@ -12,9 +12,8 @@ The first case that holds decides a member's entry:
 | Its visits overrun, from slow computation or jitter  | slow_nodes              | are forfeited        |
 | Otherwise it is visited                              |                         | are its step quota   |
 
-The leader chooses the periods from measured durations, and the entries record them. The step records its
-alignment. Everything else follows from the control state, so the audit reproduces it. A visit may use only
-the nodes that accounting.groups admits. Arrays have one element per enrolled member.
+The leader chooses the periods from measured durations, and the entries record them. Everything else follows
+from the control state, so the audit reproduces it. Arrays have one element per enrolled member.
 """
 
 from collections.abc import Iterable
@@ -34,7 +33,7 @@ Integers = NDArray[np.int64]
 MIN_RULE_SAMPLE_COUNT = 64
 # The largest sample_count that an entry can record.
 MAX_STEP_QUOTA = 65535
-# The alignment of expensive profiles can always change at a multiple of this step.
+# StepRecord.is_aligned moves a visit only within a block of this many steps.
 MAX_ALIGNMENT_STEP_COUNT = 256
 _DENY_ALL = DenyAll()
 
@@ -51,7 +50,7 @@ def find_reason_without_visit(
     """Return why step, which pinned control, does not visit member, or Reason.NONE if it does.
 
     has_slow_nodes means that its last visit overran, and that the leader does not try another yet.
-    is_aligned means that the leader visits the expensive members together, so that they form a minimum group.
+    is_aligned is that of a stored record of format version 4.
     """
     rules = member.profile.rules
     if withholding_reason := member.withholding_reason:
@@ -65,22 +64,10 @@ def find_reason_without_visit(
     # The offset spreads the expensive members over the due steps.
     offset = member.index
     if is_aligned:
-        # A visit moves to the start of its cycle, but stays within the same MAX_ALIGNMENT_STEP_COUNT steps.
         offset += -offset % max(1, MAX_ALIGNMENT_STEP_COUNT // period)
     if rules and (step // period + offset) % compute_profile_interval(control, rules):
         return Reason.PROFILE_COST
     return Reason.SLOW_NODES if has_slow_nodes else Reason.NONE
-
-
-def can_change_alignment(
-    control: ControlState, members: Iterable[Member], periods: Iterable[int], step: int
-) -> bool:
-    """Return whether each of members keeps exactly one visit per cycle if is_aligned changes in step."""
-    intervals = (compute_profile_interval(control, member.profile.rules) for member in members)
-    return all(
-        interval == 1 or step % min(period * interval, MAX_ALIGNMENT_STEP_COUNT) == 0
-        for interval, period in zip(intervals, periods, strict=True)
-    )
 
 
 def compute_profile_interval(control: ControlState, rules: Iterable[Rule]) -> int:

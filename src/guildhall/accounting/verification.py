@@ -12,7 +12,11 @@ from guildhall.accounting.fingerprints import Fingerprinter, compute_tolerance
 from guildhall.accounting.manifest import MAX_PERIOD, TrainingPolicy
 from guildhall.accounting.profiles import VETO_REASONS, DenyAll, get_omitted_task_names
 from guildhall.accounting.records import GENESIS_STEP, StepRecord
-from guildhall.accounting.schedule import can_change_alignment, find_reason_without_visit
+from guildhall.accounting.schedule import (
+    MAX_ALIGNMENT_STEP_COUNT,
+    compute_profile_interval,
+    find_reason_without_visit,
+)
 from guildhall.accounting.validation_draw import (
     HALF_DIFFERENCE_DTYPE,
     get_draw_size,
@@ -79,18 +83,17 @@ def verify_alignment(
     parent_record: StepRecord, record: StepRecord, entries: Entries, control: ControlState
 ) -> None:
     """Raise IntegrityError if a change of is_aligned can add or remove a visit. Call verify_entries first."""
-    # The steps of a model change visit nobody.
-    if (
-        record.is_aligned == parent_record.is_aligned
-        or np.isin(entries["reason"], _WITHHOLDING_REASONS).all()
-    ):
+    if record.format_version != 4 or record.is_aligned == parent_record.is_aligned:
         return
-    if not can_change_alignment(
-        control, control.list_enrolled_members(), get_periods(entries).tolist(), record.step
-    ):
-        raise IntegrityError(
-            f"step={record.step} changes to is_aligned={record.is_aligned} within a profile's cycle"
-        )
+    # The steps of a model change visit nobody.
+    if np.isin(entries["reason"], _WITHHOLDING_REASONS).all():
+        return
+    for member, period in zip(control.list_enrolled_members(), get_periods(entries).tolist(), strict=True):
+        interval = compute_profile_interval(control, member.profile.rules)
+        if interval > 1 and record.step % min(period * interval, MAX_ALIGNMENT_STEP_COUNT):
+            raise IntegrityError(
+                f"step={record.step} changes to is_aligned={record.is_aligned} within a profile's cycle"
+            )
 
 
 def verify_fingerprints(
@@ -125,7 +128,7 @@ def _verify_schedule(
         raise IntegrityError(f"{step=} has period_exponent={exponent}; the longest period is {MAX_PERIOD}")
     periods = get_periods(entries)
     is_unscheduled = np.isin(entries["reason"], (Reason.NOT_DUE, Reason.PROFILE_COST)) | (step % periods > 0)
-    is_aligned = record.is_aligned and record.format_version >= 4
+    is_aligned = record.is_aligned and record.format_version == 4
     has_rules = np.array([bool(member.profile.rules) for member in members], bool)
     may_lack_skip = has_rules & (entries["sample_count"] > 0) & (record.format_version >= 4)
     for row in np.flatnonzero(is_unscheduled | may_lack_skip).tolist():

@@ -67,9 +67,7 @@ class Pipeline:
         self._pool = membership.pool
         self._pacer = pacer
         self._on_stage_end = on_stage_end
-        self._planner = Planner(
-            membership, committed.state.period_exponents, draw_generator, committed.state.is_aligned
-        )
+        self._planner = Planner(membership, committed.state.period_exponents, draw_generator)
         self._inspector = self._pool.inspector_cache.start_epoch(committed.head)
         self._unpinned_events: list[Event] = []
         # The steps in flight, in order: _scored, then _pending.

@@ -9,7 +9,7 @@ from guildhall.accounting.control import ControlState
 from guildhall.accounting.discounts import compute_discounts, compute_norm_discounts
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.schedule import (
-    can_change_alignment,
+    MAX_STEP_QUOTA,
     compute_max_periods,
     compute_step_quotas,
     find_reason_without_visit,
@@ -18,11 +18,11 @@ from guildhall.accounting.validation_draw import create_draw
 from guildhall.formats.wire.step_messages import AssignMembers, MemberState, StartStep, StepKey
 from guildhall.learning.update import get_learning_rate
 from guildhall.orchestrator.durations import Integers
-from guildhall.orchestrator.group_schedule import ALIGNMENT_STEP_COUNT, GroupSchedule
 from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.periods import choose_periods
 from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.step import PlannerState
+from guildhall.orchestrator.visit_limits import VisitLimits
 from guildhall.protection.planning import Flags, plan_shares
 
 # A local visit saves a round trip but moves more bytes. It is used from this round trip on, if that is also
@@ -34,24 +34,16 @@ UNKNOWN_STEP_SECONDS = 1.0
 
 
 class Planner:
-    """Plans the consecutive steps of one epoch.
-
-    period_exponents and is_aligned are those of the last committed step.
-    """
+    """Plans the consecutive steps of one epoch. period_exponents are those of the last committed step."""
 
     def __init__(
-        self,
-        membership: Membership,
-        period_exponents: bytes,
-        draw_generator: random.Random,
-        is_aligned: bool = False,
+        self, membership: Membership, period_exponents: bytes, draw_generator: random.Random
     ) -> None:
         self._membership = membership
         self._estimate = membership.pool.durations
         self._period_exponents = period_exponents
         self._draw_generator = draw_generator
-        self._is_aligned = is_aligned
-        self._schedule: GroupSchedule | None = None
+        self._limits: VisitLimits | None = None
 
     def build_plan(
         self, step: int, committed_version: int, reduced: tuple[int, PlannerState], now: float
@@ -69,30 +61,25 @@ class Planner:
         quotas, rotated_quotas, discounts = np.zeros((3, len(control.members)), np.int64)
         inputs = control.pay_rules, allocation, reduced_state.checkpoint.standings, step - reduced_version
         discounts[indexes] = compute_discounts(*inputs)
-        schedule = self._update_schedule(step, discounts)
-        periods[indexes] = self._choose_periods(step, base_quotas, discounts, schedule)
+        limits = self._get_limits()
+        periods[indexes] = self._choose_periods(step, base_quotas, limits.max_quotas[indexes])
         self._period_exponents = np.log2(periods).astype(np.uint8).tobytes()
         quotas[indexes] = compute_step_quotas(base_quotas, periods[indexes], step)
         rotated_quotas[indexes] = compute_step_quotas(allocation.rotate_quotas(step), periods[indexes], step)
-        min_local_seconds = max(MIN_LOCAL_SECONDS, MIN_LOCAL_STEP_FRACTION * estimate.step_seconds)
-        if schedule.is_aligned != self._is_aligned and can_change_alignment(
-            control, control.members.values(), periods.tolist(), step
-        ):
-            self._is_aligned = schedule.is_aligned
-        reasons = _list_reasons(control, step, periods, estimate.find_slow_members(now), self._is_aligned)
+        # The periods fit the quotas without rotation into the batch and into the nodes' limits.
+        has_rotated_quotas = bool(
+            allocation.tied_groups
+            and rotated_quotas.sum() == quotas.sum()
+            and (rotated_quotas <= limits.max_quotas).all()
+        )
+        if has_rotated_quotas:
+            quotas = rotated_quotas
+        reasons = _list_reasons(control, step, periods, estimate.find_slow_members(now))
         is_visited = np.frombuffer(reasons, np.uint8) == Reason.NONE
         estimate.record_plan(is_visited, now)
         nodes = self._membership.nodes
         shares = plan_shares(control.manifest.model, nodes, quotas * is_visited, discounts)
-        # The periods and the pause rely on the batch and the groups that the quotas have without rotation.
-        has_rotated_quotas = bool(allocation.tied_groups) and bool(rotated_quotas.sum() == quotas.sum())
-        if has_rotated_quotas:
-            rotated_shares = plan_shares(
-                control.manifest.model, nodes, rotated_quotas * is_visited, discounts
-            )
-            is_harmless = rotated_shares.can_contribute >= shares.can_contribute
-            if has_rotated_quotas := bool((is_harmless & (rotated_quotas <= schedule.max_quotas)).all()):
-                quotas, shares = rotated_quotas, rotated_shares
+        min_local_seconds = max(MIN_LOCAL_SECONDS, MIN_LOCAL_STEP_FRACTION * estimate.step_seconds)
         is_local = (estimate.round_trip_seconds >= min_local_seconds) | (periods > 1)
         norm_discounts = {}
         if shares.session_key:
@@ -121,28 +108,20 @@ class Planner:
             session_key=shares.session_key,
             share_reason=shares.reason,
             prefers_shares=shares.prefers_shares,
-            visit_sizes=tuple(((quotas + schedule.probe_counts) * is_visited // periods).tolist()),
+            visit_sizes=tuple(((quotas + limits.probe_counts) * is_visited // periods).tolist()),
             typical_visit_size=estimate.typical_visit_size,
             scores_first=step < self._membership.pool.scores_first_end_step,
-            is_aligned=self._is_aligned,
             has_rotated_quotas=has_rotated_quotas,
             norm_discounts=norm_discounts,
         )
 
-    def _update_schedule(self, step: int, discounts: Integers) -> GroupSchedule:
-        """Discounts change in most steps, so they are considered only once per ALIGNMENT_STEP_COUNT."""
-        membership = self._membership
-        if self._schedule is None or membership.nodes is not self._schedule.nodes:
-            self._schedule = GroupSchedule(membership)
-        elif step % ALIGNMENT_STEP_COUNT:
-            return self._schedule
-        self._schedule.update_alignment(discounts)
-        return self._schedule
+    def _get_limits(self) -> VisitLimits:
+        if self._limits is None or self._limits.nodes is not self._membership.nodes:
+            self._limits = VisitLimits(self._membership)
+        return self._limits
 
-    def _choose_periods(
-        self, step: int, quotas: Integers, discounts: Integers, schedule: GroupSchedule
-    ) -> Integers:
-        """No member gets a period that would leave another one without its minimum group or enough rows."""
+    def _choose_periods(self, step: int, quotas: Integers, max_quotas: Integers) -> Integers:
+        """No member gets a period that would make a visit larger than max_quotas."""
         control = self._membership.control
         indexes = self._membership.allocation.member_indexes
         exponents = np.frombuffer(self._period_exponents.ljust(len(control.members), b"\0"), np.uint8)
@@ -151,24 +130,20 @@ class Planner:
         round_trips = self._estimate.estimate_distances(all_periods)[indexes]
         step_seconds = self._estimate.step_seconds or UNKNOWN_STEP_SECONDS
         max_periods = compute_max_periods(control.policy, quotas, step)
-        if (needs_group := self._membership.nodes.needs_group[indexes]).any():
-            max_periods = max_periods.clip(max=(schedule.max_quotas[indexes] // quotas.clip(1)).clip(1))
-            for is_limited in needs_group, ~needs_group:
-                # Every period can change in step 0, so these are the periods that the members would reach.
-                targets = choose_periods(0, quotas, previous_periods, round_trips, step_seconds, max_periods)
-                has_rows = schedule.keeps_visit_sizes(quotas, targets)
-                if has_rows and schedule.keeps_minimum_group(quotas, targets, discounts):
-                    break
-                max_periods[is_limited] = 1
+        if (max_quotas < MAX_STEP_QUOTA).any():
+            max_periods = max_periods.clip(max=(max_quotas // quotas.clip(1)).clip(1))
+            # Every period can change in step 0, so these are the periods that the members would reach.
+            targets = choose_periods(0, quotas, previous_periods, round_trips, step_seconds, max_periods)
+            # No distant member is due in step 1. Rounding can add one sample in another step.
+            if (compute_step_quotas(quotas, targets, 1) >= max_quotas).any():
+                max_periods[:] = 1
         return choose_periods(step, quotas, previous_periods, round_trips, step_seconds, max_periods)
 
 
-def _list_reasons(
-    control: ControlState, step: int, periods: Integers, is_slow: Flags, is_aligned: bool
-) -> bytes:
+def _list_reasons(control: ControlState, step: int, periods: Integers, is_slow: Flags) -> bytes:
     members = zip(control.members.values(), periods.tolist(), is_slow.tolist(), strict=True)
     return bytes(
-        find_reason_without_visit(control, member, step, period, has_slow_nodes, is_aligned=is_aligned)
+        find_reason_without_visit(control, member, step, period, has_slow_nodes)
         for member, period, has_slow_nodes in members
     )
 

@@ -36,7 +36,6 @@ class PlannerState:
     period_exponents: bytes = b""
     # The next epoch starts from these, because a member's new worker must find its slow nodes again.
     shards: Shards = field(default_factory=dict)
-    is_aligned: bool = False
 
 
 @dataclass(frozen=True)
@@ -133,7 +132,6 @@ class PendingStep:
             advance_skill_totals(parent.skill_totals, control, self.entries),
             self._plan.period_exponents,
             self._shards,
-            self._plan.is_aligned,
         )
         visit_seconds = np.array([seconds for update in updates for seconds in update.visit_seconds])
         round_trips = np.array([seconds for update in updates for seconds in update.round_trip_seconds])
@@ -189,7 +187,6 @@ class PendingStep:
             control_sequence=control.sequence,
             events=self._pin.events,
             timestamp=self._pin.unix_time,
-            is_aligned=self._plan.is_aligned,
             has_rotated_quotas=self._plan.has_rotated_quotas,
             batch_size=self._plan.batch_size,
             learning_rate=self._plan.learning_rate,

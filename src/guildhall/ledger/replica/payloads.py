@@ -10,7 +10,6 @@ from guildhall.accounting.fingerprints import Fingerprinter
 from guildhall.accounting.records import StepPayload, StepRecord, compute_sha256
 from guildhall.accounting.skill_totals import verify_skill_gains
 from guildhall.accounting.verification import (
-    verify_alignment,
     verify_entries,
     verify_fingerprints,
     verify_successor,
@@ -58,7 +57,6 @@ class PayloadVerifier:
         entries = decode_entries(record.entries)
         verify_successor(parent.record, parent.head.hash, record)
         verify_entries(record, entries, state.control)
-        verify_alignment(parent.record, record, entries, state.control)
         verify_skill_gains(record.step, parent.skill_totals, state.control, entries)
         manifest = state.control.manifest
         vector = decode_weights(weights)

@@ -78,7 +78,7 @@ class ReferenceSchedule:
         self._rotation_groups: list[Integers] = []
         self._rotated_quotas = self.quotas
         self._members: dict[str, _Member] = {}
-        self._is_aligned = self._has_new_alignment = False
+        self._is_aligned = False
         # With their owners, by node index.
         self._nodes: list[tuple[_Member, _Node]] = []
         self._probe_sizes: dict[str, int] = {}
@@ -88,7 +88,7 @@ class ReferenceSchedule:
 
     def skip_step(self, record: StepRecord) -> None:
         """Apply the record's events, and ignore its entries."""
-        self._has_new_alignment, self._is_aligned = record.is_aligned != self._is_aligned, record.is_aligned
+        self._is_aligned = record.is_aligned and record.format_version == 4
         for event in record.events:
             self._apply_event(event)
         if not all(isinstance(event.change, events.ProfileEdited) for event in record.events):
@@ -103,7 +103,6 @@ class ReferenceSchedule:
         periods = self._list_periods()
         min_counts, max_counts = self.compute_quota_bounds(record.step)
         columns = ["member_index", "reason", "node_index", "sample_start", "sample_count", "lag"]
-        violations += self._check_alignment(record, entries)
         for index, reason, node_index, start, count, lag in entries[columns].tolist():
             member = members[index]
             found = list(self._check_reason(record.step, index, member, Reason(reason), count))
@@ -196,22 +195,6 @@ class ReferenceSchedule:
         if start != (cursor := self.cursors[node_index]):
             yield ScheduleRule.CURSOR, f"has sample_start={start}; the node's sample cursor is {cursor}"
         self.cursors[node_index] = start + count
-
-    def _check_alignment(self, record: StepRecord, entries: Entries) -> Iterator[Violation]:
-        if not self._has_new_alignment or set(entries["reason"].tolist()) <= _WITHHOLDING_REASONS:
-            return
-        for member in self._members.values():
-            interval = self._compute_profile_interval(member.rules)
-            if (
-                member.is_enrolled
-                and interval > 1
-                and record.step % 256
-                and record.step % (interval * member.period)
-            ):
-                yield (
-                    ScheduleRule.REASON,
-                    f"{_describe_entry(record, member)} changes its alignment within a cycle",
-                )
 
     def _is_profile_due(self, step: int, index: int, member: _Member) -> bool:
         cycle_length = member.period * self._compute_profile_interval(member.rules)
