@@ -4,7 +4,10 @@ import itertools
 
 import msgspec
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from guildhall.proofs.checkpoints import AuditedCheckpoint
+from guildhall.proofs.signatures import sign_message
 from guildhall.transport.certificates import create_key_and_request
 from tests.support.api import assert_problem, create_client, create_examples, send_request
 
@@ -79,6 +82,10 @@ ALLOWED_CALLERS = {
     "POST /v1/restore/review": {"operator"},
     "POST /v1/members/{member_id}/profile/confirmation": {"member"},
     "POST /v1/restore/reconciliation": {"treasurer"},
+    "POST /v1/signed-checkpoints": READERS,
+    "GET /v1/signed-checkpoints/latest": INSPECTORS,
+    "PUT /v1/signed-checkpoints/{sequence}/cosignature": {"auditor"},
+    "GET /v1/members/{member_id}/proof": STAFF | {"member"},
 }
 MEMBER_ID, OTHER_MEMBER_ID, NODE_ID = "member-000", "member-001", "spare-node"
 
@@ -117,7 +124,10 @@ class Scenario:
 
     def call_endpoint(self, endpoint, caller):
         method, template = endpoint.split()
+        response = send_request(self._http, "GET", "/v1/signed-checkpoints/latest", self.tokens["operator"])
+        checkpoint = msgspec.json.decode(response.content, type=AuditedCheckpoint).checkpoint.body
         path = template.format(
+            sequence=checkpoint.sequence,
             version=1,
             step=1,
             member_id=MEMBER_ID,
@@ -127,6 +137,8 @@ class Scenario:
             name="insurance-risk" if method == "GET" else f"skill-{next(self._skill_numbers)}",
         )
         body = self._create_body(template.rpartition("/")[2]) if method in ("PUT", "POST") else None
+        if template.endswith("cosignature"):
+            body = msgspec.to_builtins(sign_message(Ed25519PrivateKey.generate(), checkpoint))
         return send_request(
             self._http, method, path, self.tokens[caller], json=body, params={"revenue_cents": 100}
         )

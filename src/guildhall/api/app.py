@@ -25,6 +25,7 @@ from guildhall.api.routes import (
     months,
     pay,
     profiles,
+    proofs,
     restores,
     tokens,
 )
@@ -45,6 +46,7 @@ GROUPS = [
         months,
         pay,
         restores,
+        proofs,
     )
 ]
 OPERATIONS = [operation for group in GROUPS for operation in group.operations]

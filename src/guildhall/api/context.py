@@ -7,6 +7,7 @@ from guildhall.accounting.events import Change, Event, TokenIssued
 from guildhall.api.access import authorize_change
 from guildhall.api.breakdowns import BreakdownReader
 from guildhall.api.cache import LoadingCache
+from guildhall.api.checkpoint_signer import CheckpointSigner
 from guildhall.api.monitor import ClusterMonitor
 from guildhall.api.overload import ReadAdmission, RefusalPacer
 from guildhall.api.rate_limits import RequestQueues
@@ -20,6 +21,7 @@ from guildhall.ledger.control.metadata import LedgerView
 from guildhall.ledger.keyspace.transactions import RevisionCondition
 from guildhall.ledger.keyspace.write_guard import WriteGuard
 from guildhall.ledger.months.treasury import Treasury
+from guildhall.proofs.signatures import derive_service_key
 from guildhall.transport.certificates import Authority
 
 
@@ -36,6 +38,7 @@ class Services:
         # By ModelSpec. A download from the model hub can hang, so all uploads wait for one thread.
         self.tokenizers: LoadingCache[Tokenizer] = LoadingCache(max_size=1)
         self.monitor = ClusterMonitor(ledger, topology)
+        self.signer = CheckpointSigner(ledger, derive_service_key(agent_authority.key))
         self.long_task_lock = asyncio.Lock()
         self.queues = RequestQueues()
         self.reads = ReadAdmission(self.views.read_view)

@@ -43,6 +43,7 @@ async def serve_api(config: ApiConfig) -> None:
         services = Services(ledger, config.topology, agent_authority)
         tasks.create_task(services.monitor.poll_replicas())
         tasks.create_task(services.monitor.poll_leader())
+        tasks.create_task(services.signer.sign_periodically())
         NODE_EXPIRY.set_function(lambda: get_earliest_node_expiry(ledger.metadata.latest_view))
         app = create_app(services)
         # A full garbage collection of the objects from start-up would delay every pending request.

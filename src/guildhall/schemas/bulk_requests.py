@@ -19,6 +19,7 @@ BULK_OPERATIONS = (
     "GET /v1/months/{month}/settlement/preview",
     "POST /v1/restore/reconciliation",
     "POST /v1/restore/review",
+    "POST /v1/signed-checkpoints",
     "PUT /v1/skills/{name}",
     "GET /v1/skills/{name}/probe",
     "GET /v1/standings",

@@ -1,0 +1,126 @@
+"""A node's log of the updates that it has sent.
+
+A file is a header line and rows of VISIT_DTYPE. It has no gaps, because a process starts a new file whenever
+it may have missed a row. Rows are not synchronized to the disk, so a power loss can remove the last ones.
+"""
+
+import contextlib
+import hashlib
+import io
+import logging
+import math
+import re
+import struct
+import time
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from guildhall.formats.versions import VISIT_LOG_FORMAT
+from guildhall.system.durable_files import create_directory, open_private_descriptor
+
+MAX_FILE_BYTES = 16 << 20
+# The oldest files are deleted beyond this, which is about 7 million updates.
+MAX_LOG_BYTES = 256 << 20
+RETRY_INTERVAL_SECONDS = 60.0
+# The value of totals_hash and gains_hash on a node that leaves its rules to the worker.
+NO_HASH = 0
+
+_HEADER = b"guildhall visit log %d\n" % VISIT_LOG_FORMAT.version
+_ROW = struct.Struct("<qIqHBQQ")
+
+logger = logging.getLogger(__name__)
+
+
+class LoggedVisit(NamedTuple):
+    step: int
+    node_index: int
+    sample_start: int
+    sample_count: int
+    attempt: int
+    # The results of hash_totals for the request, and of hash_gains for the reply.
+    totals_hash: int = NO_HASH
+    gains_hash: int = NO_HASH
+
+
+VISIT_DTYPE = np.dtype(
+    [(name, f"<{code}") for name, code in zip(LoggedVisit._fields, _ROW.format[1:], strict=True)]
+)
+
+
+class VisitLog:
+    """A failed write is logged, and never stops training."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        self._file: io.FileIO | None = None
+        self._byte_count = 0
+        self._retry_time = -math.inf
+
+    def append_visit(self, visit: LoggedVisit) -> None:
+        """Call this before the update is sent. Raises struct.error for a value that no entry can have."""
+        row = _ROW.pack(*visit)
+        if time.monotonic() < self._retry_time:
+            return
+        try:
+            if self._file is None or self._byte_count >= MAX_FILE_BYTES:
+                self.close()
+                self._file, row = self._create_file(), _HEADER + row
+            if self._file.write(row) != len(row):
+                raise OSError("the disk is full")
+            self._byte_count += len(row)
+        except OSError as error:
+            logger.warning("cannot write the visit log in %s: %s", self._directory, error)
+            self._retry_time = time.monotonic() + RETRY_INTERVAL_SECONDS
+            self.close()
+
+    def close(self) -> None:
+        if self._file:
+            with contextlib.suppress(OSError):
+                self._file.close()
+        self._file, self._byte_count = None, 0
+
+    def _create_file(self) -> io.FileIO:
+        create_directory(self._directory, 0o700)
+        paths, byte_count = list_log_files(self._directory), MAX_FILE_BYTES
+        for path in reversed(paths):
+            byte_count += path.stat().st_size
+            if byte_count > MAX_LOG_BYTES:
+                path.unlink()
+        number = int(paths[-1].name) + 1 if paths else 0
+        return io.FileIO(self._directory / f"{number:08}", "x", opener=open_private_descriptor)
+
+
+def get_log_directory(data_directory: Path, node_id: str) -> Path:
+    return data_directory / f"visits-{node_id}"
+
+
+def list_log_files(directory: Path) -> list[Path]:
+    """Return the files from the oldest to the newest."""
+    return sorted(directory.glob("[0-9]" * 8))
+
+
+def read_log_file(path: Path) -> NDArray[np.void]:
+    """Omits a partial last row, and the zeros that a power loss can leave instead of the header or rows."""
+    data = path.read_bytes()
+    if not (header := re.match(rb"guildhall visit log ([0-9]+)\n", data)):
+        return np.zeros(0, VISIT_DTYPE)
+    VISIT_LOG_FORMAT.check_version(int(header[1]), path)
+    rows = np.frombuffer(data, VISIT_DTYPE, (len(data) - header.end()) // _ROW.size, header.end())
+    return np.asarray(rows[rows["sample_count"] > 0])
+
+
+def hash_totals(totals: Mapping[str, int]) -> int:
+    return _hash_value(sorted((skill, total) for skill, total in totals.items() if total))
+
+
+def hash_gains(gains: Sequence[int]) -> int:
+    return _hash_value([(index, gain) for index, gain in enumerate(gains) if gain])
+
+
+def _hash_value(value: object) -> int:
+    return int.from_bytes(hashlib.sha256(msgspec.json.encode(value)).digest()[:8], "little")
