@@ -78,7 +78,8 @@ def send_released_hello(release, config):
 
 
 def test_released_cluster_opens_whole_and_continues(release, cluster, tmp_path):
-    for path in map(cluster.get_config_path, cluster.list_names("agent")):
+    noisy_names = release.expected.get("noise_keys", {}).keys()
+    for path in map(cluster.get_config_path, cluster.list_names("agent") - noisy_names):
         path.write_text('disclosure = "members"\n' + re.sub("disclosure = .*\n", "", path.read_text()))
     cluster.start()
 

@@ -15,7 +15,10 @@ from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption,
 
 from guildhall.cluster.local import LocalCluster
 from guildhall.cluster.ports import allocate_ports
+from guildhall.config import AgentConfig, load_config
 from guildhall.ledger.etcd.wal import SEGMENT_BYTES
+from guildhall.protection.credentials import AUTHORITY_FILE, read_custodian_key
+from guildhall.protection.noise_keys import get_noise_key_path
 from guildhall.transport.certificates import write_secret
 
 FIXTURES_DIRECTORY = Path(__file__).parents[1] / "fixtures"
@@ -55,13 +58,22 @@ class Release:
         for path, text in texts.items():
             path.write_text(PORT_PATTERN.sub(lambda match: str(new_ports[match[0]]), text))
         reissue_certificates(directory)
-        return LocalCluster(directory / "cluster")
+        cluster = LocalCluster(directory / "cluster")
+        for name, noise_key in self.expected.get("noise_keys", {}).items():
+            config = load_config(cluster.get_config_path(name), AgentConfig)
+            get_noise_key_path(config).write_bytes(bytes.fromhex(noise_key))
+            if config.custodian_key:
+                path = cluster.get_config_path(name)
+                custodian_key = read_custodian_key(next(directory.rglob(AUTHORITY_FILE)))
+                path.write_text(path.read_text().replace(config.custodian_key, custodian_key))
+        return cluster
 
 
 RELEASE_0_1 = Release("0.1.0", format_version=1)
 RELEASE_0_2 = Release("0.2.0", format_version=2)
 RELEASE_0_3 = Release("0.3.0", format_version=3)
-RELEASES = (RELEASE_0_1, RELEASE_0_2, RELEASE_0_3)
+RELEASE_0_4 = Release("0.4.0", format_version=4)
+RELEASES = (RELEASE_0_1, RELEASE_0_2, RELEASE_0_3, RELEASE_0_4)
 
 
 def list_cases(name):
