@@ -7,6 +7,7 @@ import httpx
 from guildhall.client import Client
 from guildhall.data.examples import Example
 from guildhall.data.synthetic import SYNTHETIC_TASKS
+from guildhall.schemas.ordered_writes import TICKET_HEADER
 from tests.support.waiting import wait_until
 
 RETRY_SECONDS = 120
@@ -29,10 +30,14 @@ def create_headers(token):
 
 
 def send_request(http, method, path, token, **options):
-    """Return the first response whose status is not 503."""
+    """Return the first response whose status is not 503. A write that needs a ticket gets one."""
 
     def collect_answer():
-        response = http.request(method, path, headers=create_headers(token), **options)
+        headers = create_headers(token)
+        response = http.request(method, path, headers=headers, **options)
+        if response.status_code == 428:
+            ticket = send_request(http, "POST", "/v1/tickets", token).json()["ticket"]
+            response = http.request(method, path, headers=headers | {TICKET_HEADER: f"{ticket}.1"}, **options)
         return [] if response.status_code == 503 else [response]
 
     return wait_until(collect_answer)[0]

@@ -17,6 +17,7 @@ T = TypeVar("T")
 OperationKind = (
     ReadKind
     | Literal["health", "earlier_profile", "edit", "settle", "settlement", "payout", "admit", "remove"]
+    | Literal["ticket"]
 )
 NULL = Raw(b"null")
 _CLOCK_ORIGIN = time.time() - time.monotonic()

@@ -16,6 +16,8 @@ from msgspec.structs import replace
 from guildhall.accounting.records import compute_sha256
 from guildhall.cluster.admin import AdminDirectory
 from guildhall.errors import UnavailableError
+from guildhall.schemas import WriteTicket
+from guildhall.schemas.ordered_writes import TICKET_HEADER
 from guildhall.system.task_set import TaskSet
 from guildhall.testing.recording.history import NULL, Operation, OperationKind, Request, read_clock
 from guildhall.transport.hedging import HedgedRequest
@@ -55,6 +57,7 @@ ROUTES: dict[OperationKind, tuple[str, str]] = {
     "settle": ("POST", "/months/{0.month}/settlement"),
     "settlement": ("GET", "/months/{0.month}/settlement"),
     "payout": ("POST", "/months/{0.month}/payouts/{0.member_id}"),
+    "ticket": ("POST", "/tickets"),
     "admit": ("PUT", "/members/{0.member_id}"),
     "remove": ("DELETE", "/members/{0.member_id}"),
 }
@@ -131,7 +134,7 @@ class RecordingSession:
         self._active_request_ids.add(unanswered.request_id)
         try:
             async with asyncio.timeout(timeout_seconds):
-                return await self._retry_request(unanswered)
+                return await self._retry_request(unanswered, await self._create_headers(request))
         except TimeoutError:
             return self._record_operation(unanswered)
         except asyncio.CancelledError:
@@ -140,14 +143,22 @@ class RecordingSession:
         finally:
             self._active_request_ids.remove(unanswered.request_id)
 
-    async def _retry_request(self, unanswered: Operation) -> Operation:
+    async def _create_headers(self, request: Request) -> dict[str, str]:
+        headers = self._headers[request.client]
+        if request.kind not in ("admit", "remove"):
+            return headers
+        response = await self.fetch_response(Request("ticket", request.client), WriteTicket)
+        # Hedged attempts overlap, and with one number none of them supersedes another.
+        return headers | {TICKET_HEADER: f"{response.ticket}.1"}
+
+    async def _retry_request(self, unanswered: Operation, headers: dict[str, str]) -> Operation:
         """Keep at most one attempt pending at each server."""
         servers = itertools.cycle(self._order_servers(unanswered.request_id))
         request: HedgedRequest[str, Operation] = HedgedRequest()
         backoff_seconds = INITIAL_BACKOFF_SECONDS
         while True:
             if (server := next(servers)) not in request.pending.values():
-                attempt = self._run_attempt(replace(unanswered, server=server))
+                attempt = self._run_attempt(replace(unanswered, server=server), headers)
                 request.add_attempt(server, self._attempts.start_task(attempt))
             delay_seconds = max(MIN_HEDGE_DELAY_SECONDS, HEDGE_FACTOR * statistics.median(self._latencies))
             has_ended = await request.wait_for_attempt(delay_seconds)
@@ -169,7 +180,7 @@ class RecordingSession:
         rotation = self._api_urls[first_index:] + self._api_urls[:first_index]
         return sorted(rotation, key=lambda server: self._failure_times[server] > cutoff_time)
 
-    async def _run_attempt(self, operation: Operation) -> Operation:
+    async def _run_attempt(self, operation: Operation, headers: dict[str, str]) -> Operation:
         """Send and record operation, unless its request ends while it waits for a connection."""
         method, _ = ROUTES[operation.request.kind]
         async with self._connection_limits[operation.server, method]:
@@ -178,20 +189,18 @@ class RecordingSession:
             operation = replace(operation, invocation_time=read_clock())
             try:
                 with contextlib.suppress(aiohttp.ClientError, OSError):
-                    operation = await self._exchange_messages(operation)
+                    operation = await self._exchange_messages(operation, headers)
             finally:
                 operation = self._record_operation(operation)
         return operation
 
-    async def _exchange_messages(self, operation: Operation) -> Operation:
+    async def _exchange_messages(self, operation: Operation, headers: dict[str, str]) -> Operation:
         """Return operation with the response. A body other than JSON is replaced by its SHA-256."""
         request = operation.request
         method, path = ROUTES[request.kind]
         url = f"{operation.server}/v1{path.format(request)}"
         body = None if request.body == NULL else bytes(request.body)
-        async with self._http.request(
-            method, url, data=body, headers=self._headers[request.client]
-        ) as response:
+        async with self._http.request(method, url, data=body, headers=headers) as response:
             data = await response.read()
         if not response.content_type.endswith("json"):
             data = msgspec.json.encode(compute_sha256(data))
