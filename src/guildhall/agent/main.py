@@ -1,6 +1,7 @@
 """Entry point of an agent process."""
 
 import asyncio
+import contextlib
 import functools
 import logging
 import time
@@ -12,6 +13,7 @@ from guildhall.agent.datasets import serve_datasets
 from guildhall.agent.renewal import run_until_renewal
 from guildhall.agent.service import AgentService, ReplyInterceptor
 from guildhall.agent.shares import ShareRunner
+from guildhall.agent.update_log import UpdateLogger
 from guildhall.agent.visits import VisitRunner, prepare_passes
 from guildhall.agent.warm_up import warm_up_agent
 from guildhall.config import AgentConfig, FileSource
@@ -23,6 +25,7 @@ from guildhall.models.disclosure import check_disclosure
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
 from guildhall.models.local_copies import resolve_local_copy
+from guildhall.proofs.visit_log import VisitLog, get_log_directory
 from guildhall.protection.noise_keys import ensure_noise_key
 from guildhall.protection.shares import describe_row_shortage
 from guildhall.system.computation_runner import ComputationRunner
@@ -155,6 +158,8 @@ async def _serve_config(
             await run_until_renewal(config, _stay_idle(config))
     sample_seconds = warm_up_agent(model)
     group_spec = resolve_local_copy(model.spec)
+    visit_log = VisitLog(get_log_directory(config.data_directory, config.name))
+    log_reply = UpdateLogger(visit_log).log_reply
 
     async def serve_dataset(dataset: Dataset) -> None:
         is_protected = get_disclosure(config) == "protected"
@@ -165,11 +170,12 @@ async def _serve_config(
             logger.info("serving sample_count=%d, dataset_digest=%s", dataset.sample_count, dataset.digest)
             runner = _create_runner(config, model, dataset, sample_seconds)
             service = AgentService(
-                config, runner, computations, config_file.require_unchanged, intercept_reply
+                config, runner, computations, config_file.require_unchanged, intercept_reply, log_reply
             )
             await run_until_renewal(config, service.run())
 
-    await serve_datasets(config, serve_dataset)
+    with contextlib.closing(visit_log):
+        await serve_datasets(config, serve_dataset)
 
 
 async def _log_periodically(message: str) -> None:

@@ -58,6 +58,7 @@ class AgentService:
         computations: ComputationRunner,
         check_consent: Callable[[], None],
         intercept_reply: ReplyInterceptor | None,
+        log_reply: Callable[[VisitRequest, Message], None] = lambda *_: None,
     ) -> None:
         """check_consent precedes each message. An error from it withholds the message, and ends run."""
         self._check_consent = check_consent
@@ -65,6 +66,7 @@ class AgentService:
         self._runner = runner
         self._computations = computations
         self._intercept_reply = intercept_reply
+        self._log_reply = log_reply
         self._known_workers = get_known_workers(config)
         self._connector = Connector(self._known_workers.list_workers(), self._serve_worker)
         self._request_limit = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
@@ -134,7 +136,9 @@ class AgentService:
 
     def _compute_reply(self, request: VisitRequest) -> Message:
         try:
-            return self._runner.run_request(request)
+            reply = self._runner.run_request(request)
+            self._log_reply(request, reply)
+            return reply
         except DatasetChangedError:
             raise
         except GuildhallError as error:

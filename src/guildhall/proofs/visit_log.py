@@ -20,6 +20,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from guildhall.errors import InvalidInputError
 from guildhall.formats.versions import VISIT_LOG_FORMAT
 from guildhall.system.durable_files import create_directory, open_private_descriptor
 
@@ -62,8 +63,11 @@ class VisitLog:
         self._retry_time = -math.inf
 
     def append_visit(self, visit: LoggedVisit) -> None:
-        """Call this before the update is sent. Raises struct.error for a value that no entry can have."""
-        row = _ROW.pack(*visit)
+        """Raises InvalidInputError for a value that no entry can have."""
+        try:
+            row = _ROW.pack(*visit)
+        except struct.error as error:
+            raise InvalidInputError(f"{visit} cannot be logged: {error}") from error
         if time.monotonic() < self._retry_time:
             return
         try:

@@ -1,0 +1,41 @@
+"""Writes each update that the node sends to its visit log, for `guildhall proof verify`."""
+
+from guildhall.formats.wire.agent_messages import (
+    BackwardReply,
+    ForwardReply,
+    ForwardRequest,
+    ShareReply,
+    ShareRequest,
+    VisitRequest,
+)
+from guildhall.formats.wire.step_messages import Message
+from guildhall.proofs.visit_log import LoggedVisit, VisitLog, hash_gains, hash_totals
+
+
+class UpdateLogger:
+    def __init__(self, log: VisitLog) -> None:
+        self._log = log
+        # The path of the split visit whose gradient the node has yet to send.
+        self._split_visit: LoggedVisit | None = None
+
+    def log_reply(self, request: VisitRequest, reply: Message) -> None:
+        """Call this before reply is sent. A reply without an update is not logged."""
+        match request, reply:
+            case ForwardRequest() as forward, ForwardReply(tasks=tasks, encoder_gradient=None):
+                # A reply without samples leaves the runner's earlier forward pass in place.
+                if len(tasks):
+                    self._split_visit = _describe_visit(forward)
+            case ForwardRequest() as forward, ForwardReply():
+                self._log.append_visit(_describe_visit(forward))
+            case _, BackwardReply() if self._split_visit:
+                self._log.append_visit(self._split_visit)
+            case ShareRequest(forward, skill_totals=totals), ShareReply(share=share, skill_gains=gains):
+                if len(share):
+                    visit = _describe_visit(forward)
+                    visit = visit._replace(totals_hash=hash_totals(totals), gains_hash=hash_gains(gains))
+                    self._log.append_visit(visit)
+
+
+def _describe_visit(request: ForwardRequest) -> LoggedVisit:
+    step, attempt = request.visit.identity.step, request.visit.attempt
+    return LoggedVisit(step, request.node_index, request.sample_start, request.sample_count, attempt)

@@ -1,0 +1,71 @@
+import pytest
+
+from guildhall.errors import InvalidInputError, UnsupportedFormatError
+from guildhall.proofs import visit_log
+from guildhall.proofs.visit_log import LoggedVisit, VisitLog, list_log_files, read_log_file
+
+
+def write_steps(directory, steps):
+    """Log steps as one process does."""
+    log = VisitLog(directory)
+    for step in steps:
+        log.append_visit(LoggedVisit(step, 3, 8 * step, 8, 0))
+    log.close()
+
+
+def read_steps(directory):
+    return [read_log_file(path)["step"].tolist() for path in list_log_files(directory)]
+
+
+def test_each_process_writes_its_own_file(tmp_path):
+    write_steps(tmp_path, [1, 2])
+    write_steps(tmp_path, [5])
+
+    assert read_steps(tmp_path) == [[1, 2], [5]]
+    assert read_log_file(list_log_files(tmp_path)[1]).tolist() == [LoggedVisit(5, 3, 40, 8, 0)]
+
+
+def test_oldest_files_are_deleted_at_the_size_limit(tmp_path, monkeypatch):
+    monkeypatch.setattr(visit_log, "MAX_FILE_BYTES", 400)
+    monkeypatch.setattr(visit_log, "MAX_LOG_BYTES", 2000)
+    write_steps(tmp_path, range(1000))
+
+    steps = [step for file_steps in read_steps(tmp_path) for step in file_steps]
+    assert 30 <= len(steps) <= 2000 // visit_log.VISIT_DTYPE.itemsize
+    assert steps == list(range(1000 - len(steps), 1000))
+
+
+def test_power_loss_leaves_only_complete_rows(tmp_path):
+    write_steps(tmp_path, [1, 2, 3])
+    write_steps(tmp_path, [4])
+    first, second = list_log_files(tmp_path)
+    first.write_bytes(first.read_bytes()[: -visit_log.VISIT_DTYPE.itemsize] + bytes(100))
+    second.write_bytes(bytes(64))
+
+    assert read_steps(tmp_path) == [[1, 2], []]
+
+
+def test_unwritable_log_delays_no_visit_and_resumes_in_a_new_file(tmp_path, monkeypatch, caplog):
+    monkeypatch.setattr(visit_log, "RETRY_INTERVAL_SECONDS", 0)
+    directory = tmp_path / "visits"
+    directory.write_text("not a directory")
+    log = VisitLog(directory)
+    log.append_visit(LoggedVisit(1, 0, 0, 8, 0))
+    directory.unlink()
+    log.append_visit(LoggedVisit(2, 0, 0, 8, 0))
+    log.close()
+
+    assert "cannot write the visit log" in caplog.text
+    assert read_steps(directory) == [[2]]
+
+
+def test_value_that_no_entry_can_have_fails_the_visit(tmp_path):
+    with pytest.raises(InvalidInputError, match="attempt=256"):
+        VisitLog(tmp_path).append_visit(LoggedVisit(1, 0, 0, 8, 256))
+
+
+def test_log_of_a_later_release_is_refused(tmp_path):
+    (tmp_path / "00000000").write_bytes(b"guildhall visit log 99\n")
+
+    with pytest.raises(UnsupportedFormatError):
+        read_steps(tmp_path)
