@@ -6,10 +6,12 @@ import msgspec
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from guildhall.client.signing import sign_context
 from guildhall.proofs.checkpoints import AuditedCheckpoint
 from guildhall.proofs.signatures import sign_message
 from guildhall.transport.certificates import create_key_and_request
 from tests.support.api import assert_problem, create_client, create_examples, send_request
+from tests.support.member_keys import create_signing_key
 
 # The {member_id} of each path is that of "member" and "enrollment".
 CALLERS = {"operator", "treasurer", "auditor", "member", "other_member", "enrollment", "other_enrollment"}
@@ -48,6 +50,8 @@ ALLOWED_CALLERS = {
     "GET /v1/members/{member_id}/entries": STAFF | {"member"},
     "GET /v1/members/{member_id}/profile": INSPECTORS | {"member"},
     "PUT /v1/members/{member_id}/profile": {"member"},
+    "GET /v1/members/{member_id}/signing-context": INSPECTORS | {"member", "enrollment"},
+    "PUT /v1/members/{member_id}/keys": {"member", "enrollment"},
     "GET /v1/members/{member_id}/steps/{step}/inputs": INSPECTORS | {"member"},
     "GET /v1/skills": INSPECTORS | MEMBERS,
     "PUT /v1/skills/{name}": MEMBERS | {"operator"},
@@ -96,6 +100,7 @@ class Scenario:
     def __init__(self, cluster, clients, http):
         self._cluster, self._operator, self._http = cluster, clients["operator"], http
         self._csr_pem = create_key_and_request()[1]
+        self._signing_key = create_signing_key(MEMBER_ID)
         self._skill_numbers = itertools.count()
         self._month = self._operator.get_status().open_month
         self._operator.adjust_member(self._month, MEMBER_ID, 10, "Repeated rows")
@@ -144,6 +149,7 @@ class Scenario:
         )
 
     def _create_body(self, last_segment):
+        context = self._operator.get_signing_context(MEMBER_ID)
         bodies = {
             "pause": {"is_paused": False},
             "sample-limit": {"max_sample_count": None},
@@ -155,7 +161,11 @@ class Scenario:
             "certificates": {"csr_pem": self._csr_pem, "current_serial": self._serial},
             "tokens": {"role": "member", "member_id": MEMBER_ID},
             "settlement": {"revenue_cents": 100},
-            "confirmation": {"version": self._operator.get_profile(MEMBER_ID).version},
+            "keys": {"signed_profile": sign_context(self._signing_key, context, "keys")},
+            "confirmation": {
+                "version": context.terms.version,
+                "signed_profile": sign_context(self._signing_key, context, "confirmation"),
+            },
             "{member_id}": {"discount_percent": 10, "reason": "Repeated rows"},
             "currency": {"decimal_count": 2},
             "reconciliation": {"revenue_cents_by_month": {}, "payments": []},

@@ -27,6 +27,7 @@ from guildhall.schemas.ordered_writes import SUBJECTS_BY_OPERATION, TICKET_HEADE
 from guildhall.transport.certificates import Authority, create_key_and_request
 from tests.api.test_races import MemoryAssets
 from tests.support.coroutines import run_async
+from tests.support.member_keys import create_signing_key, sign_state
 from tests.support.memory_ledger import FIRST_MONTH, MemoryLedger
 
 OPEN_MONTH = "2027-02"
@@ -88,7 +89,13 @@ RESTORE_WRITES = [
 ]
 TOKEN_ISSUE = Write("POST /v1/tokens", "operator", {"role": "auditor"})
 VETO = Write("PUT /v1/members/{member_id}/profile", "member", {"base_version": 0, "rules": [DenyAll()]})
+KEY_REGISTRATION = Write(
+    "PUT /v1/members/{member_id}/keys",
+    "member",
+    {"signed_profile": sign_state(create_signing_key(), MemoryLedger().control, "keys")},
+)
 OTHER_WRITES = [
+    KEY_REGISTRATION,
     *RESTORE_WRITES,
     RENEWAL,
     SETTLEMENT,

@@ -53,8 +53,8 @@ def test_unchanged_rules_supersede_a_removal_that_timed_out(monkeypatch):
         apply_draft(client, ProfileDraft(member_id="clinic", base_version=2, rules=()), allow_removal=True)
     apply_draft(client, ProfileDraft(member_id="clinic", base_version=2, rules=CURRENT.rules))
     assert client.edit_profile.call_args_list == [
-        call("clinic", 2, (), uses_ticket=True),
-        call("clinic", 1, CURRENT.rules, uses_ticket=True),
+        call("clinic", 2, (), uses_ticket=True, allows_signing=True),
+        call("clinic", 1, CURRENT.rules, uses_ticket=True, allows_signing=False),
     ]
 
 

@@ -22,6 +22,7 @@ VETO_OPERATIONS = {
     ("GET", "/v1/status"),
     ("GET", "/v1/skills"),
     ("GET", "/v1/members/{member_id}/profile"),
+    ("GET", "/v1/members/{member_id}/signing-context"),
     ("POST", "/v1/tickets"),
     ("PUT", "/v1/members/{member_id}/profile"),
 }

@@ -3,11 +3,14 @@
 import typer
 
 from guildhall.accounting.epochs import get_generation
+from guildhall.accounting.member_keys import ProfileTerms
+from guildhall.accounting.profiles import describe_rule
 from guildhall.cli.connection import MemberOption, pass_client, resolve_member_id
 from guildhall.cli.options import YesOption
 from guildhall.cli.token import TOKEN_ID_LENGTH
 from guildhall.client import Client
-from guildhall.member.profile_edits import describe_rule, get_receipt
+from guildhall.client.signing import sign_confirmation
+from guildhall.member.keys import describe_missing_keys
 from guildhall.schemas import MemberInfo
 from guildhall.transport.certificates import get_serial_expiry
 
@@ -18,11 +21,8 @@ def confirm_profile(client: Client, member_id: MemberOption = None, is_confirmed
     # Read first, so that the server refuses the confirmation if anything that is shown becomes outdated.
     epoch, cooperative = client.get_status().epoch, client.get_cooperative()
     member = client.get_member(resolve_member_id(client, member_id))
-    receipt = get_receipt(client, member.member_id)
-    rules = "; ".join(map(describe_rule, receipt.rules)) or "no rules, so every update passes"
-    print(f"Profile version {receipt.version}: {rules}")
-    for skill, probe in receipt.probes.items():
-        print(f"Probe of {skill}: {probe}")
+    context = client.get_signing_context(member.member_id)
+    print_terms(context.terms)
     print(f"Tasks: {', '.join(task.name for task in cooperative.manifest.model.tasks)}")
     if get_generation(epoch):
         print(f"Nodes: {format_nodes(member)}")
@@ -30,8 +30,18 @@ def confirm_profile(client: Client, member_id: MemberOption = None, is_confirmed
         print("The ledger was restored. Edits, revocations and enrollments after its backup are lost.")
     if not is_confirmed:
         typer.confirm("Train these tasks with these rules?", abort=True)
-    client.confirm_profile(member.member_id, receipt.version, cooperative.first_model_version, epoch)
-    print(f"Confirmed profile version {receipt.version} of {member.member_id}.")
+    version, signed_profile = context.terms.version, sign_confirmation(client.key_directories, context)
+    client.confirm_profile(member.member_id, version, cooperative.first_model_version, epoch, signed_profile)
+    print(f"Confirmed profile version {version} of {member.member_id}.")
+    if not context.signed_profile:
+        print(describe_missing_keys(member.member_id))
+
+
+def print_terms(terms: ProfileTerms) -> None:
+    rules = "; ".join(map(describe_rule, terms.rules)) or "no rules, so every update passes"
+    print(f"Profile version {terms.version}: {rules}")
+    for skill, probe in terms.probes.items():
+        print(f"Probe of {skill}: {probe}")
 
 
 def format_nodes(member: MemberInfo) -> str:

@@ -9,6 +9,7 @@ from typing import Annotated, Any
 import typer
 
 from guildhall.client import Client
+from guildhall.client.key_files import list_key_directories
 from guildhall.errors import InvalidInputError
 
 _PANEL = "Connection"
@@ -45,7 +46,9 @@ def read_token(token_file: Path) -> str:
 
 def create_client(api_urls: ApiUrls, token_file: TokenFile, ca_file: CaFile) -> Client:
     urls = " ".join(api_urls).replace(",", " ").split()
-    return Client(urls, read_token(token_file), ca_file.expanduser())
+    return Client(
+        urls, read_token(token_file), ca_file.expanduser(), key_directories=list_key_directories(token_file)
+    )
 
 
 def pass_client(command: Callable[..., None]) -> Callable[..., None]:

@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from guildhall.accounting.profiles import describe_rule
 from guildhall.cli.checks import AgentConfigFiles
 from guildhall.cli.confirmation import confirm_profile
 from guildhall.cli.connection import MemberOption, pass_client, resolve_member_id
@@ -12,7 +13,8 @@ from guildhall.cli.options import JsonOption, YesOption, print_json
 from guildhall.client import Client
 from guildhall.config import AgentConfig, load_config
 from guildhall.member import profile_edits
-from guildhall.member.profile_edits import DEFAULT_TIMEOUT_SECONDS, Receipt, describe_rule
+from guildhall.member.keys import describe_missing_keys
+from guildhall.member.profile_edits import DEFAULT_TIMEOUT_SECONDS, Receipt
 from guildhall.member.profile_file import ProfileDraft, read_draft, update_base_version, write_draft
 
 if TYPE_CHECKING:
@@ -135,6 +137,10 @@ def _print_receipt(receipt: Receipt, as_json: bool) -> None:
         print("No rules: every update passes.")
     for skill, probe in receipt.probes.items():
         print(f"Probe of {skill}: SHA-256 {probe}")
+    if receipt.recovery_key:
+        print(f"Relaxing it needs a signature under recovery key {receipt.recovery_key}.")
+    else:
+        print(describe_missing_keys(receipt.member_id))
     _print_period(receipt.contribution_period)
 
 

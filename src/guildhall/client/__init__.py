@@ -14,18 +14,21 @@ from guildhall.accounting.adjustments import Adjustment
 from guildhall.accounting.currencies import Currency
 from guildhall.accounting.events import TokenRole
 from guildhall.accounting.manifest import RetentionPolicy, TrainingPolicy
+from guildhall.accounting.member_keys import SignedProfile
 from guildhall.accounting.months import Month, parse_month
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.pool_sensitivity import PoolSensitivity
-from guildhall.accounting.profiles import Profile, Rule
+from guildhall.accounting.profiles import Profile, Rule, list_relaxed_rules
 from guildhall.accounting.settlement import Payment, Payout, Settlement
 from guildhall.accounting.tokens import DEFAULT_VALIDITY_DAYS
+from guildhall.client import signing
+from guildhall.client.key_files import list_key_directories
 from guildhall.data.examples import Example
-from guildhall.errors import GuildhallError
+from guildhall.errors import GuildhallError, PermissionDeniedError
 from guildhall.schemas.bulk_requests import UPLOAD_SECONDS_PER_BYTE, is_bulk_request
 from guildhall.schemas.ordered_writes import TICKET_HEADER, is_ordered_write
 from guildhall.schemas.pay_schemas import AdjustmentRequest, Breakdown, Explanation, PayRulesInfo, Standing
-from guildhall.schemas.problems import SupersededError
+from guildhall.schemas.problems import AuthenticationError, SupersededError
 from guildhall.system.durable_files import replace_file_atomically
 from guildhall.transport.http import FailoverSession, QueryValue
 
@@ -42,13 +45,21 @@ class Client:
     """Thread-safe, and a context manager. Methods raise the guildhall.errors type of the HTTP status.
 
     After 429, 503 or a network error a request moves to the next of api_urls, for up to retry_seconds.
+    A member's signing key is read from key_directories, by default those of list_key_directories.
     """
 
     def __init__(
-        self, api_urls: str | Sequence[str], token: str, ca_file: Path | str, *, retry_seconds: float = 10.0
+        self,
+        api_urls: str | Sequence[str],
+        token: str,
+        ca_file: Path | str,
+        *,
+        retry_seconds: float = 10.0,
+        key_directories: Sequence[Path] = (),
     ) -> None:
         self.api_urls = (api_urls,) if isinstance(api_urls, str) else tuple(api_urls)
         self.ca_file = Path(ca_file)
+        self.key_directories = tuple(key_directories) or list_key_directories()
         self._session = FailoverSession(self.api_urls, token.strip(), ca_file, retry_seconds)
 
     def __enter__(self) -> Self:
@@ -185,16 +196,45 @@ class Client:
         return self._call("GET", f"{_get_member_path(member_id)}/profile", Profile, version=version)
 
     def edit_profile(
-        self, member_id: str, base_version: int, rules: Sequence[Rule], uses_ticket: bool = False
+        self,
+        member_id: str,
+        base_version: int,
+        rules: Sequence[Rule],
+        uses_ticket: bool = False,
+        allows_signing: bool = True,
     ) -> schemas.ProfileReceipt:
         """Create version base_version + 1. Raises ConflictError if it exists with other rules.
 
         With uses_ticket, a later edit with a ticket supersedes this one even if it only repeats a version.
+        Only a relaxation is signed, because a signature lets nodes drop every rule that is not in rules.
         """
-        body = schemas.ProfileEdit(base_version, tuple(rules))
-        return self._call(
-            "PUT", f"{_get_member_path(member_id)}/profile", schemas.ProfileReceipt, body, uses_ticket
-        )
+        path, body = f"{_get_member_path(member_id)}/profile", schemas.ProfileEdit(base_version, tuple(rules))
+        try:
+            return self._call("PUT", path, schemas.ProfileReceipt, body, uses_ticket)
+        except PermissionDeniedError as error:
+            if isinstance(error, AuthenticationError) or not allows_signing:
+                raise
+            context = self.get_signing_context(member_id)
+            is_current = context.terms.version == base_version
+            if not context.signed_profile or (
+                is_current and not list_relaxed_rules(context.terms.rules, rules)
+            ):
+                raise
+        if is_current:
+            key = signing.require_signing_key(self.key_directories, context)
+            body = msgspec.structs.replace(body, signed_profile=signing.sign_edit(key, context, body.rules))
+        # Otherwise another edit has intervened, and the service answers as for any old base_version.
+        return self._call("PUT", path, schemas.ProfileReceipt, body, uses_ticket)
+
+    def get_signing_context(self, member_id: str) -> schemas.SigningContext:
+        return self._call("GET", f"{_get_member_path(member_id)}/signing-context", schemas.SigningContext)
+
+    def register_keys(
+        self, member_id: str, signed_profile: SignedProfile, lost_recovery_key: str | None = None
+    ) -> schemas.SigningContext:
+        """guildhall.member.keys creates the keys and calls this."""
+        body = schemas.KeyRegistration(signed_profile, lost_recovery_key)
+        return self._call("PUT", f"{_get_member_path(member_id)}/keys", schemas.SigningContext, body)
 
     def list_skills(self) -> list[schemas.Skill]:
         return self._call("GET", "/skills", list[schemas.Skill])
@@ -361,19 +401,29 @@ class Client:
         return self._call("POST", "/restore/review", schemas.RestoreStatus, body)
 
     def confirm_profile(
-        self, member_id: str, version: int, first_model_version: int | None = None, epoch: int | None = None
+        self,
+        member_id: str,
+        version: int,
+        first_model_version: int | None = None,
+        epoch: int | None = None,
+        signed_profile: SignedProfile | msgspec.UnsetType | None = None,
     ) -> Profile:
         """Allow training under version. Raises ConflictError unless that is the current one.
 
         So does a model change or a restore after get_cooperative gave first_model_version and get_status
-        gave epoch.
+        gave epoch. signed_profile defaults to a signature of the profile that the service now reports.
         """
+        if signed_profile is None:
+            signed_profile = signing.sign_confirmation(
+                self.key_directories, self.get_signing_context(member_id)
+            )
+        body = schemas.ProfileConfirmation(version, signed_profile)
         path = f"{_get_member_path(member_id)}/profile/confirmation"
         return self._call(
             "POST",
             path,
             Profile,
-            schemas.ProfileConfirmation(version),
+            body,
             first_model_version=first_model_version,
             epoch=epoch,
         )

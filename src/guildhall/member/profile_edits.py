@@ -6,7 +6,7 @@ import msgspec
 
 from guildhall.accounting.control import ControlState, validate_rules
 from guildhall.accounting.events import SkillRegistered
-from guildhall.accounting.profiles import Profile, Rule, Rules, get_skill_names
+from guildhall.accounting.profiles import Profile, Rule, Rules, describe_rules, get_skill_names
 from guildhall.accounting.schedule import compute_profile_interval
 from guildhall.client import Client
 from guildhall.errors import ConflictError, InvalidInputError, UnavailableError
@@ -27,12 +27,8 @@ class Receipt(msgspec.Struct, frozen=True, kw_only=True):
     probes: dict[str, str]
     # Under the current policy, the member contributes in one of this many steps.
     contribution_period: int = 1
-
-
-def describe_rule(rule: Rule) -> str:
-    """Return text such as "max_skill_gain skill=pricing limit=0.0"."""
-    fields = msgspec.to_builtins(rule)
-    return " ".join([fields.pop("type"), *(f"{name}={value}" for name, value in fields.items())])
+    # The member's current one. While it is None, a token suffices to remove these rules.
+    recovery_key: str | None = None
 
 
 def create_draft(client: Client, member_id: str) -> ProfileDraft:
@@ -52,6 +48,7 @@ def get_receipt(client: Client, member_id: str, version: int | None = None) -> R
         rules=profile.rules,
         probes={skill.name: skill.probe for skill in client.list_skills() if skill.name in skill_names},
         contribution_period=get_contribution_period(client, profile.rules),
+        recovery_key=client.get_signing_context(member_id).recovery_key,
     )
 
 
@@ -84,7 +81,7 @@ def find_removed_rules(current: Profile, draft: ProfileDraft) -> list[Rule]:
     if draft.base_version != current.version and draft.rules != current.rules:
         raise ConflictError(
             f"the draft has base_version={draft.base_version}, but the profile is now version="
-            f"{current.version} with rules [{'; '.join(map(describe_rule, current.rules))}]; "
+            f"{current.version} with rules {describe_rules(current.rules)}; "
             f"merge these into the draft and set base_version = {current.version}"
         )
     return [rule for rule in current.rules if rule not in draft.rules]
@@ -99,16 +96,20 @@ def apply_draft(client: Client, draft: ProfileDraft, *, allow_removal: bool = Fa
     current = client.get_profile(draft.member_id)
     if (removed_rules := find_removed_rules(current, draft)) and not allow_removal:
         raise InvalidInputError(
-            f"the draft removes [{'; '.join(map(describe_rule, removed_rules))}]; confirm with allow_removal"
+            f"the draft removes {describe_rules(removed_rules)}; confirm with allow_removal"
         )
     version = current.version
     if draft.rules != current.rules:
         version = client.edit_profile(
-            draft.member_id, draft.base_version, draft.rules, uses_ticket=bool(removed_rules)
+            draft.member_id,
+            draft.base_version,
+            draft.rules,
+            uses_ticket=bool(removed_rules),
+            allows_signing=bool(removed_rules),
         ).version
     elif current.rules:
         # This creates no version, but it supersedes a removal of rules that timed out and is still pending.
-        client.edit_profile(draft.member_id, version - 1, draft.rules, uses_ticket=True)
+        client.edit_profile(draft.member_id, version - 1, draft.rules, uses_ticket=True, allows_signing=False)
         if (latest_version := client.get_profile(draft.member_id).version) != version:
             raise ConflictError(
                 f"another edit, possibly one that timed out, has just created version={latest_version}; "

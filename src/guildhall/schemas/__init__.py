@@ -16,6 +16,7 @@ from guildhall.accounting.manifest import (
     Sha256,
     TrainingPolicy,
 )
+from guildhall.accounting.member_keys import ProfileTerms, PublicKey, SignedProfile
 from guildhall.accounting.profiles import Rules
 from guildhall.accounting.settlement import Payment
 from guildhall.accounting.skill_totals import MemberTotals
@@ -52,8 +53,18 @@ class RequestBody(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class ProfileEdit(RequestBody, frozen=True):
+    """A member with keys needs signed_profile unless rules keeps or tightens each current rule."""
+
     base_version: Annotated[int, Meta(ge=0, lt=2**32 - 1)]
     rules: Rules
+    signed_profile: SignedProfile | UnsetType = UNSET
+
+
+class KeyRegistration(RequestBody, frozen=True):
+    """lost_recovery_key names the registered key in order to replace it, which revokes the member's nodes."""
+
+    signed_profile: SignedProfile
+    lost_recovery_key: PublicKey | None = None
 
 
 class SettlementRequest(RequestBody, frozen=True):
@@ -334,6 +345,19 @@ class ProfileReceipt(Struct, frozen=True):
     effective_step: int
 
 
+class SigningContext(Struct, frozen=True, kw_only=True):
+    """terms describes the current profile. probes has the SHA-256 of each skill that an edit may name."""
+
+    terms: ProfileTerms
+    probes: dict[str, str]
+    # The latest one; null if the member has no keys.
+    signed_profile: SignedProfile | None
+
+    @property
+    def recovery_key(self) -> str | None:
+        return self.signed_profile.certificate.recovery_key if self.signed_profile else None
+
+
 class PayoutReceipt(Struct, frozen=True):
     payout_id: str
     month: str
@@ -363,6 +387,8 @@ class MemberInfo(Struct, frozen=True, kw_only=True):
     # After a restore, the member is skipped until the operator has reviewed it and it has confirmed.
     needs_review: bool = False
     needs_confirmation: bool = False
+    # The public key. While it is null, any token of the member can relax its profile.
+    recovery_key: str | None = None
 
 
 class StepInputs(Struct, frozen=True, kw_only=True):
@@ -443,7 +469,10 @@ class ReviewRequest(RequestBody, frozen=True):
 
 
 class ProfileConfirmation(RequestBody, frozen=True):
+    """A member with keys needs signed_profile."""
+
     version: Annotated[int, Meta(ge=0, lt=2**32)]
+    signed_profile: SignedProfile | UnsetType = UNSET
 
 
 class ReconciliationRequest(RequestBody, frozen=True):

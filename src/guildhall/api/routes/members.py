@@ -136,4 +136,6 @@ def _sign_request(
 
 
 def _describe_member(member: Member) -> schemas.MemberInfo:
-    return msgspec.convert(member, schemas.MemberInfo, from_attributes=True)
+    info = msgspec.convert(member, schemas.MemberInfo, from_attributes=True)
+    signed = member.signed_profile
+    return msgspec.structs.replace(info, recovery_key=signed.certificate.recovery_key if signed else None)

@@ -1,12 +1,13 @@
-"""Value profiles."""
+"""Value profiles, and the keys that sign them."""
 
 from guildhall import schemas
-from guildhall.accounting.events import ProfileEdited
+from guildhall.accounting.control import ControlState
+from guildhall.accounting.events import MemberKeysChanged, ProfileEdited
 from guildhall.accounting.profiles import Profile
 from guildhall.api.access import PROFILE_READERS
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup, UrlNumber
-from guildhall.errors import ConflictError
+from guildhall.errors import ConflictError, PermissionDeniedError
 
 group = OperationGroup("profiles")
 
@@ -26,13 +27,15 @@ async def edit_profile(
     """Create version base_version + 1.
 
     An identical retry returns the same response, even after later edits. Other rules for an old
-    base_version get 409.
+    base_version get 409. A relaxation without the signature of a member that has keys gets 403.
     """
     if receipt := await _find_receipt(context, member_id, body):
         return receipt
     version = body.base_version + 1
     try:
-        event = await context.append_change(ProfileEdited(member_id, version, body.rules))
+        event = await context.append_change(
+            ProfileEdited(member_id, version, body.rules, body.signed_profile)
+        )
     except ConflictError:
         # The conflicting edit can be a concurrent duplicate of this request.
         await context.refresh_view()
@@ -40,6 +43,46 @@ async def edit_profile(
             return receipt
         raise
     return schemas.ProfileReceipt(version, event.effective_step)
+
+
+@group.add_operation("GET", "/v1/members/{member_id}/signing-context", (*PROFILE_READERS, "enrollment"))
+async def get_signing_context(context: RequestContext, member_id: str) -> schemas.SigningContext:
+    """Return the member's latest signed profile, and the values that its next statement must contain."""
+    control = context.view.control
+    member = control.get_member(member_id)
+    return schemas.SigningContext(
+        terms=control.get_profile_terms(member),
+        probes={
+            name: skill.probe for name, skill in control.skills.items() if skill.owner_id in (None, member_id)
+        },
+        signed_profile=member.signed_profile,
+    )
+
+
+@group.add_operation("PUT", "/v1/members/{member_id}/keys", ("member", "enrollment"))
+async def register_keys(
+    context: RequestContext, member_id: str, body: schemas.KeyRegistration
+) -> schemas.SigningContext:
+    """Register a member's first keys, a new signing key, or replacements for lost keys. Idempotent."""
+    if body.lost_recovery_key and context.caller.role != "member":
+        raise PermissionDeniedError("lost_recovery_key needs a member token")
+
+    expected_keys = body.signed_profile.certificate.recovery_key, body.lost_recovery_key
+
+    def require_expected_key(control: ControlState) -> None:
+        signed = control.get_member(member_id).signed_profile
+        if signed and signed.certificate.recovery_key not in expected_keys:
+            raise ConflictError(
+                f"member_id={member_id!r} already has recovery_key={signed.certificate.recovery_key}"
+            )
+
+    try:
+        await context.append_change(MemberKeysChanged(member_id, body.signed_profile), require_expected_key)
+    except ConflictError:
+        if (await context.refresh_view()).control.get_member(member_id).signed_profile != body.signed_profile:
+            raise
+    await context.refresh_view()
+    return await get_signing_context(context, member_id)
 
 
 async def _find_receipt(

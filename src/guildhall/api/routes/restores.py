@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 
+from msgspec import UNSET
+
 from guildhall import schemas
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.epochs import get_generation
@@ -87,8 +89,21 @@ async def confirm_profile(
         raise ConflictError(f"the ledger was restored since epoch={epoch}; check and confirm again")
     require_same_model(context.view.control)
     member = context.view.control.get_enrolled_member(member_id)
-    if member.needs_confirmation or member.profile.version != body.version:
-        await context.append_change(ProfileConfirmed(member_id, body.version), require_same_model)
+    # A new signature is stored even if the ledger needs none, because a node may wait for it.
+    is_newly_signed = body.signed_profile not in (UNSET, member.signed_profile)
+    if member.needs_confirmation or member.profile.version != body.version or is_newly_signed:
+        change = ProfileConfirmed(member_id, body.version, body.signed_profile)
+        try:
+            await context.append_change(change, require_same_model)
+        except ConflictError:
+            # The conflicting signature can be that of a concurrent duplicate of this request.
+            member = (await context.refresh_view()).control.get_member(member_id)
+            if (
+                member.signed_profile != body.signed_profile
+                or member.needs_confirmation
+                or not is_newly_signed
+            ):
+                raise
         await context.refresh_view()
     return await context.services.reader.get_profile(context.view, member_id, body.version)
 
