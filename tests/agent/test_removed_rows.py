@@ -1,5 +1,6 @@
 """An agent process uses no row that its member has removed from its files or from its configuration."""
 
+import asyncio
 import fcntl
 import itertools
 import random
@@ -8,7 +9,9 @@ import time
 import pytest
 from msgspec.structs import replace
 
+from guildhall.agent.datasets import serve_datasets
 from guildhall.config import FileSource
+from guildhall.data.index import writer
 from guildhall.data.sources import open_dataset
 from guildhall.member.node_data import find_recorded_dataset, index_current_files, open_catalog
 from tests.data.test_file_dataset import append_bytes, write_examples
@@ -51,6 +54,27 @@ def test_outdated_index_is_not_served_while_the_indexer_cannot_write(tmp_path, n
             fcntl.flock(lock, fcntl.LOCK_UN)
             worker.wait_for_labels({0})
     assert 1 not in worker.get_labels(start_time=0)
+
+
+@pytest.mark.parametrize("cause", ["reader", "dialect"])
+def test_index_of_another_reader_or_dialect_is_not_served(tmp_path, monkeypatch, node, worker, cause):
+    path = write_examples(tmp_path / "rows.csv", create_examples(0))
+    node.save_config([path])
+    with monkeypatch.context() as patch:
+        patch.setattr(writer, "READER_VERSION", 3 if cause == "reader" else writer.READER_VERSION)
+        source = replace(node.config.data, dialect="spark" if cause == "dialect" else "auto")
+        open_dataset(source, SPEC, node.config.data_directory)
+    catalog = open_catalog(node.config)
+    served_datasets = []
+
+    async def serve_dataset(dataset):
+        served_datasets.append(dataset.generation)
+        raise StopAsyncIteration
+
+    with pytest.raises(ExceptionGroup):
+        asyncio.run(serve_datasets(node.config, serve_dataset))
+    assert len(served_datasets) == 1
+    assert served_datasets != [catalog.generation]
 
 
 def test_new_size_is_not_reported_after_consent_is_withdrawn(tmp_path, node, worker):

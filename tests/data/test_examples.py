@@ -62,9 +62,10 @@ INVALID_FILES = {
     "empty.jsonl": ("\n", "has no examples"),
     "shifted.csv": (CSV + "1,stars,secret\n", "line 5: label of task='stars' is unknown"),
     "empty_text.csv": (CSV + " ,stars,1\n", "line 5: text is empty"),
-    "short_row.csv": (CSV + "secret,stars\n", "line 5: has 2 fields, but the header has 3"),
-    "unquoted.csv": ("label,task,text,\n1,stars,secret, secret\n", "line 2: has 4 fields"),
-    "unbalanced.csv": (CSV + '"secret,stars,1\nsecret,stars,1\n', "line 5: has unbalanced double quotes"),
+    "short_row.csv": (CSV + "secret,stars\n", "line 5: has fewer fields than the 3 of the header"),
+    "unquoted.csv": ("label,task,text,\n1,stars,secret, secret\n", "line 2: has more fields than the 3"),
+    "unbalanced.csv": (CSV + '"secret,stars,1\nsecret,stars,1\n', "from line 5 on: a double quote is never"),
+    "stray_quote.csv": ('text,task,label\n"secret" word,stars,1\n', "line 2: has unbalanced double quotes"),
     "no_header.csv": ("secret,stars,1\n", "none of the first 20 lines is a header"),
     "duplicate_column.csv": ("text,Text,label\n", "line 1: has more than one 'text' column"),
     "text.parquet": ("secret" * 5, "is not a valid Parquet file"),
@@ -153,13 +154,13 @@ def test_literal_quotes_are_kept_in_tsv_and_refused_where_they_join_csv_rows(tmp
     (tmp_path / "rows.tsv").write_text(content.replace(",", "\t"))
 
     assert read_examples(tmp_path / "rows.tsv", TEXT_SPEC) == [Example(text, "stars", "1") for text in texts]
-    with pytest.raises(InvalidInputError, match="line 2: a double quote joins 3 lines"):
+    with pytest.raises(InvalidInputError, match=r"line 2: has quotes or backslashes .* --dialect"):
         read_examples(tmp_path / "rows.csv", TEXT_SPEC)
 
 
 def test_file_that_ends_within_an_ignored_cell_is_refused(tmp_path):
     (tmp_path / "rows.tsv").write_text('text\tnote\nfirst\tnone\nsecond\t"private\nsecret text\tmore\n')
-    with pytest.raises(InvalidInputError, match=r"line 3: .* may belong to an ignored column"):
+    with pytest.raises(InvalidInputError, match="from line 3 on: a double quote is never closed"):
         read_examples(tmp_path / "rows.tsv", MASKED_SPEC)
 
 

@@ -14,7 +14,7 @@ from msgspec.structs import asdict, astuple, replace
 
 from guildhall.accounting.quotas import DIGEST_SEPARATOR, count_distinct_samples
 from guildhall.config import FileSource
-from guildhall.data import formats
+from guildhall.data import delimited, formats
 from guildhall.data.batch import encode_batch
 from guildhall.data.examples import Document, Example, ExampleParser, encode_examples, stream_documents
 from guildhall.data.file_dataset import FileDataset
@@ -39,6 +39,7 @@ FIRST_INDEX = np.array([0])
 @pytest.fixture(autouse=True)
 def use_small_chunks(monkeypatch):
     monkeypatch.setattr(formats, "CHUNK_BYTES", 5000)
+    monkeypatch.setattr(delimited, "LOOKAHEAD_BYTES", 500)
     monkeypatch.setattr(file_scan, "NEW_FILE_IDLE_SECONDS", 0)
 
 
@@ -72,8 +73,8 @@ def append_bytes(path, data):
         stream.write(data)
 
 
-def open_files(*paths, spec=TEXT_SPEC):
-    return open_dataset(FileSource(paths=paths), spec, paths[0].parent / "cache")
+def open_files(*paths, spec=TEXT_SPEC, dialect="auto"):
+    return open_dataset(FileSource(paths=paths, dialect=dialect), spec, paths[0].parent / "cache")
 
 
 def open_catalog(*paths):
@@ -113,23 +114,27 @@ def test_passages_of_a_very_long_row_are_read_from_a_copy(tmp_path, monkeypatch)
 
 
 @pytest.mark.parametrize("delimiter", ",\t")
-@pytest.mark.parametrize("seed", range(3))
-def test_blocks_of_malformed_csv_are_read_like_the_whole_file(tmp_path, monkeypatch, delimiter, seed):
-    generator = random.Random(seed)
+@pytest.mark.parametrize("dialect", ["auto", "rfc4180", "spark", "mysql", "plain"])
+def test_blocks_of_malformed_csv_are_read_like_the_whole_file(tmp_path, monkeypatch, delimiter, dialect):
+    generator = random.Random(0)
     pieces = ['"', '""', "\n", "\r\n", "\r", ",", '\\"', *["word "] * 12]
     texts = ["".join(generator.choices(pieces, k=2)) for _ in range(2000)]
     rows = [f"{texts.pop()}{index}{texts.pop()},stars,1\n{index},stars,2\n" for index in range(1000)]
     path = tmp_path / "rows.csv"
     path.write_bytes("".join(["text,task,label\n", *rows]).replace(",", delimiter).encode())
-    monkeypatch.setattr(formats, "CHUNK_BYTES", 1 << 20)
-    documents = [each for each in stream_documents(path, TEXT_SPEC) if isinstance(each, Document)]
+    monkeypatch.setattr(delimited, "LOOKAHEAD_BYTES", 1000)
+    # The evidence for a dialect grows with each chunk, so only a named one is independent of their size.
+    monkeypatch.setattr(formats, "CHUNK_BYTES", 200 if dialect in ("auto", "mysql") else 1 << 20)
+    documents = [each for each in stream_documents(path, TEXT_SPEC, dialect) if isinstance(each, Document)]
     monkeypatch.setattr(formats, "CHUNK_BYTES", 200)
     monkeypatch.setattr(blocks, "BLOCK_BYTES", 1)
     _, first_indexes = np.unique(blocks.hash_passages(documents), return_index=True)
     distinct = [documents[index] for index in sorted(first_indexes)]
 
+    assert len(distinct) > 1000
     assert_samples(
-        open_files(path), [Example(each.text, "stars", str(each.label_index + 1)) for each in distinct]
+        open_files(path, dialect=dialect),
+        [Example(each.text, "stars", str(each.label_index + 1)) for each in distinct],
     )
 
 
@@ -202,6 +207,45 @@ def test_existing_directory_above_a_pattern_is_literal(tmp_path):
     assert_samples(open_files(tmp_path / "why?" / "*.jsonl"), EXAMPLES[:1])
 
 
+@pytest.mark.parametrize(
+    ("listed", "removed", "other"),
+    [
+        ("customers [1-3]/*.jsonl", "customers [1-3]/a.jsonl", "customers 1/a.jsonl"),
+        ("why?/a.jsonl", "why?/a.jsonl", "whys/a.jsonl"),
+        ("data/why?.jsonl", "data/why?.jsonl", "data/whys.jsonl"),
+        ("a*", "a*/a.jsonl", "ab/a.jsonl"),
+    ],
+)
+@pytest.mark.parametrize("deleted_state", ["literal-paths", "index-*"])
+def test_removed_name_does_not_become_a_pattern(tmp_path, listed, removed, other, deleted_state):
+    paths = write_examples(tmp_path / "first.jsonl", EXAMPLES[:1]), tmp_path / listed
+    removed_path = write_examples(tmp_path / removed, EXAMPLES[1:2])
+    write_examples(tmp_path / other, EXAMPLES[2:3])
+    assert_samples(open_files(*paths), EXAMPLES[:2])
+    # An index of an earlier release has no literal-paths beside it.
+    shutil.rmtree(next((tmp_path / "cache").glob(deleted_state)))
+    removed_path.unlink()
+    if not any(removed_path.parent.iterdir()):
+        removed_path.parent.rmdir()
+    for _ in range(2):
+        assert_samples(open_files(*paths), EXAMPLES[:1])
+    [problem] = list_problems(open_catalog(*paths))
+    assert "no longer exists, and is no pattern" in problem
+
+
+@pytest.mark.parametrize("pattern", ["", "**/*.jsonl", "*/*.jsonl"])
+@pytest.mark.parametrize(
+    "name", ["#recycle", "@Recycle", "$RECYCLE.BIN", "#snapshot", "~snapshot", "@GMT-2026.01.05-10.00.00"]
+)
+def test_file_that_a_file_server_moves_to_its_trash_is_removed(tmp_path, name, pattern):
+    paths = write_examples(tmp_path / "first.jsonl", EXAMPLES[:1]), tmp_path / "share" / pattern
+    withdrawn = write_examples(tmp_path / "share/rows/withdrawn.jsonl", EXAMPLES[1:2])
+    assert_samples(open_files(*paths), EXAMPLES[:2])
+    withdrawn.parent.rename(tmp_path / "share" / name)
+    assert_samples(open_files(*paths), EXAMPLES[:1])
+    assert_samples(open_files(*paths, tmp_path / "share" / name), EXAMPLES[:2])
+
+
 def test_square_brackets_are_a_pattern_only_in_a_name_with_a_wildcard(tmp_path):
     write_examples(tmp_path / "[a]" / "1.jsonl", EXAMPLES[:1])
     write_examples(tmp_path / "[a]" / "2.jsonl", EXAMPLES[1:2])
@@ -222,9 +266,9 @@ def test_append_indexes_only_new_rows_and_keeps_the_earlier_dataset(tmp_path, mo
     assert_samples(earlier, EXAMPLES[:390])
     contents = []
 
-    def record_chunk(spec, layout, chunk):
+    def record_chunk(spec, chunk):
         contents.append(chunk.content)
-        return blocks.index_chunk(spec, layout, chunk)
+        return blocks.index_chunk(spec, chunk)
 
     monkeypatch.setattr(file_scan, "index_chunk", record_chunk)
     assert_samples(open_files(path, second), EXAMPLES)
@@ -263,7 +307,7 @@ def test_rewrite_after_the_check_for_changes_leaves_no_outdated_row(
     assert_samples(open_files(path), EXAMPLES[100:])
 
 
-def test_index_of_reader_version_1_keeps_its_samples_and_gains_refused_files(path, monkeypatch):
+def test_index_of_reader_version_1_is_archived_and_rebuilt(path, monkeypatch):
     respelled = [replace(example, label=f"{example.label}.00") for example in EXAMPLES]
     write_examples(path, [*EXAMPLES[:5], respelled[5], *EXAMPLES[6:10]])
     refused = write_examples(path.with_name("refused.csv"), respelled[20:])
@@ -273,8 +317,11 @@ def test_index_of_reader_version_1_keeps_its_samples_and_gains_refused_files(pat
             patch.setattr(module, "READER_VERSION", 1)
         earlier = open_files(path, refused)
     append_bytes(path, encode_lines(respelled[10:20]))
-    assert_samples(open_files(path, refused), EXAMPLES[:5] + EXAMPLES[6:])
-    assert FileDataset(open_catalog(path), 9).digest == earlier.digest
+    assert_samples(open_files(path, refused), EXAMPLES)
+    [archive] = path.parent.glob("cache/*-before-*")
+    dataset = FileDataset(Catalog((path,), TEXT_SPEC, archive.parent, name=archive.name), 9)
+    assert dataset.digest == earlier.digest
+    assert_samples(dataset, EXAMPLES[:5] + EXAMPLES[6:10])
 
 
 def count_member_samples(*datasets):

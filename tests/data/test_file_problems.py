@@ -68,10 +68,10 @@ def test_parquet_label_without_a_python_value_affects_only_its_file(directory, c
 
 @pytest.mark.parametrize("function", [blocks.index_chunk, formats.read_chunks])
 def test_unexpected_error_is_a_problem_of_its_file(directory, monkeypatch, function):
-    def fail_on_csv(source, layout, *arguments):
-        if layout.format == "delimited":
+    def fail_on_csv(source, chunk_or_layout, *arguments):
+        if getattr(chunk_or_layout, "layout", chunk_or_layout).format == "delimited":
             raise RuntimeError("secret")
-        return function(source, layout, *arguments)
+        return function(source, chunk_or_layout, *arguments)
 
     monkeypatch.setattr(file_scan, function.__name__, fail_on_csv)
     path = write_examples(directory / "other.csv", EXAMPLES[:1])
@@ -87,15 +87,35 @@ def test_files_are_indexed_without_shared_memory(directory, monkeypatch):
     assert catalog.sample_count == 399
 
 
-def test_appended_leading_quote_does_not_hide_later_rows(tmp_path):
+def test_appended_leading_quote_does_not_hide_later_rows_of_a_plain_file(tmp_path):
     path = tmp_path / "rows.tsv"
     path.write_bytes(b"task\tlabel\ttext\nstars\t1\treview 0\n")
-    open_files(path)
+    open_files(path, dialect="plain")
     append_bytes(path, b'stars\t1\t"quoted\nstars\t2\treview 1\nstars\t3\trev')
     expected = [EXAMPLES[0], Example('"quoted', "stars", "1"), *EXAMPLES[1:3]]
-    assert_samples(open_files(path), expected[:3])
+    assert_samples(open_files(path, dialect="plain"), expected[:3])
     append_bytes(path, b"iew 2\n")
-    assert_samples(open_files(path), expected)
+    assert_samples(open_files(path, dialect="plain"), expected)
+
+
+@pytest.mark.parametrize(
+    ("name", "cause"),
+    [
+        ("a.csv.xz", "xz"),
+        ("a.jsonl.zip", "ZIP"),
+        ("a.json.snappy", "Snappy"),
+        ("a.parquet.gz", "within gzip"),
+    ],
+)
+def test_unreadable_compression_is_named_unless_the_file_was_extracted(directory, name, cause):
+    (directory / name).write_bytes(b"compressed")
+    assert_samples(open_files(directory), EXAMPLES[1:])
+    [problem] = list_problems(open_catalog(directory))
+    assert f"{name}: refused" in problem
+    assert f"{cause}, which cannot be read" in problem
+    write_examples((directory / name).with_suffix(""), EXAMPLES[:1])
+    open_files(directory)
+    assert list_problems(open_catalog(directory)) == []
 
 
 @pytest.mark.parametrize("name", ["rows.csv", "rows.jsonl"])
@@ -170,10 +190,7 @@ def test_random_cells_stay_in_their_columns(tmp_path, monkeypatch, chunk_bytes, 
     content = "".join(",".join(map(quote_cell, row)) + "\n" for row in rows)
     (path := tmp_path / "rows.csv").write_text("note,text,other\n" + content)
     texts = [each.text for each in stream_documents(path, MASKED_SPEC) if isinstance(each, Document)]
-    # The reader refuses some multi-line texts as ambiguous.
-    expected_texts = (text.strip() for _, text, _ in rows)
-    assert len(texts) > 1800
-    assert all(text in expected_texts for text in texts)
+    assert texts == [text.strip() for _, text, _ in rows if text.strip()]
 
 
 @pytest.mark.parametrize("text", ['say \\"hello\\", then\nleave', 'a 5\\"\nscreen'])
@@ -228,8 +245,8 @@ def test_task_is_kept_behind_a_link_or_a_byte_order_mark(tmp_path):
 def test_csv_that_is_filled_during_its_scan_is_not_read_as_plain_text(tmp_path, monkeypatch, name, compress):
     (path := tmp_path / name).touch()
 
-    def read_layout_and_fill_file(scanned_path):
-        layout = formats.read_layout(scanned_path)
+    def read_layout_and_fill_file(*arguments):
+        layout = formats.read_layout(*arguments)
         if not path.stat().st_size:
             path.write_bytes(compress(b"text,note\nreview,secret\n"))
         return layout

@@ -2,6 +2,7 @@
 
 import csv
 import functools
+import gzip
 import random
 from types import SimpleNamespace
 
@@ -12,6 +13,7 @@ from guildhall.data.examples import Document, ExampleParser, read_examples, stre
 from guildhall.data.index import blocks, file_scan, writer
 from guildhall.data.index.catalog import Catalog
 from guildhall.data.index.report import list_problems
+from guildhall.errors import InvalidInputError
 from guildhall.member.node_data import find_recorded_dataset
 from tests.data.test_file_dataset import append_bytes, open_files
 from tests.support.masked_tokens import MASKED_SPEC
@@ -33,6 +35,8 @@ def test_ignored_tsv_column_never_becomes_text(tmp_path, header, is_quoted):
     def create_cell(name):
         if name == "label":
             return ""
+        # A row of column names would be another header.
+        name += "s"
         if is_quoted:
             return name + "".join(generator.choices([name, "\t", "\n", '"'], k=generator.randint(0, 6)))
         return generator.choice([name] * 5 + [f'"{name}', f'{name}"', f'"{name}"'])
@@ -42,8 +46,7 @@ def test_ignored_tsv_column_never_becomes_text(tmp_path, header, is_quoted):
     if not is_quoted:
         path.write_text("".join("\t".join(row) + "\n" for row in rows))
     texts = [each.text for each in stream_documents(path, MASKED_SPEC) if isinstance(each, Document)]
-    # With this many stray quotes, most records of the plain file are ambiguous.
-    assert len(texts) > 500
+    assert len(texts) == 2000
     assert [text for text in texts if "note" in text] == []
 
 
@@ -67,12 +70,21 @@ def test_note_that_is_being_appended_is_not_indexed(tmp_path):
     assert open_files(path, spec=MASKED_SPEC).sample_count == 1
 
 
-def test_earlier_index_is_rebuilt_and_its_entries_still_verify(tmp_path, monkeypatch):
-    path = write_rows(tmp_path / "rows.tsv", [["text", "note"], ["first", "a\nb\nc\td"]])
+@pytest.mark.parametrize(
+    ("reader_version", "content"),
+    [(2, 'text\tnote\nfirst\t"a\nb\tc\nd"\n'), (3, "id\ttext\tnote\n1\tfirst\\\nb\tc\\\nd\\\te\n")],
+)
+@pytest.mark.parametrize(("name", "compress"), [("rows.tsv", bytes), ("rows.tsv.gz", gzip.compress)])
+def test_earlier_index_is_rebuilt_and_its_entries_still_verify(
+    tmp_path, monkeypatch, reader_version, content, name, compress
+):
+    (path := tmp_path / name).write_bytes(compress(content.encode()))
     with monkeypatch.context() as patch:
-        patch.setattr(blocks, "ExampleParser", functools.partial(ExampleParser, reader_version=2))
+        patch.setattr(
+            blocks, "ExampleParser", functools.partial(ExampleParser, reader_version=reader_version)
+        )
         for module in file_scan, writer:
-            patch.setattr(module, "READER_VERSION", 2)
+            patch.setattr(module, "READER_VERSION", reader_version)
         earlier = open_files(path, spec=MASKED_SPEC)
     expected = earlier.read_batch(range(3)).tokens.tolist()
     assert open_files(path, spec=MASKED_SPEC).sample_count == 1
@@ -84,14 +96,21 @@ def test_earlier_index_is_rebuilt_and_its_entries_still_verify(tmp_path, monkeyp
 
 def test_plain_tsv_keeps_a_quotation_that_spans_rows(tmp_path):
     (path := tmp_path / "rows.tsv").write_text('id\ttext\n1\t"Hello.\n2\tCome in.\n3\tSit down."\n')
-    assert [each.text for each in read_examples(path, MASKED_SPEC)] == ['"Hello.', "Come in.", 'Sit down."']
+    expected = ['"Hello.', "Come in.", 'Sit down."']
+    with pytest.raises(InvalidInputError, match=r"line 2: .*rfc4180.*plain.*--dialect"):
+        read_examples(path, MASKED_SPEC)
+    assert [each.text for each in read_examples(path, MASKED_SPEC, "plain")] == expected
+    append_bytes(path, b'4\ta 5" screen\n')
+    assert [each.text for each in read_examples(path, MASKED_SPEC)] == [*expected, 'a 5" screen']
 
 
-def test_appended_leading_quote_does_not_hide_unlabelled_rows(tmp_path):
+def test_rows_after_a_leading_quote_wait_until_the_file_proves_to_be_plain(tmp_path):
     path = write_rows(tmp_path / "rows.tsv", [["id", "text"], ["1", "first"]])
     open_files(path, spec=MASKED_SPEC)
     append_bytes(path, b'2\t"second\n3\tthird\n')
-    assert open_files(path, spec=MASKED_SPEC).sample_count == 3
+    assert open_files(path, spec=MASKED_SPEC).sample_count == 1
+    append_bytes(path, b'4\tsay "hello"\n')
+    assert open_files(path, spec=MASKED_SPEC).sample_count == 4
 
 
 def test_lines_of_an_unfinished_csv_cell_do_not_train_as_rows(tmp_path):
@@ -134,7 +153,7 @@ def test_rows_that_wait_after_a_final_backslash_name_the_quote(tmp_path):
     append_bytes(path, b'"see, C:\\"\nthird\n')
     open_files(path, spec=MASKED_SPEC)
     [problem] = list_problems(Catalog((path,), MASKED_SPEC, tmp_path / "cache"))
-    assert "may still be open" in problem
+    assert "is never closed" in problem
     append_bytes(path, b'"fourth"\n')
     assert open_files(path, spec=MASKED_SPEC).sample_count == 4
 
@@ -143,7 +162,7 @@ def test_tsv_that_ends_after_a_note_with_a_tab_supplies_no_part_of_it(tmp_path):
     (path := tmp_path / "rows.tsv").write_text('note\ttext\n\tfirst\n"secret\tsecret"')
     document, error = stream_documents(path, MASKED_SPEC)
     assert document.text == "first"
-    assert "has 1 fields" in str(error)
+    assert "has fewer fields" in str(error)
 
 
 def test_labelled_line_of_an_unfinished_note_does_not_make_its_other_lines_rows(tmp_path):
@@ -154,17 +173,39 @@ def test_labelled_line_of_an_unfinished_note_does_not_make_its_other_lines_rows(
 
 
 @pytest.mark.parametrize(
-    "content",
+    ("content", "dialect"),
     [
-        'text,note\nfirst,\nsecond,a 5" screen',
-        'id,text\n1,"unclosed\n2,second\n3,third\n',
-        'text,note\nfirst,"C:\\"\nsecond,\n',
+        ('text,note\nfirst,\nsecond,a 5" screen', "auto"),
+        ('id,text\n1,"unclosed\n2,second\n', "plain"),
+        ('text,note\nfirst,"C:\\"\nsecond,\n', "rfc4180"),
+        ('text,note\nfirst,"C:\\data\\"\nsecond,\n', "auto"),
+        ('text,note\nfirst,\nsecond,"secret\\"\n"\n', "spark"),
     ],
 )
-def test_new_file_keeps_the_rows_after_a_quote_that_hides_no_ignored_cell(tmp_path, monkeypatch, content):
+def test_new_file_keeps_the_rows_after_a_quote_that_hides_no_cell(tmp_path, monkeypatch, content, dialect):
     monkeypatch.setattr(file_scan, "NEW_FILE_IDLE_SECONDS", 0)
     (path := tmp_path / "rows.csv").write_text(content)
-    assert open_files(path, spec=MASKED_SPEC).sample_count == 2
+    assert open_files(path, spec=MASKED_SPEC, dialect=dialect).sample_count == 2
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        'text,label,task,note\nfirst,1,stars,\nsecond,1,stars,"note\nsecret,1,stars,\n',
+        'text,note\nfirst,\nsecond,"a 5\\"\nsecret\n',
+        'text,note\nfirst,\nsecond,"a 5\\"\nsecret,secret\n',
+    ],
+)
+def test_file_that_ends_within_an_ignored_cell_supplies_none_of_its_lines(tmp_path, content):
+    (path := tmp_path / "rows.csv").write_text(content)
+    assert open_files(path, spec=MASKED_SPEC).sample_count == 1
+
+
+def test_quoted_text_in_a_tsv_file_with_one_column_is_never_split(tmp_path):
+    (path := tmp_path / "rows.tsv").write_text('text\n"first line\nsecond line"\n')
+    with pytest.raises(InvalidInputError, match="--dialect"):
+        read_examples(path, MASKED_SPEC)
+    assert [each.text for each in read_examples(path, MASKED_SPEC, "rfc4180")] == ["first line\nsecond line"]
 
 
 @pytest.mark.parametrize("delimiter", ",;|")
@@ -173,8 +214,8 @@ def test_stray_quotes_do_not_join_ignored_csv_columns_into_a_text(tmp_path, deli
     (directory := tmp_path / directory_name).mkdir(parents=True)
     content = 'text,note\n"first,secret\nsecond,secret\nthird\na 12",secret\nlast,secret\n'
     (directory / "a.csv").write_text(content.replace(",", delimiter))
-    *errors, document = stream_documents(directory / "a.csv", MASKED_SPEC)
-    assert ["a double quote joins 4 lines" in str(error) for error in errors] == [True] * 4
+    error, document = stream_documents(directory / "a.csv", MASKED_SPEC)
+    assert "meaning differs between the dialects" in str(error)
     assert document.text == "last"
 
 
@@ -189,17 +230,10 @@ def test_note_that_stalls_after_a_cell_with_a_final_backslash_does_not_train(tmp
 
 def test_quotes_in_two_ignored_tsv_columns_do_not_shift_a_note_into_the_text(tmp_path):
     (path := tmp_path / "rows.tsv").write_text('date\tclerk\ttext\tnote\n"\t"\tpublic\tsecret\n')
-    (error,) = stream_documents(path, MASKED_SPEC)
-    assert "a double quote joins" in str(error)
+    assert [each.text for each in read_examples(path, MASKED_SPEC)] == ["public"]
 
 
 def test_last_line_of_a_quoted_tsv_note_is_no_row_although_the_label_follows_it(tmp_path):
     rows = [["text", "note", "label", "task"], ["a\tb\tc", "secret\nsecret\tsecret", "1", "stars"]]
     results = list(stream_documents(write_rows(tmp_path / "rows.tsv", rows), MASKED_SPEC))
-    assert results and all("a double quote joins" in str(each) for each in results)
-
-
-def test_complete_spark_note_that_ends_in_a_quote_and_a_line_break_is_indexed(tmp_path, monkeypatch):
-    monkeypatch.setattr(file_scan, "NEW_FILE_IDLE_SECONDS", 0)
-    (path := tmp_path / "rows.csv").write_text('text,note\nfirst,\nsecond,"secret\\"\n"\n')
-    assert open_files(path, spec=MASKED_SPEC).sample_count == 2
+    assert results and all("meaning differs between the dialects" in str(each) for each in results)

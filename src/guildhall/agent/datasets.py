@@ -32,7 +32,7 @@ async def serve_datasets(config: AgentConfig, serve_dataset: DatasetServer) -> N
     if not isinstance(config.data, FileSource):
         await serve_dataset(open_dataset(config.data, config.model, config.data_directory))
         return
-    catalog = claim_index(config.data.paths, config.model, config.data_directory, config.name)
+    catalog = claim_index(config.data, config.model, config.data_directory, config.name)
     detector = ChangeDetector()
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(supervise_indexer(config, config.data, catalog.directory.name))
@@ -62,7 +62,13 @@ async def _serve_current_state(
     catalog: Catalog, detector: ChangeDetector, serve_dataset: DatasetServer
 ) -> None:
     # A complete index without samples is served too, so that the ledger shows that the node has no data.
-    await _wait_for_catalog(catalog, lambda: catalog.sample_count > 0 or catalog.progress.is_complete)
+    await _wait_for_catalog(
+        catalog,
+        lambda: (
+            (catalog.sample_count > 0 or catalog.progress.is_complete)
+            and not (catalog.sample_count and catalog.is_outdated)
+        ),
+    )
     # The index may predate the configuration or an edit, and the indexer may be busy or unable to write.
     await _require_current_files(catalog, detector)
     dataset = FileDataset(catalog, catalog.sample_count)
@@ -92,7 +98,7 @@ async def _require_current_files(catalog: Catalog, detector: ChangeDetector) -> 
 
     def check_files() -> None:
         try:
-            detector.require_current_files(catalog.paths, files, segments)
+            detector.require_current_files(catalog, files, segments)
             result.set_result(None)
         except Exception as error:
             result.set_exception(error)

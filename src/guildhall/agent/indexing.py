@@ -72,7 +72,12 @@ def _run_indexer(config: AgentConfig, source: FileSource, index_name: str, paren
     os.nice(NICENESS)
     try:
         catalog = Catalog(
-            source.paths, config.model, config.data_directory, name=index_name, node_id=config.name
+            source.paths,
+            config.model,
+            config.data_directory,
+            dialect=source.dialect,
+            name=index_name,
+            node_id=config.name,
         )
         catalog.create_directory()
         with lock_directory(catalog.directory, fcntl.LOCK_SH):
@@ -90,7 +95,7 @@ def _poll_files(catalog: Catalog) -> None:
         """End a long pass over an index that the agent no longer serves."""
         report_progress(catalog)
         if catalog.sample_count and time.monotonic() >= detector.next_check_time:
-            detector.require_current_files(catalog.paths, catalog.files, catalog.segments)
+            detector.require_current_files(catalog, catalog.files, catalog.segments)
 
     indexer = Indexer(catalog, choose_process_count(), check_progress)
     schedule = GrowthSchedule()

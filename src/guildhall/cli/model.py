@@ -9,6 +9,7 @@ import typer
 
 from guildhall.cli.connection import pass_client
 from guildhall.cli.model_change import change_model
+from guildhall.cli.options import DialectOption
 from guildhall.client import Client
 from guildhall.errors import InvalidInputError
 from guildhall.models.export import ExportMetadata, write_model_export
@@ -67,8 +68,9 @@ def predict_labels(
 def evaluate_model(
     directory: ExportArgument,
     data_file: Annotated[Path, typer.Argument(help="Labelled examples: JSON Lines, CSV or Parquet.")],
+    dialect: DialectOption = "auto",
 ) -> None:
     """Print the accuracy on each task of a data file, as JSON."""
     from guildhall.models.prediction import Predictor
 
-    typer.echo(msgspec.json.encode(Predictor(directory).measure_accuracy(data_file)))
+    typer.echo(msgspec.json.encode(Predictor(directory).measure_accuracy(data_file, dialect)))

@@ -8,7 +8,7 @@ import typer
 from guildhall.cli.checks import report_checks
 from guildhall.cli.connection import MemberOption, pass_client, resolve_member_id
 from guildhall.cli.member import show_member
-from guildhall.cli.options import JsonOption, YesOption
+from guildhall.cli.options import DialectOption, JsonOption, YesOption
 from guildhall.client import Client
 from guildhall.config import AgentConfig, Disclosure, load_config
 from guildhall.data.consent import DISCLOSURE_RISKS, NO_CONSENT_REASON, SHARE_DISCLOSURE
@@ -52,6 +52,7 @@ def enroll_node(
     custodian_key: Annotated[
         str | None, typer.Option(help="The key to pin. Obtain it from the custodian, not from the operator.")
     ] = None,
+    dialect: DialectOption = "auto",
 ) -> None:
     """Create a node's key, certificate and agent configuration. Consumes an enrollment token."""
     if not all(data_files):
@@ -66,6 +67,7 @@ def enroll_node(
         replace_existing=replace_existing,
         disclosure=disclosure,
         custodian_key=custodian_key,
+        dialect=dialect,
     )
     print(f"Enrolled {node_id}. Check it with: guildhall node preflight --config {config_path}")
     if disclosure == "protected":
@@ -88,7 +90,7 @@ def check_node(config_file: ConfigOption, as_json: JsonOption = False) -> None:
 def show_data(
     config_file: ConfigOption,
     list_left_out: Annotated[
-        bool, typer.Option("--left-out", help="Read all files, and list each invalid or unlabelled row.")
+        bool, typer.Option("--left-out", help="Read all files, and list each row that is left out.")
     ] = False,
 ) -> None:
     """Show how far a node's files are indexed, and how they are used. Needs no connection."""

@@ -6,6 +6,11 @@ from typing import Annotated
 import msgspec
 import typer
 
+from guildhall.config import DialectName
+
+DialectOption = Annotated[
+    DialectName, typer.Option(help="How CSV and TSV files quote and escape, if their content is ambiguous.")
+]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 YesOption = Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")]
 

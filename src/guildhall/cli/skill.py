@@ -8,7 +8,7 @@ import typer
 from rich.table import Column, Table
 
 from guildhall.cli.connection import pass_client
-from guildhall.cli.options import JsonOption, print_json
+from guildhall.cli.options import DialectOption, JsonOption, print_json
 from guildhall.client import Client
 from guildhall.member.skills import read_probe
 from guildhall.schemas import RECOMMENDED_PROBE_SAMPLES
@@ -28,9 +28,10 @@ def register_skill(
         bool,
         typer.Option("--allow-small-probe", help=f"Accept fewer than {RECOMMENDED_PROBE_SAMPLES} examples."),
     ] = False,
+    dialect: DialectOption = "auto",
 ) -> None:
     """Register a skill. The text of the examples is sent to the service."""
-    examples, duplicate_count = read_probe(examples_file, client.get_cooperative().manifest.model)
+    examples, duplicate_count = read_probe(examples_file, client.get_cooperative().manifest.model, dialect)
     if duplicate_count:
         print(f"Omitted {duplicate_count:,} duplicate examples.")
     if len(examples) < RECOMMENDED_PROBE_SAMPLES and not allow_small_probe:

@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from guildhall.cli.connection import pass_client
-from guildhall.cli.options import YesOption
+from guildhall.cli.options import DialectOption, YesOption
 from guildhall.client import Client
 from guildhall.data.batch import decode_batch
 from guildhall.data.examples import encode_examples, read_examples
@@ -30,10 +30,11 @@ def replace_validation_set(
     ],
     is_held_out: HeldOutOption = False,
     is_confirmed: YesOption = False,
+    dialect: DialectOption = "auto",
 ) -> None:
     """Score all later steps on the examples in these files."""
     model = client.get_cooperative().manifest.model
-    examples = [example for path in files for example in read_examples(path, model)]
+    examples = [example for path in files for example in read_examples(path, model, dialect)]
     if not is_confirmed:
         action = "Report the loss of" if is_held_out else "Score"
         typer.confirm(f"{action} all later steps on these {len(examples):,} examples?", abort=True)

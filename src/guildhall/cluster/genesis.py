@@ -142,7 +142,7 @@ def _load_samples(model: ModelSpec, source: SyntheticProbe | FileSource) -> Batc
 def _read_source(model: ModelSpec, source: FileSource) -> list[Example]:
     if not source.paths:
         raise InvalidInputError("paths=[] contain no examples")
-    return [example for path in source.paths for example in read_examples(path, model)]
+    return [example for path in source.paths for example in read_examples(path, model, source.dialect)]
 
 
 def hash_batch(batch: Batch) -> str:

@@ -1,6 +1,7 @@
 """Parquet and compressed files. Import this only when needed: PyArrow uses threads and tens of megabytes."""
 
 import contextlib
+import json
 from collections.abc import Iterator
 from typing import Any, BinaryIO
 
@@ -21,11 +22,42 @@ def open_compressed_file(stream: BinaryIO, codec: str) -> Iterator[BinaryIO]:
         yield decompressed_stream
 
 
+def read_class_names(stream: BinaryIO) -> dict[str, tuple[str, ...]]:
+    """Return the names of the indexes in each column, as Hugging Face datasets and Spark ML record them."""
+    with _convert_parquet_errors():
+        schema = pyarrow.parquet.read_schema(stream)
+    columns = {schema.names[index]: name for name, index in find_columns(tuple(schema.names))}
+    metadata = schema.metadata or {}
+    try:
+        features = json.loads(metadata.get(b"huggingface", "{}")).get("info", {}).get("features") or {}
+        names = {column: _find_feature_names(features[column]) for column in columns if column in features}
+        spark_schema = json.loads(metadata.get(b"org.apache.spark.sql.parquet.row.metadata", "{}"))
+        for field in spark_schema.get("fields", ()):
+            if field["name"] in columns and (
+                values := field.get("metadata", {}).get("ml_attr", {}).get("vals")
+            ):
+                names[field["name"]] = values
+        return {columns[column]: tuple(map(str, values)) for column, values in names.items() if values}
+    except (ValueError, AttributeError, LookupError, TypeError, RecursionError):
+        raise InvalidInputError(
+            "has malformed metadata of Hugging Face datasets or Spark, which may name its labels"
+        ) from None
+
+
+def _find_feature_names(feature: Any) -> Any:
+    """Return the names of a ClassLabel, or of a list of them."""
+    if isinstance(feature, list):
+        return _find_feature_names(feature[0])
+    if feature.get("_type") == "ClassLabel":
+        return feature.get("names")
+    return _find_feature_names(feature["feature"]) if "feature" in feature else None
+
+
 def read_parquet_rows(stream: BinaryIO, start_row: int, chunk_bytes: int) -> Iterator[list[Values]]:
     """Yield the rows from start_row on, in lists of about chunk_bytes."""
     rows: list[Values] = []
     byte_count = 0
-    try:
+    with _convert_parquet_errors():
         for batch in _read_batches(stream):
             remainder = batch.slice(min(start_row, len(batch)))
             start_row = max(0, start_row - len(batch))
@@ -35,6 +67,14 @@ def read_parquet_rows(stream: BinaryIO, start_row: int, chunk_bytes: int) -> Ite
                 yield rows
                 rows = []
                 byte_count = 0
+    if rows:
+        yield rows
+
+
+@contextlib.contextmanager
+def _convert_parquet_errors() -> Iterator[None]:
+    try:
+        yield
     except MemoryError:
         # ArrowMemoryError is also an ArrowException, but the file may be valid.
         raise
@@ -45,8 +85,6 @@ def read_parquet_rows(stream: BinaryIO, start_row: int, chunk_bytes: int) -> Ite
         raise InvalidInputError(
             "has a date, time or duration as a text, task or label; expected strings"
         ) from None
-    if rows:
-        yield rows
 
 
 def _widen_floats(batch: Any) -> Any:

@@ -1,315 +1,308 @@
-"""CSV and TSV. A regular expression finds the records, so that a malformed one does not affect the next."""
+"""CSV and TSV. A file has one dialect, and a row is used only if all dialects that it may have agree on it.
 
-import csv
-import functools
-import itertools
+A dialect's penalty counts the records of the file that its writers would not have produced. That of a
+well-formed file's own dialect stays 0 for every prefix. The dialects with the lowest penalty are active.
+"""
+
+import bisect
 import re
-import sys
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 
-from guildhall.data.rows import (
-    NUL_RUN,
-    NUL_RUN_PROBLEM,
-    Row,
-    RowPredicate,
-    Values,
-    decode_line,
-    find_columns,
-    normalize_column_name,
-    replace_invalid_bytes,
-)
+from msgspec.structs import replace
+
+from guildhall.data.dialects import DIALECTS, WELL_FORMED_KINDS, Dialect, Record, match_records, parse_cells
+from guildhall.data.headers import Header, find_later_headers, normalize_names
+from guildhall.data.rows import NUL_RUN, NUL_RUN_PROBLEM, Row, Values, count_line_breaks, find_columns
 from guildhall.errors import InvalidInputError
-from guildhall.formats.indexes import READER_VERSION
+from guildhall.formats.indexes import FileLayout
 
-# Titles and notes may precede the header.
-MAX_HEADER_LINE_NUMBER = 20
-_QUOTING_ADVICE = "put double quotes around each text that contains one, and write that one twice"
-# Quotes within a quoted field are doubled (RFC 4180), or as in Spark's exports preceded by a backslash.
-_STANDARD_CONTENT = r'(?>[^"]*(?:""[^"]*)*)'
-_SPARK_CONTENT = r'(?>[^"\\]*(?:\\[\s\S][^"\\]*)*)'
+# A chunk ends this far before the end of what was read, because later lines can put a record in doubt.
+LOOKAHEAD_BYTES = 1 << 16
+DIALECT_ADVICE = "set `dialect` beside `paths`, or pass --dialect"
 
+_PENALTIES = {"irregular": 1, "unclosed": 1, "short": 1, "long": 16, "single": 16, "malformed": 16}
+# A dialect whose penalty exceeds the lowest by more than this is no longer evaluated.
+_MAX_PENALTY_EXCESS = 256
+_QUOTE_OR_BACKSLASH = re.compile(rb'["\\]')
+_QUOTING_ADVICE = "put double quotes around a cell that has a delimiter, line break or quote"
 
-def find_header(data: bytes, delimiters: str) -> tuple[int, str, tuple[str, ...]]:
-    """Return the end offset, delimiter and cells of the header in data, the start of a file."""
-    lines = data.splitlines(keepends=True)[:MAX_HEADER_LINE_NUMBER]
-    for required_names in {"text", "label"}, {"text"}:
-        offset = 0
-        for line_number, line in enumerate(lines, 1):
-            for delimiter in delimiters:
-                record = next(_compile_record_pattern(delimiter).finditer(data, offset))
-                cells = tuple(_split_quoted_cells(decode_line(record[0]), delimiter) or ())
-                if required_names <= set(map(normalize_column_name, cells)):
-                    try:
-                        find_columns(cells)
-                    except InvalidInputError as error:
-                        raise InvalidInputError(f"line {line_number}: {error}") from None
-                    return record.end(), delimiter, tuple(map(replace_invalid_bytes, cells))
-            offset += len(line)
-    raise InvalidInputError(
-        f"none of the first {MAX_HEADER_LINE_NUMBER} lines is a header with the column 'text'"
-    )
+# The start and end offsets of a record, its line index, and what Row has. None for a line without a row.
+_ParsedRecord = tuple[int, int, int, Values | str | None]
 
 
-def find_last_record_end(data: bytes, delimiter: str) -> int:
-    """Return the end of the last record that more data cannot change. data ends with a line break."""
-    if b'"' not in data:
-        return len(data)
-    # The added byte is the last record, or the end of one whose quote is still open.
-    *_, open_records = _iterate_record_groups(
-        data + b" ", delimiter, READER_VERSION, is_quote_open_at_end=True
-    )
-    return len(data) + 1 - sum(map(len, open_records))
+def apply_header(layout: FileLayout, header: Header, setting: str) -> FileLayout:
+    """Return layout with the columns of header, and with the dialects that header and setting allow."""
+    names = [*DIALECTS] if setting == "auto" else [setting]
+    if setting == "mysql" and (header.is_quoted or header.delimiter != "\t"):
+        names.insert(0, "mysql-enclosed")
+    is_one_csv_column = header.delimiter != "\t" and len(normalize_names(header.names)) == 1
+    if header.is_quoted or is_one_csv_column:
+        names = [name for name in names if DIALECTS[name].has_quoting] or names
+    # With commas or semicolons, \n is text unless something else shows that it is an escape.
+    unlikely_names = ("mysql", "postgresql") if setting == "auto" and header.delimiter in ",;" else ()
+    penalties = tuple((name, int(name in unlikely_names)) for name in names)
+    return replace(layout, delimiter=header.delimiter, header=header.names, dialect_penalties=penalties)
 
 
-class DelimitedParser:
-    def __init__(
-        self, delimiter: str, header: tuple[str, ...], is_example: RowPredicate, reader_version: int
-    ) -> None:
-        self._reader_version = reader_version
-        self._delimiter = delimiter
-        self._header = list(header)
-        self._is_example = is_example
-        self._columns = find_columns(header, reader_version)
-        self._column_count = max(index for index, name in enumerate(header) if name.strip()) + 1
+def find_chunk_end(data: bytes, layout: FileLayout, setting: str, is_last: bool) -> tuple[int, FileLayout]:
+    """Return the end of the first chunk of data and its layout. The end is 0 if that takes more data.
 
-    def parse_rows(self, data: bytes) -> Iterator[Row]:
-        line_index = end = 0
-        for records in _iterate_record_groups(data, self._delimiter, self._reader_version):
-            end += sum(map(len, records))
-            for record in records:
-                lines = record.splitlines()
-                is_damaged = self._reader_version >= 3 and NUL_RUN in record
-                rows = [NUL_RUN_PROBLEM] if is_damaged else self._split_record(lines)
-                for index, cells in enumerate(rows, line_index):
-                    if isinstance(cells, str):
-                        yield end, index, cells
-                    elif not self._is_header(cells) and any(map(str.strip, cells)):
-                        yield end, index, self._check_cells(cells) or self._select_values(cells)
-                line_index += len(lines)
-
-    def joins_examples(self, lines: Iterable[bytes], requires_label: bool = True) -> bool:
-        """Return whether more than one of the lines of a record is an example by itself.
-
-        With a masked-token task, almost any line is an example, so only a valid label is evidence of a row.
-        """
-        rows = (decode_line(line).split(self._delimiter) for line in lines)
-        complete_rows = (self._select_values(row) for row in rows if len(row) >= self._column_count)
-        candidates = (row for row in complete_rows if not requires_label or _has_label(row))
-        return len(list(itertools.islice(filter(self._is_example, candidates), 2))) > 1
-
-    def has_literal_quote(self, lines: list[bytes]) -> bool:
-        """Return whether the lines of a record with an unclosed quote are separate rows."""
-        # Only its label shows that a line is a row and not part of an ignored cell.
-        if self.joins_examples(lines) and not (
-            self.may_hide_ignored_cell(b"\n".join(lines)) and any(map(self._is_unlabelled_example, lines))
-        ):
-            return True
-        if self._delimiter != "\t" or not self.joins_examples(lines, requires_label=False):
-            return False
-        # Without labels, the evidence is a quote in the text column and the header's number of tabs per line.
-        text_index = dict(self._columns)["text"]
-        return all(line.count(b"\t") == len(self._header) - 1 for line in lines if line) and (
-            lines[0].split(b"\t")[text_index].count(b'"') == sum(line.count(b'"') for line in lines)
-        )
-
-    def may_hide_ignored_cell(self, data: bytes) -> bool:
-        """Return whether the unterminated data ends within a quoted cell that can expose an ignored one.
-
-        If its lines were indexed as rows, they or the rest of the record could put that cell into a text.
-        """
-        # Complete records precede the open cell if one of their cells ends in a backslash.
-        patterns = _compile_strict_patterns(self._delimiter)
-        start = max(sum(map(len, _match_records(pattern, data, 0))) for pattern in patterns)
-        lines = data[start:].splitlines()
-        if not lines or find_last_record_end(b"".join(line + b"\n" for line in lines), self._delimiter):
-            return False
-        cells = _split_quoted_cells(decode_line(b"\n".join(lines)) + ' "', self._delimiter)
-        used_indexes = {index for _, index in self._columns}
-        ignored_cells = (cell for index, cell in enumerate(cells or ()) if index not in used_indexes)
-        return any(
-            self._delimiter in cell or "\n" in cell for cell in ignored_cells
-        ) or not used_indexes.issuperset(range(len(cells) - 1 if cells else 0, self._column_count))
-
-    def _is_header(self, cells: list[str]) -> bool:
-        return len(cells) == len(self._header) and all(
-            replace_invalid_bytes(cell) == name for cell, name in zip(cells, self._header, strict=True)
-        )
-
-    def _split_record(self, lines: list[bytes]) -> Sequence[list[str] | str]:
-        """Return the cells of each row in record, or the reason why each cannot be parsed."""
-        cells = _split_quoted_cells(decode_line(b"\n".join(lines)), self._delimiter, self._reader_version)
-        if cells is not None and len(lines) <= 1:
-            if len(cells) >= self._column_count:
-                return [cells]
-            if self._has_ignored_tab(cells):
-                cause = f"a double quote joins fields that may be separate; {_QUOTING_ADVICE}"
-                return [self._check_cells(cells) or cause]
-        literal_rows = [decode_line(line).split(self._delimiter) for line in lines]
-        is_ambiguous = joins_examples = self.joins_examples(lines, requires_label=self._reader_version >= 3)
-        if self._delimiter == "\t":
-            # Plain TSV has no quoting. Unlike commas, tabs in the right number are not part of a text.
-            is_plain = joins_examples or all(len(row) >= self._column_count for row in literal_rows)
-            is_ambiguous = cells is not None and self._may_disclose_column(lines, cells, is_plain)
-            if not is_ambiguous:
-                return literal_rows if cells is None or is_plain else [cells]
-        elif cells is not None and not is_ambiguous:
-            is_ambiguous = self._has_columns_in_text(lines, cells)
-        if is_ambiguous:
-            cause = f"a double quote joins {len(lines)} lines that may be separate rows; {_QUOTING_ADVICE}"
-            return [cause] * len(lines)
-        return [f"has unbalanced double quotes; {_QUOTING_ADVICE}"] if cells is None else [cells]
-
-    def _has_ignored_tab(self, cells: list[str]) -> bool:
-        """Return whether reading a short TSV line as plain would split an ignored cell."""
-        used_indexes = {index for _, index in self._columns}
-        return (
-            self._reader_version >= 3
-            and self._delimiter == "\t"
-            and any("\t" in cell for index, cell in enumerate(cells) if index not in used_indexes)
-        )
-
-    def _has_columns_in_text(self, lines: list[bytes], cells: list[str]) -> bool:
-        """Return whether a CSV text may consist of unquoted rows, including their ignored columns."""
-        text_index = dict(self._columns)["text"]
-        if len(self._columns) == self._column_count or text_index >= len(cells):
-            return False
-        # In prose, a space or the end of the line follows a comma or semicolon.
-        pattern = r"\|" if self._delimiter == "|" else rf"{self._delimiter}\S"
-        text_lines = list(filter(None, cells[text_index].split("\n")))
-        row_count = sum(bool(re.search(pattern, line)) for line in text_lines)
-        return 0 < len(text_lines) - 1 <= 2 * row_count and self.joins_examples(lines, requires_label=False)
-
-    def _may_disclose_column(self, lines: list[bytes], cells: list[str], is_plain: bool) -> bool:
-        """Return whether is_plain is a guess that, if wrong, turns an ignored column into text."""
-        if self._reader_version < 3 or len(lines) <= 1 or len(self._columns) == self._column_count:
-            return False
-        used_indexes = {index for _, index in self._columns}
-        split_indexes = {index for index, cell in enumerate(cells) if "\t" in cell or "\n" in cell}
-        if not is_plain:
-            has_tab = any("\t" in cells[index] for index in split_indexes & used_indexes)
-            return has_tab and self.joins_examples(lines, requires_label=False)
-        is_aligned = all(line.count(b"\t") == len(cells) - 1 for line in lines if line)
-        if is_aligned and split_indexes <= used_indexes:
-            return False
-        # Otherwise, only valid labels show that the lines are rows and not part of an ignored cell.
-        return not self.joins_examples(lines) or any(self._is_unlabelled_example(line) for line in lines)
-
-    def _is_unlabelled_example(self, line: bytes) -> bool:
-        cells = decode_line(line).split(self._delimiter)
-        if self._check_cells(cells):
-            return False
-        values = self._select_values(cells)
-        return not _has_label(values) and self._is_example(values)
-
-    def _check_cells(self, cells: list[str]) -> str | None:
-        _, last_used_index = self._columns[-1]
-        if len(cells) <= last_used_index:
-            return f"has {len(cells)} fields, but the header has {self._column_count}"
-        if not any(map(str.strip, cells[self._column_count :])):
-            return None
-        return (
-            f"has {len(cells)} fields, but the header has {self._column_count}; "
-            f"put double quotes around text that contains {self._delimiter!r}"
-        )
-
-    def _select_values(self, cells: list[str]) -> Values:
-        return {name: cells[index] for name, index in self._columns}
-
-
-def _has_label(values: Values) -> bool:
-    return bool(str(values.get("label", "")).strip())
-
-
-def _split_quoted_cells(
-    record: str, delimiter: str, reader_version: int = READER_VERSION
-) -> list[str] | None:
-    csv.field_size_limit(sys.maxsize)
-    for escape in _list_escape_characters(record, delimiter, reader_version):
-        if escape and reader_version >= 3:
-            # Spark escapes only within quotes, but the csv module applies escapechar in every cell.
-            cell_pattern = rf'(?s) *"(?:[^"\\]++|\\.|"")*+"|([^{re.escape(delimiter)}]+)'
-            record = re.sub(
-                cell_pattern, lambda cell: cell[1].replace("\\", r"\\") if cell[1] else cell[0], record
-            )
-        try:
-            return next(
-                csv.reader(
-                    [record], delimiter=delimiter, escapechar=escape, skipinitialspace=True, strict=True
-                )
-            )
-        except csv.Error:
-            continue
-    return None
-
-
-def _list_escape_characters(record: str, delimiter: str, reader_version: int) -> tuple[str | None, ...]:
-    """Return the values of escapechar to try in order."""
-    if '\\"' not in record:
-        return (None,)
-    data = record.encode(errors="replace")
-    is_standard, is_spark = (pattern.fullmatch(data) for pattern in _compile_strict_patterns(delimiter))
-    # The csv module accepts a quote within an unquoted cell, and would therefore split a cell of Spark.
-    return ("\\",) if reader_version >= 3 and is_spark and not is_standard else (None, "\\")
-
-
-def _iterate_record_groups(
-    data: bytes, delimiter: str, reader_version: int, is_quote_open_at_end: bool = False
-) -> Iterator[list[bytes]]:
-    """Yield the records of data in groups. Truncating data after a group changes no record before it."""
-    pattern, start = _compile_record_pattern(delimiter, is_quote_open_at_end), 0
-    while start < len(data):
-        records = [next(_match_records(pattern, data, start))]
-        if reader_version >= 3 and b'\\"' in records[0]:
-            patterns = _compile_strict_patterns(delimiter, is_quote_open_at_end)
-            records = _select_reading([_match_records(each, data, start) for each in patterns]) or records
-        yield records
-        start += sum(map(len, records))
-
-
-def _select_reading(readings: list[Iterator[bytes]]) -> list[bytes]:
-    """Advance the shorter of two readings until they end together or one fails, and return a valid one.
-
-    After \\" and a delimiter, one quoting convention is within a field and the other is not. Both stay valid
-    while each further quote has a delimiter or line break on both sides, so later records can decide.
+    layout is that of the previous chunk. data ends with a line break, unless is_last. A last line without
+    one is a chunk by itself. Raises InvalidInputError if the first record of data is in doubt for good.
     """
-    records = [list(itertools.islice(reading, 1)) for reading in readings]
-    if not all(records):
-        return records[0] or records[1]
-    lengths = [len(first) for (first,) in records]
-    while lengths[0] != lengths[1]:
-        index = lengths.index(min(lengths))
-        if (record := next(readings[index], None)) is None:
-            return records[1 - index]
-        records[index].append(record)
-        lengths[index] += len(record)
-    return records[0]
+    lines = _terminate_last_line(data)
+    headers = find_later_headers(lines, layout.delimiter, layout.header)
+    if headers and headers[0].names and not headers[0].start:
+        return find_chunk_end(data, apply_header(layout, headers[0], setting), setting, is_last)
+    limit = len(data) if is_last else max(0, len(data) - LOOKAHEAD_BYTES)
+    if not headers and b'"' not in data and b"\\" not in data:
+        # Each line is a record in every dialect, so only the lines near limit need a match.
+        offset = data.rfind(b"\n", 0, max(0, limit - LOOKAHEAD_BYTES)) + 1
+        records = [(offset, ""), *_match_records(lines[offset:], DIALECTS["plain"], layout, offset)]
+        return _select_end([records], limit, is_last) or (len(data) if is_last else 0), layout
+    names = [name for name, _ in layout.dialect_penalties]
+    dialects = _simplify_dialects(names, lines)
+    readings = {dialect: _match_records(lines, dialect, layout) for dialect in set(dialects.values())}
+    header_offsets = _find_common_ends(list(readings.values())) & {header.start for header in headers}
+    # The rows after another header have another number of cells.
+    evidence_end = min(header_offsets, default=len(lines))
+    additions = {each: _sum_penalties(data, readings[each], evidence_end) for each in readings}
+    penalties = [(name, penalty + additions[dialects[name]]) for name, penalty in layout.dialect_penalties]
+    max_penalty = _find_lowest_penalty(penalties, layout.delimiter) + _MAX_PENALTY_EXCESS
+    layout = replace(layout, dialect_penalties=tuple(each for each in penalties if each[1] <= max_penalty))
+    active_readings = [readings[each] for each in {dialects[name] for name in _list_active_dialects(layout)}]
+    header = next((each for each in headers if not _is_in_cell(each, active_readings)), None)
+    if header and header.start <= limit:
+        if end := _select_end(active_readings, header.start, is_last=True):
+            return end, layout
+        raise InvalidInputError(
+            "has a line that may be another header, so the columns of the rows after it are unknown; "
+            "save those rows in a file of their own, under a header with the column 'text'"
+        )
+    end = _select_end(active_readings, limit, is_last)
+    if end or not is_last:
+        return end, layout
+    if any(records[-1][1] in ("open", "unclosed") for records in active_readings):
+        raise InvalidInputError(
+            "a double quote is never closed, or the last line ends in a backslash, so the lines from there "
+            f"may belong to one cell; complete the record, or if that character is text, {DIALECT_ADVICE}"
+        )
+    return len(data), layout
 
 
-def _match_records(pattern: re.Pattern[bytes], data: bytes, start: int) -> Iterator[bytes]:
-    """Yield consecutive matches of pattern from the offset start."""
-    while start < len(data) and (match := pattern.match(data, start)):
-        yield match[0]
-        start = match.end()
+def parse_table(data: bytes, layout: FileLayout) -> Iterator[Row]:
+    """Yield the rows of a chunk, or of any of its ranges between two end offsets."""
+    names = _list_active_dialects(layout)
+    dialects = dict.fromkeys(_simplify_dialects(names, data).values())
+    readings = {dialect: _parse_records(data, dialect, layout) for dialect in dialects}
+    records = readings.pop(next(iter(dialects)))
+    if readings:
+        settings = ", ".join(dict.fromkeys(name.removesuffix("-enclosed") for name in names))
+        cause = (
+            f"has quotes or backslashes whose meaning differs between the dialects that fit the file "
+            f"({settings}); {DIALECT_ADVICE}"
+        )
+        records = _compare_readings(records, readings, layout.delimiter, cause)
+    for _, end, line_index, values in records:
+        if values is not None:
+            yield min(end, len(data)), line_index, values
 
 
-@functools.cache
-def _compile_record_pattern(delimiter: str, is_quote_open_at_end: bool = False) -> re.Pattern[bytes]:
-    """A field that is not properly quoted ends at the next delimiter or line break."""
-    return _compile_pattern(delimiter, f"{_STANDARD_CONTENT}|{_SPARK_CONTENT}", "", is_quote_open_at_end)
+def _terminate_last_line(data: bytes) -> bytes:
+    return data if data.endswith(b"\n") else data + b"\n"
 
 
-@functools.cache
-def _compile_strict_patterns(delimiter: str, is_quote_open_at_end: bool = False) -> list[re.Pattern[bytes]]:
-    """Return the patterns of a record whose quotes all follow RFC 4180, and of one that Spark wrote."""
-    contents = _STANDARD_CONTENT, _SPARK_CONTENT
-    return [_compile_pattern(delimiter, content, '"', is_quote_open_at_end) for content in contents]
+def _match_records(data: bytes, dialect: Dialect, layout: FileLayout, offset: int = 0) -> list[Record]:
+    records = match_records(data, dialect, layout.delimiter, len(normalize_names(layout.header)))
+    return [(offset + end, kind) for end, kind in records] if offset else list(records)
 
 
-def _compile_pattern(
-    delimiter: str, quoted_content: str, excluded_characters: str, is_quote_open_at_end: bool
-) -> re.Pattern[bytes]:
-    """Return the pattern of a record whose unquoted fields have none of excluded_characters."""
-    separator = re.escape(delimiter)
-    closing_quote = rf'"(?![^{separator}\r\n])' + (r"|\Z" if is_quote_open_at_end else "")
-    field = rf'(?> *"(?:{quoted_content})(?:{closing_quote})|[^{excluded_characters}{separator}\r\n]*)'
-    return re.compile(rf"(?>{field}(?:{separator}{field})*)(?:\r\n?|\n|\Z)".encode())
+def _simplify_dialects(names: Sequence[str], data: bytes) -> dict[str, Dialect]:
+    """Return each dialect without the features that data does not use, so that equal ones are read once."""
+    dialects = {name: DIALECTS[name] for name in names}
+    if b"\\" in data:
+        return dialects
+    # A NUL run may have replaced a quote.
+    has_quotes, has_two_quotes = b'"' in data or NUL_RUN in data, b'""' in data
+    return {
+        name: each if each.has_quoting and has_two_quotes else Dialect(each.has_quoting and has_quotes)
+        for name, each in dialects.items()
+    }
+
+
+def _sum_penalties(data: bytes, records: list[Record], evidence_end: int) -> int:
+    """Only records that dialects read differently count, so that a damaged row favors none of them."""
+    penalty = start = 0
+    for end, kind in records:
+        # The other cells of a line without a line break may not have been written yet.
+        if (
+            kind in _PENALTIES
+            and end <= evidence_end
+            and (end <= len(data) or kind not in ("single", "short"))
+        ):
+            follows_backslash = data.endswith((b"\\\n", b"\\\r\n"), 0, start)
+            if follows_backslash or _QUOTE_OR_BACKSLASH.search(data, start, end):
+                penalty += _PENALTIES[kind]
+        start = end
+    return penalty
+
+
+def _find_lowest_penalty(penalties: Sequence[tuple[str, int]], delimiter: str) -> int:
+    """Without tabs, literal quotes alone cannot select a dialect: they also fit a damaged quoted file."""
+    plain_penalty = None if delimiter == "\t" else dict(penalties).get("plain")
+    eligible_penalties = (
+        penalty
+        for name, penalty in penalties
+        if DIALECTS[name].has_quoting or plain_penalty is None or penalty < plain_penalty
+    )
+    return min(eligible_penalties, default=penalties[0][1])
+
+
+def _list_active_dialects(layout: FileLayout) -> list[str]:
+    lowest_penalty = _find_lowest_penalty(layout.dialect_penalties, layout.delimiter)
+    return [name for name, penalty in layout.dialect_penalties if penalty <= lowest_penalty]
+
+
+def _find_common_ends(readings: list[list[Record]]) -> set[int]:
+    return {0} | set.intersection(
+        *({end for end, kind in records if kind not in ("open", "unclosed")} for records in readings)
+    )
+
+
+def _select_end(readings: list[list[Record]], limit: int, is_last: bool) -> int:
+    """Return the last offset up to limit at which a record ends in all readings."""
+    ends = sorted((end for end in _find_common_ends(readings) if end <= limit), reverse=True)
+    if not is_last:
+        # _withhold_fragments needs both neighbors of a line, so prefer an end between two rows.
+        records = readings[0]
+        for end in ends[:-1]:
+            index = bisect.bisect(records, (end,))
+            if all(kind in ("regular", "irregular") for _, kind in records[index : index + 2]):
+                return end
+    return ends[0] if is_last or limit >= LOOKAHEAD_BYTES else 0
+
+
+def _is_in_cell(header: Header, readings: list[list[Record]]) -> bool:
+    """Return whether header continues a well-formed or unfinished record in all readings."""
+    for records in readings:
+        index = bisect.bisect(records, (header.start + 1,))
+        start, kind = records[index - 1][0] if index else 0, records[index][1]
+        if start == header.start or kind not in (*WELL_FORMED_KINDS, "open", "unclosed"):
+            return False
+    return True
+
+
+def _parse_records(data: bytes, dialect: Dialect, layout: FileLayout) -> list[_ParsedRecord]:
+    columns, header = find_columns(layout.header), normalize_names(layout.header)
+    text_index = header.index("text")
+    byte_count, data = len(data), _terminate_last_line(data)
+    records = _match_records(data, dialect, layout)
+    starts = [0, *(end for end, _ in records)]
+    parsed_kinds = ("regular", "irregular", "short")
+    texts = (
+        data[start:end].decode(errors="surrogateescape").removeprefix("\ufeff")
+        for start, (end, kind) in zip(starts, records, strict=False)
+        if kind in parsed_kinds
+    )
+    rows = parse_cells(texts, dialect, layout.delimiter)
+    results: list[_ParsedRecord] = []
+    line_index = 0
+    for start, (end, kind) in zip(starts, records, strict=False):
+        values: Values | str | None = None
+        line_count = count_line_breaks(data[start:end])
+        cells = next(rows) if kind in parsed_kinds else []
+        if cells and (kind != "short" or (end <= byte_count and _has_label_after_text(cells, columns))):
+            is_header = len(cells[text_index]) < 16 and "text" in cells[text_index].lower()
+            if not (is_header and normalize_names(cells) == header) and any(map(str.strip, cells)):
+                if "\r" in (text := cells[text_index]):
+                    cells[text_index] = text.replace("\r\n", "\n").replace("\r", "\n")
+                values = {name: cells[index] for name, index in columns}
+        elif kind != "empty":
+            values = _describe_record(kind, line_count, len(header))
+        results.append((start, end, line_index, values))
+        line_index += line_count
+    if text_index == 0:
+        _withhold_fragments(results, records, range(len(records)))
+    elif text_index == len(header) - 1:
+        _withhold_fragments(results, records, range(len(records))[::-1])
+    return results
+
+
+def _has_label_after_text(cells: list[str], columns: Sequence[tuple[str, int]]) -> bool:
+    """A row may omit ignored cells at its end only if a label, which must be valid, shows it to be whole."""
+    indexes = dict(columns)
+    label_index = indexes.get("label", -1)
+    return columns[-1][1] < len(cells) and label_index > indexes["text"] and bool(cells[label_index].strip())
+
+
+def _withhold_fragments(results: list[_ParsedRecord], records: list[Record], indexes: range) -> None:
+    """Replace each row that follows a line with a single cell in the order of indexes.
+
+    An unquoted line break in the first or last cell leaves a line that has all cells but a part of that one.
+    """
+    single_index = None
+    for index in indexes:
+        kind = records[index][1]
+        if single_index is not None and isinstance(results[index][3], dict):
+            first, last = sorted((index, single_index))
+            cause = f"its text may include the adjacent line, which has only one field; {_QUOTING_ADVICE}"
+            results[index] = (*results[index][:3], cause)
+            # No block may end between the two lines.
+            for position in range(first, last):
+                start, _, line_index, values = results[position]
+                results[position] = start, results[last][1], line_index, values
+        if kind != "empty":
+            single_index = index if kind == "single" else None
+
+
+def _describe_record(kind: str, line_count: int, column_count: int) -> str:
+    if kind == "nul":
+        cause = NUL_RUN_PROBLEM
+    elif kind in ("long", "single", "short"):
+        cause = f"has {'more' if kind == 'long' else 'fewer'} fields than the {column_count} of the header"
+    else:
+        cause = "has unbalanced double quotes, or a backslash that its dialect does not allow"
+    extent = f" (this leaves out {line_count:,} lines)" if line_count > 1 else ""
+    return cause + extent + ("" if kind == "nul" else f"; {_QUOTING_ADVICE}, or {DIALECT_ADVICE}")
+
+
+def _compare_readings(
+    records: list[_ParsedRecord],
+    other_readings: dict[Dialect, list[_ParsedRecord]],
+    delimiter: str,
+    cause: str,
+) -> list[_ParsedRecord]:
+    """Return records, with cause for each row that another reading delimits or reads differently."""
+    common_ends = {end for _, end, *_ in records}
+    disputed_starts = set()
+    for dialect, reading in other_readings.items():
+        other_values = {(start, end): values for start, end, _, values in reading}
+        common_ends &= {end for _, end in other_values}
+        # Without tabs, a line that is a row only if its quotes are quoting is that row.
+        ignores_errors = delimiter != "\t" and dialect == DIALECTS["plain"]
+        for start, end, _, values in records:
+            other = other_values.get((start, end))
+            is_ignored = ignores_errors and isinstance(other, str)
+            if isinstance(values, dict) and not is_ignored and not _is_equal(values, other):
+                disputed_starts.add(start)
+    ends = sorted(common_ends)
+    return [
+        (
+            start,
+            ends[bisect.bisect_left(ends, end)],
+            line_index,
+            cause if start in disputed_starts else values,
+        )
+        for start, end, line_index, values in records
+    ]
+
+
+def _is_equal(values: Values, other: Values | str | None) -> bool:
+    """Quotes around a whole cell are quoting if the cell's boundaries do not depend on that."""
+    return values == other or (
+        isinstance(other, dict)
+        and all(
+            str(value).replace('"', "").strip() == str(other[name]).replace('"', "").strip()
+            for name, value in values.items()
+        )
+    )

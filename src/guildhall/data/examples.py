@@ -11,19 +11,16 @@ import msgspec
 import numpy as np
 
 from guildhall.accounting.manifest import ModelSpec
+from guildhall.config import DialectSetting
+from guildhall.data.annotations import RejectedRowError, apply_annotations
 from guildhall.data.batch import Batch, Indexes
-from guildhall.data.formats import (
-    may_hide_ignored_cell,
-    parse_rows,
-    read_chunks,
-    read_layout,
-    split_open_record,
-)
+from guildhall.data.formats import parse_rows, read_chunks, read_layout, select_dialect
 from guildhall.data.masking import add_masks
 from guildhall.data.names import NameIndex
 from guildhall.data.paths import require_data_files
 from guildhall.data.rows import Values
 from guildhall.data.tokenizer import load_tokenizer
+from guildhall.data.version_4_tables import Version4TableParser
 from guildhall.errors import InvalidInputError
 from guildhall.formats.indexes import READER_VERSION, FileLayout
 
@@ -73,11 +70,16 @@ class ExampleParser:
         self, content: bytes | list[Values], layout: FileLayout
     ) -> Iterator[tuple[int, int, Document | InvalidInputError]]:
         """Yield the end offset and the line index of each Row, with its document or its error."""
-        is_example = functools.partial(self.is_example, layout)
-        for end, line_index, values in parse_rows(content, layout, is_example, self._reader_version):
+        if layout.format == "delimited" and isinstance(content, bytes) and self._reader_version < 4:
+            is_example = functools.partial(self._is_example, layout)
+            parser = Version4TableParser(layout.delimiter, layout.header, is_example, self._reader_version)
+            rows = parser.parse_rows(content)
+        else:
+            rows = parse_rows(content, layout, self._reader_version)
+        for end, line_index, values in rows:
             yield end, line_index, self._parse_values(layout, values)
 
-    def is_example(self, layout: FileLayout, values: Values) -> bool:
+    def _is_example(self, layout: FileLayout, values: Values) -> bool:
         return isinstance(self._parse_values(layout, values), Document)
 
     def _parse_values(self, layout: FileLayout, values: Values | str) -> Document | InvalidInputError:
@@ -85,12 +87,14 @@ class ExampleParser:
             return InvalidInputError(values)
         try:
             columns = {**layout.partition_values, **values}
+            if self._reader_version >= 4:
+                apply_annotations(columns, layout.class_names)
             document = self.resolve_example(example := _create_example(columns))
             # Spark and other writers of JSON omit the key of a null label.
             may_have_label = "label" in columns or layout.format == "json"
             if may_have_label and "task" not in columns and not example.label.strip():
                 return msgspec.structs.replace(document, lacks_default_label=True)
-            if isinstance(label := values.get("label"), (float, Decimal)):
+            if isinstance(label := columns.get("label"), (float, Decimal)):
                 self._labels[document.task_index].require_unambiguous_number(label)
             return document
         except InvalidInputError as error:
@@ -201,44 +205,41 @@ def create_batch(spec: ModelSpec, samples: Sequence[Sample]) -> Batch:
 
 
 def stream_documents(
-    path: Path, spec: ModelSpec, reader_version: int = READER_VERSION
+    path: Path, spec: ModelSpec, dialect: DialectSetting = "auto", reader_version: int = READER_VERSION
 ) -> Iterator[Document | InvalidInputError]:
     """Yield each row's document, or an error that names the file and line. An error of the file is last."""
     parser = ExampleParser(spec, reader_version)
+    dialect_name, line_count = select_dialect(path, dialect), 0
     try:
-        layout = read_layout(path)
-        line_count, is_example = layout.header_line_count, functools.partial(parser.is_example, layout)
-        for chunk in read_chunks(path, layout, layout.start):
-            if reader_version == READER_VERSION and any(
-                may_hide_ignored_cell(part, layout) for part in split_open_record(chunk, layout, is_example)
-            ):
-                raise InvalidInputError(
-                    f"line {line_count + 1}: a double quote in this record is never closed, so the lines "
-                    "after it may belong to an ignored column; close or remove it"
-                )
-            for _, line_index, result in parser.parse_chunk(chunk.content, layout):
+        layout = read_layout(path, dialect_name)
+        line_count = layout.header_line_count
+        for chunk in read_chunks(path, layout, layout.start, dialect_name):
+            for _, line_index, result in parser.parse_chunk(chunk.content, chunk.layout):
                 if isinstance(result, Document):
                     yield result
                 else:
                     location = describe_location(layout, line_count + line_index + 1)
-                    yield InvalidInputError(f"{path}: {location}: {result}")
+                    yield type(result)(f"{path}: {location}: {result}")
             line_count += chunk.count_lines()
     except InvalidInputError as error:
-        yield InvalidInputError(f"{path}: {error}")
+        extent = f"from {describe_location(layout, line_count + 1)} on: " if line_count else ""
+        yield InvalidInputError(f"{path}: {extent}{error}")
 
 
 def describe_location(layout: FileLayout | None, line_number: int) -> str:
     return f"{'row' if layout and layout.format == 'parquet' else 'line'} {line_number}"
 
 
-def stream_examples(path: Path, spec: ModelSpec) -> Iterator[Example]:
+def stream_examples(path: Path, spec: ModelSpec, dialect: DialectSetting = "auto") -> Iterator[Example]:
     """Yield the examples of a file, directory or pattern, with tasks and labels spelled as in spec.
 
-    Raises InvalidInputError at the first invalid row, or if there is no example.
+    Rejected rows are omitted. Raises InvalidInputError at the first invalid row, or if there is no example.
     """
     example_count = 0
     for file in require_data_files([path]):
-        for document in stream_documents(file, spec):
+        for document in stream_documents(file, spec, dialect):
+            if isinstance(document, RejectedRowError):
+                continue
             if not isinstance(document, Document):
                 raise document
             task = spec.tasks[document.task_index]
@@ -248,9 +249,9 @@ def stream_examples(path: Path, spec: ModelSpec) -> Iterator[Example]:
         raise InvalidInputError(f"{path}: has no examples")
 
 
-def read_examples(path: Path, spec: ModelSpec) -> list[Example]:
+def read_examples(path: Path, spec: ModelSpec, dialect: DialectSetting = "auto") -> list[Example]:
     """Return all examples of a validation file or probe, like stream_examples."""
-    examples = list(itertools.islice(stream_examples(path, spec), MAX_EXAMPLE_COUNT + 1))
+    examples = list(itertools.islice(stream_examples(path, spec, dialect), MAX_EXAMPLE_COUNT + 1))
     if len(examples) > MAX_EXAMPLE_COUNT:
         raise InvalidInputError(f"{path}: has more than {MAX_EXAMPLE_COUNT} examples")
     return examples

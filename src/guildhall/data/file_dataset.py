@@ -58,8 +58,8 @@ class FileDataset:
         # By a file's path and a range of its bytes, the signature under which that range was last compared.
         self._verified_ranges: dict[tuple[bytes, int, int], Signature] = {}
         self._is_text_erased = catalog.is_text_erased
-        # At most one segment.
-        self._passages_by_segment: dict[Segment, list[Document]] = {}
+        # At most one segment, by its table_offset.
+        self._passages_by_segment: dict[int, list[Document]] = {}
         total_hash, set_hash = self._compute_hashes() if sample_count else (0, None)
         self.digest = compute_sha256(b"%b %d %d" % (catalog.encoding, sample_count, total_hash))
         if set_hash is not None:
@@ -144,22 +144,21 @@ class FileDataset:
         state = self._files[segment.file_index]
         start = int(blocks["byte_end"][block_index - 1]) if block_index else 0
         end, _, checksum = blocks[block_index].item()
-        if state.layout and not segment.is_copied:
+        layout = segment.layout or state.layout
+        if layout and not segment.is_copied:
             data = self._read_range(state.path, segment.start + start, end - start, checksum)
-            return parse_block(
-                self._catalog.spec, self._get_parser(segment.reader_version), state.layout, data
-            )
+            return parse_block(self._catalog.spec, self._get_parser(segment.reader_version), layout, data)
         self._require_source(segment, state)
-        if state.layout and self._is_text_erased:
+        if layout and self._is_text_erased:
             passage_ends = [0, *blocks["passage_end"].tolist()]
-            passages = self._get_segment_passages(segment, state.layout)
+            passages = self._get_segment_passages(segment, layout)
             return passages[passage_ends[block_index] : passage_ends[block_index + 1]]
         offset = segment.table_offset + segment.table_bytes + start
         return decode_copied_block(self._read_range(self._blocks_path, offset, end - start, checksum))
 
     def _get_segment_passages(self, segment: Segment, layout: FileLayout) -> list[Document]:
         """Parse a copied segment from its file. A compressed file is read from its start."""
-        if segment not in self._passages_by_segment:
+        if segment.table_offset not in self._passages_by_segment:
             state, length = self._files[segment.file_index], segment.end - segment.start
             content = read_content(
                 Path(os.fsdecode(state.path)), layout, segment.start, length, state.signature.size
@@ -167,8 +166,8 @@ class FileDataset:
             passages = parse_block(
                 self._catalog.spec, self._get_parser(segment.reader_version), layout, content
             )
-            self._passages_by_segment = {segment: passages}
-        return self._passages_by_segment[segment]
+            self._passages_by_segment = {segment.table_offset: passages}
+        return self._passages_by_segment[segment.table_offset]
 
     def _require_source(self, segment: Segment, state: FileState) -> None:
         """Raise DatasetChangedError unless the file still has the content from which segment was copied."""

@@ -6,6 +6,7 @@ Functions raise InvalidInputError for a problem of the whole file; the caller ad
 import codecs
 import contextlib
 import gzip
+import itertools
 import json
 import os
 import re
@@ -13,17 +14,18 @@ import urllib.parse
 import zlib
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any, BinaryIO, NamedTuple, cast
+from typing import BinaryIO, NamedTuple, cast
 
 from msgspec.structs import replace
 
-from guildhall.data.delimited import DelimitedParser, find_header, find_last_record_end
+from guildhall.config import DialectSetting
+from guildhall.data import delimited
 from guildhall.data.file_prefix import open_prefix
+from guildhall.data.headers import DELIMITERS, find_header
 from guildhall.data.rows import (
     NUL_RUN,
     NUL_RUN_PROBLEM,
     Row,
-    RowPredicate,
     Values,
     count_line_breaks,
     decode_line,
@@ -53,11 +55,32 @@ CODECS = {
     ".bz2": "bz2",
     ".lz4": "lz4",
 }
+# Files with these extensions are refused with that cause, not ignored like files of other types.
+UNREADABLE_CODECS = {
+    ".xz": "xz",
+    ".lzma": "LZMA",
+    ".lz": "lzip",
+    ".lzo": "LZO",
+    ".lzo_deflate": "LZO",
+    ".snappy": "Snappy",
+    ".sz": "Snappy",
+    ".deflate": "Deflate",
+    ".zlib": "zlib",
+    ".zz": "zlib",
+    ".br": "Brotli",
+    ".z": "compress",
+    ".zip": "ZIP",
+    ".7z": "7-Zip",
+    ".rar": "RAR",
+    ".tar": "tar",
+    ".tgz": "tar",
+}
 
 # These only name the cause in an error message. The extension alone selects the codec.
 _MAGIC_NUMBER_PATTERN = re.compile(
     rb"(?P<gzip>\x1f\x8b)|(?P<zstd>\x28\xb5\x2f\xfd)|(?P<bzip2>BZh\d1AY&SY)|(?P<xz>\xfd7zXZ)"
-    rb"|(?P<lz4>\x04\x22\x4d\x18)|(?P<zip>PK\x03\x04)|(?P<tar>.{256}\0ustar)",
+    rb"|(?P<lz4>\x04\x22\x4d\x18)|(?P<zip>PK\x03\x04)|(?P<tar>.{256}\0ustar)"
+    rb"|(?P<sevenzip>7z\xbc\xaf)|(?P<rar>Rar!\x1a)|(?P<lzo>\x89LZO)|(?P<snappy>\xff\x06\0\0sNaPpY)",
     re.DOTALL,
 )
 # UTF-32 is first, because its little-endian mark begins with that of UTF-16.
@@ -79,7 +102,8 @@ class Chunk(NamedTuple):
     # An offset in the decompressed file, or for Parquet a row index. The next chunk's is len(content) higher.
     start: int
     content: bytes | list[Values]
-    # False for the end of a file that lacks a line break or a closing quote, which a writer may yet add.
+    layout: FileLayout
+    # False for a last line without a line break, which a writer may yet continue.
     is_terminated: bool = True
 
     def count_lines(self) -> int:
@@ -93,7 +117,27 @@ def find_format(path: Path) -> FileFormat | None:
     return None if file_format == "parquet" else file_format
 
 
-def read_layout(path: Path) -> FileLayout:
+def find_unreadable_codec(path: Path) -> str | None:
+    """Return the compression or archive format that the name of path indicates, if it cannot be read."""
+    suffix, inner_suffix = path.suffix.lower(), Path(path.stem).suffix.lower()
+    if suffix in CODECS and inner_suffix in (".tar", ".parquet"):
+        return "tar" if inner_suffix == ".tar" else f"Parquet within {CODECS[suffix]}"
+    return UNREADABLE_CODECS.get(suffix)
+
+
+def select_dialect(path: Path, setting: DialectSetting) -> str:
+    """Return the dialect that setting gives to path, which is "auto" unless that is a delimited file."""
+    if setting == "auto" or find_format(path) != "delimited":
+        return "auto"
+    if isinstance(setting, str):
+        return setting
+    return next((name for pattern, name in setting.items() if path.absolute().match(pattern)), "auto")
+
+
+def read_layout(path: Path, dialect: str = "auto") -> FileLayout:
+    """Return the layout at the start of path. dialect is a result of select_dialect."""
+    if codec := find_unreadable_codec(path):
+        raise InvalidInputError(f"has the format {codec}, which cannot be read; extract it first")
     file_format = find_format(path)
     if file_format is None:
         raise InvalidInputError(
@@ -102,7 +146,10 @@ def read_layout(path: Path) -> FileLayout:
         )
     layout = FileLayout(file_format, CODECS.get(path.suffix.lower()), parse_partition_values(path))
     if file_format == "parquet":
-        return layout
+        from guildhall.data.arrow import read_class_names
+
+        with _convert_read_errors(layout), path.open("rb") as file:
+            return replace(layout, class_names=read_class_names(file))
     with _convert_read_errors(layout), path.open("rb") as file, _open_stream(file, layout) as stream:
         data = stream.read(_MAX_HEADER_BYTES)
     _require_utf8(data)
@@ -111,15 +158,20 @@ def read_layout(path: Path) -> FileLayout:
     if not data.strip():
         # Spark writes an empty partition without a header.
         return replace(layout, format="text")
-    start, delimiter, header = find_header(data, "\t,;|" if ".tsv" in path.name.lower() else ",;\t|")
-    line_count = count_line_breaks(data[:start])
-    return replace(layout, delimiter=delimiter, header=header, start=start, header_line_count=line_count)
+    header = find_header(data, "\t,;|" if ".tsv" in path.name.lower() else DELIMITERS)
+    layout = replace(layout, start=header.end, header_line_count=count_line_breaks(data[: header.end]))
+    return delimited.apply_header(layout, header, dialect)
 
 
 def read_chunks(
-    path: Path, layout: FileLayout, start: int, file_size: int | None = None, is_resumed: bool = False
+    path: Path,
+    layout: FileLayout,
+    start: int,
+    dialect: str = "auto",
+    file_size: int | None = None,
+    is_resumed: bool = False,
 ) -> Iterator[Chunk]:
-    """Yield the file from start on, which is layout.start or the end of an earlier chunk.
+    """Yield the file from start on, which is layout.start or the end of an earlier chunk with layout.
 
     Bytes of path beyond file_size are not read. With is_resumed, raises LineContinuedError.
     """
@@ -131,17 +183,12 @@ def read_chunks(
             from guildhall.data.arrow import read_parquet_rows
 
             for rows in read_parquet_rows(file, start, CHUNK_BYTES):
-                yield Chunk(start, rows)
+                yield Chunk(start, rows, layout)
                 start += len(rows)
             return
         with _open_stream(file, layout) as stream:
-            last_byte = b"\n"
-            if layout.is_seekable:
-                stream.seek(start)
-            else:
-                for offset in range(0, start, CHUNK_BYTES):
-                    last_byte = stream.read(min(CHUNK_BYTES, start - offset))[-1:]
-            for chunk in _split_stream(stream, layout, start):
+            last_byte = _skip_bytes(stream, layout, start)
+            for chunk in _split_stream(stream, layout, start, dialect):
                 is_first = is_resumed and chunk.start == start
                 if is_first and last_byte not in (b"\r", b"\n") and chunk.content[:1] not in (b"\r", b"\n"):
                     raise LineContinuedError(f"{path} has grown within its last indexed line")
@@ -152,19 +199,22 @@ def read_content(
     path: Path, layout: FileLayout, start: int, length: int, file_size: int
 ) -> bytes | list[Values]:
     """Return the content of an earlier chunk. file_size limits a file that is not seekable."""
-    content: Any = [] if layout.format == "parquet" else b""
-    for chunk in read_chunks(path, layout, start, None if layout.is_seekable else file_size):
-        content += chunk.content
-        if len(content) >= length:
-            break
-    return cast(bytes | list[Values], content[:length])
+    if layout.format == "parquet":
+        rows = (
+            row for chunk in read_chunks(path, layout, start, file_size=file_size) for row in chunk.content
+        )
+        return cast(list[Values], list(itertools.islice(rows, length)))
+    with (
+        _convert_read_errors(layout),
+        open_prefix(path, None if layout.is_seekable else file_size) as file,
+        _open_stream(file, layout) as stream,
+    ):
+        _skip_bytes(stream, layout, start)
+        return stream.read(length)
 
 
 def parse_rows(
-    content: bytes | list[Values],
-    layout: FileLayout,
-    is_example: RowPredicate,
-    reader_version: int = READER_VERSION,
+    content: bytes | list[Values], layout: FileLayout, reader_version: int = READER_VERSION
 ) -> Iterator[Row]:
     """Yield the nonempty rows of a chunk, or of any of its ranges between two end offsets."""
     if not isinstance(content, bytes):
@@ -172,8 +222,7 @@ def parse_rows(
             if any(value is not None for value in values.values()):
                 yield index + 1, index, values
     elif layout.format == "delimited":
-        parser = DelimitedParser(layout.delimiter, layout.header, is_example, reader_version)
-        yield from parser.parse_rows(content)
+        yield from delimited.parse_table(content, layout)
     else:
         end = 0
         for index, line in enumerate(content.splitlines(keepends=True)):
@@ -186,27 +235,6 @@ def parse_rows(
                     index,
                     _parse_json_line(text, reader_version) if layout.format == "json" else {"text": text},
                 )
-
-
-def split_open_record(chunk: Chunk, layout: FileLayout, is_example: RowPredicate) -> list[Chunk]:
-    """Terminate the lines of a chunk whose unclosed quote joins examples: they cannot become one row."""
-    data = chunk.content
-    if chunk.is_terminated or layout.format != "delimited" or not isinstance(data, bytes):
-        return [chunk]
-    end = _find_last_line_end(data)
-    parser = DelimitedParser(layout.delimiter, layout.header, is_example, READER_VERSION)
-    if not parser.has_literal_quote(data[:end].splitlines()):
-        return [chunk]
-    parts = Chunk(chunk.start, data[:end]), Chunk(chunk.start + end, data[end:], is_terminated=False)
-    return [part for part in parts if part.content]
-
-
-def may_hide_ignored_cell(chunk: Chunk, layout: FileLayout) -> bool:
-    """Return whether chunk has an unclosed quote whose lines must not be read as rows."""
-    if chunk.is_terminated or layout.format != "delimited" or not isinstance(chunk.content, bytes):
-        return False
-    parser = DelimitedParser(layout.delimiter, layout.header, bool, READER_VERSION)
-    return parser.may_hide_ignored_cell(chunk.content)
 
 
 def _find_last_line_end(data: bytes) -> int:
@@ -231,25 +259,44 @@ def _parse_json_line(line: str, reader_version: int) -> Values | str:
         return str(error)
 
 
-def _split_stream(stream: BinaryIO, layout: FileLayout, start: int) -> Iterator[Chunk]:
-    data = b""
-    # The size doubles within a long row, so that the searches take linear time.
-    while addition := stream.read(min(max(CHUNK_BYTES, len(data)), MAX_ROW_BYTES - len(data))):
-        data += addition
-        end = line_end = _find_last_line_end(data)
-        if layout.format == "delimited":
-            end = find_last_record_end(data[:line_end], layout.delimiter)
-        if not end and len(data) >= MAX_ROW_BYTES:
-            if not line_end:
-                raise InvalidInputError(f"the line at byte offset {start} exceeds {MAX_ROW_BYTES} bytes")
-            # The quote is never closed, so its line is a record by itself.
-            end = len(data.splitlines(keepends=True)[0])
-        if end:
-            yield Chunk(start, data[:end])
-            start += end
-            data = data[end:]
-    if data:
-        yield Chunk(start, data, is_terminated=False)
+def _skip_bytes(stream: BinaryIO, layout: FileLayout, byte_count: int) -> bytes:
+    """Return the last of the skipped bytes if the file is not seekable, and otherwise a line feed."""
+    last_byte = b"\n"
+    if layout.is_seekable:
+        stream.seek(byte_count)
+    else:
+        for offset in range(0, byte_count, CHUNK_BYTES):
+            last_byte = stream.read(min(CHUNK_BYTES, byte_count - offset))[-1:]
+    return last_byte
+
+
+def _split_stream(stream: BinaryIO, layout: FileLayout, start: int, dialect: str) -> Iterator[Chunk]:
+    data, target_size, is_last = b"", CHUNK_BYTES, False
+    max_size = MAX_ROW_BYTES + delimited.LOOKAHEAD_BYTES
+    while True:
+        if not is_last and len(data) < target_size:
+            data += stream.read(target_size - len(data))
+            is_last = len(data) < target_size
+        if not data:
+            return
+        end, chunk_layout = _find_last_line_end(data), layout
+        if layout.format == "delimited" and (end or is_last):
+            lines = data if is_last else data[:end]
+            end, chunk_layout = delimited.find_chunk_end(lines, layout, dialect, is_last)
+        if end or is_last:
+            content, layout = data[: end or None], chunk_layout
+            yield Chunk(start, content, layout, content.endswith(b"\n") or len(content) < len(data))
+            start, data, target_size = start + len(content), data[len(content) :], CHUNK_BYTES
+        elif len(data) < max_size:
+            # The size doubles within a long row, so that the searches take linear time.
+            target_size = min(2 * len(data), max_size)
+        elif _find_last_line_end(data):
+            raise InvalidInputError(
+                f"the record at byte offset {start} exceeds {MAX_ROW_BYTES} bytes; close its double quote, "
+                f"or if that is text, {delimited.DIALECT_ADVICE}"
+            )
+        else:
+            raise InvalidInputError(f"the line at byte offset {start} exceeds {MAX_ROW_BYTES} bytes")
 
 
 def _open_stream(file: BinaryIO, layout: FileLayout) -> contextlib.AbstractContextManager[BinaryIO]:

@@ -3,16 +3,31 @@
 import glob
 import os
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from guildhall.data.formats import FORMATS, find_format
+from guildhall.accounting.records import compute_sha256
+from guildhall.data.formats import FORMATS, find_format, find_unreadable_codec
 from guildhall.data.tables import TableFinder
 from guildhall.errors import InvalidInputError
 
 # Hidden files, Spark's _SUCCESS and _temporary, and the lock files of spreadsheets.
 _IGNORED_PREFIXES = (".", "_", "~$")
+# Where file servers keep deleted files, snapshots and earlier versions, in lower case.
+_TRASH_PREFIXES = ("@gmt-",)
+_TRASH_NAMES = frozenset(
+    (
+        *("#recycle", "#snapshot", "@eadir", "@sharesnap"),  # Synology
+        *("@recycle", "@recycle.bin", "@recently-snapshot"),  # QNAP
+        *("$recycle.bin", "recycler", "recycle bin", "system volume information", "dfsrprivate"),  # Windows
+        *("~snapshot", "~snapsht"),  # NetApp
+        *("files_trashbin", "files_versions"),  # Nextcloud
+        *("trashbox", "network trash folder", "@snapshots", "lost+found"),
+    )
+)
+# In data_directory, an empty file for each path that has existed although its name could be a pattern.
+_LITERAL_PATHS_DIRECTORY = "literal-paths"
 _WILDCARD = re.compile(r"[*?]")
 _WILDCARD_OR_RANGE = re.compile(r"[*?]|\[!?(?:\w-\w)+\]")
 
@@ -25,10 +40,11 @@ class FileListing:
     problems: list[str] = field(default_factory=list)
 
 
-def list_data_files(paths: Sequence[Path]) -> FileListing:
+def list_data_files(paths: Sequence[Path], data_directory: Path | None = None) -> FileListing:
     """List each file once: in the order of paths, and by name within a directory or pattern.
 
-    The files of a table format are left out, and the table is listed as a problem.
+    The files of a table format are left out, and the table is listed as a problem. No path that
+    record_literal_paths has recorded in data_directory is a pattern.
     """
     listing = FileListing()
     for path in paths:
@@ -36,13 +52,20 @@ def list_data_files(paths: Sequence[Path]) -> FileListing:
         if os.path.isfile(path):
             listing.files.append(path.absolute())
             continue
+        if removed_path := _find_removed_path(path, data_directory):
+            listing.problems.append(
+                f"{removed_path}: no longer exists, and is no pattern, because it was listed as a name"
+            )
+            continue
         matches = [str(path)] if os.path.exists(path) else _expand_pattern(path)
         for match in map(Path, matches):
             expanded_names = set(match.parts) - set(path.parts)
-            if not any(name.startswith(_IGNORED_PREFIXES) for name in expanded_names):
+            if not any(map(_is_ignored_name, expanded_names)):
                 _add_path(listing, match.absolute(), ancestors=())
         if len(listing.files) == file_count:
             cause = f"has no {', '.join(FORMATS)} file" if matches else "does not exist and matches no file"
+            if matches and listing.ignored_count:
+                cause += "; extract ZIP, tar and other archives first"
             if not matches and "[" in str(path):
                 cause += "; square brackets are a pattern only in a name that also has * or ?, "
                 cause += "or as a range in a path that has one"
@@ -60,6 +83,53 @@ def require_data_files(paths: Sequence[Path]) -> list[Path]:
     if listing.problems:
         raise InvalidInputError(listing.problems[0])
     return listing.files
+
+
+def record_literal_paths(
+    paths: Sequence[Path], data_directory: Path, indexed_files: Iterable[Path] = ()
+) -> None:
+    """Record each of paths and their parents that could be a pattern, and exists or has an indexed file."""
+    candidates = {each for path in paths for each in _list_possible_patterns(path)}
+    literal_paths = set(filter(os.path.lexists, candidates))
+    if candidates - literal_paths:
+        indexed_names = [f"{file}{os.sep}" for file in indexed_files]
+        literal_paths.update(
+            each for each in candidates if any(name.startswith(f"{each}{os.sep}") for name in indexed_names)
+        )
+    for marker in (_get_marker(path, data_directory) for path in literal_paths):
+        if not marker.exists():
+            marker.parent.mkdir(mode=0o700, exist_ok=True)
+            marker.touch()
+
+
+def _find_removed_path(path: Path, data_directory: Path | None) -> Path | None:
+    if data_directory:
+        for each in _list_possible_patterns(path):
+            if os.path.exists(_get_marker(each, data_directory)) and not os.path.exists(each):
+                return each
+    return None
+
+
+def _list_possible_patterns(path: Path) -> list[Path]:
+    return [
+        each for each in (path.absolute(), *path.absolute().parents) if _WILDCARD_OR_RANGE.search(each.name)
+    ]
+
+
+def _get_marker(path: Path, data_directory: Path) -> Path:
+    return data_directory / _LITERAL_PATHS_DIRECTORY / compute_sha256(os.fsencode(os.path.abspath(path)))
+
+
+def _is_ignored_name(name: str) -> bool:
+    return name.lower().startswith(_IGNORED_PREFIXES + _TRASH_PREFIXES) or name.lower() in _TRASH_NAMES
+
+
+def _is_data_file(path: Path) -> bool:
+    """One with an unreadable compression counts, so that it is refused by name, unless it was extracted."""
+    if find_format(path):
+        return True
+    extracted_path = path.with_suffix("")
+    return bool(find_unreadable_codec(path) and find_format(extracted_path)) and not extracted_path.exists()
 
 
 def _expand_pattern(path: Path) -> list[str]:
@@ -92,7 +162,7 @@ def _match_names(path: Path, names: Sequence[str], ancestors: tuple[str, ...] = 
 
 def _add_path(listing: FileListing, path: Path, ancestors: tuple[Path, ...]) -> None:
     """ancestors holds the resolved directories above path, to end a cycle of symbolic links."""
-    if find_format(path) and os.path.isfile(path):
+    if os.path.isfile(path) and _is_data_file(path):
         listing.files.append(path)
     elif not os.path.isdir(path):
         listing.ignored_count += 1
@@ -103,5 +173,5 @@ def _add_path(listing: FileListing, path: Path, ancestors: tuple[Path, ...]) -> 
             listing.problems.append(f"{path}: {error.strerror}")
             return
         for name in names:
-            if not name.startswith(_IGNORED_PREFIXES):
+            if not _is_ignored_name(name):
                 _add_path(listing, path / name, (*ancestors, directory))

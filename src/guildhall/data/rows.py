@@ -1,28 +1,29 @@
 """What the readers of all file formats have in common. No error message quotes a file's content."""
 
 import functools
-from collections.abc import Callable
 
 from guildhall.errors import InvalidInputError
 from guildhall.formats.indexes import READER_VERSION
 
 COLUMN_NAMES = ("text", "task", "label")
+# These never train, but they can change what a row means; see data/annotations.py.
+SECOND_TEXT_NAMES = ("text_pair", "text_b", "text2", "text_2", "sentence2", "hypothesis")
+OTHER_LABEL_NAMES = ("labels", "cats", "accept")
+QUALIFIER_NAMES = ("answer", *SECOND_TEXT_NAMES, *OTHER_LABEL_NAMES)
 # A crash or an unfinished copy leaves such runs in place of parts of rows.
 NUL_RUN = b"\0" * 4
 NUL_RUN_PROBLEM = "has a run of NUL bytes, so the file may be damaged"
 
-# The values of those COLUMN_NAMES that are present.
+# The values of those COLUMN_NAMES and QUALIFIER_NAMES that are present.
 Values = dict[str, object]
 # The end offset of the row's record and the row's line index, both relative to the chunk, and either its
 # values or the reason why it cannot be parsed. Rows with one end offset can only be parsed together.
 Row = tuple[int, int, Values | str]
-# Returns whether the values of a row are a valid example.
-RowPredicate = Callable[[Values], bool]
 
 
 @functools.lru_cache(maxsize=64)
 def find_columns(names: tuple[str, ...], reader_version: int = READER_VERSION) -> tuple[tuple[str, int], ...]:
-    """Return each of COLUMN_NAMES that is in names, with its index there. Raises InvalidInputError."""
+    """Return each key of Values that is in names, with its index there. Raises InvalidInputError."""
     if reader_version >= 3:
         # A converter can leave the byte order mark of its input in the first name.
         names = tuple(name.removeprefix("\ufeff") for name in names)
@@ -30,6 +31,8 @@ def find_columns(names: tuple[str, ...], reader_version: int = READER_VERSION) -
     for index, name in enumerate(map(normalize_column_name, names)):
         if name in COLUMN_NAMES and indexes.setdefault(name, index) != index:
             raise InvalidInputError(f"has more than one {name!r} column")
+        if name in QUALIFIER_NAMES and reader_version >= 4:
+            indexes.setdefault(name, index)
     if "text" not in indexes:
         raise InvalidInputError("has no 'text' column")
     return tuple(indexes.items())

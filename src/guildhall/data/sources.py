@@ -29,7 +29,7 @@ def open_dataset(source: SyntheticSource | FileSource, spec: ModelSpec, cache_di
     """Open source, after indexing what is new in cache_directory. Raises InvalidInputError if it is empty."""
     if isinstance(source, SyntheticSource):
         return SyntheticDataset(source, spec)
-    catalog = Catalog(source.paths, spec, cache_directory)
+    catalog = Catalog(source.paths, spec, cache_directory, dialect=source.dialect)
     Indexer(catalog).update_index()
     require_samples(catalog)
     return FileDataset(catalog, catalog.sample_count)

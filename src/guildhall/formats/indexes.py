@@ -22,7 +22,8 @@ GENERATION_BYTES = 16
 # Increment this when other rows or files become valid. A segment counts only the rows that were valid when it
 # was indexed, so its blocks must be parsed by the same rules. Version 2 compares numeric names by value.
 # Version 3 refuses rows with NUL bytes, and changes where some quoted CSV fields end.
-READER_VERSION = 3
+# Version 4 reads a CSV file in one dialect, and honors later headers, class names and rejections.
+READER_VERSION = 4
 TAIL_BYTES = 1 << 20
 # Both ends are exclusive and relative to the segment. checksum is the CRC-32 of the block's bytes.
 BLOCK_DTYPE = np.dtype([("byte_end", "<u4"), ("passage_end", "<u4"), ("checksum", "<u4")])
@@ -46,6 +47,10 @@ class FileLayout(msgspec.Struct, frozen=True, array_like=True):
     # The bytes and the lines before the first row.
     start: int = 0
     header_line_count: int = 0
+    # The dialects that a delimited file may have; see data/delimited.py. Empty before reader version 4.
+    dialect_penalties: tuple[tuple[str, int], ...] = ()
+    # By column, the names that a Parquet file's metadata gives to its indexes.
+    class_names: dict[str, tuple[str, ...]] = {}
 
     @property
     def is_seekable(self) -> bool:
@@ -66,6 +71,8 @@ class RowCounts(msgspec.Struct, frozen=True, array_like=True):
     unlabelled: int = 0
     # Valid rows that give more than one sample.
     split: int = 0
+    # Rows that their annotator rejected or ignored.
+    rejected: int = 0
 
     def __add__(self, other: "RowCounts") -> "RowCounts":
         return RowCounts(*(getattr(self, name) + getattr(other, name) for name in self.__struct_fields__))
@@ -92,6 +99,10 @@ class FileState(msgspec.Struct, frozen=True, array_like=True):
     reader_version: int = 1
     # The CRC-32 of the last TAIL_BYTES of the range of checksum. None before format version 4.
     tail_checksum: int | None = None
+    # The setting under which a delimited file was read.
+    dialect: str = "auto"
+    # The layout of the last segment, if it has one.
+    end_layout: FileLayout | None = None
 
 
 class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -112,6 +123,8 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # Unlike total_hash, it does not depend on the order. None throughout a generation that version 2 began.
     total_set_hash: int | None = None
     reader_version: int = 1
+    # Replaces FileState.layout, because the header and the evidence for dialects change within a file.
+    layout: FileLayout | None = None
 
 
 class Progress(msgspec.Struct, frozen=True, array_like=True):

@@ -7,9 +7,17 @@ from msgspec.structs import replace
 
 from guildhall.accounting.manifest import Manifest, ModelSpec
 from guildhall.client import Client
-from guildhall.config import AgentConfig, Disclosure, FileSource, TlsConfig, load_config, write_config
+from guildhall.config import (
+    AgentConfig,
+    DialectName,
+    Disclosure,
+    FileSource,
+    TlsConfig,
+    load_config,
+    write_config,
+)
 from guildhall.config.model_config import replace_model, replace_workers
-from guildhall.data.paths import require_data_files
+from guildhall.data.paths import record_literal_paths, require_data_files
 from guildhall.errors import GuildhallError, InvalidInputError, PermissionDeniedError
 from guildhall.system.durable_files import PRIVATE_FILE_MODE, PUBLIC_FILE_MODE, write_file_atomically
 from guildhall.system.output_directory import create_output_directory
@@ -38,6 +46,7 @@ def enroll_node(
     replace_existing: bool = False,
     disclosure: Disclosure = "protected",
     custodian_key: str | None = None,
+    dialect: DialectName = "auto",
 ) -> Path:
     """Consume the client's enrollment token, and return the agent configuration in output_directory.
 
@@ -55,12 +64,13 @@ def enroll_node(
         )
     cooperative = client.get_cooperative()
     _require_trusted_factory(cooperative.manifest.model, model_factory)
+    source = _create_source(data_files, dialect)
     config = AgentConfig(
         name=node_id,
         tls=TlsConfig(ca_file=CA_FILE, certificate_file=CREDENTIALS_FILE, key_file=CREDENTIALS_FILE),
         workers=cooperative.workers,
         model=cooperative.manifest.model,
-        data=_create_source(data_files),
+        data=source,
         data_directory=data_directory.absolute() if data_directory else DEFAULT_DATA_DIRECTORY,
         disclosure=disclosure,
         custodian_key=custodian_key,
@@ -71,6 +81,7 @@ def enroll_node(
         write_config(config_path, config)
         config = load_config(config_path, AgentConfig)
         config.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        record_literal_paths(source.paths, config.data_directory)
         write_file_atomically(config.tls.ca_file, client.ca_file.read_bytes(), PUBLIC_FILE_MODE)
         write_file_atomically(config.tls.key_file, key_pem.encode(), PRIVATE_FILE_MODE)
         certificate = client.enroll_node(token.member_id, node_id, csr_pem, replace_existing)
@@ -143,8 +154,8 @@ def _require_trusted_factory(spec: ModelSpec, model_factory: str | None) -> None
         )
 
 
-def _create_source(data_files: Sequence[Path]) -> FileSource:
+def _create_source(data_files: Sequence[Path], dialect: DialectName) -> FileSource:
     if not data_files:
         raise InvalidInputError("data_files is empty; expected at least one file, directory or pattern")
     require_data_files(data_files)
-    return FileSource(paths=tuple(path.absolute() for path in data_files))
+    return FileSource(paths=tuple(path.absolute() for path in data_files), dialect=dialect)

@@ -34,7 +34,10 @@ def open_catalog(config: AgentConfig) -> Catalog:
             f"data_directory={directory} belongs to uid={owner_id}; run this command as that user, "
             "so that it has the same access as the agent"
         )
-    return Catalog(_get_paths(config), config.model, directory, node_id=config.name, is_read_only=True)
+    source = _get_source(config)
+    return Catalog(
+        source.paths, config.model, directory, dialect=source.dialect, node_id=config.name, is_read_only=True
+    )
 
 
 def index_current_files(config: AgentConfig, process_count: int = 1) -> Catalog:
@@ -59,7 +62,10 @@ def _create_temporary_catalog(config: AgentConfig) -> Catalog:
         directory = Path(tempfile.mkdtemp(prefix=TEMPORARY_INDEX_PREFIX, dir=config.data_directory))
     except OSError as error:
         raise InvalidInputError(f"data_directory={config.data_directory}: {error.strerror}") from error
-    catalog = Catalog(_get_paths(config), config.model, config.data_directory, name=directory.name)
+    source = _get_source(config)
+    catalog = Catalog(
+        source.paths, config.model, config.data_directory, dialect=source.dialect, name=directory.name
+    )
     weakref.finalize(catalog, shutil.rmtree, directory, ignore_errors=True)
     return catalog
 
@@ -71,12 +77,15 @@ def _update_catalog(catalog: Catalog, process_count: int = 1) -> None:
 
 
 def stream_left_out_rows(config: AgentConfig) -> Iterator[str]:
-    """Read all of the node's files, and yield the file, line and cause of each invalid or unlabelled row."""
-    listing = list_data_files(_get_paths(config))
+    """Read all of the node's files, and yield the file, line and cause of each row that is left out."""
+    source = _get_source(config)
+    listing = list_data_files(source.paths, config.data_directory)
     yield from listing.problems
     for path in listing.files:
         yield from (
-            str(each) for each in stream_documents(path, config.model) if not isinstance(each, Document)
+            str(each)
+            for each in stream_documents(path, config.model, source.dialect)
+            if not isinstance(each, Document)
         )
 
 
@@ -132,7 +141,7 @@ def _list_catalogs(config: AgentConfig, sample_count: int, digest: str) -> Itera
             yield catalog
 
 
-def _get_paths(config: AgentConfig) -> tuple[Path, ...]:
+def _get_source(config: AgentConfig) -> FileSource:
     if not isinstance(config.data, FileSource):
         raise InvalidInputError(f"node_id={config.name!r} has synthetic data, not files")
-    return config.data.paths
+    return config.data

@@ -6,6 +6,7 @@ from pathlib import Path
 import msgspec
 import torch
 
+from guildhall.config import DialectName
 from guildhall.data.examples import Example, ExampleParser, encode_examples, stream_examples
 from guildhall.errors import InvalidInputError
 from guildhall.models.export import read_model_export
@@ -46,11 +47,11 @@ class Predictor:
         label = task.labels[int(probabilities.argmax())]
         return Prediction(label, dict(zip(task.labels, probabilities.tolist(), strict=True)))
 
-    def measure_accuracy(self, data_file: Path) -> dict[str, TaskAccuracy]:
+    def measure_accuracy(self, data_file: Path, dialect: DialectName = "auto") -> dict[str, TaskAccuracy]:
         """Return the fraction of correct predictions for each labelled task that occurs in data_file."""
         totals: Counter[str] = Counter()
         correct: Counter[str] = Counter()
-        for example in stream_examples(data_file, self._model.spec):
+        for example in stream_examples(data_file, self._model.spec, dialect):
             if not example.label:
                 continue
             totals[example.task] += 1

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.accounting.manifest import ModelSpec
+from guildhall.data.annotations import RejectedRowError
 from guildhall.data.examples import Document, ExampleParser, UnlabelledExampleError, split_passages
 from guildhall.data.formats import Chunk
 from guildhall.data.hashing import UINT64_MASK, hash_counter
@@ -33,6 +34,7 @@ _PASSAGE_DECODER = msgspec.msgpack.Decoder(list[Document])
 class IndexedChunk:
     start: int
     end: int
+    layout: FileLayout
     checksum: int
     line_count: int
     row_counts: RowCounts
@@ -46,14 +48,14 @@ class IndexedChunk:
     sample_counts: NDArray[np.uint32]
 
 
-def index_chunk(spec: ModelSpec, layout: FileLayout, chunk: Chunk) -> IndexedChunk:
-    count_samples = load_tokenizer(spec).count_samples
+def index_chunk(spec: ModelSpec, chunk: Chunk) -> IndexedChunk:
+    count_samples, layout = load_tokenizer(spec).count_samples, chunk.layout
     passages: list[Document] = []
     sample_counts: list[int] = []
     # The number of passages before each offset at which a block may end.
     passage_ends: dict[int, int] = {}
     invalid_rows: list[tuple[int, str]] = []
-    valid_count = unlabelled_count = split_count = 0
+    valid_count = unlabelled_count = split_count = rejected_count = 0
     for end, line_index, result in ExampleParser(spec).parse_chunk(chunk.content, layout):
         if isinstance(result, Document):
             parts = _split_document(result, spec)
@@ -63,6 +65,8 @@ def index_chunk(spec: ModelSpec, layout: FileLayout, chunk: Chunk) -> IndexedChu
             split_count += len(parts) > 1 or sample_counts[-1] > 1
         elif isinstance(result, UnlabelledExampleError):
             unlabelled_count += 1
+        elif isinstance(result, RejectedRowError):
+            rejected_count += 1
         else:
             invalid_rows.append((line_index, str(result)))
         passage_ends[end] = len(passages)
@@ -73,9 +77,10 @@ def index_chunk(spec: ModelSpec, layout: FileLayout, chunk: Chunk) -> IndexedChu
     return IndexedChunk(
         start=chunk.start,
         end=chunk.start + len(chunk.content),
+        layout=layout,
         checksum=zlib.crc32(data),
         line_count=chunk.count_lines(),
-        row_counts=RowCounts(valid_count, len(invalid_rows), unlabelled_count, split_count),
+        row_counts=RowCounts(valid_count, len(invalid_rows), unlabelled_count, split_count, rejected_count),
         invalid_rows=invalid_rows[:MAX_STORED_INVALID_ROWS],
         blocks=_describe_blocks(blocks),
         copied_data=b"".join(block for block, _ in blocks) if is_copied else b"",

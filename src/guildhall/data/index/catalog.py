@@ -9,6 +9,8 @@ import msgspec
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.accounting.records import compute_sha256
+from guildhall.config import DialectSetting
+from guildhall.data.formats import select_dialect
 from guildhall.data.tokenizer import load_tokenizer
 from guildhall.errors import InvalidInputError
 from guildhall.formats.indexes import (
@@ -48,6 +50,7 @@ class Catalog:
         spec: ModelSpec,
         data_directory: Path,
         *,
+        dialect: DialectSetting = "auto",
         name: str = "",
         node_id: str = "",
         is_read_only: bool = False,
@@ -56,6 +59,7 @@ class Catalog:
         if not paths:
             raise InvalidInputError("paths is empty; expected one or more files, directories or patterns")
         self.paths = paths
+        self.dialect = dialect
         self.spec = spec
         self.is_read_only = is_read_only
         self._node_id = node_id
@@ -76,6 +80,20 @@ class Catalog:
     @property
     def sample_count(self) -> int:
         return self.segments[-1].total_sample_count if self.segments and self.progress.has_files else 0
+
+    @property
+    def is_outdated(self) -> bool:
+        """Whether rows were read under another dialect setting, or by rules that gave wrong rows.
+
+        Before reader version 4, that could happen in any format but plain text. Such an index must not train.
+        """
+        earlier_file_indexes = {each.file_index for each in self.segments if each.reader_version < 4}
+        return any(
+            file_index in earlier_file_indexes
+            or state.dialect != select_dialect(Path(os.fsdecode(state.path)), self.dialect)
+            for file_index, state in self.files.items()
+            if state.layout and state.layout.format != "text"
+        )
 
     @property
     def is_text_erased(self) -> bool:

@@ -11,7 +11,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from guildhall.data.formats import CHUNK_BYTES, parse_partition_values, read_layout
-from guildhall.data.index.catalog import read_signature
+from guildhall.data.index.catalog import Catalog, read_signature
 from guildhall.data.paths import FileListing, list_data_files
 from guildhall.errors import GuildhallError, InvalidInputError
 from guildhall.formats.indexes import FileState, Segment, Signature
@@ -35,11 +35,12 @@ class ChangeDetector:
         self._verified_files: dict[bytes, tuple[Signature, FileState]] = {}
 
     def require_current_files(
-        self, paths: Sequence[Path], files: Mapping[int, FileState], segments: Sequence[Segment]
+        self, catalog: Catalog, files: Mapping[int, FileState], segments: Sequence[Segment]
     ) -> None:
-        """Raise DatasetChangedError unless paths supply every indexed file, with its indexed content."""
+        """Raise DatasetChangedError unless catalog.paths supply every indexed file with its content."""
         start_time = time.monotonic()
-        path = self.find_changed_file(read_signatures(list_data_files(paths)), files, segments)
+        listing = list_data_files(catalog.paths, catalog.directory.parent)
+        path = self.find_changed_file(read_signatures(listing), files, segments)
         now = time.monotonic()
         self.next_check_time = now + CHECK_INTERVAL_SECONDS + CHECK_INTERVAL_FACTOR * (now - start_time)
         if path:
@@ -105,8 +106,13 @@ def has_indexed_content(
     try:
         # The partition values are no part of the content; see has_other_partition.
         layout = read_layout(path)
-        if layout and state.layout:
-            layout = replace(layout, partition_values=state.layout.partition_values)
+        if state.layout:
+            # The dialects depend on a setting; see Catalog.is_outdated.
+            layout = replace(
+                layout,
+                partition_values=state.layout.partition_values,
+                dialect_penalties=state.layout.dialect_penalties,
+            )
         if layout != state.layout:
             return False
         if signature.size > state.signature.size:

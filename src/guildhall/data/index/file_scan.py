@@ -9,16 +9,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from guildhall.accounting.manifest import ModelSpec
-from guildhall.data.examples import ExampleParser, describe_location
-from guildhall.data.formats import (
-    Chunk,
-    LineContinuedError,
-    may_hide_ignored_cell,
-    parse_rows,
-    read_chunks,
-    read_layout,
-    split_open_record,
-)
+from guildhall.data.examples import describe_location
+from guildhall.data.formats import Chunk, LineContinuedError, parse_rows, read_chunks, read_layout
 from guildhall.data.index.blocks import MAX_STORED_INVALID_ROWS, IndexedChunk, index_chunk
 from guildhall.data.index.catalog import read_signature
 from guildhall.data.index.changes import compute_checksum, has_copied_content
@@ -36,7 +28,13 @@ MAX_WITHHELD_CHUNK_COUNT = 256
 
 class FileScan:
     def __init__(
-        self, path: Path, file_index: int, state: FileState, signature: Signature, writer: IndexWriter
+        self,
+        path: Path,
+        file_index: int,
+        state: FileState,
+        signature: Signature,
+        dialect: str,
+        writer: IndexWriter,
     ) -> None:
         """state is the committed one. Under signature, the file begins with the content of state."""
         self._path = path
@@ -54,6 +52,7 @@ class FileScan:
             tail_checksum=None,
             problem="",
             reader_version=READER_VERSION,
+            dialect=dialect,
         )
         self._state = self._accepted_state
         self._is_finished = False
@@ -71,43 +70,29 @@ class FileScan:
     def _is_refused(self) -> bool:
         return bool(self._chunk_problem) or len(self._withheld_chunks) >= MAX_WITHHELD_CHUNK_COUNT
 
-    def submit_chunks(
-        self, spec: ModelSpec, parser: ExampleParser, executor: Executor
-    ) -> Iterator[Callable[[], None]]:
+    def submit_chunks(self, spec: ModelSpec, executor: Executor) -> Iterator[Callable[[], None]]:
         """Yield callbacks that pass results to the writer. Call each once, in order, at any later time."""
         problem = ""
         is_complete = True
+        dialect = self._state.dialect
         try:
             # read_layout fails on a small compressed file while a stream is being appended to it.
             known_layout = self._state.layout if self._state.row_counts.valid else None
-            layout = known_layout or read_layout(self._path)
+            layout = known_layout or read_layout(self._path, dialect)
             file_size = None
             if not layout.is_seekable:
                 file_size = self._identify_content()
                 # A layout that predates the checksum could be that of a replaced file.
-                layout = known_layout or read_layout(self._path)
-            is_resumed = not self._is_new
-            chunks = read_chunks(self._path, layout, self._state.end or layout.start, file_size, is_resumed)
-            is_example = functools.partial(parser.is_example, layout)
-            for chunk in (part for each in chunks for part in split_open_record(each, layout, is_example)):
+                layout = known_layout or read_layout(self._path, dialect)
+            start, start_layout = self._state.end or layout.start, self._state.end_layout or layout
+            for chunk in read_chunks(self._path, start_layout, start, dialect, file_size, not self._is_new):
                 if self._is_refused:
-                    break
-                if may_hide_ignored_cell(chunk, layout):
-                    problem = (
-                        f"the double quote in the record at byte offset {chunk.start} is never closed, so "
-                        "the lines after it may belong to an ignored column; close or remove it"
-                    )
                     break
                 if not chunk.is_terminated and not self._wait_for_last_row(layout, chunk):
                     problem = "the last row is incomplete; it is used once a line break ends it"
-                    if layout.format == "delimited" and chunk.count_lines():
-                        problem = (
-                            f"a double quote in the record at byte offset {chunk.start} may still be open; "
-                            "the rows from there are used after another quote, or once the file is idle"
-                        )
                     is_complete = not layout.is_seekable
                     break
-                result = executor.submit(index_chunk, spec, layout, chunk)
+                result = executor.submit(index_chunk, spec, chunk)
                 yield functools.partial(self._add_chunk, layout, result)
         except LineContinuedError:
             raise
@@ -140,9 +125,7 @@ class FileScan:
     def _wait_for_last_row(self, layout: FileLayout, chunk: Chunk) -> bool:
         """Return whether the unterminated chunk is a whole row rather than a write in progress."""
         if layout.format == "json":
-            return not any(
-                isinstance(values, str) for _, _, values in parse_rows(chunk.content, layout, bool)
-            )
+            return not any(isinstance(values, str) for _, _, values in parse_rows(chunk.content, layout))
         signature = self._state.signature
         idle_seconds = max(0.0, time.time() - signature.mtime_ns / 1e9)
         if self._is_new:
@@ -166,13 +149,14 @@ class FileScan:
         self._state = replace(
             state,
             layout=layout,
+            end_layout=chunk.layout if layout.format == "delimited" else None,
             end=chunk.end,
             line_count=line_count + chunk.line_count,
             row_counts=counts,
             invalid_rows=(state.invalid_rows + invalid_rows)[:MAX_STORED_INVALID_ROWS],
         )
         self._withheld_chunks.append(chunk)
-        if counts.invalid <= counts.valid + counts.unlabelled:
+        if counts.invalid <= counts.valid + counts.unlabelled + counts.rejected:
             self._accepted_state = self._state
             self._writer.update_file(self._file_index, self._state, self._withheld_chunks)
             self._withheld_chunks = []
@@ -181,8 +165,9 @@ class FileScan:
         if self._withheld_chunks:
             counts = self._state.row_counts
             line_number, cause = self._state.invalid_rows[0]
+            row_count = counts.invalid + counts.valid + counts.unlabelled + counts.rejected
             problem = (
-                f"{counts.invalid:,} of {counts.invalid + counts.valid + counts.unlabelled:,} rows are "
+                f"{counts.invalid:,} of {row_count:,} rows are "
                 f"invalid, such as {describe_location(self._state.layout, line_number)}: {cause}"
             )
             self._withheld_chunks = []

@@ -14,8 +14,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from guildhall.data.examples import ExampleParser
-from guildhall.data.formats import LineContinuedError
+from guildhall.data.formats import LineContinuedError, select_dialect
 from guildhall.data.index.catalog import Catalog
 from guildhall.data.index.changes import (
     ChangeDetector,
@@ -27,8 +26,7 @@ from guildhall.data.index.cleanup import archive_index
 from guildhall.data.index.file_scan import FileScan
 from guildhall.data.index.hash_set import HashSet
 from guildhall.data.index.writer import IndexWriter, lock_index, reset_index
-from guildhall.data.paths import list_data_files
-from guildhall.data.rows import find_columns
+from guildhall.data.paths import list_data_files, record_literal_paths
 from guildhall.errors import InvalidInputError
 from guildhall.formats.indexes import CATALOG_FILE, READER_VERSION, FileState, Progress, Signature
 from guildhall.system.limits import count_available_cores
@@ -87,7 +85,10 @@ class Indexer:
 
     def _list_files(self) -> tuple[dict[bytes, Signature], Progress]:
         """Return the signature of each file, and the progress once all of them are indexed."""
-        listing = list_data_files(self._catalog.paths)
+        catalog = self._catalog
+        indexed_paths = (Path(os.fsdecode(state.path)) for state in catalog.files.values())
+        record_literal_paths(catalog.paths, catalog.directory.parent, indexed_paths)
+        listing = list_data_files(catalog.paths, catalog.directory.parent)
         signatures = read_signatures(listing)
         total_bytes = sum(signature.size for signature in signatures.values())
         return signatures, Progress(
@@ -102,11 +103,7 @@ class Indexer:
     def _reset_outdated_index(self, signatures: dict[bytes, Signature]) -> None:
         """The row order is archived if the files may return unchanged, as those of an unmounted volume do."""
         catalog = self._catalog
-        if (
-            catalog.is_text_erased
-            or self._has_outdated_segments()
-            or (not signatures and self._has_expired_text())
-        ):
+        if catalog.is_text_erased or catalog.is_outdated or (not signatures and self._has_expired_text()):
             archive_index(catalog)
         elif catalog.generation and HashSet(catalog.directory, catalog.hash_files).is_intact():
             path = self._detector.find_changed_file(signatures, catalog.files, catalog.segments)
@@ -122,19 +119,6 @@ class Indexer:
             if is_repartitioned or is_unlisted or not any(glob.iglob("*", root_dir=path.parent)):
                 archive_index(catalog)
         reset_index(catalog)
-
-    def _has_outdated_segments(self) -> bool:
-        """Before reader version 3, text could come from an ignored column or an excluded task."""
-        catalog = self._catalog
-        segments = itertools.takewhile(lambda segment: segment.reader_version < 3, catalog.segments)
-        return any(
-            layout.format == "delimited" or (segment.is_copied and layout.format != "text")
-            if catalog.spec.has_masked_task
-            else layout.format == "delimited"
-            and len(layout.header) > len(find_columns(layout.header, segment.reader_version))
-            for segment in segments
-            if (layout := catalog.files[segment.file_index].layout)
-        )
 
     def _has_expired_text(self) -> bool:
         catalog = self._catalog
@@ -158,11 +142,8 @@ class Indexer:
         scans = self._create_scans(signatures, writer)
         remaining_bytes = sum(scan.remaining_bytes for scan in scans)
         commit_time = time.monotonic()
-        parser = ExampleParser(catalog.spec)
         with self._create_executor(remaining_bytes) as executor:
-            jobs = (
-                (scan, job) for scan in scans for job in scan.submit_chunks(catalog.spec, parser, executor)
-            )
+            jobs = ((scan, job) for scan in scans for job in scan.submit_chunks(catalog.spec, executor))
             for scan, collect_result in _prefetch_items(
                 jobs, QUEUED_CHUNKS_PER_PROCESS * self._process_count
             ):
@@ -191,8 +172,10 @@ class Indexer:
             index = indexes[path] if path in indexes else next(new_indexes)
             state = files.get(index) or FileState(path, signature)
             has_outdated_problem = state.problem and state.reader_version < READER_VERSION
-            if not state.is_complete or state.signature != signature or has_outdated_problem:
-                scans.append(FileScan(Path(os.fsdecode(path)), index, state, signature, writer))
+            dialect = select_dialect(file := Path(os.fsdecode(path)), self._catalog.dialect)
+            is_outdated = has_outdated_problem or state.dialect != dialect
+            if not state.is_complete or state.signature != signature or is_outdated:
+                scans.append(FileScan(file, index, state, signature, dialect, writer))
         return scans
 
     def _create_executor(self, byte_count: int) -> Executor:

@@ -19,7 +19,7 @@ def relocate_files(catalog: Catalog, sample_count: int) -> None:
     Raises DatasetChangedError if no listed file has that content.
     """
     paths_by_suffix: dict[tuple[str, ...], list[Path]] = collections.defaultdict(list)
-    for path in list_data_files(catalog.paths).files:
+    for path in list_data_files(catalog.paths, catalog.directory.parent).files:
         for suffix in _list_suffixes(path):
             paths_by_suffix[suffix].append(path)
     segment_count = 1 + sum(segment.total_sample_count < sample_count for segment in catalog.segments)

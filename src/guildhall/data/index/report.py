@@ -20,6 +20,7 @@ def describe_usage(catalog: Catalog) -> str:
         "duplicate samples left out": sum(segment.duplicate_sample_count for segment in catalog.segments),
         "invalid rows left out": counts.invalid,
         "unlabelled rows left out": counts.unlabelled,
+        "rows left out because their answer is reject or ignore": counts.rejected,
         "files refused in whole or part": sum(bool(state.problem) for state in states),
         "files of other types ignored": catalog.progress.ignored_file_count,
     }

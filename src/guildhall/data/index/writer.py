@@ -134,4 +134,5 @@ class IndexWriter:
             total_hash=self._total_hash,
             total_set_hash=self._total_set_hash,
             reader_version=READER_VERSION,
+            layout=chunk.layout if chunk.layout.format == "delimited" else None,
         )

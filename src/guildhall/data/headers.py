@@ -1,0 +1,128 @@
+"""Finds the header of a CSV or TSV file, and the headers of files that were appended to it."""
+
+import collections
+import contextlib
+import csv
+import re
+import sys
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+from guildhall.data.rows import (
+    COLUMN_NAMES,
+    find_columns,
+    normalize_column_name,
+    replace_invalid_bytes,
+)
+from guildhall.errors import InvalidInputError
+
+# Titles and notes may precede the header.
+MAX_HEADER_LINE_NUMBER = 20
+DELIMITERS = ",;\t|"
+
+# Empty, or up to four words that begin with a letter.
+_NAME_PATTERN = re.compile(r"(?:[^\W\d][^\s@]*(?: [^\s@]+){0,3})?(?<![.!])")
+_LINE_PATTERN = re.compile(rb"[^\r\n]*")
+
+
+class Header(NamedTuple):
+    start: int
+    end: int
+    delimiter: str
+    # Empty for a line that may be either a header or a row.
+    names: tuple[str, ...]
+    is_quoted: bool
+
+
+def find_header(data: bytes, delimiters: str) -> Header:
+    """Return the header in data, the start of a file."""
+    csv.field_size_limit(sys.maxsize)
+    lines = data.splitlines(keepends=True)
+    for required_names in {"text", "label"}, {"text"}:
+        for index in range(min(len(lines), MAX_HEADER_LINE_NUMBER)):
+            for delimiter in delimiters:
+                names, line_count = _parse_names(lines[index : index + MAX_HEADER_LINE_NUMBER], delimiter)
+                if required_names <= set(map(normalize_column_name, names)):
+                    try:
+                        find_columns(names)
+                    except InvalidInputError as error:
+                        raise InvalidInputError(f"line {index + 1}: {error}") from None
+                    start, end = (sum(map(len, lines[:count])) for count in (index, index + line_count))
+                    return Header(start, end, delimiter, names, _is_quoted(data[start:end]))
+    raise InvalidInputError(
+        f"none of the first {MAX_HEADER_LINE_NUMBER} lines is a header with the column 'text'"
+    )
+
+
+def find_later_headers(data: bytes, delimiter: str, header: Sequence[str]) -> list[Header]:
+    """Return the lines of data that look like a header other than header, even within a quoted cell."""
+    current_names = normalize_names(header)
+    known_names = {*current_names, *COLUMN_NAMES} - {""}
+    headers, text_lines = [], collections.defaultdict(list)
+    for start, line in _find_lines_with_names(data, known_names):
+        readings = [
+            (each, _parse_names([line], each, is_strict=False)[0])
+            for each in dict.fromkeys(delimiter + DELIMITERS)
+        ]
+        separator, cells = max(readings, key=lambda each: len(known_names & {*normalize_names(each[1])}))
+        names = normalize_names(cells)
+        if (separator, names) == (delimiter, current_names):
+            continue
+        known_count = len(known_names.intersection(names))
+        has_only_names = all(name in known_names or _NAME_PATTERN.fullmatch(name) for name in names)
+        candidate = Header(start, start + len(line), separator, (), _is_quoted(line))
+        if has_only_names and 2 * known_count >= max(4, min(len(names), len(current_names))):
+            with contextlib.suppress(InvalidInputError):
+                find_columns(cells)
+                candidate = candidate._replace(names=cells)
+            headers.append(candidate)
+        elif 2 * known_count > max(2, len(current_names)):
+            # A header can continue the last line of a truncated file.
+            headers.append(candidate)
+        elif "text" in names and (
+            known_count > 1 or "label" not in current_names or len(cells) != len(header)
+        ):
+            text_lines[names.index("text")].append(candidate if has_only_names else None)
+    # One shared name does not prove a header, and a column can have the value "text" in many rows.
+    for name, index in find_columns(tuple(header)):
+        if name in COLUMN_NAMES:
+            text_lines.pop(index, None)
+    headers += [lines[0] for lines in text_lines.values() if len(lines) == 1 and lines[0]]
+    return sorted(headers)
+
+
+def normalize_names(names: Sequence[str]) -> list[str]:
+    """Return names without letter case, quotes, surrounding spaces and the unnamed columns at the end."""
+    normalized = [normalize_column_name(replace_invalid_bytes(name).strip('"')) for name in names]
+    while normalized and not normalized[-1]:
+        normalized.pop()
+    return normalized
+
+
+def _find_lines_with_names(data: bytes, names: set[str]) -> Iterator[tuple[int, bytes]]:
+    """Yield the offset and content of each line in which a cell other than the first is one of names."""
+    alternatives = b"|".join(re.escape(name.encode()) for name in sorted(names))
+    pattern = re.compile(rb'[,;\t|][ "]*+(?:%b)[ "]*+[,;\t|\r\n]' % alternatives)
+    # The first cell counts only for "text".
+    first_pattern = re.compile(rb'text(?<![^\r\n"\xbf]text)[ "]*+[,;\t|]')
+    lowercase_data, end = data.lower(), 0
+    offsets = (match.start() for each in (pattern, first_pattern) for match in each.finditer(lowercase_data))
+    for offset in sorted(offsets):
+        if offset >= end:
+            start = max(data.rfind(b"\n", end, offset), data.rfind(b"\r", end, offset)) + 1
+            end = next(_LINE_PATTERN.finditer(data, offset)).end()
+            yield start, data[start:end]
+
+
+def _parse_names(lines: list[bytes], delimiter: str, is_strict: bool = True) -> tuple[tuple[str, ...], int]:
+    """Return the cells of the first record and its number of lines. A malformed record has no cells."""
+    texts = (line.decode(errors="surrogateescape").removeprefix("\ufeff") for line in lines)
+    reader = csv.reader(texts, delimiter=delimiter, skipinitialspace=True, strict=is_strict)
+    try:
+        return tuple(map(replace_invalid_bytes, next(reader))), reader.line_num
+    except csv.Error:
+        return (), 1
+
+
+def _is_quoted(header: bytes) -> bool:
+    return b'"text"' in header.lower()
