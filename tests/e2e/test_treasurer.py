@@ -67,7 +67,7 @@ def pay_members(runner, directory, settlement):
 
 
 def verify_statements(directory, settlement, member_ids):
-    assert len(list(directory.iterdir())) == 2 * len(member_ids)
+    assert len(list(directory.iterdir())) == 3 * len(member_ids)
     for member_id in member_ids:
         assert f"{member_id} receives" in (directory / f"{settlement.month}-{member_id}.txt").read_text()
         *rows, total = read_rows(directory / f"{settlement.month}-{member_id}.csv")

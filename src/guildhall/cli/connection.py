@@ -14,24 +14,21 @@ from guildhall.errors import InvalidInputError
 
 _PANEL = "Connection"
 
-ApiUrls = Annotated[
-    list[str],
-    typer.Option(
-        "--api-url",
-        envvar="GUILDHALL_API_URL",
-        help="API server. Repeat the option, or separate URLs with commas, for failover.",
-        rich_help_panel=_PANEL,
-    ),
-]
-TokenFile = Annotated[
-    Path, typer.Option(envvar="GUILDHALL_TOKEN_FILE", help="File with the API token.", rich_help_panel=_PANEL)
-]
-CaFile = Annotated[
-    Path,
-    typer.Option(
-        envvar="GUILDHALL_CA_FILE", help="Certificate of the service authority.", rich_help_panel=_PANEL
-    ),
-]
+API_URL_OPTION = typer.Option(
+    "--api-url",
+    envvar="GUILDHALL_API_URL",
+    help="API server. Repeat the option, or separate URLs with commas, for failover.",
+    rich_help_panel=_PANEL,
+)
+TOKEN_FILE_OPTION = typer.Option(
+    envvar="GUILDHALL_TOKEN_FILE", help="File with the API token.", rich_help_panel=_PANEL
+)
+CA_FILE_OPTION = typer.Option(
+    envvar="GUILDHALL_CA_FILE", help="Certificate of the service authority.", rich_help_panel=_PANEL
+)
+ApiUrls = Annotated[list[str], API_URL_OPTION]
+TokenFile = Annotated[Path, TOKEN_FILE_OPTION]
+CaFile = Annotated[Path, CA_FILE_OPTION]
 MemberOption = Annotated[
     str | None, typer.Option("--member", help="Member identifier. Defaults to the token's member.")
 ]

@@ -14,9 +14,12 @@ from guildhall.accounting.reports import format_payments
 from guildhall.accounting.settlement import Payout
 from guildhall.cli.connection import MemberOption, pass_client, resolve_member_id
 from guildhall.cli.month import MonthArgument, get_currency
+from guildhall.cli.options import JsonOption, print_json
+from guildhall.cli.proof import add_proof
 from guildhall.client import Client
 from guildhall.client.statements import create_statements, format_breakdown
 from guildhall.errors import InvalidInputError
+from guildhall.proofs.files import PROOF_SUFFIX, ProofFile, write_document
 from guildhall.system.durable_files import write_file_atomically
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, help="Pay the amounts of a settled month.")
@@ -44,9 +47,14 @@ def list_payouts(client: Client, month: MonthArgument) -> None:
 
 @app.command("request")
 @pass_client
-def request_payout(client: Client, month: MonthArgument, member_id: MemberOption = None) -> None:
+def request_payout(
+    client: Client, month: MonthArgument, member_id: MemberOption = None, as_json: JsonOption = False
+) -> None:
     """As a member, request your settled amount. Repeating the request has no further effect."""
     payout = client.request_payout(month, resolve_member_id(client, member_id))
+    if as_json:
+        print_json(add_proof(client, payout.member_id, payout))
+        return
     print(f"{payout.payout_id}: {format_amount(payout.amount_cents, get_currency(client))}")
 
 
@@ -75,18 +83,20 @@ def write_statements(
     ],
     member_ids: MembersOption = None,
 ) -> None:
-    """Write each member's breakdown as text, and a CSV file that traces its amount to applied updates."""
+    """Write each member's breakdown, a CSV file that traces its amount to applied updates, and a proof."""
     settlement = client.get_settlement(month)
     selected_ids = _validate_member_ids(client, member_ids) if member_ids else list(settlement.amounts)
     output_directory.mkdir(parents=True, exist_ok=True)
     currency = get_currency(client)
     breakdowns = [client.get_breakdown(month, member_id) for member_id in selected_ids]
+    client.sign_checkpoint()
     for breakdown, statement in zip(
         breakdowns, create_statements(client, settlement, breakdowns), strict=True
     ):
         path = output_directory / f"{month}-{breakdown.member_id}.csv"
         write_file_atomically(path, statement)
         write_file_atomically(path.with_suffix(".txt"), format_breakdown(breakdown, currency).encode())
+        write_document(path.with_suffix(PROOF_SUFFIX), ProofFile(proof=client.get_proof(breakdown.member_id)))
         print(path)
 
 

@@ -10,6 +10,7 @@ from guildhall.cli.checks import AgentConfigFiles
 from guildhall.cli.confirmation import confirm_profile
 from guildhall.cli.connection import MemberOption, pass_client, resolve_member_id
 from guildhall.cli.options import JsonOption, YesOption, print_json
+from guildhall.cli.proof import add_proof
 from guildhall.client import Client
 from guildhall.config import AgentConfig, load_config
 from guildhall.member import profile_edits
@@ -48,7 +49,8 @@ def show_profile(
     as_json: JsonOption = False,
 ) -> None:
     """Print the receipt of a profile version."""
-    _print_receipt(profile_edits.get_receipt(client, resolve_member_id(client, member_id), version), as_json)
+    receipt = profile_edits.get_receipt(client, resolve_member_id(client, member_id), version)
+    _print_receipt(client, receipt, as_json)
 
 
 app.command("confirm")(confirm_profile)
@@ -96,7 +98,7 @@ def apply_file(
         question = f"{file} removes or changes these rules:\n{lines}Apply it?"
         is_confirmed = typer.confirm(question, abort=True, err=True)
     receipt = profile_edits.apply_draft(client, draft, allow_removal=is_confirmed)
-    _print_receipt(receipt, as_json)
+    _print_receipt(client, receipt, as_json)
     if receipt.version != draft.base_version:
         _advance_file(file, receipt.version)
     if should_wait:
@@ -125,9 +127,9 @@ def _advance_file(file: Path, version: int) -> None:
         typer.echo(f"The edit is saved. Set base_version = {version} in {file}: {error}", err=True)
 
 
-def _print_receipt(receipt: Receipt, as_json: bool) -> None:
+def _print_receipt(client: Client, receipt: Receipt, as_json: bool) -> None:
     if as_json:
-        print_json(receipt)
+        print_json(add_proof(client, receipt.member_id, receipt, receipt.version))
         return
     print(f"Profile version {receipt.version} of {receipt.member_id} in {receipt.cooperative}")
     print(f"Every step from {receipt.effective_step} on uses this version or a later one.")

@@ -25,6 +25,8 @@ from guildhall.client import signing
 from guildhall.client.key_files import list_key_directories
 from guildhall.data.examples import Example
 from guildhall.errors import GuildhallError, PermissionDeniedError
+from guildhall.proofs.checkpoints import AuditedCheckpoint, CheckpointBody, Proof, SignedCheckpoint
+from guildhall.proofs.signatures import Signature
 from guildhall.schemas.bulk_requests import UPLOAD_SECONDS_PER_BYTE, is_bulk_request
 from guildhall.schemas.ordered_writes import TICKET_HEADER, is_ordered_write
 from guildhall.schemas.pay_schemas import AdjustmentRequest, Breakdown, Explanation, PayRulesInfo, Standing
@@ -137,10 +139,17 @@ class Client:
         path = f"{_get_member_path(member_id)}/steps/{step}/inputs"
         return self._call("GET", path, schemas.StepInputs)
 
-    def download_export(self, path: Path, weights_from: int | None = 0, include_assets: bool = False) -> None:
+    def download_export(
+        self,
+        path: Path,
+        weights_from: int | None = 0,
+        include_assets: bool = False,
+        start_step: int | None = None,
+    ) -> None:
         """Write the ledger to path, with the retained models from version weights_from on (None: no model).
 
         Only its owner can read the file, which replaces an existing one after the download is complete.
+        With start_step, it only continues an export that ends at that model version.
         """
 
         def save_response(response: httpx.Response) -> None:
@@ -151,6 +160,7 @@ class Client:
             "include_weights": weights_from is not None,
             "weights_from": weights_from,
             "include_assets": include_assets,
+            "start_step": start_step,
         }
         self._send_request("GET", "/export", save_response, query)
 
@@ -387,6 +397,29 @@ class Client:
     def mark_paid(self, month: str, member_id: str, payment_reference: str) -> Payout:
         path = f"{_get_payout_path(month, member_id)}/payment"
         return self._call("PUT", path, Payout, schemas.PaymentRequest(payment_reference))
+
+    # Signed checkpoints. proofs.verification verifies what these methods return.
+
+    def sign_checkpoint(self) -> SignedCheckpoint:
+        """Return a signed checkpoint that includes everything acknowledged before this call."""
+        return self._call("POST", "/signed-checkpoints", SignedCheckpoint)
+
+    def get_proof(self, member_id: str, earlier: CheckpointBody | None = None) -> Proof:
+        """Return the proof in the latest signed checkpoint, with the attestation that it follows earlier."""
+        return self._call(
+            "GET",
+            f"{_get_member_path(member_id)}/proof",
+            Proof,
+            earlier_sha256=earlier.compute_sha256() if earlier else None,
+            earlier_version=earlier.head.model_version if earlier else None,
+        )
+
+    def get_latest_checkpoint(self) -> AuditedCheckpoint:
+        return self._call("GET", "/signed-checkpoints/latest", AuditedCheckpoint)
+
+    def cosign_checkpoint(self, sequence: int, cosignature: Signature) -> Signature:
+        """Raises ConflictError unless sequence is that of the latest signed checkpoint."""
+        return self._call("PUT", f"/signed-checkpoints/{sequence}/cosignature", Signature, cosignature)
 
     # After a restore from a backup
 

@@ -16,6 +16,8 @@ from guildhall.system.durable_files import write_file_atomically
 T = TypeVar("T")
 
 STATE_FILE = "state.json"
+# Replaces the suffix of a statement's CSV file.
+PROOF_SUFFIX = ".proof.json"
 
 
 class Document(Struct, frozen=True, kw_only=True):

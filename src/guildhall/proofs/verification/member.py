@@ -1,0 +1,253 @@
+"""Verifies what the service shows one member against a signed checkpoint and against the earlier ones."""
+
+import time
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from guildhall.client import Client
+from guildhall.config import AgentConfig
+from guildhall.errors import IntegrityError, InvalidInputError, NotFoundError
+from guildhall.ledger.data_directory import lock_data_directory
+from guildhall.member.checks import Check, create_check
+from guildhall.proofs.checkpoints import Proof
+from guildhall.proofs.consistency import is_restore
+from guildhall.proofs.files import (
+    PROOF_SUFFIX,
+    STATE_FILE,
+    Document,
+    ProofFile,
+    read_document,
+    write_document,
+    write_evidence,
+)
+from guildhall.proofs.signatures import Hex32
+from guildhall.proofs.verification.entries import (
+    EntryObserver,
+    EntryPrefix,
+    EntryReader,
+    find_prefix,
+    read_first_prefix,
+)
+from guildhall.proofs.verification.node_logs import NodeLogCheck
+from guildhall.proofs.verification.offline import check_extension, check_inclusion
+from guildhall.proofs.verification.statements import StatementCheck, read_statement
+from guildhall.proofs.visit_log import get_log_directory
+
+DEFAULT_TIMEOUT_SECONDS = 60.0
+POLL_INTERVAL_SECONDS = 0.25
+
+
+class MemberState(Document, frozen=True, kw_only=True):
+    # The latest that extends all earlier ones.
+    proof: Proof | None = None
+    auditor_key: Hex32 | None = None
+    # Ascending. A run reads entries from the last of these that it can.
+    prefixes: tuple[EntryPrefix, ...] = ()
+    # By node_id: the first step that was not compared with the node's log.
+    node_steps: dict[str, int] = {}
+
+
+@dataclass(frozen=True, kw_only=True)
+class VerificationOptions:
+    configs: Sequence[AgentConfig] = ()
+    statement_files: Sequence[Path] = ()
+    # Receipts and other files with a proof, which the latest checkpoint must extend.
+    proof_files: Sequence[Path] = ()
+    # The key whose cosignature is required, in this run and the later ones.
+    auditor_key: str | None = None
+    # The key that must have signed. None accepts that of the earlier runs, or any key in the first run.
+    service_key: str | None = None
+    # How long to wait for the cosignature.
+    timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
+
+
+def verify_member(
+    client: Client, member_id: str, directory: Path, options: VerificationOptions | None = None
+) -> list[Check]:
+    """directory keeps the state between runs, and receives the evidence of a violation or a restore."""
+    with lock_data_directory(directory):
+        return _Verification(client, member_id, directory, options or VerificationOptions()).run_checks()
+
+
+class _Verification:
+    def __init__(self, client: Client, member_id: str, directory: Path, options: VerificationOptions) -> None:
+        self._client = client
+        self._member_id = member_id
+        self._directory = directory
+        self._options = options
+        self._statements = [read_statement(path) for path in options.statement_files]
+        path = directory / STATE_FILE
+        state = read_document(path, MemberState) if path.exists() else MemberState()
+        self._state = replace(state, auditor_key=options.auditor_key or state.auditor_key)
+        # By file.
+        self._earlier_proofs = {path: state.proof} if state.proof else {}
+        statement_proofs = [path.with_suffix(PROOF_SUFFIX) for path in options.statement_files]
+        for path in (*options.proof_files, *filter(Path.exists, statement_proofs)):
+            self._earlier_proofs[path] = read_document(path, ProofFile).proof
+        for path, proof in self._earlier_proofs.items():
+            if proof.leaf.member_id != member_id:
+                raise InvalidInputError(f"{path} belongs to {proof.leaf.member_id!r}, not to {member_id=}")
+
+    def run_checks(self) -> list[Check]:
+        proofs = self._fetch_proofs()
+        proof = proofs[0]
+        checks = list(self._check_signatures(proofs))
+        if _has_failed(checks):
+            return checks + self._save_evidence(proof, self._state.proof, checks)
+        for (path, earlier), later in zip(self._earlier_proofs.items(), proofs, strict=False):
+            check = replace(check_extension(earlier, later), name=f"history since {path.name}")
+            checks += [check, *(self._save_evidence(later, earlier, [check]) if check.status != "ok" else ())]
+        if _has_failed(checks):
+            return checks
+        earlier_proof = self._state.proof
+        self._adopt_proof(proof)
+        leaf_checks = [
+            self._check_cosignature(proof),
+            self._check_profile(proof, earlier_proof),
+            self._check_amounts(proof),
+            *self._check_entries(proof),
+        ]
+        if _has_failed(leaf_checks):
+            leaf_checks += self._save_evidence(proof, None, leaf_checks)
+        return checks + leaf_checks
+
+    def _fetch_proofs(self) -> list[Proof]:
+        """Return a proof with the attestation for each earlier proof, or one without any."""
+        self._client.sign_checkpoint()
+        deadline = time.monotonic() + self._options.timeout_seconds
+        bodies = [proof.checkpoint.body for proof in self._earlier_proofs.values()]
+        while True:
+            proofs = [self._client.get_proof(self._member_id, body) for body in bodies]
+            proofs = proofs or [self._client.get_proof(self._member_id)]
+            is_complete = _is_one_checkpoint(proofs) and self._check_cosignature(proofs[0]).status != "failed"
+            if is_complete or time.monotonic() >= deadline:
+                return proofs
+            time.sleep(POLL_INTERVAL_SECONDS)
+
+    def _check_signatures(self, proofs: Sequence[Proof]) -> Iterator[Check]:
+        proof = proofs[0]
+        yield check_inclusion(proof)
+        for other in (*proofs[1:], *self._earlier_proofs.values()):
+            if (check := check_inclusion(other)).status == "failed":
+                yield check
+        if not _is_one_checkpoint(proofs) or proof.leaf.member_id != self._member_id:
+            yield Check("signed checkpoint", "failed", "the service shows different checkpoints or members")
+        key, requested_key = proof.checkpoint.body.service_key, self._options.service_key
+        earlier_keys = {earlier.checkpoint.body.service_key for earlier in self._earlier_proofs.values()}
+        if other_keys := ({requested_key} if requested_key else earlier_keys) - {key}:
+            yield Check(
+                "service key",
+                "failed",
+                f"{key} has signed instead of {min(other_keys)}; if the operator has announced new "
+                "authorities, confirm the new key with the auditor and pass it as --service-key",
+            )
+        else:
+            is_new = not (requested_key or earlier_keys)
+            yield Check("service key", "ok", key + (", which later runs will require" if is_new else ""))
+
+    def _adopt_proof(self, proof: Proof) -> None:
+        body, earlier = proof.checkpoint.body, self._state.proof
+        if earlier is None or is_restore(earlier.checkpoint.body, body):
+            first_prefix = read_first_prefix(self._client, self._member_id, body.first_step)
+            self._state = replace(self._state, prefixes=(first_prefix,), node_steps={})
+        self._save_state(replace(self._state, proof=replace(proof, attestation=None)))
+
+    def _check_cosignature(self, proof: Proof) -> Check:
+        key = self._state.auditor_key
+        if key is None:
+            detail = "pass the auditor's key as --auditor-key, to verify that it is shown the same ledger"
+            return Check("auditor", "skipped", detail)
+        if any(cosignature.public_key == key for cosignature in proof.checkpoint.cosignatures):
+            return Check("auditor", "ok", f"{key} has recomputed and cosigned the checkpoint")
+        detail = f"{key} has not cosigned the checkpoint: it is not running, or it is shown another ledger"
+        return Check("auditor", "failed", detail)
+
+    def _check_profile(self, proof: Proof, earlier: Proof | None) -> Check:
+        is_restored = earlier and is_restore(earlier.checkpoint.body, proof.checkpoint.body)
+        for signed in (proof, earlier) if earlier and not is_restored else (proof,):
+            version = signed.leaf.profile_version
+            rules = self._client.get_profile(self._member_id, version).rules
+            if signed.profile is None or signed.profile.rules != rules:
+                return Check(
+                    "profile", "failed", f"the service shows other rules of {version=} than it signed"
+                )
+        leaf = proof.leaf
+        keys = f"signing key {leaf.signing_key} and recovery key {leaf.recovery_key}"
+        return Check(
+            "profile", "ok", f"version {leaf.profile_version}, with {keys if leaf.signing_key else 'no keys'}"
+        )
+
+    def _check_amounts(self, proof: Proof) -> Check:
+        body, leaf = proof.checkpoint.body, proof.leaf
+        differences = []
+        for month in body.settled_months:
+            try:
+                cents = self._client.get_settlement(month).amounts.get(self._member_id, 0)
+            except NotFoundError:
+                cents = None
+            if cents != (signed_cents := leaf.amounts.get(month, 0)):
+                differences.append(f"the service shows {cents} cents for {month}, but signed {signed_cents}")
+        balance = self._client.get_balance(self._member_id, body.head.model_version)
+        if (totals := (balance.credit, balance.penalty)) != (leaf.credit, leaf.penalty):
+            differences.append(
+                f"the service shows the balance {totals}, but signed {leaf.credit, leaf.penalty}"
+            )
+        detail = f"the balance and {len(body.settled_months)} settled months are as signed"
+        return create_check("amounts", not differences, "; ".join(differences) or detail)
+
+    def _check_entries(self, proof: Proof) -> list[Check]:
+        state, body, leaf = self._state, proof.checkpoint.body, proof.leaf
+        node_logs = [
+            NodeLogCheck(
+                config.name,
+                get_log_directory(config.data_directory, config.name),
+                state.node_steps.get(config.name, body.first_step),
+            )
+            for config in self._options.configs
+        ]
+        observers: list[EntryObserver] = [
+            *(StatementCheck(statement, proof) for statement in self._statements),
+            *node_logs,
+        ]
+        end = EntryPrefix(body.head.model_version, leaf.entries_sha256, leaf.credit, leaf.penalty)
+        start_step = min((observer.start_step for observer in observers), default=end.model_version)
+        start = prefix = find_prefix(state.prefixes, start_step)
+        reader = EntryReader(self._client, self._member_id, observers)
+        try:
+            for target in (*state.prefixes[state.prefixes.index(start) + 1 :], end):
+                prefix = reader.verify_entries(prefix, target)
+        except IntegrityError as error:
+            return [Check("entries", "failed", str(error))]
+        checks = [observer.create_check() for observer in observers]
+        node_steps = state.node_steps | {
+            log.node_id: end.model_version for log in node_logs if log.create_check().status != "failed"
+        }
+        # Keep the prefixes from which a later run needs to read a month's entries or a node's.
+        steps = {0, end.model_version, *node_steps.values(), *(month.start_step for month in body.months)}
+        prefixes = (find_prefix((*state.prefixes, prefix), step) for step in sorted(steps))
+        distinct_prefixes = tuple({each.model_version: each for each in prefixes}.values())
+        self._save_state(replace(state, prefixes=distinct_prefixes, node_steps=node_steps))
+        detail = f"the {reader.entry_count} entries from step {start.model_version} on are as signed"
+        return [Check("entries", "ok", detail), *checks]
+
+    def _save_state(self, state: MemberState) -> None:
+        write_document(self._directory / STATE_FILE, state)
+        self._state = state
+
+    def _save_evidence(self, proof: Proof, earlier: Proof | None, checks: Sequence[Check]) -> list[Check]:
+        findings = tuple(f"{check.name}: {check.detail}" for check in checks if check.status != "ok")
+        evidence = ProofFile(proof=proof, earlier_proof=earlier, findings=findings)
+        path = write_evidence(self._directory, evidence)
+        return [Check("evidence", "warning", f"keep {path}; anyone can check it with `guildhall proof show`")]
+
+
+def _has_failed(checks: Sequence[Check]) -> bool:
+    return any(check.status == "failed" for check in checks)
+
+
+def _is_one_checkpoint(proofs: Sequence[Proof]) -> bool:
+    first = proofs[0]
+    return all((proof.checkpoint.body, proof.leaf) == (first.checkpoint.body, first.leaf) for proof in proofs)
