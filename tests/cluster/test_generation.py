@@ -120,10 +120,24 @@ def test_invalid_inventory_is_refused(tmp_path, original, replacement, expected_
         generate_deployment(tmp_path / "output", SPEC, load_config(path, Inventory))
 
 
+def test_deployment_that_is_generated_again_before_its_first_start_initializes_the_same_ledger(tmp_path):
+    first = generate_deployment(tmp_path / "first", SPEC, INVENTORY)
+    second = regenerate_deployment(tmp_path / "second", SPEC, INVENTORY, tmp_path / "first")
+    host = Host(second["core-a"])
+    assert host.genesis_file.read_bytes() == Host(first["core-b"]).genesis_file.read_bytes()
+    assert host.genesis_file.stat().st_mode & 0o777 == 0o600
+    assert not Host(second["compute-b"]).genesis_file.exists()
+    assert seed_replicas(host) == ["ledger-0"]
+
+
 def test_regeneration_creates_no_ledger_and_refuses_moved_replicas(tmp_path):
-    generate_deployment(tmp_path / "first", SPEC, INVENTORY)
+    first = generate_deployment(tmp_path / "first", SPEC, INVENTORY)
+    seed_replicas(Host(first["core-a"]))
+    shutil.rmtree(first["core-b"])
     directories = regenerate_deployment(tmp_path / "second", SPEC, INVENTORY, tmp_path / "first")
-    assert not Host(directories["core-a"]).genesis_file.exists()
+    for name in "core-a", "core-b":
+        with pytest.raises(ConflictError, match=r"has no genesis\.msgpack.*--previous"):
+            seed_replicas(Host(directories[name]))
     with pytest.raises(InvalidInputError, match=r"ledger-0 at core-a\.example\.org:7400"):
         regenerate_deployment(
             tmp_path / "third", SPEC, replace(INVENTORY, base_port=8000), tmp_path / "first"

@@ -98,7 +98,15 @@ def test_cache_with_one_file_is_completed(hub, file_name):
     assert sorted(hub.downloads) == [("config.json", 0), ("model.safetensors", 0), ("tokenizer.json", 0)]
 
 
-@pytest.mark.parametrize("key", ["attn_implementation", "_attn_implementation", "experts_implementation"])
+@pytest.mark.parametrize(
+    "key",
+    [
+        "attn_implementation",
+        "_attn_implementation",
+        "_attn_implementation_internal",
+        "experts_implementation",
+    ],
+)
 @pytest.mark.parametrize("value", ["flash_attention_2", "kernels-community/example", {"": "other/example"}])
 def test_kernel_that_a_checkpoint_names_is_not_requested(hub, tmp_path, key, value):
     expected_output = build_model(pin_revision(hub.spec)).precise_output

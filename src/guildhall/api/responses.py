@@ -10,7 +10,7 @@ from starlette.requests import Request
 from starlette.responses import Response, StreamingResponse
 
 from guildhall.errors import GuildhallError
-from guildhall.schemas.problems import PROBLEM_MEDIA_TYPE, Problem, get_http_status
+from guildhall.schemas.problems import PROBLEM_MEDIA_TYPE, STREAM_PROBLEM_PREFIX, Problem, get_http_status
 
 logger = logging.getLogger(__name__)
 
@@ -36,7 +36,9 @@ def encode_result(result: object) -> Response:
         headers = _COMMON_HEADERS | {"Content-Length": str(len(result))}
         return StreamingResponse(_stream_chunks(result), headers=headers, media_type=BINARY_MEDIA_TYPE)
     if isinstance(result, AsyncIterator):
-        return StreamingResponse(result, headers=_COMMON_HEADERS, media_type=BINARY_MEDIA_TYPE)
+        return StreamingResponse(
+            _report_stream_error(result), headers=_COMMON_HEADERS, media_type=BINARY_MEDIA_TYPE
+        )
     return Response(msgspec.json.encode(result), headers=_COMMON_HEADERS, media_type=JSON_MEDIA_TYPE)
 
 
@@ -59,6 +61,16 @@ def encode_problem(status: int, detail: str, headers: Mapping[str, str] | None =
 
 async def handle_error(_: Request, error: Exception) -> Response:
     return encode_error(error)
+
+
+async def _report_stream_error(chunks: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
+    """The error propagates, so that the connection closes and no client takes the body for complete."""
+    try:
+        async for chunk in chunks:
+            yield chunk
+    except GuildhallError as error:
+        yield STREAM_PROBLEM_PREFIX + encode_error(error).body
+        raise
 
 
 async def _stream_chunks(data: bytes) -> AsyncIterator[bytes]:

@@ -24,7 +24,7 @@ from guildhall.cluster.host_writer import HostWriter
 from guildhall.cluster.inventory import Inventory
 from guildhall.cluster.layout import HOST_FILE, HostLayout, Role
 from guildhall.cluster.placement import Placement, PreviousService, place_processes
-from guildhall.cluster.seeding import Genesis
+from guildhall.cluster.seeding import Genesis, copy_unused_genesis
 from guildhall.cluster.spec import CooperativeSpec
 from guildhall.config import ServiceConfig, TlsConfig, WorkerConfig, load_config, write_config
 from guildhall.data.tokenizer import pin_revision
@@ -99,6 +99,8 @@ def regenerate_deployment(
         _write_addresses(admin_directory, placement, credentials, previous.member_ids)
         _write_hosts(host_directories, spec, placement, credentials, genesis=None)
         _check_same_model(previous_model, previous_directory, output_directory)
+        if not new_authorities:
+            copy_unused_genesis(_list_hosts(previous_directory), _list_hosts(output_directory))
     return host_directories
 
 
@@ -169,8 +171,12 @@ async def _fetch_model(directory: Path) -> ModelSpec:
         ) from error
 
 
+def _list_hosts(directory: Path) -> list[HostLayout]:
+    return [HostLayout(path.parent) for path in sorted(directory.glob(f"hosts/*/{HOST_FILE}"))]
+
+
 def _load_worker_models(directory: Path) -> list[ModelSpec]:
-    hosts = [HostLayout(path.parent) for path in sorted(directory.glob(f"hosts/*/{HOST_FILE}"))]
+    hosts = _list_hosts(directory)
     paths = [host.get_config_path(name) for host in hosts for name in host.list_names("worker")]
     return [load_config(path, WorkerConfig).model for path in paths]
 

@@ -1,5 +1,8 @@
 """Writes the genesis into a host's replica data directories, once."""
 
+import shutil
+from collections.abc import Iterable
+
 import msgspec
 
 from guildhall.accounting.records import StepPayload
@@ -18,6 +21,14 @@ class Genesis(msgspec.Struct, frozen=True, kw_only=True):
     assets: list[bytes]
 
 
+def copy_unused_genesis(previous_hosts: Iterable[HostLayout], hosts: Iterable[HostLayout]) -> None:
+    """Give each of hosts the genesis file that the previous directory of its replicas still has."""
+    files = {frozenset(host.list_names("ledger")): host.genesis_file for host in previous_hosts}
+    for host in hosts:
+        if (file := files.get(frozenset(host.list_names("ledger")))) and file.exists():
+            shutil.copy(file, host.genesis_file)
+
+
 def seed_replicas(host: HostLayout) -> list[str]:
     """Initialize the host's replicas and return their names.
 
@@ -27,7 +38,10 @@ def seed_replicas(host: HostLayout) -> list[str]:
     if not directories:
         return []
     if not host.genesis_file.exists():
-        raise ConflictError(f"directory={host.directory} is already initialized")
+        raise ConflictError(
+            f"directory={host.directory} has no {host.genesis_file.name}, so either it or the --previous "
+            "directory of its deployment is already initialized; run `guildhall host up`"
+        )
     for directory in directories.values():
         if directory.exists():
             check_no_ledger_data(directory)

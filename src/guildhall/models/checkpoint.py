@@ -111,6 +111,7 @@ def load_checkpoint(spec: ModelSpec) -> Checkpoint:
     with _report_errors(name):
         settings = {} if _has_local_adapter(name, revision) else _read_settings(name, revision)
         attention = settings.get("_attn_implementation") or settings.get("attn_implementation")
+        attention = attention if attention in LOCAL_ATTENTION_IMPLEMENTATIONS else None
         backbone, report = transformers.AutoModel.from_pretrained(
             # After an interrupted download, only loading by name fetches the missing files.
             _find_local_directory(name, revision) or name,
@@ -119,7 +120,9 @@ def load_checkpoint(spec: ModelSpec) -> Checkpoint:
             use_safetensors=True,
             trust_remote_code=False,
             use_kernels=False,
-            attn_implementation=attention if attention in LOCAL_ATTENTION_IMPLEMENTATIONS else None,
+            attn_implementation=attention,
+            # In transformers 5.3, this key of config.json would override the previous argument.
+            _attn_implementation=attention,
             experts_implementation=None,
             return_dict=True,
             output_loading_info=True,

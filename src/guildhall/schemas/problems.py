@@ -5,6 +5,8 @@ from msgspec import Struct
 from guildhall import errors
 
 PROBLEM_MEDIA_TYPE = "application/problem+json"
+# A download that fails after its status was sent sends this and a Problem before it closes the connection.
+STREAM_PROBLEM_PREFIX = b"\nGuildhall-Problem: "
 
 
 class AuthenticationError(errors.PermissionDeniedError):

@@ -3,15 +3,15 @@
 import contextlib
 import ssl
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import TypeVar
+from typing import TypeVar, cast
 
 import httpx
 import msgspec
 
 from guildhall.errors import GuildhallError, InvalidInputError, RateLimitError, UnavailableError
-from guildhall.schemas.problems import ERROR_TYPES_BY_STATUS, Problem
+from guildhall.schemas.problems import ERROR_TYPES_BY_STATUS, STREAM_PROBLEM_PREFIX, Problem
 from guildhall.transport.proxy import INVALID_PROXY_MESSAGE, find_proxy
 from guildhall.transport.retry_budget import RetryBudget
 
@@ -20,6 +20,7 @@ QueryValue = str | int | None
 
 CONNECT_TIMEOUT_SECONDS = 2.0
 MAX_BACKOFF_SECONDS = 1.0
+MAX_PROBLEM_BYTES = 16 << 10
 
 
 class FailoverSession:
@@ -108,6 +109,7 @@ class FailoverSession:
             with contextlib.closing(self._http.send(request, stream=True)) as response:
                 if not response.is_success:
                     raise _decode_error(response)
+                response.stream = _CheckedStream(cast(httpx.SyncByteStream, response.stream))
                 return read_response(response)
         except (httpx.ConnectError, httpx.ProxyError) as error:
             address = request.url.netloc.decode()
@@ -121,6 +123,30 @@ class FailoverSession:
             ) from error
         except httpx.TransportError as error:
             raise UnavailableError(f"{request.method} {request.url} failed: {error!r}") from error
+
+
+class _CheckedStream(httpx.SyncByteStream):
+    """Raises the error with which the server has ended an incomplete body."""
+
+    def __init__(self, stream: httpx.SyncByteStream) -> None:
+        self._stream = stream
+
+    def __iter__(self) -> Iterator[bytes]:
+        tail = b""
+        try:
+            for chunk in self._stream:
+                tail = (tail + chunk[-MAX_PROBLEM_BYTES:])[-MAX_PROBLEM_BYTES:]
+                yield chunk
+        except httpx.TransportError as error:
+            _, prefix, body = tail.rpartition(STREAM_PROBLEM_PREFIX)
+            with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
+                if prefix:
+                    problem = msgspec.json.decode(body, type=Problem)
+                    raise ERROR_TYPES_BY_STATUS.get(problem.status, GuildhallError)(problem.detail) from error
+            raise
+
+    def close(self) -> None:
+        self._stream.close()
 
 
 def _create_proxy_mounts(api_urls: Sequence[str], context: ssl.SSLContext) -> dict[str, httpx.HTTPTransport]:

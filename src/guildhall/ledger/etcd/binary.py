@@ -9,7 +9,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from guildhall.errors import InvalidInputError, NotFoundError
+from guildhall.errors import ConflictError, InvalidInputError, NotFoundError
 from guildhall.system.durable_files import write_file_atomically
 
 # Earlier patch releases can lose acknowledged writes. The guard reads and writes etcd's log format, so a
@@ -45,8 +45,23 @@ def find_etcd_binary(configured: Path | None) -> Path:
         ) from error
 
 
-def check_version(binary: Path) -> None:
-    """Raise InvalidInputError unless binary runs and reports a supported version."""
+def check_cluster_series(binary: Path, cluster_series: tuple[int, int] | None) -> None:
+    """Raise ConflictError if a member that runs binary would exit, because its cluster has a later series."""
+    # binary runs again each time, because a package upgrade replaces it.
+    if (
+        cluster_series
+        and cluster_series > min(MIN_PATCH_BY_SERIES)
+        and check_version(binary) < cluster_series
+    ):
+        major, minor = cluster_series
+        raise ConflictError(
+            f"the other replicas have upgraded the ledger to etcd {major}.{minor}, which cannot be undone: "
+            f"install etcd {major}.{minor} instead of {binary}, or set etcd_binary, and restart this replica"
+        )
+
+
+def check_version(binary: Path) -> tuple[int, int]:
+    """Return the series of binary. Raises InvalidInputError unless it runs and has a supported version."""
     try:
         output = _run_command([str(binary), "--version"])
     except (OSError, subprocess.SubprocessError) as error:
@@ -60,6 +75,7 @@ def check_version(binary: Path) -> None:
         raise InvalidInputError(
             f"etcd_binary={binary} has version {major}.{minor}.{patch}; expected {SUPPORTED_VERSIONS}"
         )
+    return major, minor
 
 
 def _is_supported(binary: Path) -> bool:

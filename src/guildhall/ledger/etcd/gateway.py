@@ -1,7 +1,9 @@
 """Requests to the JSON gateway of one etcd member."""
 
+import contextlib
+import re
 import ssl
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any, TypeVar
 
 import aiohttp
@@ -81,6 +83,10 @@ class MemberStatus(msgspec.Struct, rename={"term": "raftTerm", "commit_index": "
         return self.leader == self.header.member_id
 
 
+class _Versions(msgspec.Struct, rename={"cluster_version": "etcdcluster"}):
+    cluster_version: str
+
+
 class _ErrorResponse(msgspec.Struct):
     code: int
     message: str = ""
@@ -122,7 +128,7 @@ class Gateway:
     async def post_request(self, path: str, body: dict[str, Any], response_type: type[T]) -> T:
         """Send body to /v3/path. Raises InvalidInputError if the request exceeds one of etcd's limits."""
         url = f"{self._url}/v3/{path}"
-        try:
+        with self._report_errors(url):
             async with self._session.post(
                 url, data=msgspec.json.encode(body), timeout=self._timeout
             ) as reply:
@@ -131,10 +137,6 @@ class Gateway:
                 # The gateway encodes 64-bit integers as strings, which strict=False converts.
                 return msgspec.json.decode(content, type=response_type, strict=False)
             failure = msgspec.json.decode(content, type=_ErrorResponse)
-        except TimeoutError:
-            raise UnavailableError(f"{url}: no answer within timeout_seconds={self._timeout.total}") from None
-        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
-            raise UnavailableError(f"{url}: {error}") from error
         if failure.code == GRPC_INVALID_ARGUMENT or "larger than max" in failure.message:
             raise InvalidInputError(f"etcd refused the request: {failure.message}")
         error_type = CompactedError if failure.code == GRPC_OUT_OF_RANGE else UnavailableError
@@ -181,6 +183,24 @@ class Gateway:
 
     async def read_status(self) -> MemberStatus:
         return await self.post_request("maintenance/status", {}, MemberStatus)
+
+    async def read_cluster_series(self) -> tuple[int, int] | None:
+        """Return the lowest etcd series that may join, or None until the cluster has decided it."""
+        url = f"{self._url}/version"
+        with self._report_errors(url):
+            async with self._session.get(url, timeout=self._timeout) as reply:
+                version = msgspec.json.decode(await reply.read(), type=_Versions).cluster_version
+        match = re.match(r"(\d+)\.(\d+)", version)
+        return (int(match[1]), int(match[2])) if match else None
+
+    @contextlib.contextmanager
+    def _report_errors(self, url: str) -> Iterator[None]:
+        try:
+            yield
+        except TimeoutError:
+            raise UnavailableError(f"{url}: no answer within timeout_seconds={self._timeout.total}") from None
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise UnavailableError(f"{url}: {error}") from error
 
     async def read_local_page(
         self, start_key: bytes, revision: int = 0, end_key: bytes = FIRST_KEY

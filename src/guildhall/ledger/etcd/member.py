@@ -14,6 +14,7 @@ import msgspec
 
 from guildhall.config import LedgerConfig, ReplicaEndpoint
 from guildhall.errors import ConflictError, IntegrityError, UnavailableError
+from guildhall.ledger.etcd.binary import check_cluster_series
 from guildhall.ledger.etcd.bootstrap import DIGEST_KEY
 from guildhall.ledger.etcd.commit_position import (
     CommitPosition,
@@ -98,6 +99,7 @@ class MemberRunner:
             self._confirm_ledger(log, ledger_id)
             await self._run_on_disk(self._storage.prepare_generation, generation)
             await _check_peer_port(task.peer, task.timeout_seconds)
+            await asyncio.to_thread(check_cluster_series, self._binary, await gateway.read_cluster_series())
             # A replaced machine that returns with its old address and data must not evict its replacement.
             allow_address_change = task.is_address_known or log is None
             replacement = MemberReplacement(gateway, self._config.topology, self._replica, task.cluster_id)

@@ -1,0 +1,15 @@
+# A replica with etcd 3.4 beside two with 3.5 replaced its member forever
+
+**Found by** a review of etcd's source (by a model), and reproduced with 3.4.23 and 3.5.16.
+
+**Cause.** etcd raises the cluster's series for good once all members have the later one. That also happens if the only 3.4 replica stops between removing its old member and adding the new one.
+Each new member then exited at once, 9 times in 20 s, and the pause reason was a truncated line of etcd's log.
+
+**Fix.** Before it changes the membership, a replica compares its executable with the cluster's series, and names the remedy. The executable is checked again at each attempt, so a package upgrade suffices.
+
+**Rejected.** Adding the new member before removing the old one would prevent the upgrade, but a fourth voter that has not started raises the quorum to three.
+
+**Tests.** `tests/ledger/etcd/test_mixed_series.py`.
+
+**A slow test.** `test_running_member_with_a_corrupt_value_is_replaced` took over 120 s on 3.5, and failed. Committing the database with a snapshot did not help (125 s).
+That series serves a recent value from a cached read buffer until the next write, so it never read the corrupt bytes. The test now writes once, and asserts that the value is in the file.
