@@ -41,6 +41,15 @@ def pytest_configure(config):
         os.environ["GUILDHALL_CODE_CACHE"] = directory.name
 
 
+@pytest.fixture(autouse=True, scope="module")
+def key_directory(tmp_path_factory):
+    """Keep the keys that an enrollment creates out of the user's home directory."""
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        directory = tmp_path_factory.mktemp("keys")
+        monkeypatch.setenv("GUILDHALL_KEY_DIRECTORY", str(directory))
+        yield directory
+
+
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
     """Start the slow tests first, so that the workers finish together. Needs --no-loadscope-reorder."""

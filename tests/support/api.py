@@ -15,7 +15,14 @@ RETRY_SECONDS = 120
 
 def create_client(cluster, token):
     """Return a Client that keeps retrying while a loaded test machine makes the API unavailable."""
-    return Client(cluster.admin.api_urls, token, cluster.admin.ca_file, retry_seconds=RETRY_SECONDS)
+    admin = cluster.admin
+    return Client(
+        admin.api_urls,
+        token,
+        admin.ca_file,
+        retry_seconds=RETRY_SECONDS,
+        key_directories=admin.key_directories,
+    )
 
 
 def open_http(cluster, server_index=0):

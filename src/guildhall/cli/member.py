@@ -13,6 +13,7 @@ from guildhall.cli.options import JsonOption, YesOption, print_json
 from guildhall.cli.token import create_token_file
 from guildhall.client import Client
 from guildhall.errors import InvalidInputError
+from guildhall.member.keys import describe_missing_keys
 from guildhall.schemas import NodeInfo
 from guildhall.transport.certificates import get_serial_expiry
 
@@ -46,6 +47,8 @@ def show_member(client: Client, member_id: MemberOption = None, as_json: JsonOpt
         print_json(member)
         return
     print(f"{member.member_id} {'is enrolled' if member.is_enrolled else 'has departed'}.")
+    if not member.recovery_key:
+        print(describe_missing_keys(member.member_id))
     if member.max_sample_count:
         print(f"At most {member.max_sample_count:,} samples count toward its quota.")
     table = Table(Column("Node", overflow="fold"), "Certificate", Column("Samples", justify="right"))

@@ -7,8 +7,10 @@ import typer
 
 from guildhall.cli.checks import report_checks
 from guildhall.cli.connection import MemberOption, pass_client, resolve_member_id
+from guildhall.cli.key import print_key_files
 from guildhall.cli.member import show_member
 from guildhall.cli.options import DialectOption, JsonOption, YesOption
+from guildhall.cli.pinning import RecoveryKeyOption, pin_profile, print_pinned_profile
 from guildhall.client import Client
 from guildhall.config import AgentConfig, Disclosure, load_config
 from guildhall.data.consent import DISCLOSURE_RISKS, NO_CONSENT_REASON, SHARE_DISCLOSURE
@@ -24,6 +26,7 @@ FactoryOption = Annotated[
 ]
 
 app.command("list")(show_member)
+app.command("pin-profile")(pin_profile)
 
 
 @app.command("enroll")
@@ -53,6 +56,7 @@ def enroll_node(
         str | None, typer.Option(help="The key to pin. Obtain it from the custodian, not from the operator.")
     ] = None,
     dialect: DialectOption = "auto",
+    recovery_key: RecoveryKeyOption = None,
 ) -> None:
     """Create a node's key, certificate and agent configuration. Consumes an enrollment token."""
     if not all(data_files):
@@ -68,7 +72,10 @@ def enroll_node(
         disclosure=disclosure,
         custodian_key=custodian_key,
         dialect=dialect,
+        recovery_key=recovery_key,
+        report_key_files=print_key_files,
     )
+    print_pinned_profile(config_path)
     print(f"Enrolled {node_id}. Check it with: guildhall node preflight --config {config_path}")
     if disclosure == "protected":
         print(f"Note: {SHARE_DISCLOSURE if custodian_key else NO_CONSENT_REASON}.")

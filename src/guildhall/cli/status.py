@@ -12,6 +12,7 @@ from rich.text import Text
 from guildhall.cli.connection import pass_client
 from guildhall.cli.options import JsonOption, print_json
 from guildhall.client import Client
+from guildhall.member.keys import describe_missing_keys
 from guildhall.schemas import CertificateExpiry, ClusterHealth, ReplicaHealth
 from guildhall.transport.certificates import EXPIRY_WARNING_INTERVAL
 
@@ -34,6 +35,7 @@ def show_status(client: Client, as_json: JsonOption = False) -> None:
             f"Warning: the latest step skipped {status.small_group_count:,} of its members, because it was "
             "too small to hide their words from the other members; see docs/privacy.md"
         )
+    _print_missing_keys(client)
     print(f"Model version: {latest.version}, validation loss {latest.validation_loss:.4f}")
     best = client.get_best_model()
     print(f"Best version: {best.version}, validation loss {best.validation_loss:.4f}")
@@ -50,6 +52,16 @@ def show_status(client: Client, as_json: JsonOption = False) -> None:
     for worker in health.workers:
         table.add_row(worker.name, "up" if worker.is_connected else "unreachable")
     rich.print(table)
+
+
+def _print_missing_keys(client: Client) -> None:
+    if member_id := client.get_identity().member_id:
+        if not client.get_member(member_id).recovery_key:
+            print(describe_missing_keys(member_id))
+    elif member_count := sum(
+        member.is_enrolled and not member.recovery_key for member in client.list_members()
+    ):
+        print(f"Members without keys, whose rules a token can remove: {member_count:,}; see docs/keys.md")
 
 
 def _print_expiry_times(certificates: list[CertificateExpiry]) -> None:

@@ -93,13 +93,21 @@ def list_key_directories(token_file: Path | None = None) -> tuple[Path, ...]:
     return tuple(Path(os.path.expanduser(path)).absolute() for path in paths)
 
 
-def write_key(directory: Path, key: SigningKey | RecoveryKey) -> Path:
-    """Return the path of the new file. Its name depends on the key, so no other key is overwritten."""
+def encode_key(key: SigningKey | RecoveryKey) -> bytes:
+    return encode_config(key, CONFIG_FORMAT)
+
+
+def get_key_path(directory: Path, key: SigningKey | RecoveryKey) -> Path:
+    """The name depends on the public key, so a new key overwrites no other."""
     suffix = SIGNING_KEY_SUFFIX if isinstance(key, SigningKey) else RECOVERY_KEY_SUFFIX
-    path = directory / f"{key.member_id}.{key.public_key[:KEY_ID_LENGTH]}{suffix}"
+    return directory / f"{key.member_id}.{key.public_key[:KEY_ID_LENGTH]}{suffix}"
+
+
+def write_key(directory: Path, key: SigningKey | RecoveryKey) -> Path:
+    path = get_key_path(directory, key)
     try:
         create_directory(directory, 0o700)
-        write_file_atomically(path, encode_config(key, CONFIG_FORMAT), PRIVATE_FILE_MODE)
+        write_file_atomically(path, encode_key(key), PRIVATE_FILE_MODE)
     except OSError as error:
         raise InvalidInputError(
             f"cannot write a key to {directory}: {error.strerror}; "

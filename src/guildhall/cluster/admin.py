@@ -7,11 +7,14 @@ import httpx
 
 from guildhall.accounting.events import TokenRole
 from guildhall.client import Client
+from guildhall.client.key_files import list_key_directories
 from guildhall.config import ServiceConfig, Settings, load_config
 from guildhall.errors import NotFoundError
 from guildhall.formats.versions import ADMIN_DIRECTORY_FORMAT
 
 ADMIN_DIRECTORY = "admin"
+# It also has the keys of the synthetic members.
+TOKEN_DIRECTORY = "tokens"
 DEPLOYMENT_FILE = "deployment.toml"
 OPERATOR_CONFIG_FILE = "operator.toml"
 SERVICE_CA_FILE, SERVICE_CA_KEY_FILE = "service-ca.crt", "service-ca.key"
@@ -28,7 +31,7 @@ class DeploymentManifest(Settings, frozen=True, kw_only=True):
 
 
 def get_token_path(admin_directory: Path, role_or_member_id: str) -> Path:
-    return admin_directory / "tokens" / f"{role_or_member_id}.token"
+    return admin_directory / TOKEN_DIRECTORY / f"{role_or_member_id}.token"
 
 
 class AdminDirectory:
@@ -38,6 +41,7 @@ class AdminDirectory:
         self.api_urls = manifest.api_urls
         self.member_ids = manifest.member_ids
         self.ca_file = self.directory / SERVICE_CA_FILE
+        self.key_directories = list_key_directories(get_token_path(self.directory, "operator"))
         self.token_files = {
             name: get_token_path(self.directory, name) for name in (*STAFF_ROLES, *self.member_ids)
         }
@@ -57,7 +61,12 @@ class AdminDirectory:
         return self.get_token_file(role_or_member_id).read_text().strip()
 
     def create_client(self, role_or_member_id: str) -> Client:
-        return Client(self.api_urls, self.read_token(role_or_member_id), self.ca_file)
+        return Client(
+            self.api_urls,
+            self.read_token(role_or_member_id),
+            self.ca_file,
+            key_directories=self.key_directories,
+        )
 
     def is_api_ready(self, api_url: str) -> bool:
         """Return whether the server at api_url answers a linearizable read."""

@@ -1,7 +1,8 @@
 """The authorities, agent certificates and tokens of a new deployment."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
+from guildhall.accounting.enforced_profiles import EnforcedProfile
 from guildhall.accounting.events import TokenIssued
 from guildhall.accounting.tokens import create_token, create_token_change
 from guildhall.cluster.admin import STAFF_ROLES
@@ -22,6 +23,8 @@ class DeploymentCredentials:
     # By staff role or member_id.
     tokens: dict[str, str]
     token_changes: list[TokenIssued]
+    # What the generated nodes pin, by member_id.
+    profiles: dict[str, EnforcedProfile] = field(default_factory=dict)
 
 
 def create_credentials(spec: CooperativeSpec) -> DeploymentCredentials:

@@ -214,6 +214,7 @@ class HostWriter:
             region=agent.host.region,
             disclosure=self._disclosures[agent.member_id],
             custodian_key=self._custodian_key,
+            profile=self._credentials.profiles.get(agent.member_id),
             data_directory=self._get_data_directory(agent.name),
         )
 

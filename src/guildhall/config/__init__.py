@@ -6,6 +6,7 @@ from typing import Annotated, Literal, Self, TypeVar
 
 import msgspec
 
+from guildhall.accounting.enforced_profiles import EnforcedProfile
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.errors import InvalidInputError
 from guildhall.formats.migrations import migrate_config
@@ -216,6 +217,8 @@ class AgentConfig(Settings, frozen=True, kw_only=True):
     # Both disclose the text to the service; see docs/privacy.md. Enable them only for public data.
     allow_token_activations: bool = False
     allow_embedding_gradients: bool = False
+    # From `guildhall node pin-profile`. With None, the node adopts the first keys that the service shows it.
+    profile: EnforcedProfile | None = None
 
 
 def load_config(path: Path, config_type: type[T], stored_format: StoredFormat = CONFIG_FORMAT) -> T:

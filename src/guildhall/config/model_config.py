@@ -13,6 +13,7 @@ import msgspec
 import tomlkit
 from tomlkit.items import AoT, Table
 
+from guildhall.accounting.enforced_profiles import EnforcedProfile
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.config import Endpoint, load_config
 from guildhall.system.durable_files import replace_file_atomically
@@ -50,6 +51,15 @@ def replace_model(path: Path, model: ModelSpec, first_version: int) -> Path | No
 def replace_workers(path: Path, workers: Sequence[Endpoint]) -> None:
     fields = tomlkit.parse(path.read_bytes().decode("utf-8-sig"))
     _set_value(fields, "workers", msgspec.to_builtins(workers))
+    _write_file(path, tomlkit.dumps(fields).encode(), path.stat())
+
+
+def replace_profile(path: Path, profile: EnforcedProfile) -> None:
+    fields = tomlkit.parse(path.read_bytes().decode("utf-8-sig"))
+    if isinstance(previous := fields.get("profile"), Table):
+        # _set_value cannot empty an array of tables.
+        previous.pop("rules", None)
+    _set_value(fields, "profile", msgspec.to_builtins(profile))
     _write_file(path, tomlkit.dumps(fields).encode(), path.stat())
 
 

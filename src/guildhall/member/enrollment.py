@@ -1,6 +1,6 @@
 """Obtains a node's certificates. Private keys are generated here, and only public keys are sent."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -19,6 +19,7 @@ from guildhall.config import (
 from guildhall.config.model_config import replace_model, replace_workers
 from guildhall.data.paths import record_literal_paths, require_data_files
 from guildhall.errors import GuildhallError, InvalidInputError, PermissionDeniedError
+from guildhall.member.pinning import create_first_keys, fetch_profile
 from guildhall.system.durable_files import PRIVATE_FILE_MODE, PUBLIC_FILE_MODE, write_file_atomically
 from guildhall.system.output_directory import create_output_directory
 from guildhall.transport.certificates import create_key_and_request
@@ -46,6 +47,8 @@ def enroll_node(
     replace_existing: bool = False,
     disclosure: Disclosure = "protected",
     custodian_key: str | None = None,
+    recovery_key: str | None = None,
+    report_key_files: Callable[[Sequence[Path]], None] = lambda _: None,
     dialect: DialectName = "auto",
 ) -> Path:
     """Consume the client's enrollment token, and return the agent configuration in output_directory.
@@ -56,6 +59,8 @@ def enroll_node(
     disclosure="operator" consents to the service seeing the node's activations, labels and gradients.
     "members" also consents to steps that are too small to hide its words from the other members.
     "protected" trains only with custodian_key, which must come from the custodian and not from the service.
+    A member's first enrollment creates its keys in client.key_directories[0], and passes their paths to
+    report_key_files. recovery_key is the public key that the member must already have.
     """
     token = client.get_identity()
     if token.role != "enrollment" or token.member_id is None:
@@ -78,7 +83,11 @@ def enroll_node(
     config_path = output_directory / CONFIG_FILE
     key_pem, csr_pem = create_key_and_request()
     with create_output_directory(output_directory):
-        write_config(config_path, config)
+        if recovery_key is None:
+            create_first_keys(client, token.member_id, report_key_files)
+        write_config(
+            config_path, replace(config, profile=fetch_profile(client, token.member_id, recovery_key))
+        )
         config = load_config(config_path, AgentConfig)
         config.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         record_literal_paths(source.paths, config.data_directory)

@@ -37,7 +37,17 @@ def create_keys(client: Client, context: SigningContext, replace_lost: bool = Fa
         # A signing key without its recovery key must never be found and registered.
         recovery_path = write_key(directories[0], recovery_key)
         paths = [write_key(directories[0], key), recovery_path]
-    client.register_keys(terms.member_id, sign_context(key, context, "keys"), context.recovery_key)
+    try:
+        client.register_keys(terms.member_id, sign_context(key, context, "keys"), context.recovery_key)
+    except ConflictError:
+        # Keys that lost against others could otherwise be registered after a restore.
+        if client.get_signing_context(terms.member_id).recovery_key not in (
+            None,
+            key.certificate.recovery_key,
+        ):
+            for path in paths:
+                path.unlink()
+        raise
     return paths
 
 

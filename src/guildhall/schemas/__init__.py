@@ -352,6 +352,8 @@ class SigningContext(Struct, frozen=True, kw_only=True):
     probes: dict[str, str]
     # The latest one; null if the member has no keys.
     signed_profile: SignedProfile | None
+    # Revoked nodes included.
+    node_count: int = 0
 
     @property
     def recovery_key(self) -> str | None:

@@ -6,7 +6,7 @@ from guildhall.accounting.events import MemberKeysChanged, ProfileEdited
 from guildhall.accounting.profiles import Profile
 from guildhall.api.access import PROFILE_READERS
 from guildhall.api.context import RequestContext
-from guildhall.api.operations import OperationGroup, UrlNumber
+from guildhall.api.operations import BASE_COST_SECONDS, OperationGroup, UrlNumber
 from guildhall.errors import ConflictError, PermissionDeniedError
 
 group = OperationGroup("profiles")
@@ -45,7 +45,14 @@ async def edit_profile(
     return schemas.ProfileReceipt(version, event.effective_step)
 
 
-@group.add_operation("GET", "/v1/members/{member_id}/signing-context", (*PROFILE_READERS, "enrollment"))
+# A relaxation needs this read, so an overload of other reads must not refuse it.
+@group.add_operation(
+    "GET",
+    "/v1/members/{member_id}/signing-context",
+    (*PROFILE_READERS, "enrollment"),
+    is_edit=True,
+    base_cost_seconds=BASE_COST_SECONDS["read"],
+)
 async def get_signing_context(context: RequestContext, member_id: str) -> schemas.SigningContext:
     """Return the member's latest signed profile, and the values that its next statement must contain."""
     control = context.view.control
@@ -56,6 +63,7 @@ async def get_signing_context(context: RequestContext, member_id: str) -> schema
             name: skill.probe for name, skill in control.skills.items() if skill.owner_id in (None, member_id)
         },
         signed_profile=member.signed_profile,
+        node_count=len(member.nodes),
     )
 
 

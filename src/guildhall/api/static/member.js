@@ -26,7 +26,10 @@ export async function loadMemberStatus({ selection }) {
   const badges = createStatusBadges(member);
   const nodes = Object.values(member.nodes).filter((node) => node.certificate_serials.length > 0);
   const size = ` ${formatCount(nodes.length, "node")}, ${formatCount(member.sample_count, "sample")}`;
-  return createNote(badges.length ? badges : createBadge("success", "enrolled"), size);
+  const status = createNote(badges.length ? badges : createBadge("success", "enrolled"), size);
+  if (member.recovery_key !== null || !member.is_enrolled) return status;
+  const advice = " The operator can remove this member's rules until the member runs `guildhall key create`.";
+  return [status, createNote(createBadge("warning", "no keys"), formatCommands(advice))];
 }
 
 export async function loadBalance({ health, selection }) {

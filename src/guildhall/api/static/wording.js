@@ -24,6 +24,7 @@ export const SKIP_CAUSES = {
   late: "No node answered the visit in time.",
   unresponsive: "No node has answered in time since it missed a visit.",
   slow_nodes: "The nodes compute too slowly, or their network delays vary too much, to be visited in every step.",
+  profile_refused: "A node refused a request that would have weakened the profile.",
   node_error: "No node could complete the visit.",
   not_due: "Nothing is lost: this step's samples belong to an earlier, larger visit.",
   invalid: "The node's reply was malformed or not finite.",

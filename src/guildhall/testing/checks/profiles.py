@@ -5,11 +5,14 @@ import itertools
 from collections import defaultdict
 from collections.abc import Iterator
 
+import msgspec
 import numpy as np
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from guildhall.accounting import events
 from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS, Reason, Status
-from guildhall.accounting.profiles import DenyAll, Profile, list_total_rules
+from guildhall.accounting.profiles import DenyAll, Profile, Rules, list_total_rules
 from guildhall.accounting.skill_totals import MIN_TOTAL
 from guildhall.schemas import ProfileEdit, ProfileReceipt
 from guildhall.testing.checks.evidence import Check, Evidence, Observation, find_regressions
@@ -50,8 +53,60 @@ def check_versions_come_from_accepted_edits(evidence: Evidence) -> Iterator[str]
         if edit.version != versions[edit.member_id]:
             yield f"{edit} does not follow version={versions[edit.member_id] - 1}"
         is_from_this_run = edit.version > initial_versions.get(edit.member_id, edit.version)
-        if is_from_this_run and (edit.member_id, ProfileEdit(edit.version - 1, edit.rules)) not in accepted:
+        body = ProfileEdit(edit.version - 1, edit.rules, edit.signed_profile)
+        if is_from_this_run and (edit.member_id, body) not in accepted:
             yield f"{edit} is in the ledger, but was refused or never requested by its member"
+
+
+def check_relaxations_are_signed(evidence: Evidence) -> Iterator[str]:
+    """An edit of a member with keys that drops a rule or raises a limit needs a signature of its version."""
+    signing_keys: dict[str, str] = {}
+    for _, change in evidence.ledger.select_changes(events.BaseChange):
+        if isinstance(change, events.MemberKeysChanged):
+            signing_keys[change.member_id] = change.signed_profile.certificate.signing_key
+        if not isinstance(change, events.ProfileEdited) or change.member_id not in signing_keys:
+            continue
+        previous = evidence.ledger.profiles[change.member_id].get(change.version - 1, Profile())
+        limits = _get_limits(change.rules)
+        is_relaxed = any(
+            limits.get(name, np.inf) > limit for name, limit in _get_limits(previous.rules).items()
+        )
+        if is_relaxed and not _is_signed(change, signing_keys[change.member_id]):
+            yield f"{change} relaxes {previous} without the member's signature"
+
+
+def _get_limits(rules: Rules) -> dict[str, float]:
+    """Return the lowest limit by the other fields of a rule."""
+    limits: dict[str, float] = {}
+    for fields in msgspec.to_builtins(rules):
+        limit = fields.pop("limit", 0)
+        limits[str(fields)] = min(limit, limits.get(str(fields), limit))
+    return limits
+
+
+def _is_signed(edit: events.ProfileEdited, signing_key: str) -> bool:
+    if (signed := edit.signed_profile) is msgspec.UNSET:
+        return False
+    message = b"guildhall profile\n" + signed.statement.encode()
+    try:
+        Ed25519PublicKey.from_public_bytes(bytes.fromhex(signing_key)).verify(
+            bytes.fromhex(signed.signature), message
+        )
+    except InvalidSignature:
+        return False
+    statement = signed.decode_statement()
+    return (statement.member_id, statement.version, statement.rules) == (
+        edit.member_id,
+        edit.version,
+        edit.rules,
+    )
+
+
+def check_nodes_refuse_no_pinned_profile(evidence: Evidence) -> Iterator[str]:
+    """A node refuses only a profile that is weaker than one it has seen, whatever disk it returns with."""
+    ledger = evidence.ledger
+    for step, index in np.argwhere(ledger.entries["reason"] == Reason.PROFILE_REFUSED):
+        yield f"{ledger.describe_entry(step, index)} is skipped, because a node refused its profile"
 
 
 def check_profile_reads_are_current(evidence: Evidence) -> Iterator[str]:
@@ -164,6 +219,8 @@ def check_gains_stay_within_total_limits(evidence: Evidence) -> Iterator[str]:
 CHECKS: tuple[Check, ...] = (
     check_acknowledged_edits_are_retained,
     check_versions_come_from_accepted_edits,
+    check_relaxations_are_signed,
+    check_nodes_refuse_no_pinned_profile,
     check_profile_reads_are_current,
     check_profile_versions_are_immutable,
     check_steps_use_acknowledged_profiles,

@@ -16,7 +16,17 @@ from guildhall.testing.workload.spec import ReadKind
 T = TypeVar("T")
 OperationKind = (
     ReadKind
-    | Literal["health", "earlier_profile", "edit", "settle", "settlement", "payout", "admit", "remove"]
+    | Literal[
+        "health",
+        "signing_context",
+        "earlier_profile",
+        "edit",
+        "settle",
+        "settlement",
+        "payout",
+        "admit",
+        "remove",
+    ]
     | Literal["ticket"]
 )
 NULL = Raw(b"null")

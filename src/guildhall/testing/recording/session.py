@@ -53,6 +53,7 @@ ROUTES: dict[OperationKind, tuple[str, str]] = {
     "entries": ("GET", "/members/{0.member_id}/entries?start_step={0.number}&limit=" + str(ENTRY_PAGE_SIZE)),
     "profile": ("GET", "/members/{0.member_id}/profile"),
     "earlier_profile": ("GET", "/members/{0.member_id}/profile?version={0.number}"),
+    "signing_context": ("GET", "/members/{0.member_id}/signing-context"),
     "edit": ("PUT", "/members/{0.member_id}/profile"),
     "settle": ("POST", "/months/{0.month}/settlement"),
     "settlement": ("GET", "/months/{0.month}/settlement"),
@@ -67,6 +68,7 @@ class RecordingSession:
     """An asynchronous context manager."""
 
     def __init__(self, admin: AdminDirectory, history_path: Path) -> None:
+        self.key_directories = admin.key_directories
         self._api_urls = admin.api_urls
         self._headers = {
             client: {

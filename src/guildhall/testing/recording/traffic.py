@@ -7,9 +7,13 @@ import itertools
 from collections import defaultdict
 from collections.abc import Callable, Coroutine, Iterator
 
+from msgspec.structs import replace
+
 from guildhall import schemas
-from guildhall.accounting.profiles import MaxUpdateNorm, Profile
+from guildhall.accounting.profiles import MaxUpdateNorm, Profile, Rules, list_relaxed_rules
 from guildhall.accounting.settlement import Settlement
+from guildhall.client.key_files import SigningKey
+from guildhall.client.signing import require_signing_key, sign_edit
 from guildhall.testing.recording.history import Request, encode_body, read_clock, sleep_until
 from guildhall.testing.recording.session import ENTRY_PAGE_SIZE, RecordingSession
 from guildhall.testing.workload.cooperative import create_own_rules, draw_rules
@@ -23,7 +27,8 @@ READ_TIMEOUT_SECONDS = 15.0
 DRAIN_TIMEOUT_SECONDS = 20.0
 # uvloop rounds a shorter sleep to zero, which would turn waiting into polling.
 TIMER_RESOLUTION_SECONDS = 0.001
-# One edit in this many is followed by a delayed retry, a conflicting edit and an unauthorized edit.
+# One edit in this many is followed by a delayed retry, a conflicting edit, an unauthorized edit and an
+# unsigned relaxation.
 EDIT_PROBE_INTERVAL = 5
 PAYOUT_MEMBER_COUNT = 8
 CONCURRENT_PROFILE_READS = 32
@@ -41,6 +46,8 @@ class TrafficGenerator:
             itertools.accumulate(rank**-workload.traffic.zipf_exponent for rank in ranks)
         )
         self._profiles: dict[str, Profile] = {}
+        # Of the members with keys.
+        self._signers: dict[str, tuple[SigningKey, schemas.SigningContext]] = {}
         self._edit_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._first_edits: dict[str, Request] = {}
         self._edit_counter = itertools.count()
@@ -137,7 +144,7 @@ class TrafficGenerator:
             cohort = self._workload.get_member_cohorts()[member_id]
             own_rules = create_own_rules(self._workload, member_id, cohort)
             rules = own_rules or draw_rules(self._workload.rules, len(profile.rules), self._generator)
-            body = encode_body(schemas.ProfileEdit(profile.version, rules))
+            body = encode_body(self._create_edit(member_id, profile, rules))
             request = Request("edit", member_id, member_id, body=body)
             if not (await self._session.send_request(request, scheduled_time)).is_success:
                 await self._load_profile(member_id)
@@ -145,14 +152,24 @@ class TrafficGenerator:
             self._profiles[member_id] = Profile(profile.version + 1, rules)
         self._first_edits.setdefault(member_id, request)
         if next(self._edit_counter) % EDIT_PROBE_INTERVAL == 0:
-            await self._probe_edit(member_id, profile.version)
+            await self._probe_edit(member_id, profile.version, rules)
 
-    async def _probe_edit(self, member_id: str, base_version: int) -> None:
+    def _create_edit(self, member_id: str, profile: Profile, rules: Rules) -> schemas.ProfileEdit:
+        if member_id not in self._signers or not list_relaxed_rules(profile.rules, rules):
+            return schemas.ProfileEdit(profile.version, rules)
+        key, context = self._signers[member_id]
+        signed = sign_edit(
+            key, replace(context, terms=replace(context.terms, version=profile.version)), rules
+        )
+        self._signers[member_id] = key, replace(context, signed_profile=signed)
+        return schemas.ProfileEdit(profile.version, rules, signed)
+
+    async def _probe_edit(self, member_id: str, base_version: int, rules: Rules) -> None:
         """Send requests that must leave the edit of base_version in force."""
 
         def create_edit(client: str, version: int) -> Request:
-            rules = (MaxUpdateNorm(self._generator.random()),)
-            return Request("edit", client, member_id, body=encode_body(schemas.ProfileEdit(version, rules)))
+            edit = schemas.ProfileEdit(version, (MaxUpdateNorm(self._generator.random()),))
+            return Request("edit", client, member_id, body=encode_body(edit))
 
         other_client = next((other for other in self._ranked_ids if other != member_id), "operator")
         for request in (
@@ -162,10 +179,17 @@ class TrafficGenerator:
             Request("earlier_profile", member_id, member_id, number=self._generator.randint(0, base_version)),
         ):
             await self._session.send_request(request)
+        if rules and member_id in self._signers:
+            body = encode_body(schemas.ProfileEdit(base_version + 1, ()))
+            await self._session.send_request(Request("edit", member_id, member_id, body=body))
 
     async def _load_profile(self, member_id: str) -> None:
         request = Request("profile", member_id, member_id)
         self._profiles[member_id] = await self._session.fetch_response(request, Profile)
+        request = Request("signing_context", member_id, member_id)
+        context = await self._session.fetch_response(request, schemas.SigningContext)
+        if context.signed_profile:
+            self._signers[member_id] = require_signing_key(self._session.key_directories, context), context
 
     def _draw_member(self) -> str:
         return self._generator.choices(self._ranked_ids, cum_weights=self._cumulative_weights)[0]
