@@ -5,9 +5,8 @@ from pathlib import Path
 import numpy as np
 import typer
 
-from experiments.pay_report import sum_month_entries
+from experiments.pay_report import settle_last_month
 from guildhall.accounting.pay_rules import PayRules
-from guildhall.accounting.settlement import settle_totals
 from guildhall.formats.entries import get_periods
 from guildhall.testing.checks.evidence import Evidence
 from guildhall.testing.recording.run_directory import RunDirectory
@@ -21,12 +20,12 @@ def print_cohort_pay(output_directory: Path, start_step: int = 0, end_step: int 
         raise typer.BadParameter(f"the run has {len(evidence.ledger.entries)} steps; {end_step=}")
     cohorts = evidence.workload.get_member_cohorts()
     names = np.array([cohorts[member_id].name for member_id in evidence.ledger.member_ids])
-    member_ids = evidence.ledger.member_ids
-    totals = sum_month_entries(evidence.ledger.entries, member_ids, start_step, end_step)
-    weights = settle_totals([totals], 0, "smoothed", PayRules().max_rate_percent).weights
+    batch_sizes = [record.batch_size for record in evidence.ledger.steps]
+    months = [(start_step, end_step)]
+    amounts = settle_last_month(evidence.ledger.entries, months, "smoothed", PayRules(), batch_sizes)
     measures = {
         "net score": entries["score"].sum(axis=0),
-        "settlement weight": np.array([weights[member_id] for member_id in member_ids]),
+        "settlement weight": amounts,
     }
     for name in dict.fromkeys(names):
         is_included = names == name

@@ -1,6 +1,6 @@
 """Settles step ranges of runs of experiments.pay, and reports each strategy's pay relative to clean data."""
 
-import functools
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated
 
@@ -12,10 +12,11 @@ from numpy.typing import NDArray
 from experiments.population import FIRST_MONTH
 from experiments.results import print_table
 from experiments.strategies import STRATEGIES
-from guildhall.accounting.entries import Entries, create_entries
-from guildhall.accounting.month_totals import Boundary, MonthTotals, compute_month_totals
+from guildhall.accounting.entries import Entries
+from guildhall.accounting.month_totals import Boundary, compute_month_totals
 from guildhall.accounting.pay_rules import PayRules, SettlementRule
 from guildhall.accounting.settlement import settle_totals
+from guildhall.accounting.valuation import RULE_VERSION
 
 REVENUE_CENTS = 10**12
 
@@ -42,28 +43,32 @@ def print_report(
     print_table(["Steps", *headers], rows)
 
 
-def sum_month_entries(entries: Entries, member_ids: list[str], start_step: int, end_step: int) -> MonthTotals:
-    """entries has one row per step and one column per member. Cells outside a membership are blank."""
-    is_enrolled = (entries["status"] > 0) | (entries["reason"] > 0)
-    steps = [entries[step][is_enrolled[step]] for step in range(end_step)]
-    # The step of blank entries lists every member, also in a month without steps.
-    blank_entries = create_entries(len(member_ids))
-    blank_entries["member_index"] = np.arange(len(member_ids))
-    start = functools.reduce(
-        Boundary.add_entries, [blank_entries, *steps[:start_step]], Boundary.create_empty()
-    )
-    end = functools.reduce(Boundary.add_entries, steps[start_step:], start)
-    return compute_month_totals(FIRST_MONTH, start_step, end_step, member_ids, start, end)
-
-
 def settle_last_month(
-    entries: Entries, months: list[tuple[int, int]], rule: SettlementRule, rules: PayRules | None
+    entries: Entries,
+    months: list[tuple[int, int]],
+    rule: SettlementRule,
+    rules: PayRules | None,
+    batch_sizes: Sequence[int] | None = None,
+    rule_version: int = RULE_VERSION,
 ) -> NDArray[np.int64]:
-    """Return the amounts by member index. entries are as in sum_month_entries, and months are step ranges."""
+    """Return the amounts by member index. months are step ranges.
+
+    entries has one row per step and one column per member, and its cells outside a membership are blank.
+    The default of batch_sizes is each step's visited samples, which is right if no member is absent.
+    """
+    is_enrolled = (entries["status"] > 0) | (entries["reason"] > 0)
+    sizes = entries["sample_count"].sum(axis=1) if batch_sizes is None else batch_sizes
+    boundaries = [Boundary.create_empty()]
+    for step in range(months[-1][1]):
+        boundaries.append(boundaries[-1].add_entries(entries[step][is_enrolled[step]], int(sizes[step])))
     member_ids = [str(index) for index in range(entries.shape[1])]
-    history = [sum_month_entries(entries, member_ids, *steps) for steps in reversed(months)]
-    settlement = settle_totals(history, REVENUE_CENTS, rule, rules.max_rate_percent if rules else None)
-    return np.array([settlement.amounts[member_id] for member_id in member_ids])
+    history = [
+        compute_month_totals(FIRST_MONTH, start, end, member_ids, boundaries[start], boundaries[end])
+        for start, end in reversed(months)
+    ]
+    max_rate_percent = rules.max_rate_percent if rules else None
+    amounts = settle_totals(history, REVENUE_CENTS, rule, max_rate_percent, (), rule_version).amounts
+    return np.array([amounts.get(member_id, 0) for member_id in member_ids])
 
 
 def _summarize_month(run_file: Path, months: list[tuple[int, int]], rule: SettlementRule) -> dict[str, str]:
@@ -76,7 +81,7 @@ def _summarize_month(run_file: Path, months: list[tuple[int, int]], rule: Settle
         )
     rules = msgspec.json.decode(str(run["pay_rules"]), type=PayRules | None)
     names = run["names"]
-    amounts = settle_last_month(run["entries"], months, rule, rules)
+    amounts = settle_last_month(run["entries"], months, rule, rules, run.get("batch_sizes"))
     if not amounts.any():
         return {}
     percentages = 100 * amounts / amounts[names == "clean"].mean()

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from experiments.cooperative import Cooperative, create_workload_cooperative
 from experiments.datasets import ClincSupply
-from experiments.pay_report import sum_month_entries
+from experiments.pay_report import settle_last_month
 from experiments.population import create_population
 from experiments.results import print_table
 from experiments.scoring import Scorer
@@ -22,7 +22,6 @@ from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.quotas import allocate_batch
 from guildhall.accounting.schedule import Integers, compute_max_periods
-from guildhall.accounting.settlement import settle_totals
 from guildhall.config import load_config
 from guildhall.data.sources import Dataset
 from guildhall.learning.sampling import Floats
@@ -135,12 +134,9 @@ def _summarize_steps(entries: Entries, periods: Integers, start_step: int, end_s
     if not 0 <= start_step < end_step <= len(entries):
         raise typer.BadParameter(f"{start_step}:{end_step} is outside a run of {len(entries)} steps")
     window = entries[start_step:end_step]
-    member_ids = [str(index) for index in range(entries.shape[1])]
-    totals = sum_month_entries(entries, member_ids, start_step, end_step)
-    weights = settle_totals([totals], 0, "smoothed", PayRules().max_rate_percent).weights
     measures = {
         "net score": window["score"].sum(axis=0),
-        "settlement weight": np.array([weights[member_id] for member_id in member_ids]),
+        "settlement weight": settle_last_month(entries, [(start_step, end_step)], "smoothed", PayRules()),
     }
     summary = {}
     for name, values in measures.items():

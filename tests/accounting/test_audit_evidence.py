@@ -10,9 +10,10 @@ from guildhall.accounting.export_format import read_export
 from guildhall.accounting.months import Month
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.profiles import DenyAll
-from guildhall.accounting.settlement import create_payout
+from guildhall.accounting.settlement import create_payout, settle_totals
 from guildhall.errors import IntegrityError
 from guildhall.ledger.export import stream_export
+from guildhall.ledger.months.month_history import load_month_history
 from tests.support.coroutines import run_async
 from tests.support.memory_ledger import FIRST_MONTH, MemoryLedger
 
@@ -120,12 +121,17 @@ async def test_comparison_detects_a_lost_veto_that_no_step_had_embedded(ledger, 
         audit_frames(frames_without_veto, earlier)
 
 
+@pytest.mark.parametrize("rule_version", [1, 2])
 @run_async
-async def test_earlier_rule_version_is_refused_for_a_month_of_this_release(ledger, tmp_path):
+async def test_earlier_rule_version_is_refused_for_a_month_of_this_release(ledger, tmp_path, rule_version):
     await ledger.metadata.append_change(PayRulesScheduled(PayRules(settlement_rule="smoothed"), FIRST_MONTH))
     settlement = await ledger.treasury.settle_month(FIRST_MONTH, REVENUE_CENTS, end_early=True)
     *frames, last = await export_frames(ledger, tmp_path)
 
     audit_frames([*frames, last])
-    with pytest.raises(IntegrityError, match="rule_version=1, but the month ended after"):
-        audit_frames([*frames, replace(last, settlement=replace(settlement, rule_version=1))])
+    view = await ledger.metadata.read_view()
+    history = await load_month_history(ledger.replicas, view, view.months[0], "smoothed")
+    terms = "smoothed", settlement.max_rate_percent, (), rule_version
+    earlier = settle_totals(history.totals, REVENUE_CENTS, *terms)
+    with pytest.raises(IntegrityError, match=f"{rule_version=}, but the month ended after"):
+        audit_frames([*frames, replace(last, settlement=earlier)])

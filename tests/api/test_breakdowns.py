@@ -17,6 +17,7 @@ from guildhall.accounting.months import Month
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.profiles import ExcludeTask, MaxSkillGain, MaxSkillLoss, Profile
 from guildhall.accounting.sample_losses import LossCause
+from guildhall.accounting.weighted_totals import measure_step
 from guildhall.api import breakdowns
 from guildhall.api.cost_wording import describe_cost
 from guildhall.client.statements import format_breakdown
@@ -51,8 +52,9 @@ class TableLedger:
         self.control = apply_events(
             control, (events.Event(*each) for each in enumerate(changes, control.sequence + 1))
         )
+        self.batch_sizes = [3 * QUOTA] * STEP_COUNT
         self.entries = create_entries(3 * STEP_COUNT).reshape(STEP_COUNT, 3)
-        self.entries["member_index"] = range(3)
+        self.entries["member_index"], self.entries["update_norm"] = range(3), 1
         self.entries["status"], self.entries["sample_count"], self.entries["score"] = (
             Status.APPLIED,
             QUOTA,
@@ -65,14 +67,15 @@ class TableLedger:
 
     async def get_state(self, head, version):
         boundary = Boundary.create_empty()
-        for entries in self.entries[:version]:
-            boundary = boundary.add_entries(entries)
-        return SimpleNamespace(control=self.control, first_counted_step=0, **boundary._asdict())
+        for step in range(version):
+            boundary = boundary.add_entries(self.entries[step], self.batch_sizes[step])
+        return SimpleNamespace(control=self.control, first_weighted_step=0, **boundary._asdict())
 
-    async def get_member_entries(self, head, member_index, start_step, limit):
+    async def get_member_entries(self, head, member_index, start_step, limit, includes_scales):
         steps = list(range(STEP_COUNT)[start_step : start_step + limit])
         self.read_count += len(steps)
-        return steps, self.entries[steps, member_index], []
+        scales = [measure_step(self.entries[step], self.batch_sizes[step]) for step in steps]
+        return steps, self.entries[steps, member_index], [], scales
 
     async def get_profile(self, head, member_id, version):
         return Profile(version, RULES)
@@ -80,10 +83,14 @@ class TableLedger:
     async def list_adjustments(self, month):
         return self.adjustments
 
-    async def create_breakdown(self, names_subjects=True):
+    async def create_breakdown(self, names_subjects=True, member_index=0):
         view = SimpleNamespace(control=self.control, months=self.months, epoch=1, head=None)
         breakdown = await breakdowns.BreakdownReader(self).create_breakdown(
-            view, self.months[-1], self.control.members[MEMBER_IDS[0]], REVENUE_CENTS, names_subjects
+            view,
+            self.months[-1],
+            self.control.members[MEMBER_IDS[member_index]],
+            REVENUE_CENTS,
+            names_subjects,
         )
         assert (
             breakdown.reference_cents - sum(line.cost_cents for line in breakdown.lines)
@@ -93,11 +100,11 @@ class TableLedger:
 
 
 def get_costs(breakdown):
-    return {(line.code, line.subject): line.cost_cents for line in breakdown.lines}
+    return {(line.code, line.subject): line.cost_cents for line in breakdown.lines if line.code != "scaling"}
 
 
 def create_lossy_ledger(rule="smoothed"):
-    """The member loses half of its samples, so it receives 600.00. Each eighth that it lost costs 100.00."""
+    """The member loses half of its samples, so it receives 600.00. Each eighth that it lost costs 125.00."""
     ledger = TableLedger(rule)
     ledger.set_columns(slice(0, 64), **VETOED, reason=Reason.MAX_SKILL_GAIN)
     ledger.set_columns(slice(64, 192), **VETOED, reason=Reason.MAX_SKILL_LOSS, rule_index=1)
@@ -139,13 +146,13 @@ async def test_each_cause_has_its_cost_and_a_veto_names_its_skill(rule):
     breakdown = await create_lossy_ledger(rule).create_breakdown()
     assert (breakdown.reference_cents, breakdown.amount_cents) == (100_000, 60_000)
     assert get_costs(breakdown) == {
-        ("max_skill_gain", "pricing"): 5000,
-        ("max_skill_loss", "cooking"): 10_000,
-        ("absent", None): 10_000,
-        ("excluded_tasks", "loans"): 10_000,
-        ("wrong_labels", None): 5000,
+        ("max_skill_gain", "pricing"): 6250,
+        ("max_skill_loss", "cooking"): 12_500,
+        ("absent", None): 12_500,
+        ("excluded_tasks", "loans"): 12_500,
+        ("wrong_labels", None): 6250,
     }
-    expected = '-50.00 EUR  Vetoes by your rule against improving the skill "pricing", in 64 of 1,024 steps'
+    expected = '-62.50 EUR  Vetoes by your rule against improving the skill "pricing", in 64 of 1,024 steps'
     assert expected in format_breakdown(breakdown, Currency("EUR", 2))
 
 
@@ -164,9 +171,9 @@ async def test_paused_month_is_explained_by_the_months_that_it_counts():
     assert expected.cents_by_month == {FIRST_MONTH: expected.amount_cents}
 
 
-@pytest.mark.parametrize(("step_count", "first_counted_index"), [(1, 0), (13, 1), (18, 2)])
+@pytest.mark.parametrize(("step_count", "first_counted_index"), [(1, 0), (60, 0), (80, 1), (150, 2)])
 @run_async
-async def test_months_count_until_they_have_a_twentieth_of_all_samples(step_count, first_counted_index):
+async def test_short_months_do_not_displace_the_earlier_ones(step_count, first_counted_index):
     ledger = TableLedger()
     boundaries = [0, *range(STEP_COUNT - 4 * step_count, STEP_COUNT + 1, step_count)]
     ledger.months = [Month(f"2027-0{index + 1}", *boundaries[index : index + 2]) for index in range(5)]
@@ -174,29 +181,60 @@ async def test_months_count_until_they_have_a_twentieth_of_all_samples(step_coun
     assert (await ledger.create_breakdown()).counted_months == expected_months
 
 
+@pytest.mark.parametrize("rule", ["monthly", "smoothed"])
+@run_async
+async def test_larger_quotas_within_a_month_do_not_cost_the_largest_member(rule):
+    ledger = TableLedger(rule)
+    ledger.entries["sample_count"][900:], ledger.batch_sizes[900:] = (80, 20, 20), [120] * (STEP_COUNT - 900)
+    ledger.entries["score"] = 100 * ledger.entries["sample_count"]
+    largest, other, _ = [await ledger.create_breakdown(member_index=index) for index in range(3)]
+    assert [[line.code for line in each.lines] for each in (largest, other)] == [["data_size"]] * 2
+    assert largest.lines[0].cost_cents < 0 < other.lines[0].cost_cents
+
+
+@run_async
+async def test_reference_is_the_same_for_every_member():
+    ledger = create_lossy_ledger()
+    breakdowns = [await ledger.create_breakdown(member_index=index) for index in range(3)]
+    assert [each.reference_cents for each in breakdowns] == [100_000] * 3
+    assert [(line.code, line.cost_cents) for line in breakdowns[1].lines] == [("scaling", -20_000)]
+
+
+@run_async
+async def test_absence_costs_in_proportion_to_the_weights_of_its_steps():
+    ledger = TableLedger()
+    ledger.set_columns(slice(0, 256), **SKIPPED, reason=Reason.ABSENT)
+    for name, value in (SKIPPED | {"reason": Reason.NO_CUSTODIAN}).items():
+        ledger.entries[name][512:, :2] = value
+    # A step that applies a third of its batch has a quarter of the full weight.
+    expected = {("absent", None): 40_000, ("no_custodian", None): 20_000}
+    assert get_costs(await ledger.create_breakdown()) == expected
+
+
 @run_async
 async def test_distant_member_pays_only_for_the_due_steps_that_it_misses():
     ledger = TableLedger()
     ledger.set_columns(slice(None), **SKIPPED, reason=Reason.NOT_DUE, period_exponent=4)
     due_columns = {"status": Status.APPLIED, "reason": 0, "sample_count": 16 * QUOTA, "score": 16 * SCORE}
-    ledger.set_columns(slice(None, None, 16), **due_columns)
+    ledger.set_columns(slice(None, None, 16), **due_columns, update_norm=4)
     assert (await ledger.create_breakdown()).lines == []
     ledger.set_columns(slice(0, 256, 16), **SKIPPED, reason=Reason.LATE)
     ledger.set_columns(slice(256, 512), **VETOED, reason=Reason.DENY_ALL, sample_count=0)
     breakdown = await ledger.create_breakdown(names_subjects=False)
-    assert get_costs(breakdown) == {("late", None): 20_000, ("deny_all", None): 20_000}
+    assert get_costs(breakdown) == {("late", None): 25_000, ("deny_all", None): 25_000}
 
 
 @pytest.mark.parametrize(
     ("columns", "expected_costs"),
     [
-        ({"score": SCORE // 2}, {"score": 40_000}),
-        ({"score": 2 * SCORE}, {"rate_limit": 50_000, "score": -62_500}),
-        ({"sample_count": QUOTA // 2, "score": SCORE // 2}, {"data_size": 40_000}),
-        ({"discount": 500, "score": SCORE // 2}, {"large_updates": 40_000}),
+        ({"score": SCORE // 2}, {"score": 50_000}),
+        ({"score": 2 * SCORE}, {"rate_limit": 80_000, "score": -100_000}),
+        ({"sample_count": QUOTA // 2, "score": SCORE // 2}, {"data_size": 50_000}),
+        ({"update_norm": 0.25}, {"memorized_rows": 75_200}),
+        ({"discount": 500, "score": SCORE // 2}, {"large_updates": 50_000}),
         (
             {"discount": 500, "score": SCORE // 2, "compared_count": 4, "recency": 512, "copy_count": 2},
-            {"copies": 40_000},
+            {"copies": 50_000},
         ),
     ],
 )
@@ -204,7 +242,9 @@ async def test_distant_member_pays_only_for_the_due_steps_that_it_misses():
 async def test_single_cause_has_the_whole_cost(columns, expected_costs):
     ledger = TableLedger()
     ledger.set_columns(slice(None), **columns)
-    assert {line.code: line.cost_cents for line in (await ledger.create_breakdown()).lines} == expected_costs
+    assert {
+        code: cents for (code, _), cents in get_costs(await ledger.create_breakdown()).items()
+    } == expected_costs
 
 
 @run_async
@@ -236,7 +276,7 @@ async def test_steps_in_which_nobody_earned_cost_nothing():
     for name, value in (SKIPPED | {"reason": Reason.SMALL_GROUP}).items():
         ledger.entries[name][512:] = value
     ledger.set_columns(slice(0, 256), **SKIPPED, reason=Reason.ABSENT)
-    assert get_costs(await ledger.create_breakdown()) == {("absent", None): 40_000}
+    assert get_costs(await ledger.create_breakdown()) == {("absent", None): 50_000}
 
 
 @run_async
@@ -269,7 +309,7 @@ async def test_sampling_error_is_not_attributed_to_a_cause(monkeypatch, vetoed_s
     ledger = TableLedger()
     ledger.set_columns(vetoed_steps, **VETOED, reason=Reason.DENY_ALL, sample_count=0)
     breakdown = await ledger.create_breakdown()
-    assert {line.code for line in breakdown.lines} == expected_codes
+    assert {line.code for line in breakdown.lines} == expected_codes | {"scaling"}
     assert ("in about" in format_breakdown(breakdown, Currency("EUR", 2))) == ("deny_all" in expected_codes)
 
 

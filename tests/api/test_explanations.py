@@ -5,28 +5,57 @@ import pytest
 
 from guildhall.accounting.control import Member
 from guildhall.accounting.entries import SKIP_REASONS, Reason
+from guildhall.accounting.profiles import Profile
 from guildhall.api.explanations import explain_earnings
 
 NOW = datetime.now(UTC)
 
 
-def create_entry(status, reason=None, score=0):
-    return SimpleNamespace(status=status, reason=reason, score=score, rule_index=1, profile_version=3)
+def create_entry(status, reason=None, score=0, profile_version=3, path=()):
+    return SimpleNamespace(
+        status=status, reason=reason, score=score, rule_index=1, profile_version=profile_version, path=path
+    )
 
 
 def explain_entries(entries, standing=None, pause_reason=None, **member_fields):
-    member = Member(member_id="archive", index=0, **member_fields)
+    member = Member(member_id="archive", index=0, profile=Profile(3), **member_fields)
     return {
         cause.code: cause.message
         for cause in explain_earnings(member, entries, standing, pause_reason, NOW).causes
     }
 
 
+APPLIED, ABSENT = create_entry("applied", score=5), create_entry("skipped", "absent")
+
+
 @pytest.mark.parametrize("reason", [reason for reason in Reason if reason != Reason.NONE])
 def test_every_reason_is_explained_with_its_frequency(reason):
     status = "skipped" if reason in SKIP_REASONS else "vetoed"
-    entries = [create_entry(status, reason.name.lower())] * 2 + [create_entry("applied", score=5)]
+    entries = [APPLIED] + [create_entry(status, reason.name.lower())] * 2
     assert explain_entries(entries)[reason.name.lower()].startswith(f"2 of 3 entries were {status}")
+
+
+@pytest.mark.parametrize(
+    ("entries", "is_current"),
+    [
+        ([ABSENT] * 500 + [APPLIED], False),
+        (([ABSENT] * 50 + [APPLIED] * 100) * 2, False),
+        ([APPLIED] * 500 + [ABSENT, create_entry("skipped", "not_due")], True),
+        (([ABSENT] + [APPLIED] * 9) * 50, True),
+        (([ABSENT] + [APPLIED] * 9) * 50 + [APPLIED] * 20, False),
+    ],
+)
+def test_absence_is_reported_only_while_it_lasts_or_recurs(entries, is_current):
+    assert ("absent" in explain_entries(entries)) == is_current
+
+
+@pytest.mark.parametrize("profile_version", [2, 3])
+def test_vetoes_and_excluded_tasks_are_reported_only_for_the_current_profile(profile_version):
+    visit = SimpleNamespace(sample_count=10, excluded_count=4)
+    causes = explain_entries([create_entry("vetoed", "max_skill_gain", 0, profile_version, [visit])])
+    if profile_version == 3:
+        assert causes["excluded_tasks"].startswith("4 of 10 samples were left out")
+    assert ("max_skill_gain" in causes) == ("excluded_tasks" in causes) == (profile_version == 3)
 
 
 def test_causes_that_leave_no_entry_are_explained():

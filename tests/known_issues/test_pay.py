@@ -31,9 +31,7 @@ from guildhall.learning.validation_pool import combine_parts, split_draw
 from guildhall.models.factory import build_model
 from guildhall.protection.projections import NORM_TOLERANCE_FACTOR, Projector, estimate_norm
 from guildhall.protection.shares import SEED_BYTES
-from guildhall.testing.checks.reference_weights import MemberMonth
 from tests.accounting.test_discounts import ALLOCATION, History
-from tests.accounting.test_valuation import LEARNING_MONTH, create_month, settle_months
 from tests.learning import test_passes as passes
 from tests.learning.test_inspection import read_rows
 from tests.support.models import STANDIN_SPEC, create_small_spec
@@ -82,12 +80,6 @@ def test_protected_update_of_150_percent_of_the_norm_limit_is_refused():
     max_norm = np.linalg.norm(update) / 1.5
     projector = Projector(Basis(len(update), 0, bytes(SEED_BYTES), np.zeros(len(update), np.float32).data))
     assert estimate_norm(projector.project_share(update).random_products) > NORM_TOLERANCE_FACTOR * max_norm
-
-
-def test_joiner_with_the_same_scores_in_the_same_steps_earns_the_same_per_sample():
-    # The founders scored about 800 in the first half of the month, and 200 in the second, like the joiner.
-    weights = settle_months(LEARNING_MONTH | create_month(joiner=MemberMonth(200, 500, 0, 50))).weights
-    assert weights["joiner"] / 500 == pytest.approx(weights["a"] / 1000, rel=0.1)
 
 
 def test_distinct_texts_from_50_forms_are_not_discounted_as_repeats():

@@ -65,23 +65,26 @@ async def test_month_that_began_after_the_restore_has_no_lost_settlement(monkeyp
         await ledger.treasury.reconcile_payments({month: 10}, [Payment(month, "alder", 10, "wire")], True)
 
 
-@pytest.mark.parametrize("is_from_earlier_release", [False, True])
+@pytest.mark.parametrize(
+    ("format_version", "paid_version", "expected_version"),
+    [(3, 1, 1), (3, 2, 2), (4, 2, 2), (4, 1, 3), (5, 2, 3), (3, 3, 3)],
+)
 @run_async
-async def test_lost_settlement_of_an_earlier_release_keeps_its_rule(monkeypatch, is_from_earlier_release):
+async def test_lost_settlement_of_an_earlier_release_keeps_its_rule(
+    monkeypatch, format_version, paid_version, expected_version
+):
     def settle_by_version(*arguments):
         settlement = settle_totals(*arguments)
-        return replace(settlement, amounts={"alder": 1000}) if settlement.rule_version == 1 else settlement
-
-    async def get_earlier_state(head, version):
-        state = await get_state(head, version)
-        state.first_counted_step = version if is_from_earlier_release else 0
-        return state
+        is_paid = settlement.rule_version == paid_version
+        return replace(settlement, amounts={"alder": 1000}) if is_paid else settlement
 
     monkeypatch.setattr("guildhall.ledger.months.treasury.settle_totals", settle_by_version)
     ledger = await create_restored_ledger()
-    get_state, ledger.replicas.get_state = ledger.replicas.get_state, get_earlier_state
+    ledger.replicas.records[:] = (
+        replace(each, format_version=format_version) for each in ledger.replicas.records
+    )
     await ledger.treasury.reconcile_payments(REVENUES, create_payments(alder=1000), True)
-    assert ((await ledger.treasury.get_settlement(FIRST_MONTH)).rule_version == 1) == is_from_earlier_release
+    assert (await ledger.treasury.get_settlement(FIRST_MONTH)).rule_version == expected_version
 
 
 @run_async

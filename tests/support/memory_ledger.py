@@ -1,6 +1,5 @@
 """A ledger without processes: the production metadata code over a FaultyStore, with random updates."""
 
-import functools
 import random
 from types import SimpleNamespace
 
@@ -55,14 +54,15 @@ class MemoryReplicas:
         control = apply_events(
             None, [event for record in self.records[: version + 1] for event in record.events]
         )
-        all_entries = (decode_entries(record.entries) for record in self.records[: version + 1])
-        boundary = functools.reduce(Boundary.add_entries, all_entries, Boundary.create_empty())
+        boundary = Boundary.create_empty()
+        for record in self.records[1 : version + 1]:
+            boundary = boundary.add_entries(decode_entries(record.entries), record.batch_size)
         return SimpleNamespace(
             model_version=version,
             control=control,
             progress=Progress(),
             past_retention=(),
-            first_counted_step=0,
+            first_weighted_step=0,
             **boundary._asdict(),
         )
 

@@ -113,7 +113,8 @@ def audit_frames(frames: Iterable[Frame], earlier: AuditReport | None = None) ->
         unverified += source.verify_payouts(auditor)
     else:
         unverified = [
-            "settlement rules, rate limits and transfers, because a treasurer's export has no events"
+            "settlement rules, rate limits, transfers, batch sizes and the sums of update norms, because a "
+            "treasurer's export has no step records"
         ]
     currency = resolve_currency(members.currency, members.currency_decimal_count)
     report = AuditReport(
@@ -152,7 +153,8 @@ class _Chain:
         self._skill_totals: SkillTotals = {}
         self._apply_step(genesis, record)
 
-    def append_step(self, frame: StepFrame) -> Entries:
+    def append_step(self, frame: StepFrame) -> tuple[Entries, int]:
+        """Return the step's entries and batch size."""
         record = decode_record(frame.record)
         verify_successor(self._record, self.head.hash, record)
         self.control = self._apply_events(record.step, record.events)
@@ -165,7 +167,7 @@ class _Chain:
         parent_record, entries = self._record, self._apply_step(frame, record)
         verify_alignment(parent_record, record, entries, self.control)
         self.pay_auditor.verify_step(record, entries, self.control)
-        return entries
+        return entries, record.batch_size
 
     def verify_end(self, header: HeaderFrame) -> MembersFrame:
         """Return the members at the head, where the chain must end."""
@@ -262,9 +264,9 @@ def _read_steps(frames: Iterator[Frame], source: _Chain | MembersFrame, auditor:
         match frame:
             case StepFrame() if isinstance(source, _Chain):
                 step = source.head.model_version
-                auditor.add_entries(step, source.append_step(frame))
-            case EntriesFrame(step, entries) if isinstance(source, MembersFrame):
-                auditor.add_entries(step, decode_entries(entries))
+                auditor.add_entries(step, *source.append_step(frame))
+            case EntriesFrame(step, entries, batch_size, relative_norms) if isinstance(source, MembersFrame):
+                auditor.add_entries(step, decode_entries(entries), batch_size, relative_norms)
             case AssetFrame(sha256, data):
                 _verify_digest("asset", data, sha256)
             case BalancesFrame(balances):

@@ -38,11 +38,24 @@ class CreditAuditor:
         self._start_steps = {month.start_step for month in header.months}
         self._boundaries = {0: self._totals}
 
-    def add_entries(self, step: int, entries: Entries) -> None:
+    def continue_export(self, header: HeaderFrame) -> None:
+        """Expect the steps from the last header's head to that of header, and all settlements again."""
+        self._header, self.settlements, self.payouts = header, {}, {}
+        self._start_steps = {month.start_step for month in header.months}
+        if self._step_count in self._start_steps:
+            self._boundaries[self._step_count] = self._totals
+
+    def add_entries(
+        self, step: int, entries: Entries, batch_size: int, relative_norms: list[int] | None = None
+    ) -> None:
+        """relative_norms replaces the sums of the entries' norms; see EntriesFrame."""
         if step != self._step_count:
             raise IntegrityError(f"the export has entries of step={step}; expected {self._step_count}")
         self._step_count += 1
-        self._totals = self._totals.add_entries(entries)
+        self._totals = self._totals.add_entries(entries, batch_size)
+        if relative_norms is not None:
+            weighted_totals = self._totals.weighted_totals.replace_relative_norms(relative_norms)
+            self._totals = self._totals._replace(weighted_totals=weighted_totals)
         self.status_counts += np.bincount(entries["status"], minlength=len(Status))
         if self._step_count in self._start_steps:
             self._boundaries[self._step_count] = self._totals

@@ -46,6 +46,10 @@ class MembersFrame(Struct, frozen=True, tag="members"):
 class EntriesFrame(Struct, frozen=True, tag="entries"):
     step: int
     entries: bytes
+    # 0 before format version 5, whose settlements do not depend on it.
+    batch_size: int = 0
+    # In a month's last step: each member's relative_norm so far, because a treasurer may not read the norms.
+    relative_norms: list[int] | None = None
 
 
 class AssetFrame(Struct, frozen=True, tag="asset"):

@@ -1,54 +1,38 @@
 """What each member supplied in one month: the only input from the entries that a settlement needs."""
 
-from dataclasses import dataclass, field
+from collections.abc import Sequence
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.accounting.balances import Balances
-from guildhall.accounting.entries import Entries, Status
+from guildhall.accounting.entries import Entries
 from guildhall.accounting.rate_limit import SampleCounts
-
-
-def count_idle_entries(counts: NDArray[np.int64], entries: Entries) -> NDArray[np.int64]:
-    """Return counts, which is by member index, after a step. A step is idle if it adds no applied sample."""
-    if ((entries["status"] == Status.APPLIED) & (entries["is_migrated"] == 0)).any():
-        return counts
-    return _count_entries(counts, entries)
-
-
-def _count_entries(counts: NDArray[np.int64], entries: Entries) -> NDArray[np.int64]:
-    next_counts = np.bincount(entries["member_index"], minlength=len(counts))
-    next_counts[: len(counts)] += counts
-    return next_counts
+from guildhall.accounting.weighted_totals import CooperativeTotals, MemberTotals, WeightedTotals
 
 
 class Boundary(NamedTuple):
-    """The totals of all steps below a model version. The counts are by member index."""
+    """The totals of all steps below a model version."""
 
     balances: Balances
+    # By member index.
     entry_counts: NDArray[np.int64]
-    idle_entry_counts: NDArray[np.int64]
+    weighted_totals: WeightedTotals
 
     @classmethod
     def create_empty(cls) -> "Boundary":
-        return cls(Balances.create_empty(), *np.zeros((2, 0), np.int64))
+        return cls(Balances.create_empty(), np.zeros(0, np.int64), WeightedTotals.create_empty())
 
-    def add_entries(self, entries: Entries) -> "Boundary":
+    def add_entries(self, entries: Entries, batch_size: int) -> "Boundary":
+        entry_counts = np.bincount(entries["member_index"], minlength=len(self.entry_counts))
+        entry_counts[: len(self.entry_counts)] += self.entry_counts
         return Boundary(
             self.balances.add_entries(entries),
-            _count_entries(self.entry_counts, entries),
-            count_idle_entries(self.idle_entry_counts, entries),
+            entry_counts,
+            self.weighted_totals.add_step(entries, batch_size),
         )
-
-    def get_member_totals(self, index: int) -> tuple[int, ...]:
-        """Return the net score, the applied and vetoed sample counts, and the entry and idle counts."""
-        credit, penalty = self.balances.get_totals(index)
-        applied_count, vetoed_count = self.balances.get_sample_counts(index).tolist()
-        counters = self.entry_counts, self.idle_entry_counts
-        entry_counts = (int(counts[index]) if index < len(counts) else 0 for counts in counters)
-        return credit - penalty, applied_count, vetoed_count, *entry_counts
 
 
 @dataclass(frozen=True)
@@ -58,15 +42,15 @@ class MonthTotals:
     month: str
     start_step: int
     end_step: int
+    # The sum of applied_count over all earlier months.
+    earlier_applied_count: int
+    cooperative: CooperativeTotals
     # All by member_id. A net score is credit - penalty, and can be negative.
+    members: dict[str, MemberTotals]
     net_scores: dict[str, int]
     sample_counts: dict[str, SampleCounts]
     # The number of steps in which the member was enrolled.
     entry_counts: dict[str, int]
-    # The sum of applied_count over all earlier months.
-    earlier_applied_count: int
-    # The part of entry_counts in which nobody could earn; see count_idle_entries.
-    idle_entry_counts: dict[str, int] = field(default_factory=dict)
 
     @property
     def applied_count(self) -> int:
@@ -74,18 +58,27 @@ class MonthTotals:
 
 
 def compute_month_totals(
-    month: str, start_step: int, end_step: int, member_ids: list[str], start: Boundary, end: Boundary
+    month: str, start_step: int, end_step: int, member_ids: Sequence[str], start: Boundary, end: Boundary
 ) -> MonthTotals:
     """start and end are the boundaries at start_step and end_step. member_ids is in index order."""
-    earlier_count = sum(start.get_member_totals(index)[1] for index in range(len(start.balances.credit)))
-    totals = MonthTotals(month, start_step, end_step, {}, {}, {}, earlier_count)
-    for index, member_id in enumerate(member_ids[: len(end.balances.credit)]):
-        pairs = zip(start.get_member_totals(index), end.get_member_totals(index), strict=True)
-        net_score, applied_count, vetoed_count, entry_count, idle_count = (
-            last - first for first, last in pairs
-        )
-        totals.net_scores[member_id] = net_score
-        totals.sample_counts[member_id] = SampleCounts(applied_count, vetoed_count)
-        totals.entry_counts[member_id] = entry_count
-        totals.idle_entry_counts[member_id] = idle_count
-    return totals
+    member_ids = member_ids[: len(end.balances.credit)]
+
+    def subtract_counters(first: NDArray[np.int64], last: NDArray[np.int64]) -> dict[str, int]:
+        first, last = (np.pad(each, (0, len(member_ids)))[: len(member_ids)] for each in (first, last))
+        return dict(zip(member_ids, (last - first).tolist(), strict=True))
+
+    first, last = start.balances, end.balances
+    applied = subtract_counters(first.sample_count, last.sample_count)
+    vetoed = subtract_counters(first.vetoed_sample_count, last.vetoed_sample_count)
+    weighted = WeightedTotals.create_empty(len(member_ids)) + end.weighted_totals - start.weighted_totals
+    return MonthTotals(
+        month,
+        start_step,
+        end_step,
+        earlier_applied_count=sum(first.sample_count.tolist()),
+        cooperative=CooperativeTotals(*weighted.cooperative.tolist()),
+        members=dict(zip(member_ids, map(MemberTotals._make, weighted.members.T.tolist()), strict=True)),
+        net_scores=subtract_counters(first.credit - first.penalty, last.credit - last.penalty),
+        sample_counts={key: SampleCounts(applied[key], vetoed[key]) for key in member_ids},
+        entry_counts=subtract_counters(start.entry_counts, end.entry_counts),
+    )

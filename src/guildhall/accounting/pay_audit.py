@@ -18,13 +18,12 @@ from guildhall.accounting.schedule import (
 )
 from guildhall.accounting.settlement import Settlement
 from guildhall.accounting.standings import advance_standings
+from guildhall.accounting.valuation import RULE_VERSION, list_rule_versions
 from guildhall.errors import IntegrityError
 from guildhall.formats.entries import get_periods
 
 # The most steps that can commit after an event's acknowledgement without pinning it: those in flight.
 MAX_UNPINNED_STEP_COUNT = 50
-# The release that first wrote such records settles with rule_version=2.
-FIRST_RECORD_FORMAT_WITH_RULE_VERSION_2 = 4
 
 
 class PayAuditor:
@@ -41,13 +40,13 @@ class PayAuditor:
         self._rules = {GENESIS_STEP: genesis.pay_rules}
         self._first_months: dict[int, str] = {}
         self._step_count_without_rules = 0
-        self._step_count_before_rule_version_2 = 0
+        # By rule version, the last end_step of a month that it can have settled.
+        self._last_end_steps: dict[int, int] = {}
 
     def verify_step(self, record: StepRecord, entries: Entries, control: ControlState) -> None:
         """entries must have passed verify_entries with control."""
         self._control, self._step_count = control, record.step + 1
-        if record.format_version < FIRST_RECORD_FORMAT_WITH_RULE_VERSION_2:
-            self._step_count_before_rule_version_2 = self._step_count
+        self._last_end_steps |= dict.fromkeys(list_rule_versions(record.format_version), self._step_count)
         changes = [event.change for event in record.events]
         if any(isinstance(change, QUOTA_CHANGES) for change in changes):
             self._allocation = allocate_batch(control)
@@ -92,13 +91,14 @@ class PayAuditor:
                     f"the settlement of month={settlement.month} has "
                     f"max_rate_percent={settlement.max_rate_percent}; expected {expected}"
                 )
-            if settlement.rule_version == 1 and settlement.settlement_rule == "smoothed":
-                statement = f"the settlement of month={settlement.month} has rule_version=1"
-                if settlement.end_step > self._step_count_before_rule_version_2:
-                    raise IntegrityError(
-                        f"{statement}, but the month ended after the upgrade to release 0.4.0"
-                    )
-                unverified.append(f"{statement}, which is right only if it preceded the upgrade to 0.4.0")
+            if (
+                version := settlement.rule_version
+            ) < RULE_VERSION and settlement.settlement_rule == "smoothed":
+                statement = f"the settlement of month={settlement.month} has rule_version={version}"
+                upgrade = f"the upgrade that introduced rule_version={version + 1}"
+                if settlement.end_step > self._last_end_steps.get(version, 0):
+                    raise IntegrityError(f"{statement}, but the month ended after {upgrade}")
+                unverified.append(f"{statement}, which is right only if it preceded {upgrade}")
             # Until training resumes, the chain can lack the schedule of the month's rule.
             if latest or self._step_count - settlement.start_step > MAX_UNPINNED_STEP_COUNT:
                 self._verify_settlement_rule(settlement, latest or self._control)

@@ -11,11 +11,11 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from guildhall.accounting.control import ControlState
+from guildhall.accounting.discount_causes import infer_discount_code
 from guildhall.accounting.entries import Entries, Reason, Status
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.profiles import ExcludeTask, Rules, SkillRule, get_omitted_task_names
 from guildhall.accounting.quotas import Allocation, allocate_batch, count_distinct_samples
-from guildhall.accounting.standings import AGREEMENT_SCALE, EVIDENCE_COLUMNS, RECENCY_SCALE
 from guildhall.formats.entries import (
     DISCOUNT_SCALE,
     compute_sample_discounts,
@@ -25,13 +25,6 @@ from guildhall.formats.entries import (
 
 # The cause of a discount is inferred from the evidence of this many consecutive discounted entries.
 EVIDENCE_ENTRY_COUNT = 256
-# The reasons for which a step skips all members alike.
-_SHARED_REASONS = (Reason.MODEL_CHANGE, Reason.SMALL_GROUP, Reason.NO_CUSTODIAN)
-_RECURRENCE_CODES = {
-    "repeat_count": "repeats",
-    "copy_count": "copies",
-    "validation_count": "validation_overlap",
-}
 
 
 class LossCause(NamedTuple):
@@ -47,7 +40,7 @@ UNSAMPLED = LossCause("unsampled", "unsampled")
 
 @dataclass
 class Loss:
-    # In the units of SampleCounts; negative for a quota above the average.
+    # In the units of SampleCounts, times the step weights; negative for a quota above the average.
     sample_count: Fraction = Fraction(0)
     step_count: Fraction = Fraction(0)
 
@@ -58,82 +51,76 @@ class MemberEntries:
 
     steps: NDArray[np.int64]
     entries: Entries
+    # The StepScale of each entry's step.
+    weights: NDArray[np.int64]
+    average_quotas: NDArray[np.int64]
     # By profile version. A loss under another version has no subject.
     rules: Mapping[int, Rules]
 
-
-def remove_idle_entries(sample: MemberEntries, idle_share: Fraction) -> MemberEntries:
-    """Remove the steps in which nobody earned. Only their share is known, so shared causes go first."""
-    entries = sample.entries
-    is_unapplied = entries["status"] != Status.APPLIED
-    is_kept = np.ones(len(entries), bool)
-    remaining_count = int(idle_share * len(entries))
-    for is_candidate in (
-        entries["is_migrated"] > 0,
-        np.isin(entries["reason"], _SHARED_REASONS),
-        is_unapplied,
-    ):
-        rows = np.flatnonzero(is_candidate & is_kept)
-        if count := min(remaining_count, len(rows)):
-            is_kept[rows[np.arange(count) * len(rows) // count]] = False
-            remaining_count -= count
-    return MemberEntries(sample.steps[is_kept], entries[is_kept], sample.rules)
-
-
-def estimate_applied_count(sample: MemberEntries, entry_count: int) -> int:
-    """Return what SampleCounts.applied would be for entries of release 0.1.0, which add nothing to it."""
-    applied = sample.entries[sample.entries["status"] == Status.APPLIED]
-    return DISCOUNT_SCALE * int(count_used_samples(applied).sum()) * entry_count // len(sample.entries)
-
-
-def compute_average_quota(control: ControlState) -> Fraction:
-    quotas = [quota for quota in allocate_batch(control).quotas.values() if quota]
-    return Fraction(sum(quotas), len(quotas) or 1)
+    def select_rows(self, rows: NDArray[np.bool_] | slice) -> "MemberEntries":
+        columns = self.steps[rows], self.entries[rows], self.weights[rows], self.average_quotas[rows]
+        return MemberEntries(*columns, self.rules)
 
 
 def attribute_losses(
-    control: ControlState, member_id: str, sample: MemberEntries, entry_count: int, missing_count: Fraction
+    control: ControlState,
+    member_id: str,
+    sample: MemberEntries,
+    entry_count: int,
+    full_count: Fraction | int,
+    applied_count: Fraction | int,
 ) -> dict[LossCause, Loss]:
-    """Divide missing_count, by which the applied samples fall short of the average quota, among its causes.
+    """Attribute the amount by which applied_count falls short of full_count, that of the average quota.
 
     control is that of the month's last step, and entry_count the member's number of entries in the month.
     """
     allocation = allocate_batch(control)
-    losses: defaultdict[LossCause, Loss] = defaultdict(Loss)
-    entries = sample.entries
-    is_visited = entries["sample_count"] > 0
-    quota = (
-        Fraction(int(entries["sample_count"].sum()), int(get_periods(entries)[is_visited].sum()))
-        if is_visited.any()
-        else allocation.quotas.get(member_id) or compute_average_quota(control)
+    quotas = [quota for quota in allocation.quotas.values() if quota]
+    last_average = Fraction(DISCOUNT_SCALE * sum(quotas), len(quotas)) if quotas else Fraction(1)
+    scale = Fraction(entry_count, len(sample.entries))
+    # The quota that verification would add is known only for the steps that have the last step's quotas.
+    is_current = sample.average_quotas == sample.average_quotas[-1]
+    unverified_count = DISCOUNT_SCALE * _compute_unverified_quota(control, allocation, member_id)
+    losses = defaultdict[LossCause, Loss](Loss)
+    losses[LossCause("quota", "unverified_size")].sample_count = (
+        scale * unverified_count * int(sample.weights[is_current].sum())
     )
-    for cause, sample_count, step_count in (
-        *_list_withheld_samples(sample, Fraction(quota)),
-        *_list_excluded_samples(sample),
-        *_list_discounted_samples(entries, _get_size_discount(allocation, member_id), control.pay_rules),
-    ):
-        losses[cause].sample_count += sample_count * Fraction(entry_count, len(entries))
-        losses[cause].step_count += step_count * Fraction(entry_count, len(entries))
-    if withheld_quota := _compute_unverified_quota(control, allocation, member_id):
-        losses[LossCause("quota", "unverified_size")] = Loss(
-            Fraction(DISCOUNT_SCALE * withheld_quota * entry_count)
+    sample = sample.select_rows(sample.weights > 0)
+    visited = sample.select_rows(sample.entries["sample_count"] > 0)
+    if average_count := int(visited.weights * get_periods(visited.entries) @ visited.average_quotas):
+        relative_quota = Fraction(
+            DISCOUNT_SCALE * int(visited.weights @ visited.entries["sample_count"]), average_count
         )
-    remainder = missing_count - sum(loss.sample_count for loss in losses.values())
-    if len(entries) < entry_count:
-        quota_loss = DISCOUNT_SCALE * (compute_average_quota(control) - quota - withheld_quota) * entry_count
+    else:
+        relative_quota = DISCOUNT_SCALE * allocation.quotas.get(member_id, 0) / last_average or Fraction(1)
+    quota_loss = full_count * (1 - relative_quota) - sum(loss.sample_count for loss in losses.values())
+    for cause, sample_count, step_count in (
+        *_list_withheld_samples(sample, relative_quota),
+        *_list_excluded_samples(sample),
+        *_list_discounted_samples(sample, _get_size_discount(allocation, member_id), control.pay_rules),
+    ):
+        losses[cause].sample_count += scale * sample_count
+        losses[cause].step_count += scale * step_count
+    remainder = Fraction(full_count - applied_count - sum(loss.sample_count for loss in losses.values()))
+    if scale > 1:
         losses[UNSAMPLED], remainder = Loss(remainder - quota_loss), quota_loss
     code = "duplicate_dataset" if _has_duplicate_dataset(control, member_id) else "data_size"
     return dict(losses) | {LossCause("quota", code): Loss(remainder)}
 
 
 def _list_withheld_samples(
-    sample: MemberEntries, quota: Fraction
+    sample: MemberEntries, relative_quota: Fraction
 ) -> Iterator[tuple[LossCause, Fraction, int]]:
     """A distant member's samples belong to its due steps, so its other entries cost nothing."""
-    periods = get_periods(sample.entries)
-    is_withheld = (sample.entries["status"] != Status.APPLIED) & (sample.steps % periods == 0)
-    is_withheld &= ~np.isin(sample.entries["reason"], (Reason.NOT_DUE, Reason.ALL_EXCLUDED))
-    entries, periods = sample.entries[is_withheld], periods[is_withheld]
+    entries = sample.entries
+    is_withheld = (entries["status"] != Status.APPLIED) & (sample.steps % get_periods(entries) == 0)
+    sample = sample.select_rows(
+        is_withheld & ~np.isin(entries["reason"], (Reason.NOT_DUE, Reason.ALL_EXCLUDED))
+    )
+    entries = sample.entries
+    used_counts = DISCOUNT_SCALE * sample.weights * count_used_samples(entries)
+    average_counts = sample.weights * sample.average_quotas * get_periods(entries)
+    average_counts[entries["sample_count"] > 0] = 0
     columns = entries[["status", "reason", "profile_version", "rule_index"]].tolist()
     rows_by_cause = defaultdict(list)
     for row, (status, reason, profile_version, rule_index) in enumerate(columns):
@@ -144,47 +131,34 @@ def _list_withheld_samples(
         else:
             rows_by_cause[LossCause("absence", code)].append(row)
     for cause, rows in rows_by_cause.items():
-        unvisited_step_count = int(periods[rows][entries["sample_count"][rows] == 0].sum())
-        sample_count = int(count_used_samples(entries[rows]).sum()) + quota * unvisited_step_count
-        yield cause, DISCOUNT_SCALE * sample_count, len(rows)
+        yield (
+            cause,
+            int(used_counts[rows].sum()) + relative_quota * int(average_counts[rows].sum()),
+            len(rows),
+        )
 
 
 def _list_excluded_samples(sample: MemberEntries) -> Iterator[tuple[LossCause, Fraction, int]]:
-    entries = sample.entries[sample.entries["excluded_count"] > 0]
-    for version in np.unique(entries["exclusion_version"]).tolist():
-        counts = entries["excluded_count"][entries["exclusion_version"] == version]
+    sample = sample.select_rows(sample.entries["excluded_count"] > 0)
+    for version in np.unique(sample.entries["exclusion_version"]).tolist():
+        group = sample.select_rows(sample.entries["exclusion_version"] == version)
         subject = ", ".join(sorted(get_omitted_task_names(sample.rules.get(version, ())))) or None
-        cause = LossCause("excluded_tasks", "excluded_tasks", subject)
-        yield cause, Fraction(DISCOUNT_SCALE * int(counts.sum())), len(counts)
+        sample_count = DISCOUNT_SCALE * int(group.weights @ group.entries["excluded_count"])
+        yield LossCause("excluded_tasks", "excluded_tasks", subject), Fraction(sample_count), len(group.steps)
 
 
 def _list_discounted_samples(
-    entries: Entries, size_discount: int, rules: PayRules | None
+    sample: MemberEntries, size_discount: int, rules: PayRules | None
 ) -> Iterator[tuple[LossCause, Fraction, int]]:
-    entries = entries[(entries["status"] == Status.APPLIED) & (compute_sample_discounts(entries) > 0)]
-    is_small = compute_sample_discounts(entries) <= size_discount
-    groups = [("small_dataset", entries[is_small])] if is_small.any() else []
-    entries = entries[~is_small]
-    for start in range(0, len(entries), EVIDENCE_ENTRY_COUNT):
-        group = entries[start : start + EVIDENCE_ENTRY_COUNT]
-        groups.append((_infer_discount_code(group, rules or PayRules()), group))
+    discounts = compute_sample_discounts(sample.entries) * (sample.entries["status"] == Status.APPLIED)
+    groups = [("small_dataset", sample.select_rows((discounts > 0) & (discounts <= size_discount)))]
+    sample = sample.select_rows(discounts > size_discount)
+    for start in range(0, len(sample.steps), EVIDENCE_ENTRY_COUNT):
+        group = sample.select_rows(slice(start, start + EVIDENCE_ENTRY_COUNT))
+        groups.append((infer_discount_code(group.entries, rules or PayRules()), group))
     for code, group in groups:
-        sample_count = int(count_used_samples(group) @ compute_sample_discounts(group))
-        yield LossCause("discount", code), Fraction(sample_count), len(group)
-
-
-def _infer_discount_code(entries: Entries, rules: PayRules) -> str:
-    """An entry records only the product of the discount's factors, so this names the evident one."""
-    sums = {name: int(entries[name].sum()) for name in EVIDENCE_COLUMNS}
-    agreement = AGREEMENT_SCALE * (2 * sums["agreement_count"] - sums["compared_count"])
-    if (
-        sums["expected_agreement"]
-        and 100 * agreement < rules.min_agreement_percent * sums["expected_agreement"]
-    ):
-        return "wrong_labels"
-    if 100 * sums["recency"] > (100 - rules.min_novelty_percent) * RECENCY_SCALE * sums["compared_count"]:
-        return _RECURRENCE_CODES[max(_RECURRENCE_CODES, key=sums.__getitem__)]
-    return "large_updates"
+        counts = count_used_samples(group.entries) * compute_sample_discounts(group.entries)
+        yield LossCause("discount", code), Fraction(int(group.weights @ counts)), len(counts)
 
 
 def _get_subject(rules: Rules, rule_index: int) -> str | None:

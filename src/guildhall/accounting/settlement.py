@@ -7,8 +7,9 @@ from msgspec.structs import replace
 
 from guildhall.accounting.adjustments import Adjustment, select_effective_adjustments
 from guildhall.accounting.month_totals import MonthTotals
+from guildhall.accounting.month_values import compute_weight
 from guildhall.accounting.pay_rules import SettlementRule
-from guildhall.accounting.valuation import RULE_VERSION, compute_weight, value_months
+from guildhall.accounting.valuation import RULE_VERSION, value_months
 from guildhall.errors import IntegrityError, InvalidInputError
 
 MAX_REVENUE_CENTS = 10**30

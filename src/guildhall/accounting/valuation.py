@@ -1,42 +1,24 @@
-"""The settlement rules, which turn monthly totals into weights. All arithmetic is exact.
+"""Selects the months that a settlement counts, and the rule that values them. All arithmetic is exact."""
 
-docs/credit-and-settlement.md defines both rules, and journal/settlement-rule.md has the measurements.
-"""
-
-import itertools
-import math
-from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from collections.abc import Sequence
 from fractions import Fraction
 
+from guildhall.accounting import earlier_smoothed_rule, smoothed_rule
 from guildhall.accounting.month_totals import MonthTotals
+from guildhall.accounting.month_values import MonthValues
 from guildhall.accounting.pay_rules import SettlementRule
 from guildhall.accounting.rate_limit import compute_excess_scores, compute_paid_rates, find_median_member
+from guildhall.formats.versions import RECORD_FORMAT
 
-# In version 1, which release 0.3.0 used, the smoothed rule also counts the steps in which nobody could earn.
-RULE_VERSION = 2
-# The smoothed rule counts the latest months with applied samples this many times, the latest first.
-MONTH_MULTIPLIERS = (4, 2, 1)
-# Earlier months count with the last multiplier until the counted ones have this share of all applied samples.
-MIN_COUNTED_SHARE = Fraction(1, 20)
-# A member's value reaches 0 no sooner than this many median deviations below the median rate.
-MIN_SCALE_DEVIATIONS = 5
-# This many median deviations of a negative rate cost nothing further. A converged model has memorized the
-# earlier members' rows, so a new member's scores have several times their noise.
-IGNORED_NEGATIVE_DEVIATIONS = 10
+# The monthly rule is the same in all versions.
+RULE_VERSION = 3
+# By rule version, the record format of the last release that settled with it.
+_LAST_RECORD_FORMATS = {RULE_VERSION: RECORD_FORMAT.version, 2: 4, 1: 3}
 
 
-@dataclass(frozen=True)
-class MonthValues:
-    """One counted month. A member's weight is the sum over such months of factor * limited_value."""
-
-    totals: MonthTotals
-    # The value of one unit of SampleCounts at the median rate.
-    median_value: Fraction
-    # All by member_id. limited_values are the values after the rate limit.
-    values: Mapping[str, int]
-    limited_values: Mapping[str, int]
-    factors: Mapping[str, Fraction]
+def list_rule_versions(record_format_version: int) -> list[int]:
+    """Return the versions that can have settled a month whose last step has this format, the latest first."""
+    return [version for version, last in _LAST_RECORD_FORMATS.items() if record_format_version <= last]
 
 
 def value_months(
@@ -53,52 +35,23 @@ def value_months(
         return [_value_net_scores(history[0], max_rate_percent)]
     counted: list[MonthTotals] = []
     for totals in history:
-        if totals.applied_count and not is_history_complete(counted):
+        if totals.applied_count:
             counted.append(totals)
+            if is_history_complete(counted, rule_version):
+                break
     if not counted:
-        # Entries from version 0.1 have scores, but add no sample counts.
+        # Entries of release 0.1.0 have scores, but add no sample counts.
         scored = [totals for totals in history if max(totals.net_scores.values(), default=0) > 0]
         return [_value_net_scores(totals, max_rate_percent) for totals in scored[:1]]
-    multipliers = itertools.chain(MONTH_MULTIPLIERS, itertools.repeat(MONTH_MULTIPLIERS[-1]))
-    months = list(zip(multipliers, counted, strict=False))
-
-    def count_steps(totals: MonthTotals, member_id: str) -> int:
-        idle_count = totals.idle_entry_counts.get(member_id, 0) if rule_version > 1 else 0
-        return totals.entry_counts.get(member_id, 0) - idle_count
-
-    # Dividing by a member's own enrolled steps keeps the months before its admission from diluting its pay.
-    step_ratios = {
-        member_id: Fraction(
-            count_steps(counted[0], member_id),
-            sum(multiplier * count_steps(totals, member_id) for multiplier, totals in months) or 1,
-        )
-        for member_id in counted[0].entry_counts
-    }
-    return [
-        _value_samples(
-            totals, max_rate_percent, {key: multiplier * each for key, each in step_ratios.items()}
-        )
-        for multiplier, totals in months
-    ]
+    if rule_version < RULE_VERSION:
+        return earlier_smoothed_rule.value_months(counted, max_rate_percent, rule_version)
+    return smoothed_rule.value_months(counted, max_rate_percent)
 
 
-def is_history_complete(history: Sequence[MonthTotals]) -> bool:
+def is_history_complete(history: Sequence[MonthTotals], rule_version: int) -> bool:
     """Return whether the smoothed rule counts no month before history, which has the latest month first."""
-    counts = [count for totals in history if (count := totals.applied_count)]
-    if len(counts) < len(MONTH_MULTIPLIERS):
-        return False
-    return sum(counts) >= MIN_COUNTED_SHARE * (sum(counts) + history[-1].earlier_applied_count)
-
-
-def compute_weight(months: Sequence[MonthValues], member_id: str, is_limited: bool = True) -> int:
-    """Rounds up, so that a member with a positive value has a positive weight."""
-    return math.ceil(
-        sum(
-            month.factors.get(member_id, 0)
-            * (month.limited_values if is_limited else month.values).get(member_id, 0)
-            for month in months
-        )
-    )
+    rule = earlier_smoothed_rule if rule_version < RULE_VERSION else smoothed_rule
+    return bool(rule.is_history_complete([totals for totals in history if totals.applied_count]))
 
 
 def _value_net_scores(totals: MonthTotals, max_rate_percent: int | None) -> MonthValues:
@@ -111,48 +64,5 @@ def _value_net_scores(totals: MonthTotals, max_rate_percent: int | None) -> Mont
         values=values,
         limited_values={member_id: value - excess.get(member_id, 0) for member_id, value in values.items()},
         factors=dict.fromkeys(values, Fraction(1)),
+        paid_fraction=Fraction(1),
     )
-
-
-def _value_samples(
-    totals: MonthTotals, max_rate_percent: int | None, factors: Mapping[str, Fraction]
-) -> MonthValues:
-    counts = totals.sample_counts
-    values = {
-        member_id: math.floor(counts[member_id].applied * relative_rate)
-        for member_id, relative_rate in _compute_relative_rates(totals).items()
-    }
-    limited_values = {
-        member_id: min(value, sum(counts[member_id]) * max_rate_percent // 100) if max_rate_percent else value
-        for member_id, value in values.items()
-    }
-    return MonthValues(totals, Fraction(1), values, limited_values, factors)
-
-
-def _compute_relative_rates(totals: MonthTotals) -> dict[str, Fraction]:
-    """Return the value of an applied sample by member_id: 1 near the median rate, and never negative.
-
-    While the model learns, scale is the median rate, so a net score of 0 has value 0. After convergence the
-    deviations are noise that exceeds the median rate, and the larger scale moves every value toward 1.
-    """
-    counts = totals.sample_counts
-    rates = {
-        member_id: Fraction(net_score, counts[member_id].applied)
-        for member_id, net_score in totals.net_scores.items()
-        if counts[member_id].applied
-    }
-    median_id = find_median_member(rates, counts)
-    median_rate = rates[median_id]
-    # The median member's deviation is 0 by definition, so it says nothing about the noise.
-    deviations = {key: abs(rate - median_rate) for key, rate in rates.items() if key != median_id}
-    tolerance = deviations[find_median_member(deviations, counts)] if deviations else Fraction(0)
-    scale = max(abs(median_rate), MIN_SCALE_DEVIATIONS * tolerance)
-    relative_rates = {}
-    for member_id, rate in rates.items():
-        difference = rate - min(max(rate, median_rate - tolerance), median_rate + tolerance)
-        shortfall = max(Fraction(0), min(Fraction(0), median_rate - tolerance) - rate)
-        difference += min(shortfall, IGNORED_NEGATIVE_DEVIATIONS * tolerance)
-        # scale is 0 only if most net scores are exactly 0, and the rate then has no unit.
-        change = difference / (scale - tolerance) if scale else Fraction(0)
-        relative_rates[member_id] = max(Fraction(0), 1 + change)
-    return relative_rates

@@ -13,11 +13,12 @@ from guildhall.accounting.control import Member
 from guildhall.accounting.entries import Entries, Status
 from guildhall.accounting.epochs import get_generation
 from guildhall.accounting.month_totals import MonthTotals
+from guildhall.accounting.month_values import MonthValues
 from guildhall.accounting.months import Month
 from guildhall.accounting.profiles import Rules
 from guildhall.accounting.sample_losses import MemberEntries
 from guildhall.accounting.settlement import Settlement, settle_totals
-from guildhall.accounting.valuation import RULE_VERSION, MonthValues, value_months
+from guildhall.accounting.valuation import RULE_VERSION, value_months
 from guildhall.api.cache import LoadingCache
 from guildhall.api.cost_wording import describe_cost
 from guildhall.ledger.client import LedgerClient
@@ -93,7 +94,9 @@ class BreakdownReader:
     async def _read_entries(
         self, view: LedgerView, member: Member, totals: MonthTotals, names_subjects: bool
     ) -> MemberEntries:
-        read_page = functools.partial(self._ledger.replicas.get_member_entries, view.head, member.index)
+        read_page = functools.partial(
+            self._ledger.replicas.get_member_entries, view.head, member.index, includes_scales=True
+        )
         if (entry_count := totals.entry_counts[member.member_id]) > MAX_ENTRY_COUNT:
             spacing = (totals.end_step - totals.start_step) // PAGE_COUNT
             pages = [
@@ -109,7 +112,8 @@ class BreakdownReader:
         is_in_month = steps < totals.end_step
         entries = np.concatenate([page[1] for page in pages])[rows[is_in_month]]
         rules = await self._read_rules(view, member, entries) if names_subjects else {}
-        return MemberEntries(steps[is_in_month], entries, rules)
+        weights, average_quotas = np.concatenate([page[3] for page in pages])[rows[is_in_month]].T
+        return MemberEntries(steps[is_in_month], entries, weights, average_quotas, rules)
 
     async def _read_rules(self, view: LedgerView, member: Member, entries: Entries) -> dict[int, Rules]:
         versions = Counter(entries["profile_version"][entries["status"] == Status.VETOED].tolist())

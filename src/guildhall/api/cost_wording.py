@@ -29,7 +29,7 @@ _WORDING = {
     "absent": ("None of your machines was connected", "Keep the Guildhall agent running and online."),
     "not_enrolled": ("You were not a member", "Only the training during your membership is paid."),
     "data_size": (
-        "The size of your data, compared with the average member's",
+        "Your quota of samples per step, compared with the average member's",
         "A member with more distinct rows supplies more of each training step, up to a limit.",
     ),
     "duplicate_dataset": (
@@ -46,6 +46,10 @@ _WORDING = {
         "Check and correct your labels and texts.",
     ),
     "repeats": ("Discount for repeated rows", "Remove repeated and nearly identical rows."),
+    "memorized_rows": (
+        "Rows that the model already knows, so that they hardly change it",
+        "Remove repeated rows, and add new ones.",
+    ),
     "copies": ("Discount for rows that other members also sent", f"Remove shared rows. {_ASK_OPERATOR}"),
     "validation_overlap": (
         "Discount for rows that are among the cooperative's test samples",
@@ -62,6 +66,10 @@ _WORDING = {
     "rate_limit": (
         "The limit on pay per sample",
         "Pay per sample is limited, whatever score is measured. A discounted sample counts only in part.",
+    ),
+    "scaling": (
+        "Scaling of all members' amounts, so that they add up to the revenue",
+        "What some members lose goes to all members, and what some gain comes from all.",
     ),
     "unsampled": (
         "Not attributed, because only a sample of the steps was read",

@@ -1,8 +1,9 @@
 """Explains in plain words what limits a member's earnings. No I/O."""
 
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from datetime import datetime
+from itertools import pairwise
 
 from guildhall.accounting.control import Member
 from guildhall.formats.entries import DISCOUNT_SCALE
@@ -10,6 +11,8 @@ from guildhall.schemas import Entry
 from guildhall.schemas.pay_schemas import Cause, Explanation, Standing, describe_findings
 from guildhall.transport.certificates import get_serial_expiry
 
+# With fewer interruptions, a skip's reason has ended as soon as the member answers a visit.
+MIN_INTERMITTENT_GAP_COUNT = 3
 SKIP_CAUSES = {
     "absent": "no node was connected. Start each agent, or run `guildhall node preflight` on its machine.",
     "small_nodes": "its usable nodes have too few rows to supply its whole quota. Check that its larger "
@@ -57,7 +60,8 @@ def explain_earnings(
     causes = [
         *_explain_state(member, pause_reason),
         *_explain_nodes(member, now),
-        *_explain_verdicts(entries),
+        *_explain_verdicts(member, entries),
+        *_explain_exclusions(member, entries),
     ]
     if standing:
         causes += _explain_standing(standing)
@@ -98,12 +102,38 @@ def _explain_nodes(member: Member, now: datetime) -> Iterator[Cause]:
             yield Cause("empty_node", message)
 
 
-def _explain_verdicts(entries: Sequence[Entry]) -> Iterator[Cause]:
-    counts = Counter(
-        (entry.reason, _describe_verdict(entry, entry.reason)) for entry in entries if entry.reason
-    )
-    for (reason, description), count in counts.most_common():
-        yield Cause(reason, f"{count:,} of {len(entries):,} entries were {description}", count)
+def _explain_verdicts(member: Member, entries: Sequence[Entry]) -> Iterator[Cause]:
+    """Omit the vetoes of earlier profile versions, and the skips that have ended."""
+    # Each skip or veto is located by the number of answered visits before it.
+    positions, answer_count = defaultdict(list), 0
+    for entry in entries:
+        if entry.reason and (entry.status == "skipped" or entry.profile_version == member.profile.version):
+            positions[entry.status, entry.reason, _describe_verdict(entry, entry.reason)].append(answer_count)
+        answer_count += entry.status != "skipped"
+    for (status, reason, description), found in sorted(positions.items(), key=lambda item: -len(item[1])):
+        if status == "vetoed" or _is_recurring(found, answer_count):
+            yield Cause(reason, f"{len(found):,} of {len(entries):,} entries were {description}", len(found))
+
+
+def _is_recurring(positions: Sequence[int], end_position: int) -> bool:
+    """Return whether a skip lasts until end_position, or is intermittent and likely to return."""
+    gaps = [later - earlier for earlier, later in pairwise(positions) if later > earlier]
+    max_gap = max(gaps) if len(gaps) >= MIN_INTERMITTENT_GAP_COUNT else 0
+    return end_position - positions[-1] <= 2 * max_gap
+
+
+def _explain_exclusions(member: Member, entries: Sequence[Entry]) -> Iterator[Cause]:
+    """A treasurer may read this, so it names no task."""
+    visits = [
+        visit for entry in entries if entry.profile_version == member.profile.version for visit in entry.path
+    ]
+    if counts := [visit.excluded_count for visit in visits if visit.excluded_count]:
+        total_count = sum(visit.sample_count for visit in visits)
+        message = (
+            f"{sum(counts):,} of {total_count:,} samples were left out, because the profile excludes their "
+            "tasks. Remove those rows from the files, so that other rows fill the quota."
+        )
+        yield Cause("excluded_tasks", message, len(counts))
 
 
 def _describe_verdict(entry: Entry, reason: str) -> str:

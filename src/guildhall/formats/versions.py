@@ -32,12 +32,12 @@ class StoredFormat:
 
 RECORD_FORMAT = StoredFormat("step record", 5)
 ENTRIES_FORMAT = StoredFormat("entry table", 5)
-CHECKPOINT_FORMAT = StoredFormat("checkpoint", 2)
+CHECKPOINT_FORMAT = StoredFormat("checkpoint", 5)
 SNAPSHOT_FORMAT = StoredFormat("snapshot", 5)
 EVENT_FORMAT = StoredFormat("control event", 5)
 FRAME_FORMAT = StoredFormat("storage frame", 1)
 BALANCES_FORMAT = StoredFormat("balance table", 2)
-MEMBER_INDEX_FORMAT = StoredFormat("member index", 1)
+MEMBER_INDEX_FORMAT = StoredFormat("member index", 5)
 BATCH_FORMAT = StoredFormat("batch", 1)
 # Stored in the head, which every process decodes before it uses or writes another key.
 ETCD_VALUES_FORMAT = StoredFormat("the ledger in etcd", 5)

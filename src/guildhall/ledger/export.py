@@ -3,6 +3,7 @@
 from collections.abc import AsyncIterator, Awaitable
 
 from guildhall.accounting.balances import encode_balances
+from guildhall.accounting.entries import decode_entries
 from guildhall.accounting.events import list_event_assets
 from guildhall.accounting.export_format import (
     AssetFrame,
@@ -16,6 +17,7 @@ from guildhall.accounting.export_format import (
     create_members_frame,
 )
 from guildhall.accounting.records import GENESIS_STEP, Head, decode_record
+from guildhall.accounting.weighted_totals import WeightedTotals
 from guildhall.errors import ExpiredError
 from guildhall.formats.exports import FORMAT_LINE
 from guildhall.ledger.client import LedgerClient
@@ -90,9 +92,12 @@ async def _stream_steps(
 
 async def _stream_entries(replicas: ReplicaClient, view: LedgerView) -> AsyncIterator[Frame]:
     yield create_members_frame(view.control)
+    totals, end_steps = WeightedTotals.create_empty(), {month.end_step for month in view.months}
     async for data in _stream_records(replicas, view.head, step=0):
         record = decode_record(data)
-        yield EntriesFrame(record.step, record.entries)
+        totals = totals.add_step(decode_entries(record.entries), record.batch_size)
+        relative_norms = totals.list_relative_norms() if record.model_version in end_steps else None
+        yield EntriesFrame(record.step, record.entries, record.batch_size, relative_norms)
 
 
 async def _stream_records(replicas: ReplicaClient, head: Head, step: int) -> AsyncIterator[bytes]:

@@ -78,10 +78,10 @@ class Explanation(Struct, frozen=True, kw_only=True):
 class BreakdownLine(Struct, frozen=True, kw_only=True):
     """What one cause cost the member. A negative cost_cents is a gain.
 
-    kind is veto, absence, excluded_tasks, quota, discount, score, rate_limit, adjustment or unsampled. code
-    is the rule type, the reason of a skip, or the cause of the quota or discount. subject is a rule's skill
-    or tasks, and is null for a treasurer. step_count is the number of affected steps, or 0 if the cause has
-    no entries.
+    kind is veto, absence, excluded_tasks, quota, discount, score, rate_limit, adjustment, scaling or
+    unsampled. code is the rule type, the reason of a skip, or the cause of the quota or discount. subject is
+    a rule's skill or tasks, and is null for a treasurer. step_count is the number of affected steps, or 0 if
+    the cause has no entries.
     """
 
     kind: str
@@ -96,7 +96,7 @@ class BreakdownLine(Struct, frozen=True, kw_only=True):
 class Breakdown(Struct, frozen=True, kw_only=True):
     """amount_cents is exactly reference_cents less the costs of lines, which are in descending order.
 
-    reference_cents estimates the amount with the average quota, the median rate and no other cost.
+    reference_cents is an equal part of the revenue, and is the same for every member.
     The lines cover the steps of counted_months. With is_sampled, they are estimated from a part of the steps.
     cents_by_month divides amount_cents among counted_months.
     """

@@ -12,7 +12,7 @@ from guildhall.formats.frames import FRAME_HEADER, encode_frames, find_intact_fr
 from guildhall.ledger.replica import scrubber, server
 from guildhall.ledger.replica.core import ReplicaCore, initialize_storage
 from guildhall.ledger.store.layout import STEPS_PER_SEGMENT
-from guildhall.ledger.store.member_index import MemberBlock, MemberIndex
+from guildhall.ledger.store.member_index import MemberBlock, MemberIndex, TransposedSegment
 from guildhall.ledger.store.step_store import StepStore
 from guildhall.ledger.upgrade import upgrade_data_directory
 from tests.support.replica_chain import Chain
@@ -75,7 +75,7 @@ def test_store_with_a_frame_in_a_digest_opens_and_is_repaired_after_damage_at_an
 @pytest.mark.parametrize("damage", DAMAGE_FUNCTIONS)
 def test_member_index_with_damage_at_any_offset_is_discarded(tmp_path, damage):
     index = MemberIndex(tmp_path)
-    index.write_segment(1, "hash", {0: ("worker-0",)}, [MemberBlock(steps=[1, 2])])
+    index.write_segment(1, "hash", TransposedSegment([], 1), [MemberBlock(steps=[1, 2])])
     (path,) = tmp_path.glob("member-index-*/*")
     data = path.read_bytes()
     for offset in range(len(data)):

@@ -65,7 +65,7 @@ async def get_entries(
     member, head = context.view.control.get_member(member_id), context.view.head
     if start_step >= head.model_version:
         return schemas.EntryPage(model_version=head.model_version, entries=[], next_step=None)
-    steps, entries, workers = await context.ledger.replicas.get_member_entries(
+    steps, entries, workers, _ = await context.ledger.replicas.get_member_entries(
         head, member.index, start_step, limit
     )
     origins = ((step, member, worker) for step, worker in zip(steps, workers, strict=True))

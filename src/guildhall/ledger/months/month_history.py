@@ -7,11 +7,14 @@ from guildhall.accounting.control import ControlState
 from guildhall.accounting.month_totals import Boundary, MonthTotals, compute_month_totals
 from guildhall.accounting.months import Month
 from guildhall.accounting.pay_rules import SettlementRule
-from guildhall.accounting.valuation import MONTH_MULTIPLIERS, RULE_VERSION, is_history_complete
+from guildhall.accounting.valuation import RULE_VERSION, is_history_complete
 from guildhall.ledger.control.metadata import LedgerView
-from guildhall.ledger.months.idle_entries import scan_idle_entries
+from guildhall.ledger.months.earlier_totals import scan_weighted_totals
 from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.ledger.store.state import LedgerState
+
+# Most settlements count this many months, whose boundaries are read concurrently.
+MONTH_BATCH_SIZE = 3
 
 
 @dataclass(frozen=True)
@@ -35,40 +38,33 @@ async def load_month_history(
     rule_version: int = RULE_VERSION,
 ) -> MonthHistory:
     """An open month covers the steps up to the head of view."""
-    remaining = [month]
+    months = [month]
     if rule == "smoothed":
         earlier = (each for each in reversed(view.months) if each.month < month.month)
-        remaining += (each for each in earlier if each.start_step != each.end_step)
+        months += (each for each in earlier if each.start_step != each.end_step)
+    ranges = [
+        (each.start_step, view.head.model_version if each.end_step is None else each.end_step)
+        for each in months
+    ]
     history = MonthHistory([], {})
     states: dict[int, LedgerState] = {}
-    member_ids = list(view.control.members)
-    while remaining and not is_history_complete(history.totals):
-        trained_count = sum(each.applied_count > 0 for each in history.totals)
-        missing_count = max(1, len(MONTH_MULTIPLIERS) - trained_count)
-        batch, remaining = remaining[:missing_count], remaining[missing_count:]
-        ranges = {
-            each.month: (each.start_step, view.head.model_version if each.end_step is None else each.end_step)
-            for each in batch
-        }
-        versions = sorted({version for steps in ranges.values() for version in steps} - states.keys())
-        loaded = await asyncio.gather(*(replicas.get_state(view.head, version) for version in versions))
-        states.update(zip(versions, loaded, strict=True))
-        for name, (start_step, end_step) in ranges.items():
-            start, end = (
-                Boundary(state.balances, state.entry_counts, state.idle_entry_counts)
-                for state in (states[start_step], states[end_step])
-            )
-            totals = compute_month_totals(name, start_step, end_step, member_ids, start, end)
-            first_counted_step = states[end_step].first_counted_step
-            if (
-                rule == "smoothed"
-                and rule_version > 1
-                and totals.applied_count
-                and start_step < first_counted_step
-            ):
-                counts = await scan_idle_entries(replicas, view.head, start_step, first_counted_step)
-                for member_id, count in zip(member_ids, counts.tolist(), strict=False):
-                    totals.idle_entry_counts[member_id] += count
-            history.totals.append(totals)
-            history.controls[name] = states[end_step].control
+    for index, (start_step, end_step) in enumerate(ranges):
+        if start_step not in states:
+            batch = ranges[index : index + MONTH_BATCH_SIZE]
+            versions = sorted({version for steps in batch for version in steps} - states.keys())
+            loaded = await asyncio.gather(*(replicas.get_state(view.head, version) for version in versions))
+            states.update(zip(versions, loaded, strict=True))
+        start, end = (
+            Boundary(state.balances, state.entry_counts, state.weighted_totals)
+            for state in (states[start_step], states[end_step])
+        )
+        first_weighted_step = states[end_step].first_weighted_step
+        if rule == "smoothed" and rule_version > 1 and start_step < first_weighted_step:
+            scanned = await scan_weighted_totals(replicas, view.head, start_step, first_weighted_step)
+            end = end._replace(weighted_totals=end.weighted_totals + scanned)
+        name, member_ids = months[index].month, list(view.control.members)
+        history.totals.append(compute_month_totals(name, start_step, end_step, member_ids, start, end))
+        history.controls[name] = states[end_step].control
+        if is_history_complete(history.totals, rule_version):
+            break
     return history

@@ -24,6 +24,7 @@ from guildhall.accounting.payouts import (
     require_reference,
     validate_reference,
 )
+from guildhall.accounting.records import decode_record_header
 from guildhall.accounting.settlement import (
     Payment,
     Payout,
@@ -33,7 +34,7 @@ from guildhall.accounting.settlement import (
     validate_revenue,
     verify_total,
 )
-from guildhall.accounting.valuation import RULE_VERSION
+from guildhall.accounting.valuation import RULE_VERSION, list_rule_versions
 from guildhall.errors import ConflictError, NotFoundError, RateLimitError, UnavailableError
 from guildhall.ledger.control.metadata import LedgerView, MetadataStore
 from guildhall.ledger.keyspace import keys
@@ -301,20 +302,18 @@ class Treasury:
         log: AdjustmentLog,
         payments: Sequence[Payment],
     ) -> Settlement:
-        """Use the rule of release 0.3.0 if that trained the month, and only that rule gives the payments."""
+        """Use an earlier release's rule if that release trained the month, and it gives the payments."""
 
-        def matches_payments(settlement: Settlement) -> bool:
-            return all(settlement.amounts.get(each.member_id, 0) == each.amount_cents for each in payments)
+        async def compute_settlement(rule_version: int) -> Settlement:
+            return await self._compute_settlement(view, month, revenue_cents, log.adjustments, rule_version)
 
-        settlement = await self._compute_settlement(view, month, revenue_cents, log.adjustments)
-        if not matches_payments(settlement):
-            state = await self._replicas.get_state(view.head, settlement.end_step)
-            earlier = await self._compute_settlement(
-                view, month, revenue_cents, log.adjustments, rule_version=1
-            )
-            if state.first_counted_step == settlement.end_step and matches_payments(earlier):
-                return earlier
-        return settlement
+        latest = await compute_settlement(RULE_VERSION)
+        (last_record,) = await self._replicas.get_records(view.head, latest.end_step - 1, latest.end_step)
+        for rule_version in list_rule_versions(decode_record_header(last_record).format_version):
+            settlement = latest if rule_version == RULE_VERSION else await compute_settlement(rule_version)
+            if all(settlement.amounts.get(each.member_id, 0) == each.amount_cents for each in payments):
+                return settlement
+        return latest
 
     async def _store_reconciliations(self, reconciliations: Sequence[MonthReconciliation]) -> bool:
         """Return False as soon as a write finds that something has changed since the validation."""

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from guildhall.accounting.entries import ENTRY_DTYPE, decode_entries, encode_entries
 from guildhall.accounting.profiles import Profile
 from guildhall.accounting.records import Head
+from guildhall.accounting.weighted_totals import StepScale, measure_step
 from guildhall.errors import IntegrityError, InvalidInputError, NotFoundError
 from guildhall.ledger.replica.history import History
 from guildhall.ledger.replication import replica_messages as messages
@@ -33,6 +34,7 @@ class _Row(NamedTuple):
     step: int
     data: bytes
     workers: tuple[str, ...]
+    scale: StepScale | None
 
 
 def find_unindexed_segment(history: History) -> int | None:
@@ -53,9 +55,7 @@ def index_segment(history: History, segment_index: int) -> None:
             history.yield_to_writer()
             yield segment.create_block(member.index, member.member_id)
 
-    history.member_index.write_segment(
-        segment_index, state.head.hash, segment.workers_by_step, generate_blocks()
-    )
+    history.member_index.write_segment(segment_index, state.head.hash, segment, generate_blocks())
 
 
 def find_profile(history: History, head: Head, member_id: str, profile_version: int) -> Profile:
@@ -84,7 +84,7 @@ def list_member_entries(history: History, request: messages.GetMemberEntries) ->
     version = max(0, request.start_step) + 1
     while version <= head.model_version and len(rows) < request.limit:
         versions = get_rest_of_segment(version, head.model_version)
-        for row in _iterate_rows(history, versions, request.member_index):
+        for row in _iterate_rows(history, versions, request):
             rows.append(row)
             if len(rows) == request.limit:
                 break
@@ -98,7 +98,8 @@ def list_member_entries(history: History, request: messages.GetMemberEntries) ->
         row.workers[worker_index] if worker_index < len(row.workers) else ""
         for row, worker_index in zip(rows, entries["worker_index"].tolist(), strict=True)
     ]
-    return messages.MemberEntries([row.step for row in rows], encode_entries(entries), worker_names)
+    scales = [row.scale for row in rows if row.scale and request.includes_scales]
+    return messages.MemberEntries([row.step for row in rows], encode_entries(entries), worker_names, scales)
 
 
 def get_rest_of_segment(first_version: int, last_version: int) -> range:
@@ -126,8 +127,9 @@ def _iterate_profiles(
                 yield profile
 
 
-def _iterate_rows(history: History, versions: range, member_index: int) -> Iterator[_Row]:
+def _iterate_rows(history: History, versions: range, request: messages.GetMemberEntries) -> Iterator[_Row]:
     """versions lies within one segment."""
+    member_index = request.member_index
     if not history.is_recent(versions.start) and (
         indexed := _read_block(history, versions.start, member_index)
     ):
@@ -138,7 +140,9 @@ def _iterate_rows(history: History, versions: range, member_index: int) -> Itera
         member_indexes = entries["member_index"]
         row_index = int(member_indexes.searchsorted(member_index))
         if row_index < len(entries) and member_indexes[row_index] == member_index:
-            yield _Row(record.step, entries[row_index : row_index + 1].tobytes(), record.workers)
+            data = entries[row_index : row_index + 1].tobytes()
+            scale = measure_step(entries, record.batch_size) if request.includes_scales else None
+            yield _Row(record.step, data, record.workers, scale)
 
 
 def _iterate_indexed_rows(header: IndexHeader, block: MemberBlock, versions: range) -> Iterator[_Row]:
@@ -147,7 +151,8 @@ def _iterate_indexed_rows(header: IndexHeader, block: MemberBlock, versions: ran
     for step, offset in zip(block.steps, range(0, len(data), ENTRY_DTYPE.itemsize), strict=True):
         if step + 1 in versions:
             workers = header.workers_by_step[change_steps[bisect.bisect(change_steps, step) - 1]]
-            yield _Row(step, data[offset : offset + ENTRY_DTYPE.itemsize], workers)
+            scale = header.step_scales[step - change_steps[0]]
+            yield _Row(step, data[offset : offset + ENTRY_DTYPE.itemsize], workers, scale)
 
 
 def _find_segment_start(history: History, head: Head, predicate: Callable[[SnapshotSummary], bool]) -> int:

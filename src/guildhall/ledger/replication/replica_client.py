@@ -16,6 +16,7 @@ from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profiles import Profile
 from guildhall.accounting.progress import Progress
 from guildhall.accounting.records import Head, StepPayload, compute_sha256, decode_record_header
+from guildhall.accounting.weighted_totals import StepScale
 from guildhall.config import TlsConfig, Topology
 from guildhall.errors import NotFoundError, UnavailableError
 from guildhall.ledger.replication import replica_messages as messages
@@ -120,12 +121,12 @@ class ReplicaClient:
         return decode_balances(await self._group.read_from_any(messages.GetBalances(head, version), bytes))
 
     async def get_member_entries(
-        self, head: Head, member_index: int, start_step: int, limit: int
-    ) -> tuple[list[int], Entries, list[str]]:
-        """Return the step, row and worker name of the member's first limit entries from start_step on."""
-        request = messages.GetMemberEntries(head, member_index, start_step, limit)
+        self, head: Head, member_index: int, start_step: int, limit: int, includes_scales: bool = False
+    ) -> tuple[list[int], Entries, list[str], list[StepScale]]:
+        """Return the step, row, worker name and scale of the member's first limit entries from start_step."""
+        request = messages.GetMemberEntries(head, member_index, start_step, limit, includes_scales)
         response = await self._group.read_from_any(request, messages.MemberEntries)
-        return response.steps, decode_entries(response.entries), response.worker_names
+        return response.steps, decode_entries(response.entries), response.worker_names, response.step_scales
 
     async def collect_intact_frames(self, segment_index: int) -> list[bytes]:
         """Return the undamaged frames of every reachable copy of a segment."""

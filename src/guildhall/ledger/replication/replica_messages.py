@@ -6,6 +6,7 @@ from guildhall.accounting.control import Member
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.records import Head, StepPayload
 from guildhall.accounting.skill_totals import MemberTotals
+from guildhall.accounting.weighted_totals import StepScale
 from guildhall.ledger.store.layout import BlobKind
 
 REPLICA_ROLE = "ledger"
@@ -117,6 +118,7 @@ class GetMemberEntries(BaseRead, frozen=True):
     member_index: int
     start_step: int
     limit: int
+    includes_scales: bool = False
 
 
 ReadRequest = (
@@ -142,6 +144,8 @@ class MemberEntries(Struct, frozen=True):
     entries: bytes
     # The worker of each row; empty if the record names none.
     worker_names: list[str]
+    # That of each row's step; empty without includes_scales.
+    step_scales: list[StepScale]
 
 
 class MemberState(Struct, frozen=True):

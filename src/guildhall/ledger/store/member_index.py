@@ -1,10 +1,11 @@
 """A sealed segment's entries and profile versions, by member. The files are derived and may be deleted.
 
 store/member-index-VERSION/INDEX holds a frame with the segment's last hash and the offsets of the other
-frames, then one frame per member. A release reads and writes only the directory of its own version.
+frames, then one frame per member. A release deletes the directories of other versions.
 """
 
 import itertools
+import shutil
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -17,6 +18,7 @@ from guildhall.accounting.entries import ENTRY_DTYPE, Entries, encode_entries
 from guildhall.accounting.events import ProfileEdited
 from guildhall.accounting.profiles import Profile
 from guildhall.accounting.records import StepRecord
+from guildhall.accounting.weighted_totals import StepScale, measure_step
 from guildhall.formats.frames import FRAME_HEADER, decode_frame, encode_frames
 from guildhall.formats.versions import MEMBER_INDEX_FORMAT
 from guildhall.ledger.store.files import FileTree, list_names, read_file
@@ -43,6 +45,8 @@ class IndexHeader(Struct, frozen=True, array_like=True):
     offsets: list[int]
     # StepRecord.workers at the first step, and at each step at which it changes.
     workers_by_step: dict[int, tuple[str, ...]]
+    # One for each step of the segment.
+    step_scales: list[StepScale]
 
 
 def list_edited_profiles(record: StepRecord) -> Iterator[tuple[str, Profile]]:
@@ -57,6 +61,7 @@ class TransposedSegment:
 
     def __init__(self, steps: Iterable[tuple[StepRecord, Entries]], member_count: int) -> None:
         self.workers_by_step: dict[int, tuple[str, ...]] = {}
+        self.step_scales: list[StepScale] = []
         self._steps = np.zeros(STEPS_PER_SEGMENT, np.int64)
         self._rows = np.empty((member_count, STEPS_PER_SEGMENT), _ROW_DTYPE)
         self._has_row = np.zeros(self._rows.shape, bool)
@@ -64,6 +69,7 @@ class TransposedSegment:
         workers = None
         for column, (record, entries) in enumerate(steps):
             self._steps[column] = record.step
+            self.step_scales.append(measure_step(entries, record.batch_size))
             self._rows[entries["member_index"], column] = entries.view(_ROW_DTYPE)
             self._has_row[entries["member_index"], column] = True
             if record.workers != workers:
@@ -82,6 +88,8 @@ class MemberIndex:
 
     def __init__(self, store_directory: Path) -> None:
         self._directory = store_directory / f"member-index-{MEMBER_INDEX_FORMAT.version}"
+        for directory in set(store_directory.glob("member-index-*")) - {self._directory}:
+            shutil.rmtree(directory)
         self._files = FileTree()
         self._files.mark_changed(self._directory)
         # The segments whose file exists and is not known to be damaged.
@@ -94,13 +102,14 @@ class MemberIndex:
         self,
         segment_index: int,
         last_hash: str,
-        workers_by_step: dict[int, tuple[str, ...]],
+        segment: TransposedSegment,
         blocks: Iterable[MemberBlock],
     ) -> None:
         """blocks is in member index order."""
         frames = [encode_frames([msgspec.msgpack.encode(block)]) for block in blocks]
         offsets = list(itertools.accumulate(map(len, frames), initial=0))
-        header = encode_frames([msgspec.msgpack.encode(IndexHeader(last_hash, offsets, workers_by_step))])
+        fields = IndexHeader(last_hash, offsets, segment.workers_by_step, segment.step_scales)
+        header = encode_frames([msgspec.msgpack.encode(fields)])
         self._files.replace_file(self._get_path(segment_index), b"".join([header, *frames]))
         self.indexed_segments.add(segment_index)
 

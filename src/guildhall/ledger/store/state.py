@@ -11,7 +11,6 @@ from guildhall.accounting import events
 from guildhall.accounting.balances import Balances, decode_balances, encode_balances
 from guildhall.accounting.control import ControlState, apply_events
 from guildhall.accounting.entries import decode_entries
-from guildhall.accounting.month_totals import count_idle_entries
 from guildhall.accounting.progress import Progress, advance_progress
 from guildhall.accounting.records import (
     GENESIS_STEP,
@@ -22,10 +21,13 @@ from guildhall.accounting.records import (
     decode_record_header,
 )
 from guildhall.accounting.skill_totals import SkillTotals, advance_skill_totals
+from guildhall.accounting.weighted_totals import WeightedTotals
 from guildhall.errors import IntegrityError
 from guildhall.formats.snapshots import decode_snapshot_header, decode_stored_snapshot, encode_stored_snapshot
 from guildhall.formats.versions import SNAPSHOT_FORMAT
 from guildhall.ledger.store.retention import RetentionPeriod
+
+FIRST_FORMAT_WITH_WEIGHTED_TOTALS = 5
 
 
 @dataclass(frozen=True, kw_only=True, eq=False)
@@ -40,10 +42,9 @@ class LedgerState:
     progress: Progress
     # The number of entries so far, by member index.
     entry_counts: NDArray[np.int64]
-    # Those of count_idle_entries, from first_counted_step on. Snapshots before format version 4 lack them, so
-    # the records of those versions must add none.
-    idle_entry_counts: NDArray[np.int64]
-    first_counted_step: int
+    # From first_weighted_step on. Snapshots of earlier releases lack them, so their records must add none.
+    weighted_totals: WeightedTotals
+    first_weighted_step: int
     # The SHA-256 of every validation set and probe that an event has named.
     assets: frozenset[str]
     # The retention policies that were replaced, each with the last model version at which it applied.
@@ -75,8 +76,8 @@ class _Snapshot(_SnapshotHeader, frozen=True, kw_only=True):
     balances: bytes
     skill_totals: SkillTotals = {}
     progress: Progress = Progress()
-    idle_entry_counts: list[int] = []
-    first_counted_step: int = 0
+    weighted_totals: list[list[int]] = []
+    first_weighted_step: int = 0
     assets: list[str]
     past_retention: tuple[RetentionPeriod, ...]
 
@@ -100,10 +101,10 @@ def advance_state(parent: LedgerState | None, encoded_record: bytes) -> LedgerSt
     entry_counts = np.bincount(entries["member_index"], minlength=len(control.members))
     past_retention = parent.past_retention if parent else ()
     assets = frozenset(events.list_event_assets(record.events))
-    idle_entry_counts, first_counted_step = np.zeros(0, np.int64), record.model_version
-    if parent and record.format_version >= 4:
-        idle_entry_counts = count_idle_entries(parent.idle_entry_counts, entries)
-        first_counted_step = parent.first_counted_step
+    weighted_totals, first_weighted_step = WeightedTotals.create_empty(), record.model_version
+    if parent and record.format_version >= FIRST_FORMAT_WITH_WEIGHTED_TOTALS:
+        weighted_totals = parent.weighted_totals.add_step(entries, record.batch_size)
+        first_weighted_step = parent.first_weighted_step
     if parent:
         # Consecutive states share one set unless it changes.
         assets = parent.assets | assets if assets else parent.assets
@@ -118,8 +119,8 @@ def advance_state(parent: LedgerState | None, encoded_record: bytes) -> LedgerSt
         skill_totals=advance_skill_totals(parent.skill_totals if parent else {}, control, entries),
         progress=advance_progress(parent.progress, parent.control, control, record) if parent else Progress(),
         entry_counts=entry_counts,
-        idle_entry_counts=idle_entry_counts,
-        first_counted_step=first_counted_step,
+        weighted_totals=weighted_totals,
+        first_weighted_step=first_weighted_step,
         assets=assets,
         past_retention=past_retention,
     )
@@ -133,8 +134,8 @@ def encode_snapshot(state: LedgerState) -> bytes:
         skill_totals=state.skill_totals,
         progress=state.progress,
         entry_counts=state.entry_counts.tolist(),
-        idle_entry_counts=state.idle_entry_counts.tolist(),
-        first_counted_step=state.first_counted_step,
+        weighted_totals=state.weighted_totals.list_rows(),
+        first_weighted_step=state.first_weighted_step,
         profile_versions=[member.profile.version for member in state.control.members.values()],
         assets=sorted(state.assets),
         past_retention=state.past_retention,
@@ -161,9 +162,9 @@ def decode_snapshot(data: bytes) -> LedgerState:
         skill_totals=snapshot.skill_totals,
         progress=snapshot.progress,
         entry_counts=np.array(snapshot.entry_counts, np.int64),
-        idle_entry_counts=np.array(snapshot.idle_entry_counts, np.int64),
-        first_counted_step=snapshot.first_counted_step
-        if record.format_version >= 4
+        weighted_totals=WeightedTotals.create_from_rows(snapshot.weighted_totals),
+        first_weighted_step=snapshot.first_weighted_step
+        if record.format_version >= FIRST_FORMAT_WITH_WEIGHTED_TOTALS
         else record.model_version,
         assets=frozenset(snapshot.assets),
         past_retention=snapshot.past_retention,

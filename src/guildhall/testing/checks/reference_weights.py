@@ -1,100 +1,161 @@
-"""The weights of docs/credit-and-settlement.md, computed without the product's accounting code."""
+"""The weights of docs/settlement-formulas.md, computed from entries without the product's accounting code."""
 
 import math
+import statistics
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from fractions import Fraction
 from typing import NamedTuple
 
+from guildhall.accounting.entries import Entries, Reason, Status
 from guildhall.accounting.settlement import Settlement
 
 
-class MemberMonth(NamedTuple):
-    """Sample counts are in thousandths, after the discount."""
-
-    net_score: int
-    applied_count: int
-    vetoed_count: int
-    entry_count: int
+class ReferenceStep(NamedTuple):
+    entries: Entries
+    batch_size: int
 
 
-# By member_id.
-ReferenceMonth = Mapping[str, MemberMonth]
+class _Sums(NamedTuple):
+    """The counters are by member_id."""
+
+    total: Counter[str]
+    enrollment: Counter[str]
+    applied: Counter[str]
+    vetoed: Counter[str]
+    score: Counter[str]
+    norm: Counter[str]
 
 
 def compute_reference_weights(
-    settlement: Settlement, months: Sequence[ReferenceMonth], rule: str, max_rate_percent: int | None
+    settlement: Settlement,
+    member_ids: Sequence[str],
+    months: Sequence[Sequence[ReferenceStep]],
+    rule: str,
+    max_rate_percent: int | None,
 ) -> dict[str, int]:
     """months are all months up to that of settlement, in order. Only its adjustments are read."""
     weights = (
-        _weigh_by_month(months[-1], max_rate_percent)
+        _weigh_by_month(member_ids, months[-1], max_rate_percent)
         if rule == "monthly"
-        else _weigh_smoothly(months, max_rate_percent)
+        else _weigh_smoothly([_sum_steps(member_ids, steps) for steps in months], max_rate_percent)
     )
     percentages = {each.member_id: 100 - each.discount_percent for each in settlement.adjustments}
     return {key: weight * percentages.get(key, 100) // 100 for key, weight in weights.items()}
 
 
-def _weigh_by_month(month: ReferenceMonth, max_rate_percent: int | None) -> dict[str, int]:
-    weights = {key: row.net_score for key, row in month.items() if row.net_score > 0}
-    rates = {key: rate for key, rate in _compute_rates(month).items() if rate > 0}
-    if max_rate_percent and rates:
-        max_rate = rates[_find_median(rates, month)] * max_rate_percent / 100
-        for key in rates:
-            limit = math.floor(max_rate * (month[key].applied_count + month[key].vetoed_count))
-            weights[key] = min(weights[key], limit)
+def _read_rows(member_ids: Sequence[str], entries: Entries) -> list[tuple[str, int, int, int, int, float]]:
+    """Return each entry's member_id, status, samples, paid thousandths of samples, score and norm."""
+    counts = entries["sample_count"].astype(int) - entries["excluded_count"]
+    paid_counts = counts * (1000 - entries["discount"].astype(int) + entries["norm_discount"])
+    columns = entries["status"], counts, paid_counts, entries["score"], entries["update_norm"]
+    keys = [member_ids[index] for index in entries["member_index"].tolist()]
+    return list(zip(keys, *(column.tolist() for column in columns), strict=True))
+
+
+def _weigh_by_month(
+    member_ids: Sequence[str], steps: Sequence[ReferenceStep], max_rate_percent: int | None
+) -> dict[str, int]:
+    scores, counts = Counter[str](), {status: Counter[str]() for status in Status}
+    for entries, _ in steps:
+        for key, status, _, paid_count, score, _ in _read_rows(member_ids, entries):
+            scores[key] += score
+            counts[Status(status)][key] += paid_count
+    weights, applied, vetoed = dict(+scores), counts[Status.APPLIED], counts[Status.VETOED]
+    rates = sorted((Fraction(weights[key], applied[key]), key) for key in weights if applied[key])
+    total_count, running_count = sum(applied[key] for _, key in rates), 0
+    for rate, median_key in rates:
+        running_count += applied[median_key]
+        if max_rate_percent and 2 * running_count >= total_count:
+            max_rate = rate * max_rate_percent / 100
+            limits = {key: math.floor(max_rate * (applied[key] + vetoed[key])) for _, key in rates}
+            return {key: min(weight, limits.get(key, weight)) for key, weight in weights.items()}
     return weights
 
 
-def _weigh_smoothly(months: Sequence[ReferenceMonth], max_rate_percent: int | None) -> dict[str, int]:
-    counted = [month for month in months if _compute_rates(month)]
-    total_count = _count_applied_samples(counted)
-    while len(counted) > 3 and 20 * _count_applied_samples(counted[1:]) >= total_count:
-        del counted[0]
-    values, step_counts = Counter[str](), Counter[str]()
-    # Each of the last two months counts twice as much as the one before it.
-    for index, month in enumerate(counted, min(0, 3 - len(counted))):
-        shift = max(0, index)
-        values.update({key: value << shift for key, value in _value_month(month, max_rate_percent).items()})
-        step_counts.update({key: row.entry_count << shift for key, row in month.items()})
-    return {
-        key: -(-value * counted[-1][key].entry_count // step_counts[key]) for key, value in values.items()
-    }
+def _sum_steps(member_ids: Sequence[str], steps: Sequence[ReferenceStep]) -> _Sums:
+    sums = _Sums(*(Counter[str]() for _ in _Sums._fields))
+    for entries, batch_size in steps:
+        rows = _read_rows(member_ids, entries)
+        if not (applied_rows := [row for row in rows if row[1] == Status.APPLIED]):
+            continue
+        _, _, counts, paid_counts, scores, norms = zip(*applied_rows, strict=True)
+        total_count, total_score = sum(paid_counts), sum(scores)
+        weight = min(1000, math.ceil(1000 * Fraction(3 * sum(counts), 2 * batch_size) ** 2))
+        average_quota = 1000 * batch_size // (len(rows) - entries["reason"].tolist().count(Reason.NO_DATA))
+        median_square = statistics.median_low(
+            norm**2 / count for norm, count in zip(norms, counts, strict=True)
+        )
+        sums.total.update(weight=weight, score=weight * total_score, unweighted=total_count)
+        for key, status, count, paid_count, score, norm in rows:
+            sums.enrollment[key] += weight * average_quota
+            if status == Status.VETOED:
+                sums.vetoed[key] += weight * paid_count
+            if status == Status.APPLIED:
+                ratio = min(10_000, int(1000 * (norm**2 / count) / median_square)) if median_square else 1000
+                sums.applied[key] += weight * paid_count
+                sums.score[key] += weight * score - weight * paid_count * total_score // total_count
+                sums.norm[key] += weight * paid_count * ratio // 1000
+    return sums
 
 
-def _count_applied_samples(months: Sequence[ReferenceMonth]) -> int:
-    return sum(row.applied_count for month in months for row in month.values())
+def _weigh_smoothly(months: Sequence[_Sums], max_rate_percent: int | None) -> dict[str, int]:
+    months = [month for month in months if month.applied]
+    values, enrollment, paid_enrollment = (dict[str, Fraction]() for _ in range(3))
+    age, later_weight = Fraction(0), 0
+    for index, month in reversed(list(enumerate(months))):
+        if age >= 3:
+            break
+        weight = month.total["weight"]
+        paid_weight = min(weight, max(0, 100_000 - later_weight)) if later_weight else weight
+        for sums, terms, coefficient in (
+            (values, _value_month(month, max_rate_percent), 3 - age),
+            (enrollment, month.enrollment, 3 - age),
+            (paid_enrollment, month.enrollment, Fraction(paid_weight, weight)),
+        ):
+            sums.update({key: sums.get(key, 0) + coefficient * term for key, term in terms.items()})
+        count_so_far = sum(each.total["unweighted"] for each in months[: index + 1])
+        age += min(
+            Fraction(1), Fraction(weight, 100_000), Fraction(month.applied.total(), 100 * count_so_far)
+        )
+        later_weight += weight
+    return {key: math.ceil(value * paid_enrollment[key] / enrollment[key]) for key, value in values.items()}
 
 
-def _value_month(month: ReferenceMonth, max_rate_percent: int | None) -> dict[str, int]:
-    rates = _compute_rates(month)
-    median_key = _find_median(rates, month)
-    median = rates[median_key]
-    deviations = {key: abs(rate - median) for key, rate in rates.items() if key != median_key}
-    tolerance = deviations[_find_median(deviations, month)] if deviations else Fraction(0)
+def _value_month(month: _Sums, max_rate_percent: int | None) -> dict[str, int]:
+    applied = month.applied
+    mean_rate = 10**15 * month.total["score"] // applied.total()
+    rates = {key: mean_rate + 10**15 * month.score[key] // applied[key] for key in applied}
+    parts = _split_band(rates, applied, Fraction(2, 5))
+    median = _sum_band(rates, parts)
+    deviations = {key: abs(rate - median) for key, rate in rates.items()}
+    votes = {key: applied[key] * (1 - parts[key]) for key in applied}
+    tolerance = _sum_band(deviations, _split_band(deviations, votes, Fraction(3, 10)))
     scale = max(abs(median), 5 * tolerance)
+    norms = {key: 10**15 * month.norm[key] // applied[key] for key in applied}
+    median_norm = _sum_band(norms, _split_band(norms, applied, Fraction(2, 5)))
     values = {}
     for key in rates:
-        rate = max(rates[key], min(Fraction(0), median, rates[key] + 10 * tolerance))
-        change = max(Fraction(0), abs(rate - median) - tolerance) / (scale - tolerance) if scale else 0
-        value = math.floor(month[key].applied_count * (1 + change if rate > median else 1 - change))
+        rate = max(rates[key], min(0, median, rates[key] + 10 * tolerance))
+        change = Fraction(max(0, abs(rate - median) - tolerance), scale - tolerance) if scale else Fraction(0)
+        value = max(Fraction(0), applied[key] * (1 + change if rate > median else 1 - change))
         if max_rate_percent:
-            value = min(value, (month[key].applied_count + month[key].vetoed_count) * max_rate_percent // 100)
-        values[key] = max(0, value)
+            value = min(value, Fraction(max_rate_percent, 100) * (applied[key] + month.vetoed[key]))
+        values[key] = math.floor(value * min(1, Fraction(4 * norms[key], median_norm) if median_norm else 1))
     return values
 
 
-def _compute_rates(month: ReferenceMonth) -> dict[str, Fraction]:
-    return {
-        key: Fraction(row.net_score, row.applied_count) for key, row in month.items() if row.applied_count
-    }
-
-
-def _find_median(values: Mapping[str, Fraction], month: ReferenceMonth) -> str:
-    """Return the first member, by value and then by member_id, that completes half of the applied samples."""
-    total_count, running_count = sum(month[key].applied_count for key in values), 0
+def _split_band(
+    values: Mapping[str, int], votes: Mapping[str, Fraction | int], start: Fraction
+) -> dict[str, Fraction]:
+    """Return each member's part of the fifth of the ordered votes that begins at the fraction start."""
+    parts, position, total = {}, -5 * start, sum(votes.values()) or 1
     for _, key in sorted((value, key) for key, value in values.items()):
-        running_count += month[key].applied_count
-        if 2 * running_count >= total_count:
-            break
-    return key
+        next_position = position + Fraction(5 * votes[key], total)
+        parts[key] = max(Fraction(0), min(Fraction(1), next_position) - max(Fraction(0), position))
+        position = next_position
+    return parts
+
+
+def _sum_band(values: Mapping[str, int], parts: Mapping[str, Fraction]) -> int:
+    return math.floor(sum(values[key] * part for key, part in parts.items()))

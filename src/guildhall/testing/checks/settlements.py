@@ -7,14 +7,14 @@ from datetime import UTC, datetime
 from fractions import Fraction
 from itertools import pairwise
 
-from guildhall.accounting.entries import Status
+from guildhall.accounting.entries import decode_entries
 from guildhall.accounting.events import PayRulesScheduled
 from guildhall.accounting.months import Month
 from guildhall.accounting.settlement import Settlement
 from guildhall.schemas import PayoutReceipt, SettlementRequest
 from guildhall.testing.checks.evidence import Check, Evidence, Observation, find_regressions
 from guildhall.testing.checks.ledger import ExportedLedger
-from guildhall.testing.checks.reference_weights import MemberMonth, ReferenceMonth, compute_reference_weights
+from guildhall.testing.checks.reference_weights import ReferenceStep, compute_reference_weights
 
 
 def check_months_partition_the_steps(evidence: Evidence) -> Iterator[str]:
@@ -132,10 +132,14 @@ def check_members_act_only_for_themselves(evidence: Evidence) -> Iterator[str]:
 
 def _allocate_revenue(ledger: ExportedLedger, settlement: Settlement) -> Counter[str]:
     """Apply the largest remainder method to the month's weights. Ties favor the lower member_id."""
-    months = [_sum_entries(ledger, month) for month in ledger.months if month.month <= settlement.month]
+    months = [_list_steps(ledger, month) for month in ledger.months if month.month <= settlement.month]
     rules = ledger.pay_rules[settlement.end_step - 1] if settlement.end_step else None
     weights = compute_reference_weights(
-        settlement, months, _find_rule(ledger, settlement), rules.max_rate_percent if rules else None
+        settlement,
+        ledger.member_ids,
+        months,
+        _find_rule(ledger, settlement),
+        rules.max_rate_percent if rules else None,
     )
     weights = {member_id: weight for member_id, weight in weights.items() if weight}
     total_weight = sum(weights.values())
@@ -149,19 +153,9 @@ def _allocate_revenue(ledger: ExportedLedger, settlement: Settlement) -> Counter
     return amounts
 
 
-def _sum_entries(ledger: ExportedLedger, month: Month) -> ReferenceMonth:
-    steps = slice(month.start_step, month.end_step)
-    entries = ledger.entries[steps]
-    used_counts = entries["sample_count"].astype(int) - entries["excluded_count"]
-    used_counts *= 1000 - entries["discount"] + entries["norm_discount"]
-    columns = (
-        entries["score"],
-        used_counts * (entries["status"] == Status.APPLIED),
-        used_counts * (entries["status"] == Status.VETOED),
-        ledger.entry_counts[steps][(entries["status"] == Status.APPLIED).any(axis=1)],
-    )
-    rows = zip(*(column.sum(axis=0).tolist() for column in columns), strict=True)
-    return dict(zip(ledger.member_ids, map(MemberMonth._make, rows), strict=True))
+def _list_steps(ledger: ExportedLedger, month: Month) -> list[ReferenceStep]:
+    records = ledger.steps[month.start_step : month.end_step]
+    return [ReferenceStep(decode_entries(record.entries), record.batch_size) for record in records]
 
 
 def _find_rule(ledger: ExportedLedger, settlement: Settlement) -> str:

@@ -14,7 +14,7 @@ from guildhall.errors import IntegrityError
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire.agent_messages import ForwardRequest
 from guildhall.ledger.keyspace import keys
-from guildhall.testing.checks.reference_weights import MemberMonth, ReferenceMonth, compute_reference_weights
+from guildhall.testing.checks.reference_weights import ReferenceStep, compute_reference_weights
 from guildhall.testing.memory_store import MemoryStore
 from guildhall.testing.simulator.custodian import ReleaseLog
 from guildhall.testing.simulator.disks import Disk
@@ -111,10 +111,11 @@ class SafetyChecker:
         earlier_ends = [other.end_step for other in self._settlements.values() if other.month < month]
         check_equal(f"the first step of {month}", settlement.start_step, max(earlier_ends, default=0))
         # Clients settle the months in order, so every earlier one is known.
-        months = [self._sum_entries(each) for name, each in self._settlements.items() if name <= month]
+        months = [self._list_steps(each) for name, each in self._settlements.items() if name <= month]
         rules = self._control.pay_rules
         weights = dict.fromkeys(self._reference.members, 0) | compute_reference_weights(
             settlement,
+            list(self._reference.members),
             months,
             (rules and rules.settlement_rule) or "monthly",
             rules.max_rate_percent if rules else None,
@@ -141,25 +142,9 @@ class SafetyChecker:
     def _list_scores(self, member_id: str, start_step: int, end_step: int) -> list[int]:
         return [scores.get(member_id, 0) for scores in self._reference.scores[start_step:end_step]]
 
-    def _sum_entries(self, settlement: Settlement) -> ReferenceMonth:
-        reference, steps = self._reference, slice(settlement.start_step, settlement.end_step)
-        # A step without an applied update counts for nobody.
-        earning_steps = [
-            scores
-            for scores, counts in zip(
-                reference.scores[steps], reference.paid_sample_counts[steps], strict=True
-            )
-            if any(counts.values())
-        ]
-        return {
-            member_id: MemberMonth(
-                net_score=sum(self._list_scores(member_id, settlement.start_step, settlement.end_step)),
-                applied_count=sum(counts[member_id] for counts in reference.paid_sample_counts[steps]),
-                vetoed_count=sum(counts[member_id] for counts in reference.vetoed_sample_counts[steps]),
-                entry_count=sum(member_id in scores for scores in earning_steps),
-            )
-            for member_id in reference.members
-        }
+    def _list_steps(self, settlement: Settlement) -> list[ReferenceStep]:
+        records = self.records[settlement.start_step : settlement.end_step]
+        return [ReferenceStep(decode_entries(record.entries), record.batch_size) for record in records]
 
     def _check_discounts(self, record: StepRecord) -> None:
         """The audit derives them from committed steps, but the orchestrator plans ahead and fails over."""

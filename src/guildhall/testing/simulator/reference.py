@@ -107,9 +107,6 @@ class StepReplay:
         self.changes: list[events.Change] = []
         # For each committed step, the scores by member_id.
         self.scores: list[dict[str, int]] = []
-        # The same for the applied and the vetoed samples, in thousandths and after the discount.
-        self.paid_sample_counts: list[Counter[str]] = []
-        self.vetoed_sample_counts: list[Counter[str]] = []
         # For each committed step, a lower bound on each due member's step quota, by member index.
         self.min_step_quotas: list[Integers] = []
         self.occurrences: Occurrences = Counter()
@@ -149,14 +146,6 @@ class StepReplay:
             weights - self._weights, compute_applied_fraction(entries, record.batch_size)
         )
         self._weights = weights
-        used_counts = (entries["sample_count"] - entries["excluded_count"]).astype(int)
-        for status, steps in (
-            (Status.APPLIED, self.paid_sample_counts),
-            (Status.VETOED, self.vetoed_sample_counts),
-        ):
-            counts = used_counts * (1000 - entries["discount"] + entries["norm_discount"])
-            counts *= entries["status"] == status
-            steps.append(Counter(dict(zip(enrolled, counts.tolist(), strict=True))))
         self.scores.append(dict(zip(enrolled, entries["score"].tolist(), strict=True)))
         if payload.checkpoint:
             self._check_checkpoint(record.step, payload.checkpoint)

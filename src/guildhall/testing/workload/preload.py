@@ -144,9 +144,7 @@ class _HistoryGenerator:
         members = state.control.members.values()
         segment = TransposedSegment(steps, len(members))
         blocks = (segment.create_block(member.index, member.member_id) for member in members)
-        self._index.write_segment(
-            get_segment_index(state.model_version), state.head.hash, segment.workers_by_step, blocks
-        )
+        self._index.write_segment(get_segment_index(state.model_version), state.head.hash, segment, blocks)
 
     def _generate_entries(self) -> Iterator[bytes]:
         # Compression dominates, and it releases the interpreter lock.

@@ -1,16 +1,22 @@
-"""The smoothed settlement rule."""
+"""Version 2 of the smoothed rule, with which release 0.4.0 settled."""
 
-import random
+from typing import NamedTuple
 
 import pytest
 
-from guildhall.accounting.adjustments import Adjustment
 from guildhall.accounting.month_totals import MonthTotals
 from guildhall.accounting.rate_limit import SampleCounts
 from guildhall.accounting.settlement import settle_totals
-from guildhall.testing.checks.reference_weights import MemberMonth, compute_reference_weights
+from guildhall.accounting.weighted_totals import CooperativeTotals, MemberTotals
 
 FULL_COUNT = 1000
+
+
+class MemberMonth(NamedTuple):
+    net_score: int
+    applied_count: int
+    vetoed_count: int
+    entry_count: int
 
 
 def create_month(**rows):
@@ -21,7 +27,7 @@ def create_month(**rows):
     }
 
 
-def settle_months(*months, rule="smoothed", max_rate_percent=120, adjustments=()):
+def settle_months(*months, rule="smoothed"):
     """Settle the last of months."""
     history, rows = [], {}
     for month in months:
@@ -30,10 +36,10 @@ def settle_months(*months, rule="smoothed", max_rate_percent=120, adjustments=()
         sample_counts = {key: SampleCounts(row.applied_count, row.vetoed_count) for key, row in rows.items()}
         entry_counts = {key: row.entry_count for key, row in rows.items()}
         earlier_count = sum(totals.applied_count for totals in history)
-        history.insert(
-            0, MonthTotals("2027-01", 0, 0, net_scores, sample_counts, entry_counts, earlier_count)
-        )
-    return settle_totals(history, 10_000, rule, max_rate_percent, adjustments)
+        members = {key: MemberTotals(step_count=count) for key, count in entry_counts.items()}
+        tables = members, net_scores, sample_counts, entry_counts
+        history.insert(0, MonthTotals("2027-01", 0, 0, earlier_count, CooperativeTotals(), *tables))
+    return settle_totals(history, 10_000, rule, 120, rule_version=2)
 
 
 LEARNING_MONTH = create_month(a=1000, b=1100, c=900, d=1000, e=1050)
@@ -97,34 +103,3 @@ def test_months_of_one_step_do_not_replace_the_month_that_trained_the_model():
     short_month = dict.fromkeys("abcde", MemberMonth(0, 0, 0, 1)) | {"idle": MemberMonth(0, 10, 0, 1)}
     amounts = settle_months(trained_month, *[short_month] * 6).amounts
     assert 0 < amounts["idle"] < amounts["a"] / 4
-
-
-def create_random_month(generator, member_count):
-    month = {}
-    for index in range(member_count):
-        entry_count = generator.choice((0, 1, 50, 10**6))
-        applied_count, vetoed_count = (entry_count * generator.choice((0, 10, 1000, 7001)) for _ in range(2))
-        net_score = generator.choice((0, 1, generator.randint(-(10**12), 10**13))) * bool(applied_count)
-        month[f"m{-index % 7}"] = MemberMonth(net_score, applied_count, vetoed_count, entry_count)
-    return month
-
-
-@pytest.mark.parametrize("rule", ["monthly", "smoothed"])
-def test_weights_equal_the_reference_and_require_an_applied_update(rule):
-    generator = random.Random(1)
-    for _ in range(500):
-        member_count, max_rate_percent = generator.randint(1, 7), generator.choice((None, 100, 120))
-        months = [create_random_month(generator, member_count) for _ in range(generator.randint(1, 5))]
-        adjustments = tuple(
-            Adjustment(member_id="m6", discount_percent=percent, reason="r", timestamp=0, token_sha256="")
-            for percent in generator.sample((0, 33, 100), generator.randint(0, 2))
-        )
-        settlement = settle_months(
-            *months, rule=rule, max_rate_percent=max_rate_percent, adjustments=adjustments
-        )
-        expected = compute_reference_weights(settlement, months, rule, max_rate_percent)
-        assert settlement.weights == dict.fromkeys(months[0], 0) | expected
-        contributors = {key for month in months for key, row in month.items() if row.applied_count}
-        assert {key for key, cents in settlement.amounts.items() if cents} <= contributors
-        if rule == "smoothed" and contributors and not adjustments:
-            assert settlement.unallocated_cents == 0

@@ -1,22 +1,19 @@
-"""Counts the idle entries of records before format version 4, whose snapshots lack that counter."""
+"""Sums the weighted totals of records before format version 5, whose snapshots lack them."""
 
 import asyncio
 import functools
 from dataclasses import dataclass, field
 
-import numpy as np
-from numpy.typing import NDArray
-
 from guildhall.accounting.entries import decode_entries
-from guildhall.accounting.month_totals import count_idle_entries
 from guildhall.accounting.records import Head, compute_sha256, decode_record
+from guildhall.accounting.weighted_totals import WeightedTotals
 from guildhall.ledger.replication.replica_client import ReplicaClient
 
 
 @dataclass
 class _Scan:
     next_step: int
-    counts: NDArray[np.int64] = field(default_factory=lambda: np.zeros(0, np.int64))
+    totals: WeightedTotals = field(default_factory=WeightedTotals.create_empty)
 
 
 @functools.lru_cache(maxsize=256)
@@ -25,10 +22,10 @@ def _get_scan(start_step: int, last_hash: str) -> _Scan:
     return _Scan(start_step)
 
 
-async def scan_idle_entries(
+async def scan_weighted_totals(
     replicas: ReplicaClient, head: Head, start_step: int, end_step: int
-) -> NDArray[np.int64]:
-    """Return the counts of steps [start_step, end_step) by member index.
+) -> WeightedTotals:
+    """Return the totals of steps [start_step, end_step).
 
     The process keeps its progress, so a request that repeats a cancelled one continues the scan.
     """
@@ -36,14 +33,14 @@ async def scan_idle_entries(
     scan = _get_scan(start_step, compute_sha256(last_record))
     while (step := scan.next_step) < end_step:
         records = await replicas.get_records(head, step, end_step)
-        counts = await asyncio.to_thread(_count_records, scan.counts, records)
-        # A concurrent request may have counted these records.
+        totals = await asyncio.to_thread(_add_records, scan.totals, records)
+        # A concurrent request may have added these records.
         if scan.next_step == step:
-            scan.next_step, scan.counts = step + len(records), counts
-    return scan.counts
+            scan.next_step, scan.totals = step + len(records), totals
+    return scan.totals
 
 
-def _count_records(counts: NDArray[np.int64], records: list[bytes]) -> NDArray[np.int64]:
-    for record in records:
-        counts = count_idle_entries(counts, decode_entries(decode_record(record).entries))
-    return counts
+def _add_records(totals: WeightedTotals, records: list[bytes]) -> WeightedTotals:
+    for record in map(decode_record, records):
+        totals = totals.add_step(decode_entries(record.entries), record.batch_size)
+    return totals

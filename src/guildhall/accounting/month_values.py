@@ -1,0 +1,58 @@
+"""What every settlement rule returns for a counted month, and the value of a rate under the smoothed ones."""
+
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from fractions import Fraction
+
+from guildhall.accounting.month_totals import MonthTotals
+
+# A member's value reaches 0 no sooner than this many tolerances below the median rate.
+MIN_SCALE_DEVIATIONS = 5
+# This many tolerances of a negative rate cost nothing further. A converged model has memorized the earlier
+# members' rows, so a new member's scores have several times their noise.
+IGNORED_NEGATIVE_DEVIATIONS = 10
+
+
+@dataclass(frozen=True)
+class MonthValues:
+    """One counted month. A member's weight is the sum over such months of factor * limited_value."""
+
+    totals: MonthTotals
+    # The value of one unit of SampleCounts at the median rate.
+    median_value: Fraction
+    # All by member_id. limited_values are the values after the rate limit.
+    values: Mapping[str, int]
+    limited_values: Mapping[str, int]
+    factors: Mapping[str, Fraction]
+    # Both kinds of value include this factor for rows that the model has memorized. The default is 1.
+    novelty_factors: Mapping[str, Fraction] = field(default_factory=dict)
+    # The part of this month that belongs to the paid period.
+    paid_fraction: Fraction = Fraction(0)
+    # Whether the values count each sample with its step's weight.
+    is_weighted: bool = False
+
+
+def compute_weight(months: Sequence[MonthValues], member_id: str, is_limited: bool = True) -> int:
+    """Rounds up, so that a member with a positive value has a positive weight."""
+    return math.ceil(
+        sum(
+            month.factors.get(member_id, 0)
+            * (month.limited_values if is_limited else month.values).get(member_id, 0)
+            for month in months
+        )
+    )
+
+
+def value_rate(rate: Fraction, median_rate: Fraction, tolerance: Fraction) -> Fraction:
+    """Return the value of an applied sample: 1 within tolerance of median_rate, and never negative.
+
+    While the model learns, scale is the median rate, so a rate of 0 has value 0. After convergence the
+    deviations are noise that exceeds the median rate, and the larger scale moves every value toward 1.
+    """
+    scale = max(abs(median_rate), MIN_SCALE_DEVIATIONS * tolerance)
+    difference = rate - min(max(rate, median_rate - tolerance), median_rate + tolerance)
+    shortfall = max(Fraction(0), min(Fraction(0), median_rate - tolerance) - rate)
+    difference += min(shortfall, IGNORED_NEGATIVE_DEVIATIONS * tolerance)
+    # scale is 0 only if most scores are exactly 0, and the rate then has no unit.
+    return max(Fraction(0), 1 + difference / (scale - tolerance)) if scale else Fraction(1)

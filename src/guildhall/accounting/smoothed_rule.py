@@ -1,0 +1,132 @@
+"""The smoothed rule. Every quantity is continuous in the weighted totals, so a few steps change little.
+
+docs/settlement-formulas.md defines it, and journal/continuous-settlement.md has the measurements.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+from fractions import Fraction
+
+from guildhall.accounting.month_totals import MonthTotals
+from guildhall.accounting.month_values import MonthValues, value_rate
+from guildhall.accounting.weighted_totals import FULL_STEP_WEIGHT, MemberTotals
+
+# A month counts this many times, less the sizes of the later months.
+MAX_MULTIPLIER = 3
+# The paid period has at least this weight. A month has size 1 if it has both this weight and this fraction
+# of all samples that were applied until its end.
+MIN_PERIOD_WEIGHT = 100 * FULL_STEP_WEIGHT
+FULL_MONTH_FRACTION = Fraction(1, 10)
+# A member's samples count in proportion to its relative norm if that is below this fraction of the median.
+MIN_NORM_FRACTION = Fraction(1, 4)
+# Rates and relative norms are floored to multiples of its inverse.
+PRECISION = 10**15
+
+
+def is_history_complete(months: Sequence[MonthTotals]) -> bool:
+    """Return whether no earlier month counts. months have applied samples, and the latest is first."""
+    return sum(map(_compute_month_size, months)) >= MAX_MULTIPLIER
+
+
+def value_months(months: Sequence[MonthTotals], max_rate_percent: int | None) -> list[MonthValues]:
+    """A member receives its value per unit of enrollment in months, for its enrollment in the paid period.
+
+    So neither the months before its admission nor a change of the batch size dilute its pay.
+    """
+    multipliers, paid_fractions = [], []
+    multiplier, missing_weight = (
+        Fraction(MAX_MULTIPLIER),
+        max(MIN_PERIOD_WEIGHT, months[0].cooperative.weight),
+    )
+    for totals in months:
+        paid_weight = min(missing_weight, totals.cooperative.weight)
+        multipliers.append(multiplier)
+        paid_fractions.append(Fraction(paid_weight, totals.cooperative.weight))
+        multiplier -= _compute_month_size(totals)
+        missing_weight -= paid_weight
+
+    def sum_enrollment(member_id: str, coefficients: Sequence[Fraction]) -> Fraction | int:
+        return sum(
+            coefficient * totals.members[member_id].enrollment
+            for coefficient, totals in zip(coefficients, months, strict=True)
+            if coefficient and member_id in totals.members
+        )
+
+    ratios = {
+        member_id: Fraction(sum_enrollment(member_id, paid_fractions), enrollment)
+        for member_id in months[0].members
+        if (enrollment := sum_enrollment(member_id, multipliers))
+    }
+    return [
+        _value_month(totals, max_rate_percent, {key: each * ratio for key, ratio in ratios.items()}, fraction)
+        for totals, each, fraction in zip(months, multipliers, paid_fractions, strict=True)
+    ]
+
+
+def _compute_month_size(totals: MonthTotals) -> Fraction:
+    applied = Fraction(sum(member.applied for member in totals.members.values()), FULL_STEP_WEIGHT)
+    return min(
+        Fraction(1),
+        Fraction(totals.cooperative.weight, MIN_PERIOD_WEIGHT),
+        applied / (FULL_MONTH_FRACTION * (totals.earlier_applied_count + totals.applied_count)),
+    )
+
+
+def _value_month(
+    totals: MonthTotals,
+    max_rate_percent: int | None,
+    factors: Mapping[str, Fraction],
+    paid_fraction: Fraction,
+) -> MonthValues:
+    members = {member_id: member for member_id, member in totals.members.items() if member.applied}
+    votes = {member_id: member.applied for member_id, member in members.items()}
+    mean_rate = PRECISION * totals.cooperative.score // sum(votes.values())
+    rates = {key: mean_rate + PRECISION * each.excess_score // each.applied for key, each in members.items()}
+    median_rate, median_votes = _compute_median(rates, votes)
+    # The members that form the median deviate little by definition, so they say nothing about the noise.
+    band_size = sum(median_votes.values())
+    other_votes = {key: vote * (band_size - median_votes[key]) for key, vote in votes.items()}
+    deviations = {member_id: abs(rate - median_rate) for member_id, rate in rates.items()}
+    # The lower band ignores the outlier among three members.
+    tolerance, _ = _compute_median(deviations, other_votes, first_tenth=3)
+    novelty_factors = _compute_novelty_factors(members, votes)
+    values, limited_values = {}, {}
+    for member_id, member in members.items():
+        value = limited_value = member.applied * value_rate(
+            *map(Fraction, (rates[member_id], median_rate, tolerance))
+        )
+        if max_rate_percent:
+            # Vetoed samples count, because a rule that withholds a member's worst updates raises its rate.
+            limited_value = min(value, Fraction((member.applied + member.vetoed) * max_rate_percent, 100))
+        values[member_id] = math.floor(novelty_factors[member_id] * value)
+        limited_values[member_id] = math.floor(novelty_factors[member_id] * limited_value)
+    return MonthValues(
+        totals, Fraction(1), values, limited_values, factors, novelty_factors, paid_fraction, is_weighted=True
+    )
+
+
+def _compute_novelty_factors(
+    members: Mapping[str, MemberTotals], votes: Mapping[str, int]
+) -> dict[str, Fraction]:
+    """Rows that the model has memorized have almost no gradient, whether or not their node is protected."""
+    norms = {key: PRECISION * member.relative_norm // member.applied for key, member in members.items()}
+    min_norm = MIN_NORM_FRACTION * _compute_median(norms, votes)[0]
+    return {
+        member_id: norm / min_norm if norm < min_norm else Fraction(1) for member_id, norm in norms.items()
+    }
+
+
+def _compute_median(
+    values: Mapping[str, int], votes: Mapping[str, int], first_tenth: int = 4
+) -> tuple[int, dict[str, int]]:
+    """Return the mean value of two tenths of the ordered votes, and ten times each member's votes in them.
+
+    One vote can move an ordinary median from one member's value to the next. Ties order by member_id.
+    """
+    total = sum(votes.values())
+    band_start, band_end = first_tenth * total, (first_tenth + 2) * total
+    band_votes, end = {}, 0
+    for member_id in sorted(sorted(values), key=values.__getitem__):
+        start, end = end, end + 10 * votes[member_id]
+        band_votes[member_id] = max(0, min(end, band_end) - max(start, band_start))
+    return sum(values[key] * vote for key, vote in band_votes.items()) // (2 * total or 1), band_votes

@@ -1,0 +1,139 @@
+"""The sums over steps from which the smoothed rule settles a month. Each step counts with its weight.
+
+docs/settlement-formulas.md defines them, and journal/continuous-settlement.md has the measurements.
+"""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from guildhall.accounting.entries import Entries, Reason, Status
+from guildhall.errors import IntegrityError
+from guildhall.formats.entries import DISCOUNT_SCALE, compute_sample_discounts, count_used_samples
+
+FULL_STEP_WEIGHT = 1000
+MEDIAN_NORM_RATIO = 1000
+# This bounds the effect of one step on a member's mean.
+MAX_NORM_RATIO = 10 * MEDIAN_NORM_RATIO
+
+
+class StepScale(NamedTuple):
+    # From 0 to FULL_STEP_WEIGHT.
+    weight: int
+    # In thousandths of a sample.
+    average_quota: int
+
+
+class MemberTotals(NamedTuple):
+    """Every term but those of step_count is multiplied by its step's weight."""
+
+    # The steps with a positive weight in which the member was enrolled.
+    step_count: int = 0
+    # The average quota of those steps.
+    enrollment: int = 0
+    # Samples, each counted DISCOUNT_SCALE minus its sample discount times.
+    applied: int = 0
+    vetoed: int = 0
+    # The score, less that of as many applied samples at the step's mean rate.
+    excess_score: int = 0
+    # applied, times the update's squared norm per sample relative to the step's median.
+    relative_norm: int = 0
+
+
+class CooperativeTotals(NamedTuple):
+    weight: int = 0
+    # That of a member that was enrolled in every step.
+    enrollment: int = 0
+    score: int = 0
+
+
+@dataclass(frozen=True, eq=False)
+class WeightedTotals:
+    """The sums wrap around, so the difference of two prefixes is exact whenever it fits int64."""
+
+    # The fields of CooperativeTotals.
+    cooperative: NDArray[np.int64]
+    # One row per field of MemberTotals, and one column per member index.
+    members: NDArray[np.int64]
+
+    @classmethod
+    def create_empty(cls, member_count: int = 0) -> "WeightedTotals":
+        return cls(
+            np.zeros(len(CooperativeTotals._fields), np.int64),
+            np.zeros((len(MemberTotals._fields), member_count), np.int64),
+        )
+
+    def __add__(self, other: "WeightedTotals") -> "WeightedTotals":
+        narrow, wide = sorted((self.members, other.members), key=np.size)
+        members = wide.copy()
+        members[:, : narrow.shape[1]] += narrow
+        return WeightedTotals(self.cooperative + other.cooperative, members)
+
+    def __sub__(self, other: "WeightedTotals") -> "WeightedTotals":
+        return self + WeightedTotals(-other.cooperative, -other.members)
+
+    def add_step(self, entries: Entries, batch_size: int) -> "WeightedTotals":
+        weight, average_quota = measure_step(entries, batch_size)
+        if not weight:
+            return self
+        is_applied = entries["status"] == Status.APPLIED
+        counts = count_used_samples(entries) * (DISCOUNT_SCALE - compute_sample_discounts(entries))
+        applied, scores = counts * is_applied, weight * entries["score"]
+        total_count, total_score = max(1, int(applied.sum())), int(scores.sum())
+        # This is applied * total_score // total_count without an overflow.
+        quotient, remainder = divmod(total_score, total_count)
+        expected_scores = applied * quotient + applied * remainder // total_count
+        step = WeightedTotals.create_empty(int(entries["member_index"].max()) + 1)
+        step.cooperative[:] = weight, weight * average_quota, total_score
+        step.members[:, entries["member_index"]] = (
+            np.ones_like(applied),
+            np.full_like(applied, weight * average_quota),
+            weight * applied,
+            weight * (counts - applied) * (entries["status"] == Status.VETOED),
+            scores - expected_scores,
+            weight * applied * _compute_norm_ratios(entries, is_applied) // MEDIAN_NORM_RATIO,
+        )
+        return self + step
+
+    def list_relative_norms(self) -> list[int]:
+        return self.list_rows()[-1]
+
+    def replace_relative_norms(self, relative_norms: list[int]) -> "WeightedTotals":
+        if len(relative_norms) != (member_count := self.members.shape[1]):
+            raise IntegrityError(
+                f"relative_norms has {len(relative_norms)} elements; expected {member_count=}"
+            )
+        return self.create_from_rows([*self.list_rows()[:-1], relative_norms])
+
+    def list_rows(self) -> list[list[int]]:
+        """Return the stored form."""
+        return [self.cooperative.tolist(), *self.members.tolist()]
+
+    @classmethod
+    def create_from_rows(cls, rows: list[list[int]]) -> "WeightedTotals":
+        return cls(np.array(rows[0], np.int64), np.array(rows[1:], np.int64)) if rows else cls.create_empty()
+
+
+def measure_step(entries: Entries, batch_size: int) -> StepScale:
+    """A step has the full weight if it applied two thirds of batch_size. Below that, the weight is quadratic.
+
+    So ordinary vetoes and absences change nobody's pay per sample, and a few members cannot earn much alone.
+    """
+    member_count = int(np.count_nonzero(entries["reason"] != Reason.NO_DATA))
+    average_quota = DISCOUNT_SCALE * batch_size // max(1, member_count)
+    # Entries of release 0.1.0 add no sample counts to the balances.
+    is_counted = (entries["status"] == Status.APPLIED) & (entries["is_migrated"] == 0)
+    applied_count = int(count_used_samples(entries)[is_counted].sum())
+    weight = -(-FULL_STEP_WEIGHT * (3 * applied_count) ** 2 // (2 * max(1, batch_size)) ** 2)
+    return StepScale(min(FULL_STEP_WEIGHT, weight), average_quota)
+
+
+def _compute_norm_ratios(entries: Entries, is_applied: NDArray[np.bool_]) -> NDArray[np.int64]:
+    """Every operation is elementwise and correctly rounded, so every machine computes the same integers."""
+    squares = np.square(entries["update_norm"], dtype=np.float64) / count_used_samples(entries).clip(1)
+    ordered = np.sort(squares[is_applied])
+    if not (median := ordered[(len(ordered) - 1) // 2]):
+        return np.full(len(entries), MEDIAN_NORM_RATIO)
+    return np.asarray(np.minimum(MEDIAN_NORM_RATIO * squares / median, MAX_NORM_RATIO), np.int64)

@@ -1,0 +1,160 @@
+"""The smoothed settlement rule."""
+
+import random
+
+import numpy as np
+import pytest
+
+from guildhall.accounting.adjustments import Adjustment
+from guildhall.accounting.entries import Status
+from guildhall.accounting.weighted_totals import WeightedTotals
+from guildhall.testing.checks.reference_weights import compute_reference_weights
+from tests.support.random_steps import MEMBER_IDS, create_step, get_percentages, settle_months
+
+LEARNING_RATES = [1000] * 5
+LEARNING_MONTH = [create_step(LEARNING_RATES)] * 100
+
+
+def compute_relative_pay(*months, **options):
+    """Return each member's amount in percent of that of member 0."""
+    member_count = 1 + max(step.entries["member_index"].max() for month in months for step in month)
+    percentages = get_percentages(settle_months(*months, **options), member_count)
+    return np.rint(100 * percentages / percentages[0]).tolist()
+
+
+def test_learning_month_pays_by_score_beyond_the_tolerance():
+    month = [create_step([1000] * 7 + [0, 500, 90_000, -300])]
+    assert compute_relative_pay(month) == [100] * 7 + [0, 50, 120, 0]
+    assert list(settle_months(month).excess_scores) == [MEMBER_IDS[9]]
+
+
+@pytest.mark.parametrize("offset", [0, -500], ids=["converged", "overfitted"])
+@pytest.mark.parametrize("first_quota", [10, 200], ids=["equal", "dominant"])
+def test_noise_does_not_separate_equal_members(offset, first_quota):
+    month = [create_step(np.array([20, 849, -400, -300, 350]) + offset, [first_quota, 10, 10, 10, 10])]
+    percentages = np.array(compute_relative_pay(month)[1:]) * first_quota / 10
+    assert 90 <= percentages.min() <= percentages.max() <= 120
+
+
+def test_useless_member_among_three_earns_nothing():
+    assert compute_relative_pay([create_step([1000, 1010, 0])]) == [100, 100, 0]
+
+
+def test_joiner_is_compared_with_the_others_in_its_own_steps():
+    month = [create_step([800] * 6, departed=[5])] * 50 + [create_step([200] * 6)] * 50
+    assert compute_relative_pay(month) == [100] * 5 + [50]
+
+
+def test_joiner_is_paid_in_full_and_departed_member_is_not():
+    month = [create_step([10] * 7, departed=[3, 6])] * 50 + [create_step([10] * 7, departed=[3])] * 50
+    assert compute_relative_pay(LEARNING_MONTH, LEARNING_MONTH, month) == [100, 100, 100, 0, 100, 100, 50]
+
+
+def test_joiner_earns_like_a_founder_after_the_quotas_have_grown():
+    assert compute_relative_pay(LEARNING_MONTH, [create_step([10] * 6, quotas=80)] * 100) == [100] * 6
+
+
+@pytest.mark.parametrize("step_count", [0, 1, 25, 100])
+def test_departed_member_loses_its_share_over_100_steps(step_count):
+    month = [create_step(LEARNING_RATES, departed=[3])] * step_count
+    assert compute_relative_pay(LEARNING_MONTH * 5, month)[3] == 100 - step_count
+
+
+@pytest.mark.parametrize("paused_month", [[], [create_step(LEARNING_RATES, absent=range(5))] * 3])
+def test_month_without_applied_updates_repeats_the_last_amounts(paused_month):
+    months = LEARNING_MONTH, [create_step([5, -9, 0, 0, 4], vetoed=[3])] * 40
+    assert settle_months(*months, *[paused_month] * 5).amounts == settle_months(*months).amounts
+
+
+def test_paused_month_pays_for_entries_without_sample_counts():
+    assert compute_relative_pay([create_step([300, 100], is_migrated=1)], []) == [100, 33]
+
+
+def test_vetoed_samples_earn_nothing_and_their_cost_is_spread_over_three_months():
+    month = [create_step(LEARNING_RATES, vetoed=[3])] * 100
+    expected = [50, 17, 0]
+    assert [
+        compute_relative_pay(*[LEARNING_MONTH] * 2, *[month] * count)[3] for count in (1, 2, 3)
+    ] == expected
+
+
+def test_absence_of_a_third_of_the_batch_changes_no_pay_per_sample():
+    month = [create_step([1000] * 3), create_step([1000] * 3, absent=[2])]
+    assert compute_relative_pay(month) == [100, 100, 50]
+
+
+@pytest.mark.parametrize("member_count", [5, 9, 60])
+@pytest.mark.parametrize("starts_month", [False, True])
+def test_member_that_trains_alone_for_600_steps_gains_at_most_15_percent(member_count, starts_month):
+    rates = [1000] * member_count
+    shared, alone = (
+        [create_step(rates)] * (300 + 150 * starts_month),
+        [create_step(rates, absent=range(1, member_count))] * 600,
+    )
+    settlement = settle_months(shared, alone) if starts_month else settle_months(shared + alone)
+    assert 100 < member_count * get_percentages(settlement, 1)[0] <= 115
+
+
+def test_short_months_do_not_replace_the_month_that_trained_the_model():
+    trained_month = [create_step(LEARNING_RATES, absent=[4])] * 1000
+    short_month = [create_step(LEARNING_RATES, absent=[0])]
+    assert 0 < compute_relative_pay(trained_month, *[short_month] * 6)[4] <= 1
+
+
+def test_samples_count_less_below_a_quarter_of_the_median_squared_norm():
+    norms = np.sqrt([1, 1, 1, 1, 1, 100, 0.25, 0.125, 0])
+    assert compute_relative_pay([create_step([1000] * 9, update_norm=norms)]) == [100] * 7 + [50, 0]
+
+
+def test_difference_of_totals_is_exact_after_their_sums_have_wrapped():
+    step = WeightedTotals.create_empty().add_step(*LEARNING_MONTH[0])
+    start = WeightedTotals.create_from_rows([[2**63 - 1] * len(row) for row in step.list_rows()])
+    assert (start.add_step(*LEARNING_MONTH[0]) - start).list_rows() == step.list_rows()
+
+
+def create_random_step(generator, member_count):
+    def draw_values(*choices):
+        return generator.choices(choices, k=member_count)
+
+    def draw_indexes():
+        return generator.sample(range(member_count), generator.choice((0, generator.randrange(member_count))))
+
+    return create_step(
+        draw_values(0, 1, generator.randint(-(10**6), 10**7), generator.randint(0, 10**7)),
+        draw_values(2, 10, 7001, 65535),
+        *(draw_indexes() for _ in range(3)),
+        discount=draw_values(0, 0, 500, 990),
+        norm_discount=0,
+        excluded_count=draw_values(0, 1),
+        update_norm=draw_values(0, 1e-9, generator.random(), 3),
+    )
+
+
+@pytest.mark.parametrize("rule", ["monthly", "smoothed"])
+def test_weights_equal_the_reference_and_require_an_applied_update(rule):
+    generator = random.Random(1)
+    for _ in range(120):
+        member_count, max_rate_percent = generator.randint(1, 7), generator.choice((None, 100, 120))
+        months = [
+            [create_random_step(generator, member_count) for _ in range(generator.randint(0, 3))]
+            * generator.choice((1, 1, 60))
+            for _ in range(generator.randint(1, 6))
+        ]
+        adjustments = tuple(
+            Adjustment(member_id="m00", discount_percent=percent, reason="r", timestamp=0, token_sha256="")
+            for percent in generator.sample((0, 33, 100), generator.randint(0, 2))
+        )
+        settlement = settle_months(
+            *months, rule=rule, max_rate_percent=max_rate_percent, adjustments=adjustments
+        )
+        expected = compute_reference_weights(settlement, MEMBER_IDS, months, rule, max_rate_percent)
+        assert settlement.weights == dict.fromkeys(settlement.weights, 0) | expected
+        contributors = {
+            MEMBER_IDS[index]
+            for month in months
+            for entries, _ in month
+            for index in entries["member_index"][entries["status"] == Status.APPLIED]
+        }
+        assert {key for key, cents in settlement.amounts.items() if cents} <= contributors
+        if rule == "smoothed" and contributors and not adjustments:
+            assert settlement.unallocated_cents == 0
