@@ -11,5 +11,6 @@ Each new member then exited at once, 9 times in 20 s, and the pause reason was a
 
 **Tests.** `tests/ledger/etcd/test_mixed_series.py`.
 
-**A slow test.** `test_running_member_with_a_corrupt_value_is_replaced` took over 120 s on 3.5, and failed. Committing the database with a snapshot did not help (125 s).
-That series serves a recent value from a cached read buffer until the next write, so it never read the corrupt bytes. The test now writes once, and asserts that the value is in the file.
+**A slow test.** `test_running_member_with_a_corrupt_value_is_replaced` took over 120 s on 3.5, and failed. The value reached the file only with the periodic commit. Forcing that with a snapshot did not suffice (125 s),
+nor did a further write, which we tried on the wrong guess of a cached read buffer. Both series returned the intact value from a corrupt file while the bucket had four keys, and the corrupt one with 60 more:
+bbolt apparently reads a small, inline bucket from a copy. The test now adds the keys and the snapshot, and asserts that the value is in the file.

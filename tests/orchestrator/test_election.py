@@ -1,7 +1,7 @@
 import pytest
 
-from guildhall.ledger.training.leadership import Leader
-from guildhall.orchestrator.election import Election, IsolatedError, OutageTimer
+from guildhall.ledger.training.leadership import Leader, LeaderStatus
+from guildhall.orchestrator.election import CutOffDetector, Election, IsolatedError, OutageTimer
 
 OTHER_LEADER = Leader(4, "other", heartbeat_revision=10)
 OWN_LEADER = Leader(4, "self", heartbeat_revision=10)
@@ -72,3 +72,22 @@ def test_outage_is_measured_from_the_last_contact():
 
     with pytest.raises(IsolatedError, match="any worker"):
         timer.observe_reachability(False, 7)
+
+
+@pytest.mark.parametrize(
+    ("live_workers", "member_count", "expected_times"),
+    [
+        (("worker-1",), 0, [5, 16, 37, 78]),
+        # The agents may have left, so one takeover is all that a smaller count causes.
+        (("worker-1",), 4, [5]),
+        (("worker-1",), 6, []),
+        # The status of a model change.
+        ((), 0, []),
+        (("worker-0", "worker-1"), 0, []),
+    ],
+)
+def test_takeovers_from_a_leader_that_lacks_agents(live_workers, member_count, expected_times):
+    detector, status = CutOffDetector(1), LeaderStatus(live_workers, ready_member_count=member_count)
+    detector.record_own_status(LeaderStatus(("worker-0", "worker-1"), ready_member_count=10))
+
+    assert [now for now in range(100) if detector.observe_status(status, ["worker-0"], now)] == expected_times

@@ -60,3 +60,37 @@ def test_worker_with_cut_links_gives_way_to_the_healthy_one(name, roles, directi
         version = cluster.checker.model_version + 2
 
         assert cluster.scheduler.run_until(has_complete_steps, 90)
+
+
+@pytest.mark.parametrize("remaining_agent_count", [0, 1])
+@pytest.mark.parametrize("standby_reaches_both_workers", [True, False])
+def test_leader_that_reaches_only_a_worker_without_most_agents_is_replaced(
+    remaining_agent_count, standby_reaches_both_workers
+):
+    def cut_links(names, other_names):
+        cluster.network.add_partition(Partition(frozenset(names), frozenset(other_names)), 1000)
+        cluster.network.add_partition(Partition(frozenset(other_names), frozenset(names)), 1000)
+
+    def has_complete_steps():
+        records = cluster.checker.records[version:][-10:]
+        return len(records) == 10 and not any(
+            decode_entries(each.entries)["reason"].any() for each in records
+        )
+
+    shape = ClusterShape(
+        worker_count=2, member_count=3, nodes_per_member=1, client_count=0, min_step_interval_seconds=0.5
+    )
+    with simulate_cluster(Scheduler(seed=1), shape) as cluster:
+        cluster.has_random_failures = False
+        cluster.scheduler.advance_time(5)
+        leader = cluster.get_leader().name
+        cut_links([leader], ["worker-0"])
+        cut_links(cluster.list_hosts("agent")[remaining_agent_count:], ["worker-1"])
+        if not standby_reaches_both_workers:
+            cut_links(set(cluster.list_hosts("orchestrator")) - {leader}, ["worker-1"])
+        version = cluster.checker.model_version + 2
+
+        assert cluster.scheduler.run_until(has_complete_steps, 90)
+        successor = cluster.get_leader().name
+        cluster.scheduler.advance_time(30)
+        assert cluster.get_leader().name == successor != leader

@@ -4,8 +4,9 @@ These decisions affect only liveness: the epoch comparison in every etcd transac
 """
 
 import logging
+from collections.abc import Iterable
 
-from guildhall.ledger.training.leadership import Leader
+from guildhall.ledger.training.leadership import Leader, LeaderStatus
 
 # An orchestrator that has yielded or reaches no worker waits this many failure timeouts before it takes
 # over, so that a better connected one is first.
@@ -13,6 +14,9 @@ IMPAIRED_TIMEOUT_FACTOR = 3
 # An etcd election delays heartbeats as it does reads. After it, the leader has up to this many failure
 # timeouts to find a responsive etcd member.
 GRACE_TIMEOUT_FACTOR = 0.5
+# A standby replaces a leader that has been cut off from the agents for this many failure timeouts.
+CUT_OFF_TIMEOUT_FACTOR = 5
+MAX_CUT_OFF_BACKOFF_FACTOR = 64
 
 logger = logging.getLogger(__name__)
 
@@ -59,6 +63,51 @@ class Election:
             self._grace_deadline = now + min(
                 gap_seconds, GRACE_TIMEOUT_FACTOR * self._failure_timeout_seconds
             )
+
+
+class CutOffDetector:
+    """Detects a live leader that lacks half of the members, and a worker that this standby reaches.
+
+    Only the leader receives the workers' statuses, so a takeover is the test of whether that worker has the
+    agents. If it gains none, the next takeover waits twice as long.
+    """
+
+    def __init__(self, failure_timeout_seconds: float) -> None:
+        self._timeout_seconds = CUT_OFF_TIMEOUT_FACTOR * failure_timeout_seconds
+        # Since this process last took over for this reason.
+        self._max_member_count = 0
+        self._backoff_factor = 1
+        self._start_time: float | None = None
+
+    def record_own_status(self, status: LeaderStatus) -> None:
+        self._start_time = None
+        self._record_member_count(status.ready_member_count)
+
+    def observe_status(self, status: LeaderStatus, connected_names: Iterable[str], now: float) -> bool:
+        """Return whether to acquire the next epoch. connected_names are this standby's workers."""
+        self._record_member_count(status.ready_member_count)
+        missing_names = sorted(set(connected_names).difference(status.live_workers))
+        has_most_members = 2 * status.ready_member_count > self._max_member_count
+        # An orchestrator without workers yields by itself, and a model change must keep its epoch.
+        if has_most_members or not missing_names or not status.live_workers:
+            self._start_time = None
+            return False
+        if self._start_time is None:
+            self._start_time = now
+        if now - self._start_time < self._backoff_factor * self._timeout_seconds:
+            return False
+        logger.warning(
+            "taking over: the leader has ready_member_count=%d and lacks workers=%s",
+            status.ready_member_count,
+            missing_names,
+        )
+        self._start_time, self._max_member_count = None, 0
+        self._backoff_factor = min(2 * self._backoff_factor, MAX_CUT_OFF_BACKOFF_FACTOR)
+        return True
+
+    def _record_member_count(self, member_count: int) -> None:
+        if member_count > self._max_member_count:
+            self._max_member_count, self._backoff_factor = member_count, 1
 
 
 class IsolatedError(Exception):

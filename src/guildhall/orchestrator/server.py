@@ -13,7 +13,7 @@ from guildhall.ledger.keyspace.transactions import TransactionStore
 from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.ledger.training.leadership import EarlierReleaseError, Leadership, LeaderStatus
 from guildhall.orchestrator.connections import WorkerConnections
-from guildhall.orchestrator.election import Election, IsolatedError, OutageTimer
+from guildhall.orchestrator.election import CutOffDetector, Election, IsolatedError, OutageTimer
 from guildhall.orchestrator.epoch import Components, EpochRunner
 from guildhall.orchestrator.metrics import EPOCHS, IS_LEADER
 from guildhall.orchestrator.pacing import Pacer
@@ -40,6 +40,7 @@ class Orchestrator:
         self._topology = config.topology
         self._timeout_seconds = config.topology.failure_timeout_seconds
         self._election = Election(config.name, self._timeout_seconds)
+        self._cut_off_detector = CutOffDetector(self._timeout_seconds)
         self._leadership = Leadership(store, config.name, replicas)
         self._components = Components(
             leadership=self._leadership,
@@ -73,10 +74,11 @@ class Orchestrator:
                 try:
                     request_time = loop.time()
                     leader = await self._leadership.read_leader()
-                    has_workers = bool(self._pool.connected_names)
-                    if self._election.observe_leader(
-                        leader, request_time, loop.time(), has_workers=has_workers
-                    ):
+                    names, now = self._pool.connected_names, loop.time()
+                    is_silent = self._election.observe_leader(
+                        leader, request_time, now, has_workers=bool(names)
+                    )
+                    if is_silent or self._cut_off_detector.observe_status(leader.status, names, now):
                         return await self._leadership.acquire_epoch(leader)
                 except EarlierReleaseError as error:
                     logger.warning("%s", error)
@@ -117,8 +119,10 @@ class Orchestrator:
         # Half a timeout suffices, because a connection has already timed out when it leaves the pool.
         outage = OutageTimer("any worker", self._timeout_seconds / 2, loop.time())
         while True:
+            status = self._get_status(loop.time())
+            self._cut_off_detector.record_own_status(status)
             with contextlib.suppress(UnavailableError):
-                await self._leadership.send_heartbeat(epoch, self._get_status(loop.time()))
+                await self._leadership.send_heartbeat(epoch, status)
             outage.observe_reachability(bool(self._pool.connected_names), loop.time())
             await asyncio.sleep(self._timeout_seconds / HEARTBEATS_PER_TIMEOUT)
 
@@ -130,6 +134,9 @@ class Orchestrator:
         return LeaderStatus(
             live_workers=tuple(sorted(self._pool.connected_names)),
             agent_count=self._pool.count_agents(),
+            ready_member_count=len(
+                frozenset[str]().union(*(status.ready_member_ids for status in self._pool.statuses.values()))
+            ),
             pause_reason=self._components.writer.pause_reason
             or pause_reason
             or self._pool.get_repeated_failure(),

@@ -251,9 +251,10 @@ async def test_revision_sums_do_not_depend_on_the_page_size(cluster):
 @with_etcd_cluster()
 async def test_running_member_with_a_corrupt_value_is_replaced(cluster):
     await cluster.run_transaction([], [Put("marker", MARKER)])
+    # bbolt may read a bucket that has no page of its own from a copy, until the next commit.
+    await cluster.run_transaction([], [Put(f"key-{index}", b"value") for index in range(60)])
+    # Without a snapshot, the value reaches the file only after BACKEND_BATCH_INTERVAL_SECONDS.
     await create_snapshots(cluster)
-    # Even after the snapshot's commit, etcd 3.5 reads the value from a cache until the next write.
-    await cluster.increment_counter()
     database = cluster.list_member_directories(0)[-1] / SNAPSHOT_PATH / "db"
     assert MARKER in database.read_bytes()
 

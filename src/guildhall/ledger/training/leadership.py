@@ -32,6 +32,8 @@ class LeaderStatus(Struct, frozen=True):
 
     live_workers: tuple[str, ...] = ()
     agent_count: int = 0
+    # Unlike agent_count, this omits a node without data, and one that stopped answering.
+    ready_member_count: int = 0
     pause_reason: str | None = None
     warm_up: WarmUp | None = None
     small_group_count: int = 0
