@@ -19,8 +19,8 @@ import numpy as np
 import typer
 
 from experiments.datasets import read_clinc_examples
-from guildhall.accounting.groups import get_min_sample_count
 from guildhall.accounting.manifest import ModelSpec, RetentionPolicy, TrainingPolicy
+from guildhall.accounting.noise_floor import get_min_sample_count
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.agent.main import run_agent
 from guildhall.agent.shares import ShareRunner
@@ -54,7 +54,7 @@ class Recorder:
 
 
 def install_worker_hooks(recorder: Recorder) -> None:
-    accept_share, unmask = ShareCollector._accept_share, ShareCollector._unmask
+    accept_share, add_sum = ShareCollector._accept_share, ShareCollector.add_released_sum
 
     def record_share(collector: ShareCollector, pending: Any, products: Any, norm: float) -> None:
         index = pending.context.member_index
@@ -63,15 +63,17 @@ def install_worker_hooks(recorder: Recorder) -> None:
         recorder.save_record(collector._plan.key, f"worker-{index}", **values)
         accept_share(collector, pending, products, norm)
 
-    async def record_sum(collector: ShareCollector, sums: Any, total: Any) -> Any:
+    async def record_sum(
+        collector: ShareCollector, indexes: Any, sums: Any, salt: bytes, weight: int, total: Any
+    ) -> Any:
         released_sum = np.zeros_like(total)
-        if not (reason := await unmask(collector, sums, released_sum)):
+        if noise := await add_sum(collector, indexes, sums, salt, weight, released_sum):
             recorder.save_record(collector._plan.key, "sum", units=released_sum / collector._unit)
         total += released_sum
-        return reason
+        return noise
 
     mock.patch.object(ShareCollector, "_accept_share", record_share).start()
-    mock.patch.object(ShareCollector, "_unmask", record_sum).start()
+    mock.patch.object(ShareCollector, "add_released_sum", record_sum).start()
 
 
 def install_custodian_hook(recorder: Recorder) -> None:

@@ -14,8 +14,8 @@ import typer
 from experiments import step_recovery
 from experiments.step_recovery import ModelName, Training, draw_batch, list_tokens
 from guildhall.accounting.fingerprints import Fingerprinter
-from guildhall.accounting.groups import get_min_sample_count
 from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.noise_floor import get_min_sample_count
 from guildhall.data.batch import Batch
 from guildhall.formats.wire.custodian_messages import Basis
 from guildhall.learning import curvature

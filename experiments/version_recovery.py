@@ -74,7 +74,14 @@ def infer_gradients(export_path: Path, policy: TrainingPolicy) -> tuple[list[Vec
         versions.append(weights)
         entries = decode_entries(record.entries)
         checkpoint = advance_checkpoint(
-            checkpoint, policy, parent, weights, entries, record.learning_rate, record.batch_size
+            checkpoint,
+            policy,
+            parent,
+            weights,
+            entries,
+            record.learning_rate,
+            record.batch_size,
+            supplements=record.supplementary_noise,
         )
     return versions, gradients
 

@@ -50,7 +50,7 @@ def test_excluded_default_task_includes_its_rows_with_a_blank_label(
     config, model = create_config(tmp_path, names), build_model(SPEC)
     dataset = open_dataset(config.data, SPEC, config.data_directory)
     encoder, trunk = np.split(model.initial_weights, [model.encoder_parameter_count])
-    key = VisitKey(VisitIdentity(0, 0, ""), 0)
+    key = VisitKey(VisitIdentity(0, 0), 0)
     request = ForwardRequest(key, 0, 0, 0, 0, dataset.sample_count, encoder.data, excluded_tasks, trunk.data)
     assert len(VisitRunner(model, dataset, region="").run_request(request).tasks) == expected_count
 

@@ -2,7 +2,7 @@ import asyncio
 import time
 from pathlib import Path
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -10,7 +10,14 @@ from guildhall.agent import service
 from guildhall.agent.config_file import ConfigChangedError
 from guildhall.config import Endpoint
 from guildhall.data.sources import DatasetChangedError
-from guildhall.formats.wire.agent_messages import ForwardReply, ForwardRequest, Hello, VisitIdentity, VisitKey
+from guildhall.formats.wire.agent_messages import (
+    ForwardReply,
+    ForwardRequest,
+    Hello,
+    Route,
+    VisitIdentity,
+    VisitKey,
+)
 from guildhall.system.computation_runner import ComputationRunner
 from guildhall.system.exception_groups import raise_first_error
 from guildhall.transport.agent_handshake import AGENT_CHANNEL
@@ -18,7 +25,7 @@ from guildhall.transport.connection import Connection, encode_frame
 from tests.support.coroutines import run_async
 
 EMPTY = memoryview(b"")
-REQUEST = ForwardRequest(VisitKey(VisitIdentity(0, 0, ""), 0), 0, 0, 0, 0, 1, EMPTY)
+REQUEST = ForwardRequest(VisitKey(VisitIdentity(0, 0), 0), 0, 0, 0, 0, 1, EMPTY)
 COMPUTATION_SECONDS = 0.02
 QUEUE_SECONDS = 3.0
 inline_and_threaded = pytest.mark.parametrize("estimated_seconds", [0.0, 1.0])
@@ -47,6 +54,7 @@ async def serve_request(monkeypatch, estimated_seconds, run_request, check_conse
         return connection
 
     monkeypatch.setattr(service, "connect_to_worker", connect_to_worker)
+    monkeypatch.setattr(service, "receive_first_route", AsyncMock(return_value=Route(())))
     monkeypatch.setattr(service, "get_disclosure", Mock())
     config = Mock(
         workers=(Endpoint(name="worker-0", host="localhost", port=1),), data_directory=Path("absent")

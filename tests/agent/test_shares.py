@@ -12,9 +12,13 @@ from guildhall.custodian.core import CustodianCore
 from guildhall.data.synthetic import SyntheticDataset
 from guildhall.errors import PermissionDeniedError
 from guildhall.formats.wire import agent_messages as messages
+from guildhall.formats.wire.custodian_messages import ShareContext
+from guildhall.formats.wire.step_messages import StepKey
 from guildhall.models import local_copies
 from guildhall.models.factory import build_model
 from guildhall.protection.noise import compute_noise_deviation
+from guildhall.protection.sealing import open_seed
+from guildhall.protection.shares import compute_unit, expand_mask
 from guildhall.transport.certificates import Authority
 from tests.support.models import create_small_spec
 from tests.support.protection import AUTHORITY, CUSTODIAN_KEY
@@ -35,7 +39,7 @@ def runner(model):
 
 def create_request(model, rules=(), authority=AUTHORITY):
     weights = np.split(model.initial_weights, [model.encoder_parameter_count])
-    visit = messages.VisitKey(messages.VisitIdentity(1, 0, ""), 0)
+    visit = messages.VisitKey(messages.VisitIdentity(1, 0), 0)
     return messages.ShareRequest(
         forward=messages.ForwardRequest(visit, 0, 0, 0, 0, 8, weights[0].data, (), weights[1].data),
         session_key=CustodianCore(authority.key).session_key,
@@ -50,7 +54,6 @@ def create_request(model, rules=(), authority=AUTHORITY):
         skill_totals={},
         probes={},
         backend="",
-        supports_noise=True,
     )
 
 
@@ -88,9 +91,23 @@ def test_local_copy_of_minilm_has_its_minimum(model, tmp_path, monkeypatch, weig
         ShareRunner(model, dataset, "", 0.0, CUSTODIAN_KEY, NOISE_KEY).run_request(create_request(model))
 
 
-def test_protected_node_refuses_a_service_that_adds_no_noise(model, runner):
-    with pytest.raises(PermissionDeniedError, match="without noise"):
-        runner.run_request(replace(create_request(model), supports_noise=False))
+def test_node_limits_its_update_to_a_fraction_of_the_floor_that_it_seals(model):
+    dataset = SyntheticDataset(SyntheticSource(seed=0, sample_count=10_000), model.spec)
+    runner, core = (
+        ShareRunner(model, dataset, "", 0.0, CUSTODIAN_KEY, NOISE_KEY, 5),
+        CustodianCore(AUTHORITY.key),
+    )
+    scale = np.full(model.parameter_count, 1e6, np.float32).data
+    request = replace(create_request(model), session_key=core.session_key, scale=scale, clip_factor=1e9)
+
+    reply = runner.run_request(request)
+
+    sample_deviation = 0.9 * 0.003 / 64**0.5 / compute_unit(0.003, 64)
+    context = ShareContext(0, 8 * 10**6, 2048 * 10**6, sample_deviation, min_member_count=5)
+    seeds = open_seed(reply.sealed_seed, core._private_key, StepKey(1, 0), context)
+    update = np.frombuffer(reply.share, np.int32) + expand_mask(seeds.mask, model.parameter_count)
+    floor_deviation = sample_deviation * 2048**0.5
+    assert np.sqrt(np.mean(update.astype(float) ** 2)) == pytest.approx(0.3 * floor_deviation, rel=1e-3)
 
 
 def test_rules_decide_on_the_update_with_noise_that_is_new_in_each_reply(model, runner):

@@ -93,8 +93,6 @@ def test_administrator_follows_the_documentation(cluster, tmp_path):
         "/etc/guildhall-agent": config_path.parent,
         "/var/lib/guildhall-agent": tmp_path / "state",
         "/srv/data": tmp_path,
-        # This cooperative is smaller than the minimum group.
-        "--disclosure operator": "--disclosure members",
     }
     write_risk_examples(tmp_path / "tickets.csv", 345)
     runner = create_member_runner(PAGE, tmp_path, cluster, "clinic", replacements)

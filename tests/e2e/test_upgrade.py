@@ -117,10 +117,7 @@ def test_released_cluster_opens_whole_and_continues(release, cluster, tmp_path):
     )
     agent_config = load_config(cluster.get_config_path("open-node-0"), AgentConfig)
     answer = send_released_hello(release, agent_config)
-    if "discloses_to_members" in release.expected["agent_frames"]["Hello"]["fields"]:
-        assert answer["type"] == "Route"
-    else:
-        assert "no noise seed" in answer["reason"]
+    assert "upgrade Guildhall on the node to release 0.5.0" in answer["reason"]
 
 
 def test_replica_refuses_records_of_a_later_release_without_a_write(cluster):

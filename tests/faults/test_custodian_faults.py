@@ -15,9 +15,8 @@ from tests.support.scenarios import (
     wait_for_recovery,
 )
 
-# The minimum group is 8 protected members with this many samples each.
+# The own noise of 8 protected members with this many samples each is exactly their floor.
 MIN_QUOTA = 128
-# The rest covers a discount.
 QUOTA = 160
 PROTECTED_COUNT = 10
 UNPROTECTED = Cohort(name="unprotected", member_count=2, nodes_per_member=2)
@@ -54,7 +53,7 @@ def test_training_continues_through_faults_with_protected_members(tmp_path):
             UNPROTECTED,
             Cohort(name="protected", member_count=PROTECTED_COUNT, nodes_per_member=2, is_protected=True),
         ),
-        # Every update passes these rules, so that only a fault makes the group too small.
+        # Every update passes these rules, so that only a fault omits one.
         rules=RuleMix(member_fraction=0.5, probe_sample_count=16, skill_gain_limit=1),
         recomputed_step_count=2,
     )
@@ -69,21 +68,8 @@ def test_training_continues_through_faults_with_protected_members(tmp_path):
     assert np.median(np.take(ledger.validation_losses, steps[:PROTECTED_STEP_COUNT][-10:])) < MAX_LOSS
 
 
-def count_group_members(entries, is_included):
-    """Return, by step, the number of undiscounted members whose noise equals that of the included ones."""
-    sample_counts = MIN_QUOTA * (1000 - entries["discount"].astype(int)) ** 2 // 1000**2
-    return (sample_counts * is_included).sum(axis=1) / MIN_QUOTA
-
-
-def excuse_groups_below_the_minimum(ledger):
-    entries = ledger.entries[:, :PROTECTED_COUNT]
-    is_withheld = entries["reason"] == Reason.SMALL_GROUP
-    member_counts = count_group_members(entries, is_withheld | (entries["status"] == Status.APPLIED))
-    entries["status"][is_withheld & (member_counts < 8)[:, np.newaxis]] = Status.VETOED
-
-
-def test_vetoes_and_faults_withhold_only_groups_below_the_minimum(tmp_path):
-    """No member has a spare node or sample, and three can veto, so the group is often 7 or 8 members."""
+def test_vetoes_and_faults_withhold_no_other_update_and_leave_no_sum_below_the_floor(tmp_path):
+    """No member has a spare node or sample, and three can veto, so a sum often has 7 or 8 members."""
     # The sizes are equal, because a small member would be discounted in every step.
     protected = Cohort(
         name="protected",
@@ -107,15 +93,13 @@ def test_vetoes_and_faults_withhold_only_groups_below_the_minimum(tmp_path):
     )
     # Local agents have a low priority, so on busy cores these large visits can miss the default deadline.
     workload.service.overrides["worker"] = {"min_deadline_seconds": 5.0}
-    run_verified_scenario(
-        tmp_path,
-        workload,
-        continue_on_standby_and_through_faults,
-        excuse_skips=excuse_groups_below_the_minimum,
-    )
-    entries = Evidence.load(RunDirectory(tmp_path)).ledger.entries[:, :PROTECTED_COUNT]
-    member_counts = count_group_members(entries, entries["status"] == Status.APPLIED)
+    # The checkers compare every step's supplementary noise with its floor, and excuse no skip.
+    run_verified_scenario(tmp_path, workload, continue_on_standby_and_through_faults)
+    ledger = Evidence.load(RunDirectory(tmp_path)).ledger
+    entries = ledger.entries[:, :PROTECTED_COUNT]
+    member_counts = (entries["status"] == Status.APPLIED).sum(axis=1)
     has_veto = (entries["status"] == Status.VETOED).any(axis=1)
-    assert member_counts[member_counts > 0].min() == 8
-    assert (has_veto & (member_counts > 0)).any()
-    assert (has_veto & (entries["reason"] == Reason.SMALL_GROUP).any(axis=1)).any()
+    has_supplement = np.array([bool(record.supplementary_noise) for record in ledger.steps])
+    is_small = (member_counts > 0) & (member_counts < 8)
+    assert (is_small & has_veto).any() and has_supplement[is_small].all()
+    assert not (ledger.entries["reason"] == Reason.SMALL_GROUP).any()

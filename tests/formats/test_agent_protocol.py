@@ -1,4 +1,4 @@
-"""Agents of every release keep working. tests/e2e/test_upgrade.py sends their Hello to a worker."""
+"""An agent of every release can be told to upgrade. tests/e2e/test_upgrade.py sends its Hello to a worker."""
 
 import msgspec
 import pytest
@@ -13,18 +13,12 @@ from guildhall.formats.wire.protocols import AGENT_PROTOCOL
 from guildhall.transport.connection import encode_frame
 from tests.support.released import list_cases
 
-
-def remove_additions(value, released):
-    """Omit what the released decoder ignores: unknown keys, and elements after the last known one."""
-    if isinstance(released, dict):
-        return {name: remove_additions(value[name], field) for name, field in released.items()}
-    if isinstance(released, list):
-        return [remove_additions(*pair) for pair in zip(value, released, strict=False)]
-    return value
+HANDSHAKE_NAMES = ("Hello", "Rejection", "RenewCertificate", "CertificateRenewed")
+HANDSHAKE_CASES = [case for case in list_cases("agent_frames") if case[1] in HANDSHAKE_NAMES]
 
 
-@pytest.mark.parametrize(("release", "name"), list_cases("agent_frames"), ids=str)
-def test_recorded_frame_decodes_and_its_current_encoding_suits_a_released_agent(release, name):
+@pytest.mark.parametrize(("release", "name"), HANDSHAKE_CASES, ids=str)
+def test_handshake_of_a_released_agent_decodes_and_suits_that_agent(release, name):
     released_frame = bytes.fromhex(release.expected["agent_frames"][name]["frame"])
     released_fields = msgspec.msgpack.decode(released_frame[5:])
 
@@ -34,14 +28,15 @@ def test_recorded_frame_decodes_and_its_current_encoding_suits_a_released_agent(
     fields = msgspec.msgpack.decode(frame[5:])
 
     assert type(message).__name__ == name
-    assert set(message.__struct_fields__) >= set(release.expected["agent_frames"][name]["fields"])
     assert frame[:5] == released_frame[:1] + (len(frame) - 5).to_bytes(4, "big")
-    # A released agent refuses unknown fields in the endpoints of a Route.
-    assert (fields if name == "Route" else remove_additions(fields, released_fields)) == released_fields
+    if name == "Hello":
+        assert message.message_version == 0
+    else:
+        assert fields == released_fields
 
 
 HELLO = {"type": "Hello", "model_digest": "ab", "sample_count": 1, "dataset_digest": "ab:cd"}
-VISIT_FAILED = {"type": "VisitFailed", "visit": [[1, 2, ""], 0]}
+VISIT_FAILED = {"type": "VisitFailed", "visit": [[1, 2], 0]}
 SHARE_REPLY = VISIT_FAILED | {"type": "ShareReply", "row_count": 1}
 PONG = {"type": "Pong", "send_time": 1.0}
 
@@ -55,7 +50,7 @@ PONG = {"type": "Pong", "send_time": 1.0}
         (HELLO, "model_digest", "\x1b[2J"),
         (HELLO, "region", "a" * 64),
         (HELLO, "reference_output", [0.0] * 257),
-        (VISIT_FAILED, "visit", [[1, 2, "a" * 129], 0]),
+        (HELLO, "min_member_count", 0),
         (SHARE_REPLY, "busy_seconds", float("inf")),
         (SHARE_REPLY, "skill_gains", [0] * 1000),
         (PONG, "send_time", float("-inf")),

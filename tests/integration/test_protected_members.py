@@ -13,7 +13,7 @@ from tests.support.training import create_training_spec, wait_for_entry
 
 UNPROTECTED_ID = "member-000"
 VETOING_ID = "member-002"
-# A small model needs 8 protected members with 256 samples each. The rest of the quota covers a discount.
+# The own noise of 8 such visits is their floor.
 QUOTA = 320
 
 
@@ -40,7 +40,7 @@ def verify_own_entry(cluster, entry):
     assert entry.path[0].is_protected and {check.status for check in checks} == {"ok"}, checks
 
 
-def test_protected_members_train_exactly_and_are_skipped_without_a_group_or_a_custodian(tmp_path):
+def test_protected_members_train_exactly_and_are_skipped_only_without_a_custodian(tmp_path):
     spec = create_spec()
     with run_cluster(tmp_path, spec, "tests.support.protection:run_corrupting_agent") as cluster:
         recovered_entry = wait_for_reason(cluster, FAULTY_MEMBER_ID, None)
@@ -56,7 +56,7 @@ def test_protected_members_train_exactly_and_are_skipped_without_a_group_or_a_cu
         start_step = max(
             edit_profile(cluster, each, MaxUpdateNorm(0)) for each in ("member-003", "member-004")
         )
-        small_step = wait_for_reason(cluster, "member-005", "small_group", start_step).step
+        small_step = wait_for_reason(cluster, "member-005", None, start_step).step
         start_step = max(edit_profile(cluster, each) for each in ("member-003", "member-004"))
         wait_for_reason(cluster, "member-005", None, start_step)
 
@@ -80,11 +80,10 @@ def test_protected_members_train_exactly_and_are_skipped_without_a_group_or_a_cu
     assert 0.5 < (first_order - protected) / (first_order - exact) < 1.75
     # An unprotected score is sampled, which gives this difference a standard deviation of 4e-5.
     assert protected == pytest.approx(unprotected, abs=2.5e-4)
-    for step in small_step, outage_step:
-        assert [each.member_id for each in run.steps[step].entries if not each.reason] == [UNPROTECTED_ID]
-    for step in run.steps:
-        applied_count = sum(entry.status == "applied" for entry in step.entries[1:])
-        assert applied_count == 0 or applied_count >= 8, step.step
+    assert [each.member_id for each in run.steps[outage_step].entries if not each.reason] == [UNPROTECTED_ID]
+    assert [each.reason for each in run.steps[small_step].entries] == [None] * 2 + ["max_update_norm"] * 3 + [
+        None
+    ] * 6
     invalid_entries = [entry for entry in run.list_entries() if entry.reason == "invalid"]
     assert [entry.member_id for entry in invalid_entries] == len(CORRUPTIONS) * [FAULTY_MEMBER_ID]
     assert len({step.epoch for step in run.steps[recovered_entry.step :]}) == 1

@@ -9,10 +9,7 @@ import pytest
 from experiments import step_recovery, word_recovery
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.data.batch import Batch
-from guildhall.learning.traversal import run_visit
-from guildhall.learning.update import build_update, compute_scale, get_learning_rate
 from guildhall.models.factory import build_model
-from guildhall.protection.noise import compute_noise_deviation
 from tests.experiments.test_step_recovery import SPEC
 
 
@@ -36,15 +33,3 @@ def test_fingerprints_do_not_attribute_the_hardest_sample_of_a_step():
         correct_count += step_recovery.guess_member(training, own, following.fingerprints) == 0
     # With 16 members, chance gives 2 correct guesses, and more than 6 with a probability of 0.3%.
     assert correct_count <= 6
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the noise decays, but the norm limit does not")
-def test_noise_of_a_minimum_group_is_twice_the_update_of_a_late_newcomer():
-    policy, model = TrainingPolicy(), build_model(SPEC)
-    rate, batch_size = get_learning_rate(policy, step=2000), 1024
-    samples = word_recovery.load_sentences(SPEC, word_recovery.PRIVATE_SENTENCES)[:32]
-    gradient = run_visit(model, model.initial_weights, samples)
-    # The second moment of members whose rows are memorized.
-    scale = compute_scale(policy, np.full_like(gradient, 1e-12))
-    update = build_update(gradient, scale, policy, rate, len(samples), batch_size)
-    assert compute_noise_deviation(rate, batch_size, batch_size, discount=0) >= 2 * update.std()

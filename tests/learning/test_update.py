@@ -4,6 +4,7 @@ import pytest
 
 from guildhall.accounting.entries import Status, create_entries
 from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.records import SupplementaryNoise
 from guildhall.errors import InvalidInputError
 from guildhall.formats.weights import Checkpoint
 from guildhall.learning.update import (
@@ -13,7 +14,6 @@ from guildhall.learning.update import (
     create_second_moment,
     get_learning_rate,
 )
-from guildhall.protection.noise import compute_noise_deviation
 from tests.support.centralized import CentralizedOptimizer
 
 POLICY = TrainingPolicy()
@@ -67,29 +67,52 @@ def test_gradient_that_is_not_finite_or_overflows_is_refused(value):
 def test_second_moment_decays_by_the_applied_samples_only():
     update = build_test_update(GRADIENT * 100)
     optimizer = CentralizedOptimizer(POLICY, np.float64(VALIDATION_GRADIENT))
-    optimizer.record_step(0, update, applied_fraction=8 / 64)
+    optimizer.record_step(0, update, 8 / 64)
     second_moment = advance_second_moment(WEIGHTS + update, [Status.APPLIED, Status.VETOED])
     assert second_moment.dtype == np.float32
     assert second_moment == pytest.approx(optimizer.second_moment, 1e-5)
 
 
 @pytest.mark.parametrize(
-    ("noisy_count", "consenting_count", "discount"),
-    [(4096, 0, 0), (1024, 0, 0), (1024, 3072, 0), (4096, 0, 500)],
+    ("noisy_count", "consenting_count", "discount", "supplement_count"),
+    [
+        (4096, 0, 0, 0),
+        (1024, 0, 0, 0),
+        (1024, 3072, 0, 0),
+        (4096, 0, 500, 0),
+        (10, 4086, 0, 1014),
+        (512, 3584, 0, 3584),
+    ],
 )
-def test_noise_settles_at_the_same_multiple_of_the_gradient_in_every_group(
-    noisy_count, consenting_count, discount
+def test_update_settles_at_the_same_size_whatever_the_amount_of_noise(
+    noisy_count, consenting_count, discount, supplement_count
 ):
     entries, checkpoint, generator = create_entries(2), CHECKPOINT, np.random.default_rng(0)
     entries["status"], entries["sample_count"] = Status.APPLIED, [noisy_count, consenting_count]
     entries["has_noise"][0], entries["discount"][0] = 1, discount
-    deviation = compute_noise_deviation(0.003, 4096, noisy_count, discount)
+    supplements = [SupplementaryNoise("service", supplement_count * 10**6, ())]
+    own_count = noisy_count * (1 - discount / 1000) ** 2
+    deviation = 0.9 * 0.003 * ((own_count + supplement_count) / 4096) ** 0.5
     for _ in range(3000):
+        # A whole batch's gradient has variance 1.
         gradient, noise = generator.standard_normal((2, len(WEIGHTS)), np.float32)
+        gradient *= ((own_count + consenting_count) / 4096) ** 0.5
         update = -0.003 * compute_scale(POLICY, checkpoint.second_moment) * gradient
         weights = WEIGHTS + update + deviation * noise
-        checkpoint = advance_checkpoint(checkpoint, POLICY, WEIGHTS, weights, entries, 0.003, 4096)
-    assert (deviation / 0.003) ** 2 * checkpoint.second_moment.mean() == pytest.approx(0.81 / 0.19, rel=0.1)
+        checkpoint = advance_checkpoint(
+            checkpoint, POLICY, WEIGHTS, weights, entries, 0.003, 4096, supplements=supplements
+        )
+    assert checkpoint.second_moment.mean() == pytest.approx(1 / 0.19, rel=0.1)
+
+
+def test_floor_far_above_the_batch_keeps_the_second_moment_positive():
+    entries = create_entries(1)
+    entries["status"], entries["sample_count"], entries["has_noise"] = Status.APPLIED, 2, 1
+    supplements = [SupplementaryNoise("service", 8190 * 10**6, ())]
+    checkpoint = advance_checkpoint(
+        CHECKPOINT, POLICY, WEIGHTS, WEIGHTS, entries, 0.003, 2, supplements=supplements
+    )
+    assert checkpoint.second_moment == pytest.approx((1 - 0.05 * 0.81) * CHECKPOINT.second_moment, rel=1e-3)
 
 
 def test_step_without_applied_updates_leaves_the_second_moment_unchanged():

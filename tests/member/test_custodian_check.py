@@ -1,7 +1,7 @@
 import pytest
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from guildhall.formats.wire.agent_messages import Route
+from guildhall.formats.wire.agent_messages import MESSAGE_VERSION, Route
 from guildhall.member.preflight import run_preflight
 from guildhall.protection.sealing import create_session_key, format_custodian_key
 from tests.support.file_node import FileNode, RecordingWorker, run_recording_worker
@@ -20,7 +20,7 @@ def test_preflight_compares_the_custodian_with_the_pinned_key(
 
     async def answer_preflight(_, connection):
         await connection.receive_message()
-        connection.send_message(Route((), keys))
+        connection.send_message(Route((), keys, message_version=MESSAGE_VERSION))
         await connection.receive_message()
 
     monkeypatch.setattr(RecordingWorker, "serve_agent", answer_preflight)

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from guildhall.accounting import events
 from guildhall.accounting.entries import Reason, Status, create_entries
 from guildhall.orchestrator.membership import RETRY_INTERVAL_SECONDS
-from tests.orchestrator.test_minimum_group import NOW, apply_changes, create_membership
+from tests.orchestrator.test_plans import NOW, apply_changes, create_membership
 
 
 def skip_second_member(membership, reason):

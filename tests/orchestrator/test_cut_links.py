@@ -59,12 +59,12 @@ def test_warming_worker_with_agents_replaces_a_warm_one_without():
     [
         (
             {"is_custodian_unreachable": True},
-            {"session_keys": ("key",), "share_member_ids": MEMBER_IDS},
+            {"session_keys": ("key",), "protected_minimums": dict.fromkeys(MEMBER_IDS, 1)},
             True,
         ),
         ({"is_custodian_unreachable": True}, {"session_keys": ("key",)}, False),
-        ({"is_custodian_unreachable": True}, {"share_member_ids": MEMBER_IDS}, False),
-        ({}, {"session_keys": ("key",), "share_member_ids": MEMBER_IDS}, False),
+        ({"is_custodian_unreachable": True}, {"protected_minimums": dict.fromkeys(MEMBER_IDS, 1)}, False),
+        ({}, {"session_keys": ("key",), "protected_minimums": dict.fromkeys(MEMBER_IDS, 1)}, False),
     ],
     ids=["cut link", "no protected member", "custodian outage", "slow custodian"],
 )

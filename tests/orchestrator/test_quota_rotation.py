@@ -4,7 +4,7 @@ import numpy as np
 
 from guildhall.accounting import events
 from guildhall.accounting.manifest import TrainingPolicy
-from tests.orchestrator.test_minimum_group import build_plans, create_membership
+from tests.orchestrator.test_plans import build_plans, create_membership
 
 
 def create_verified_membership(disclosures, **policy):

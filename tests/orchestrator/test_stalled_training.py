@@ -14,7 +14,7 @@ from guildhall.formats.wire.step_messages import ShardUpdate
 from guildhall.orchestrator.durations import DurationEstimate, Visits
 from guildhall.orchestrator.step import PendingStep, PlannerState
 from guildhall.worker.timers import TimerSettings
-from tests.orchestrator.test_minimum_group import NOW, apply_changes, build_plans, create_membership
+from tests.orchestrator.test_plans import NOW, apply_changes, build_plans, create_membership
 
 ONES = np.ones(2, np.int64)
 

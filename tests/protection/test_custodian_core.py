@@ -6,7 +6,7 @@ from guildhall.custodian.core import CustodianCore
 from guildhall.errors import ConflictError, InvalidInputError, PermissionDeniedError
 from guildhall.formats.wire.custodian_messages import ReleaseSum, ShareContext
 from guildhall.formats.wire.step_messages import StepKey
-from guildhall.protection.noise import expand_noise_units
+from guildhall.protection.noise import SUPPLEMENT_INDEX, combine_seeds, expand_noise_units
 from guildhall.protection.projections import MAX_DIRECTION_COUNT, Projector
 from guildhall.protection.sealing import verify_session_key
 from guildhall.transport.certificates import Authority
@@ -23,8 +23,10 @@ from tests.support.protection import (
 UPDATES = np.random.default_rng(0).integers(-1000, 1000, (3, 600))
 
 
-def release_sum(core, *indexes, step=STEP):
-    return core.release_sum(ReleaseSum(step, frozenset(indexes)))
+def release_sum(core, *indexes, salt=b""):
+    job = core.start_release(ReleaseSum(STEP, frozenset(indexes), salt))
+    job.compute_sum()
+    return np.frombuffer(job.result.data, np.int64)
 
 
 def test_sum_is_released_once_and_no_later_request_reopens_its_step():
@@ -54,7 +56,24 @@ def test_noise_enters_the_products_and_the_sum_but_not_the_norm():
         expected = Projector(submission.basis).project_share(update).products
         assert projection.products + result.products == pytest.approx(expected)
     total = release_sum(submission.core, 0, 1, 2) + np.sum(submission.shares, 0, np.int64)
-    assert (total == noisy_updates.sum(0)).all()
+    seed = combine_seeds("custodian", dict.fromkeys(range(3), NOISE_SEED))
+    supplement = expand_noise_units(seed, STEP, SUPPLEMENT_INDEX, 600, 1e5 * 5**0.5)
+    assert (total == noisy_updates.sum(0) + supplement).all()
+
+
+@pytest.mark.parametrize("member_count", [1, 3, 8, 12])
+def test_sum_has_the_noise_of_the_floor_however_few_members_it_has(member_count):
+    def measure_noise(salt):
+        submission = Submission(np.zeros((member_count, 20_000)), noise_deviation=1000)
+        check_shares(submission.core, submission.request)
+        masks = release_sum(submission.core, *range(member_count), salt=salt)
+        return masks + np.sum(submission.shares, 0, np.int64)
+
+    noise = measure_noise(b"")
+    assert noise.std() == pytest.approx(1000 * max(8, member_count) ** 0.5, rel=0.02)
+    # A member that knows every protected seed cannot subtract the supplementary noise without the salt.
+    expected_difference = 1000 * (2 * max(0, 8 - member_count)) ** 0.5
+    assert (noise - measure_noise(b"salt")).std() == pytest.approx(expected_difference, rel=0.02)
 
 
 def test_request_for_a_subset_releases_nothing_and_ends_the_step():
@@ -67,26 +86,27 @@ def test_request_for_a_subset_releases_nothing_and_ends_the_step():
         release_sum(submission.core, 0, 1, 2)
 
 
-def test_group_below_the_minimum_is_refused():
-    submission = Submission(UPDATES, min_count=4)
-    check_shares(submission.core, submission.request)
-
-    with pytest.raises(PermissionDeniedError, match="masking_count=3; its nodes require 4"):
-        release_sum(submission.core, 0, 1, 2)
-
-
 @pytest.mark.parametrize(
-    "context",
-    [
-        ShareContext(0, 1, 1, 0.0),
-        ShareContext(0, 9, 2, 0.0),
-        ShareContext(9, 1, 2, 0.0),
-        ShareContext(0, 1, 2, 1.0),
-    ],
+    ("min_counts", "expected"),
+    [((1, 3, 3), (0, 1, 2)), ((1, 2, 4), (0, 1)), ((1, 3, 4), (0,)), ((2, 3, 4), ())],
 )
-def test_share_with_another_context_than_the_nodes_is_refused_alone(context):
+def test_sum_omits_exactly_the_shares_whose_min_member_count_it_cannot_meet(min_counts, expected):
+    for indexes in (0, 1, 2), (0, 1), (0,), ():
+        submission = Submission(UPDATES, min_counts)
+        check_shares(submission.core, submission.request)
+        if indexes and indexes == expected:
+            shares = np.sum(submission.shares[: len(indexes)], 0, np.int64)
+            assert (release_sum(submission.core, *indexes) + shares == UPDATES[: len(indexes)].sum(0)).all()
+        else:
+            with pytest.raises(ConflictError, match="min_member_count"):
+                release_sum(submission.core, *indexes)
+
+
+@pytest.mark.parametrize("name", ShareContext.__struct_fields__)
+def test_share_with_another_context_than_the_nodes_is_refused_alone(name):
     submission = Submission(UPDATES)
     first, *others = submission.request.shares
+    context = replace(first.context, **{name: getattr(first.context, name) + 9})
     request = replace(submission.request, shares=(replace(first, context=context), *others))
 
     assert list(map(bool, check_shares(submission.core, request))) == [False, True, True]

@@ -8,10 +8,13 @@ import numpy as np
 import pytest
 
 from experiments import protected_designs, step_recovery, word_recovery
-from guildhall.accounting.groups import get_min_sample_count
 from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.noise_floor import count_floor_samples, get_min_sample_count
 from guildhall.data.batch import Batch
+from guildhall.learning.traversal import run_visit
+from guildhall.learning.update import build_update, compute_scale, get_learning_rate
 from guildhall.models.factory import build_model
+from guildhall.protection.noise import compute_noise_deviation
 from tests.experiments.test_step_recovery import SPEC
 
 # Without noise, each test is its own positive control.
@@ -86,3 +89,16 @@ def test_fingerprints_do_not_attribute_a_known_text(public, private, has_noise):
     ]
     # With 16 members, chance gives 2 correct guesses, and more than 6 with a probability of 0.3%.
     assert (sum(guess == row // 2 for row, guess in enumerate(guesses)) <= 6) == has_noise
+
+
+def test_update_of_a_late_newcomer_is_limited_by_its_noise_floor(private, has_noise):
+    policy, model, batch_size = TrainingPolicy(), build_model(SPEC), 1024
+    rate, samples = get_learning_rate(policy, step=2000), private[:32]
+    gradient = run_visit(model, model.initial_weights, samples)
+    # The second moment of members whose rows are memorized.
+    scale = compute_scale(policy, np.full_like(gradient, 1e-12))
+    floor_count = count_floor_samples(SPEC, len(samples)) * has_noise
+    update = build_update(gradient, scale, policy, rate, len(samples), batch_size, floor_count)
+    assert (
+        compute_noise_deviation(rate, batch_size, batch_size, discount=0) >= 3 * update.std()
+    ) == has_noise

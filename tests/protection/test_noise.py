@@ -53,6 +53,6 @@ def test_damaged_key_is_refused_and_kept(config):
     (path := noise_keys.get_noise_key_path(config)).write_bytes(b"short")
     with pytest.raises(noise_keys.NoiseKeyError, match="has 5 bytes; expected 32"):
         noise_keys.ensure_noise_key(config)
-    checks = run_preflight(replace(config, disclosure="operator"))
+    checks = run_preflight(replace(config, disclosure="operator", min_member_count=1))
     assert "has 5 bytes" in next(check for check in checks if check.name == "disclosure").detail
     assert path.read_bytes() == b"short"

@@ -37,14 +37,17 @@ class CentralizedOptimizer:
         self._policy = policy
         self.second_moment = create_second_moment(validation_gradient)
 
-    def compute_update(self, step, gradient, sample_count, batch_size):
-        return self._create_step(step).compute_update(gradient, sample_count, batch_size)
+    def compute_update(self, step, gradient, sample_count, batch_size, floor_count=0):
+        return self._create_step(step).compute_update(gradient, sample_count, batch_size, 0, floor_count)
 
     def compute_noise(self, record, row, noise_key):
         return self._create_step(record.step).compute_noise(record, row, noise_key)
 
-    def record_step(self, step, total_update, applied_fraction):
-        self.second_moment = self._create_step(step).advance_second_moment(total_update, applied_fraction)
+    def compute_supplement(self, spec, record, rows, noise_keys):
+        return self._create_step(record.step).compute_supplement(spec, record, rows, noise_keys)
+
+    def record_step(self, step, total_update, *factors):
+        self.second_moment = self._create_step(step).advance_second_moment(total_update, *factors)
 
     def _create_step(self, step):
         return OptimizerStep(self._policy, compute_learning_rate(self._policy, step), self.second_moment)

@@ -18,6 +18,7 @@ from guildhall.config import AgentConfig, Endpoint, FileSource, encode_config
 from guildhall.data.examples import Example
 from guildhall.formats.versions import CONFIG_FORMAT
 from guildhall.formats.wire.agent_messages import (
+    MESSAGE_VERSION,
     ForwardRequest,
     MessageFromAgent,
     Route,
@@ -56,6 +57,7 @@ class FileNode:
             data=FileSource(paths=()),
             data_directory=directory / "index",
             disclosure="members",
+            min_member_count=1,
         )
 
     def save_config(self, paths=None, **fields):
@@ -94,9 +96,11 @@ class RecordingWorker:
         route = None
         for step in itertools.count():
             if route != self.route:
-                connection.send_message(Route(route := self.route, all_workers=self.all_workers))
+                connection.send_message(
+                    Route(route := self.route, all_workers=self.all_workers, message_version=MESSAGE_VERSION)
+                )
             if hello.sample_count:
-                key, send_time = VisitKey(VisitIdentity(0, step, ""), 0), time.monotonic()
+                key, send_time = VisitKey(VisitIdentity(0, step), 0), time.monotonic()
                 start = step * VISIT_SAMPLE_COUNT
                 connection.send_message(
                     ForwardRequest(key, 0, 0, 0, start, VISIT_SAMPLE_COUNT, self._weights)

@@ -41,16 +41,18 @@ def check_shares(core, request):
 
 
 class Submission:
-    """The shares of updates, which are in units. Each counts for 1 toward min_count."""
+    """The shares of updates, which are in units. Each has the noise of one sample, and a floor of 8."""
 
-    def __init__(self, updates, min_count=2, max_norm=1e9, core=None, step=STEP, noise_deviation=0.0):
+    def __init__(
+        self, updates, min_counts=(1, 1, 1), max_norm=1e9, core=None, step=STEP, noise_deviation=0.0
+    ):
         self.core = core or CustodianCore(AUTHORITY.key)
         self.basis = create_basis(np.random.default_rng(0).standard_normal((3, len(updates[0]))))
         public_key = verify_session_key(self.core.session_key, CUSTODIAN_KEY)
         self.shares, self.projections, sealed_shares = [], [], []
         for index, update in enumerate(updates):
             share, seed = split_update(np.asarray(update, np.int32))
-            context = ShareContext(index, 1, min_count, noise_deviation)
+            context = ShareContext(index, 10**6, 8 * 10**6, noise_deviation, min_counts[index % 3])
             self.shares.append(share)
             self.projections.append(projection := Projector(self.basis).project_share(share))
             sealed_seed = seal_seed(ShareSeeds(seed, NOISE_SEED), public_key, step, context)

@@ -20,8 +20,9 @@ from guildhall.testing.checks.reference_curvature import ProtectedScoring
 from guildhall.testing.checks.reference_noise import NoiseChecker
 from guildhall.testing.checks.reference_schedule import replay_schedule
 from guildhall.testing.checks.reference_training import (
-    compute_applied_fraction,
+    compute_moment_factors,
     compute_score,
+    count_floor_samples,
 )
 from tests.support.centralized import (
     CentralizedBaseline,
@@ -97,22 +98,23 @@ class RecordedRun:
     def verify_steps(self, selected_steps=None):
         """Recompute the updates serially, and assert every path, verdict, score and model version."""
         assert list(replay_schedule(self._records)) == []
-        noise_checker = NoiseChecker(
-            {self._node_ids.index(name): key for name, key in self._noise_keys.items()}
-        )
+        noise_keys = {self._node_ids.index(name): key for name, key in self._noise_keys.items()}
+        noise_checker, model = NoiseChecker(self.spec.model, noise_keys), self.spec.model
         optimizer = self.create_optimizer()
         for step in self.steps:
-            rows = decode_entries(self._records[step.step + 1].entries)
-            assert list(noise_checker.check_step(step.step, rows)) == []
+            record = self._records[step.step + 1]
+            rows = decode_entries(record.entries)
+            assert list(noise_checker.check_step(record, rows)) == []
             change = expected_change = self.weights[step.step + 1] - self.weights[step.step]
             if selected_steps is None or step.step in selected_steps:
                 expected_change = sum(self._verify_entry(step, entry, optimizer) for entry in step.entries)
+                expected_change += optimizer.compute_supplement(model, record, rows, noise_keys)
             applied_entries = list_applied_entries(step)
             if not applied_entries:
                 assert not change.any()
                 continue
             assert compute_relative_error(change, expected_change) < STEP_TOLERANCE, f"step={step.step}"
-            optimizer.record_step(step.step, change, compute_applied_fraction(rows, step.batch_size))
+            optimizer.record_step(step.step, change, *compute_moment_factors(model, record, rows))
 
     def _compute_score(self, step, update):
         """Every step must have drawn the whole pool. A sampled score uses the step's recorded subset."""
@@ -134,11 +136,12 @@ class RecordedRun:
         reference, weights, batch = self.reference, self.weights[step.step], self.read_samples([entry])
         assert entry.path[0].model_version == step.step, entry
         gradient = reference.sum_gradients(weights, batch)
-        update = optimizer.compute_update(step.step, gradient, len(batch), step.batch_size)
+        record = self._records[step.step + 1]
+        row = decode_entries(record.entries)[step.entries.index(entry)]
+        floor_count = count_floor_samples(self.spec.model, record, row)
+        update = optimizer.compute_update(step.step, gradient, len(batch), step.batch_size, floor_count)
         update *= 1 - entry.discount / 1000
         if noise_key := self._noise_keys.get(entry.path[0].node_id):
-            record = self._records[step.step + 1]
-            row = decode_entries(record.entries)[step.entries.index(entry)]
             noise = optimizer.compute_noise(record, row, noise_key)
             assert noise.any(), entry
             update += noise

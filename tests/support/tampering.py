@@ -59,7 +59,7 @@ class TamperedRun:
             decode_weights(parent.weights),
             decode_checkpoint(parent.checkpoint).second_moment,
         )
-        inputs = create_step_inputs(self.ledger, self.step, np.float64(weights), np.float64(second_moment))
+        inputs = create_step_inputs(self.original, self.step, np.float64(weights), np.float64(second_moment))
         entries = list_recorded_entries(self.original, self.step)
         return compute_update(
             inputs, next(entry for entry in entries if entry.row["member_index"] == member_index)

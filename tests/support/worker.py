@@ -90,7 +90,7 @@ class WorkerHarness:
     def connect_agent(self, link, member_id, node_id, serial, hello=None):
         peer = PeerIdentity(node_id, "agent", member_id, serial)
         hello = hello or messages.Hello("model", 100, "data", can_run_trunk=True)
-        session = AgentSession(link, peer, replace(hello, supports_noise=True))
+        session = AgentSession(link, peer, replace(hello, message_version=messages.MESSAGE_VERSION))
         self.perform_actions(self.admission.admit_agent(session, self.core.control))
 
     def disconnect_agent(self, link, *, is_invalid=False):
@@ -110,6 +110,7 @@ class WorkerHarness:
             "committed_version": 0,
             "learning_rate": 0.1,
             "validation_draw": None,
+            "noisy_member_count": member_count,
             "quotas": (QUOTA,) * member_count,
             "visit_sizes": (QUOTA,) * member_count,
             "discounts": (0,) * member_count,
@@ -136,7 +137,7 @@ class WorkerHarness:
         """Return the decisions by member_id."""
         assert self.shard.is_complete
         decisions = self.shard.finish_step()
-        self.shard.advance_skill_totals(decisions, is_withheld=False)
+        self.shard.advance_skill_totals(decisions)
         return {decision.member.member_id: decision for decision in decisions}
 
     def run_step(self, **fields):

@@ -1,11 +1,10 @@
 from collections import Counter
-from unittest.mock import Mock
 
 import pytest
 
 from guildhall.accounting.entries import Reason
 from guildhall.accounting.events import NodeDataChanged
-from guildhall.formats.wire.agent_messages import Hello, ShareReply
+from guildhall.formats.wire.agent_messages import Hello
 from guildhall.worker.shard import Shard
 from tests.support.worker import NODE_IDS, WorkerHarness
 
@@ -92,23 +91,6 @@ def test_small_node_is_limited_beside_a_slow_one_which_supplies_the_rest(has_slo
         worker.start_step(quotas=(QUOTA, QUOTA))
         worker.advance_time(0.1)
         worker.answer_requests()
-        decisions.append(worker.finish_step()["archive"])
-    assert all(decision.attempt for decision in decisions)
-    assert 20 <= count_visits(decisions) <= MAX_SMALL_COUNT
-
-
-def test_small_protected_node_is_limited_beside_an_unprotected_one():
-    worker, link, decisions = create_worker(SMALL_DATASETS), ("archive", "first"), []
-    worker.connect_agent(
-        link,
-        *link,
-        "archive-first",
-        Hello("model", *SMALL_DATASETS[0], sends_shares=True, supports_noise=True),
-    )
-    for _ in range(STEP_COUNT):
-        worker.start_step(quotas=(QUOTA, QUOTA), share_reason=Reason.NONE, prefers_shares=True)
-        if (attempt := worker.list_attempts("archive")[0]).session.link == link:
-            worker.deliver_reply(link, Mock(spec=ShareReply, visit=attempt.key, busy_seconds=0))
         decisions.append(worker.finish_step()["archive"])
     assert all(decision.attempt for decision in decisions)
     assert 20 <= count_visits(decisions) <= MAX_SMALL_COUNT

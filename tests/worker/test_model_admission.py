@@ -5,7 +5,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from guildhall.errors import IntegrityError
-from guildhall.formats.wire.agent_messages import Hello
+from guildhall.formats.wire.agent_messages import MESSAGE_VERSION, Hello
 from guildhall.models.factory import build_model
 from guildhall.models.flat import FlatModel
 from guildhall.transport.tls import PeerIdentity
@@ -41,15 +41,16 @@ def test_worker_must_have_the_precise_output_that_the_ledger_records():
         (create_model_control(OUTPUT), ROUNDED_OUTPUT, True, False),
         (create_model_control(OUTPUT), OTHER_OUTPUT, False, True),
         (create_model_control(UNSET), OTHER_OUTPUT, True, True),
-        (create_model_control(OUTPUT), (), True, True),
-        (create_model_control(OUTPUT), (), False, False),
-        (create_model_control(OUTPUT, "standin"), (), True, False),
-        (create_model_control(UNSET), (), True, False),
     ],
 )
 def test_agent_must_show_that_it_has_the_model_code(control, precise_output, sends_shares, is_rejected):
     hello = Hello(
-        "model", 100, "data", sends_shares=sends_shares, precise_output=precise_output, supports_noise=True
+        "model",
+        100,
+        "data",
+        sends_shares=sends_shares,
+        precise_output=precise_output,
+        message_version=MESSAGE_VERSION,
     )
     session = AgentSession("link", PeerIdentity("first", "agent", "archive", "archive-first"), hello)
 
@@ -59,18 +60,14 @@ def test_agent_must_show_that_it_has_the_model_code(control, precise_output, sen
     assert ["precise_output" in reason for reason in reasons] == [True] * is_rejected
 
 
-@pytest.mark.parametrize(
-    ("fields", "is_rejected"),
-    [({}, True), ({"sends_shares": True}, True), ({"discloses_to_members": True}, False)],
-)
-def test_agent_without_noise_support_is_refused_unless_it_discloses_to_members(fields, is_rejected):
-    hello = Hello("model", 100, "data", **fields)
+@pytest.mark.parametrize("fields", [{}, {"is_preflight": True}, {"message_version": MESSAGE_VERSION + 1}])
+def test_agent_of_another_release_is_refused_with_the_release_of_the_service(fields):
+    hello = Hello("model", 100, "data", discloses_to_members=True, **fields)
     session = AgentSession("link", PeerIdentity("first", "agent", "archive", "archive-first"), hello)
 
-    actions = create_admission().admit_agent(session, create_model_control(UNSET))
+    (action,) = create_admission().admit_agent(session, create_model_control(UNSET))
 
-    reasons = [action.reason for action in actions if isinstance(action, Reject)]
-    assert ["no noise seed" in reason for reason in reasons] == [True] * is_rejected
+    assert isinstance(action, Reject) and "release 0.5.0" in action.reason
 
 
 @pytest.mark.xfail(strict=True, reason="a model that an earlier release recorded has no precise_output")

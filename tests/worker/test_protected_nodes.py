@@ -1,34 +1,41 @@
 import pytest
 
-from guildhall.accounting import events
-from guildhall.accounting.entries import Reason, Status
-from guildhall.accounting.profiles import MaxTotalSkillGain
+from guildhall.accounting.entries import Reason
 from guildhall.formats.wire.agent_messages import Hello
-from guildhall.learning.verdict import Verdict
-from guildhall.worker.shard import FilterJob
-from tests.support.worker import WorkerHarness
+from tests.support.worker import NODE_IDS, WorkerHarness
 
 
-def test_small_step_visits_only_the_consenting_node_of_a_member():
-    worker = WorkerHarness()
-    hello = Hello("model", 100, "data", discloses_to_members=True)
-    worker.connect_agent("consenting", "archive", "second", "archive-second", hello)
-    assert worker.sessions.build_status(1, worker.core.control).protected_member_ids == {"clinic"}
-    for _ in range(10):
-        decisions = worker.run_step(admits_protected_nodes=False)
-        assert decisions["archive"].attempt.node.node_id == "second"
-        assert decisions["clinic"].verdict == Verdict(Status.SKIPPED, Reason.SMALL_GROUP)
-        assert worker.list_attempts("clinic") == []
-
-
-@pytest.mark.parametrize(("is_withheld", "expected_totals"), [(False, {"skill": 5}), (True, {})])
-def test_withheld_step_adds_no_skill_gain(is_withheld, expected_totals):
+@pytest.mark.parametrize(
+    ("hello_fields", "plan_fields", "expected"),
+    [
+        ({}, {"noisy_member_count": 1}, Reason.NONE),
+        ({}, {"noisy_member_count": 0}, Reason.ABSENT),
+        ({"min_member_count": 3}, {"noisy_member_count": 3}, Reason.NONE),
+        ({"min_member_count": 3}, {"noisy_member_count": 2}, Reason.SMALL_GROUP),
+        ({"min_member_count": 3, "discloses_to_members": True}, {"noisy_member_count": 0}, Reason.NONE),
+        ({"sends_shares": True}, {}, Reason.NO_CUSTODIAN),
+        (
+            {"sends_shares": True, "min_member_count": 2},
+            {"has_custodian": True, "protected_member_count": 1, "noisy_member_count": 2},
+            Reason.SMALL_GROUP,
+        ),
+    ],
+)
+def test_node_is_visited_only_if_the_step_can_meet_its_own_demand(hello_fields, plan_fields, expected):
     worker = WorkerHarness(["archive"])
-    worker.append_change(events.SkillRegistered("skill", "0" * 64, 64))
-    worker.append_change(events.ProfileEdited("archive", 1, (MaxTotalSkillGain("skill", 1),)))
-    worker.start_step()
-    (decision,) = worker.shard.finish_step()
-    decision.verdict = Verdict(Status.APPLIED, Reason.NONE, skill_gains=(5,))
-    worker.shard.advance_skill_totals([decision], is_withheld=is_withheld)
-    worker.run_step()
-    assert [job.skill_totals for job in worker.list_actions(FilterJob)] == [expected_totals]
+    for node_id in NODE_IDS:
+        hello = Hello("model", 100, "data", **hello_fields)
+        worker.connect_agent(node_id, "archive", node_id, f"archive-{node_id}", hello)
+    assert worker.run_step(**plan_fields)["archive"].verdict.reason == expected
+    assert len(worker.list_attempts("archive")) == (expected == Reason.NONE)
+
+
+def test_member_uses_its_other_node_while_one_lacks_its_custodian():
+    worker = WorkerHarness()
+    for node_id, fields in ("first", {"sends_shares": True}), ("second", {"discloses_to_members": True}):
+        hello = Hello("model", 100, "data", min_member_count=4, **fields)
+        worker.connect_agent(node_id, "archive", node_id, f"archive-{node_id}", hello)
+    status = worker.sessions.build_status(1, worker.core.control)
+    assert status.noisy_member_ids == {"clinic"}
+    assert (status.protected_minimums, status.operator_minimums) == ({"archive": 4}, {"clinic": 1})
+    assert {worker.run_step()["archive"].attempt.node.node_id for _ in range(40)} == {"second"}

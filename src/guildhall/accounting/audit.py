@@ -254,7 +254,9 @@ class _Chain:
             manifest = self.control.manifest
             self._fingerprinter = Fingerprinter(manifest.seed, manifest.parameter_count)
         elif parent_weights is not None and self._weights is not None:
-            verify_fingerprints(self._fingerprinter, entries, parent_weights, self._weights)
+            verify_fingerprints(
+                self._fingerprinter, entries, parent_weights, self._weights, record.supplementary_noise
+            )
             self.fingerprinted_step_count += 1
 
 

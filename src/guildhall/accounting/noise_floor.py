@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from guildhall.accounting.entries import Entries, Status
 from guildhall.accounting.manifest import ModelSpec
+from guildhall.accounting.records import SupplementaryNoise
 from guildhall.formats.entries import DISCOUNT_SCALE, count_used_samples
 
 # Recorded steps depend on these constants.
@@ -27,6 +28,8 @@ MIN_SAMPLE_COUNT = 1024
 UNMEASURED_MIN_SAMPLE_COUNT = 2048
 # For adapters on more layers than by default. The input of the first layer is the token embeddings.
 EARLY_ADAPTER_MIN_SAMPLE_COUNT = 8192
+# The fingerprint of Gaussian noise exceeds this multiple of its norm with a probability below 1e-19.
+_FINGERPRINT_TAIL_FACTOR = 5
 _DEFAULT_LAYER_COUNT = 3
 MINILM_NAME = "sentence-transformers/all-MiniLM-L6-v2"
 _MINILM_OPTIONS = {"adapted_layer_count": _DEFAULT_LAYER_COUNT, "pretrained_dropout": False}
@@ -74,9 +77,18 @@ def compute_noise_terms(spec: ModelSpec, sample_count: int, discount: int) -> No
     return NoiseTerms(compute_weight(sample_count, discount), compute_weight(floor_count, discount))
 
 
-def compute_deviation(learning_rate: float, batch_size: int, weight: int) -> float:
+def compute_deviation(learning_rate: float, batch_size: int, weight: int = SAMPLE_WEIGHT) -> float:
     """Return the standard deviation per element of noise with weight."""
-    return NOISE_LEVEL * learning_rate * math.sqrt(weight / SAMPLE_WEIGHT / batch_size)
+    return scale_deviation(NOISE_LEVEL * learning_rate / math.sqrt(batch_size), weight)
+
+
+def scale_deviation(sample_deviation: float, weight: int) -> float:
+    return sample_deviation * math.sqrt(weight / SAMPLE_WEIGHT)
+
+
+def is_noise_fingerprint(fingerprint: Iterable[float], deviation: float, parameter_count: int) -> bool:
+    """Return whether noise with deviation can explain fingerprint, whose norm estimates that of a vector."""
+    return math.hypot(*fingerprint) <= _FINGERPRINT_TAIL_FACTOR * deviation * math.sqrt(parameter_count)
 
 
 def compute_supplement_weights(
@@ -96,6 +108,17 @@ def derive_supplement_weights(spec: ModelSpec, entries: Entries) -> SupplementWe
     for is_protected, sample_count, discount in zip(*(column.tolist() for column in columns), strict=True):
         terms[not is_protected].append(compute_noise_terms(spec, sample_count, discount))
     return compute_supplement_weights(*terms)
+
+
+def sum_weights(entries: Entries) -> int:
+    """Return the sum of compute_weight over the applied ones of entries."""
+    applied = entries[entries["status"] == Status.APPLIED]
+    return sum(map(compute_weight, count_used_samples(applied).tolist(), applied["discount"].tolist()))
+
+
+def sum_noise_weights(entries: Entries, supplements: Iterable[SupplementaryNoise]) -> int:
+    """Return the weight of all noise in a step."""
+    return sum_weights(entries[entries["has_noise"] > 0]) + sum(noise.weight for noise in supplements)
 
 
 def count_admitted_members(min_member_counts: Iterable[int], other_member_count: int = 0) -> int:

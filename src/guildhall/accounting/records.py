@@ -2,6 +2,7 @@
 
 import hashlib
 from collections.abc import Sequence
+from typing import Literal
 
 import msgspec
 from msgspec import Struct
@@ -26,6 +27,14 @@ class ScoringSubset(Struct, frozen=True, array_like=True):
     indexes: tuple[int, ...]
     # The sample's weight in the draw / (drawn sample count * probability of inclusion).
     sample_weights: tuple[float, ...]
+
+
+class SupplementaryNoise(Struct, frozen=True, array_like=True):
+    """Noise that belongs to no member and earns nothing. See accounting.noise_floor for weight."""
+
+    source: Literal["custodian", "service"]
+    weight: int
+    fingerprint: tuple[float, ...]
 
 
 class StepRecord(Struct, frozen=True, kw_only=True):
@@ -71,6 +80,8 @@ class StepRecord(Struct, frozen=True, kw_only=True):
     workers: tuple[str, ...]
     # The distinct backends with which those workers started.
     backends: tuple[str, ...] = ()
+    # The model changes by exactly the applied updates plus this. Empty before format version 5.
+    supplementary_noise: tuple[SupplementaryNoise, ...] = ()
     # The output of encode_entries.
     entries: bytes
 

@@ -1,17 +1,23 @@
 """The invariants of one step. Replicas check them before acknowledging, and the audit checks them again."""
 
 import operator
+from collections.abc import Sequence
 
 import numpy as np
 
 from guildhall.accounting.control import ControlState, Member
-from guildhall.accounting.entries import SKIP_REASONS, Entries, Reason, Status
+from guildhall.accounting.entries import FINGERPRINT_SIZE, SKIP_REASONS, Entries, Reason, Status
 from guildhall.accounting.epochs import get_generation
 from guildhall.accounting.events import LedgerRestored, ModelChanged
 from guildhall.accounting.fingerprints import Fingerprinter, compute_tolerance
 from guildhall.accounting.manifest import MAX_PERIOD, TrainingPolicy
+from guildhall.accounting.noise_floor import (
+    compute_deviation,
+    derive_supplement_weights,
+    is_noise_fingerprint,
+)
 from guildhall.accounting.profiles import VETO_REASONS, DenyAll, get_omitted_task_names
-from guildhall.accounting.records import GENESIS_STEP, StepRecord
+from guildhall.accounting.records import GENESIS_STEP, StepRecord, SupplementaryNoise
 from guildhall.accounting.schedule import (
     MAX_ALIGNMENT_STEP_COUNT,
     compute_profile_interval,
@@ -77,6 +83,7 @@ def verify_entries(record: StepRecord, entries: Entries, control: ControlState) 
     _verify_exclusions(record.step, entries, members)
     _verify_model_change(record, entries)
     _verify_lags(record, entries, control.policy)
+    _verify_supplementary_noise(record, entries, control)
 
 
 def verify_alignment(
@@ -97,27 +104,53 @@ def verify_alignment(
 
 
 def verify_fingerprints(
-    fingerprinter: Fingerprinter, entries: Entries, parent_weights: Vector, weights: Vector
+    fingerprinter: Fingerprinter,
+    entries: Entries,
+    parent_weights: Vector,
+    weights: Vector,
+    supplements: Sequence[SupplementaryNoise] = (),
 ) -> None:
-    """Raise IntegrityError unless weights equal parent_weights plus exactly the applied updates."""
+    """Raise IntegrityError unless weights equal parent_weights plus exactly the updates and supplements."""
     if weights.shape != (fingerprinter.parameter_count,):
         raise IntegrityError(
             f"weights have shape={weights.shape}; expected parameter_count={fingerprinter.parameter_count}"
         )
     fingerprints = entries["fingerprint"][entries["status"] == Status.APPLIED]
+    applied_count = len(fingerprints)
+    fingerprints = np.vstack([fingerprints, *(noise.fingerprint for noise in supplements)], dtype=np.float32)
     if not (np.isfinite(weights).all() and np.isfinite(fingerprints).all()):
         raise IntegrityError("the weights or the fingerprints are not finite")
     difference = weights - parent_weights
-    if len(fingerprints) == 0 and difference.any():
+    if not applied_count and difference.any():
         raise IntegrityError("the weights changed in a step without applied entries")
     expected = fingerprints.sum(axis=0, dtype=np.float64)
     residual = np.abs(fingerprinter.compute_fingerprint(difference) - expected).max()
     tolerance = compute_tolerance(fingerprints, weights, difference)
     if not residual <= tolerance < np.inf:
         raise IntegrityError(
-            f"the fingerprints of {len(fingerprints)} applied entries differ from the change of the weights "
+            f"the fingerprints of {applied_count} applied entries differ from the change of the weights "
             f"by residual={residual:.3g}; tolerance={tolerance:.3g}"
         )
+
+
+def _verify_supplementary_noise(record: StepRecord, entries: Entries, control: ControlState) -> None:
+    """The entries determine its variance, so a step can neither stay below its floor nor add more."""
+    manifest, expected = control.manifest, []
+    if record.format_version >= 5:
+        weights = derive_supplement_weights(manifest.model, entries)._asdict()
+        expected = [(source, weight) for source, weight in weights.items() if weight]
+    if (actual := [(noise.source, noise.weight) for noise in record.supplementary_noise]) != expected:
+        raise IntegrityError(
+            f"step={record.step} has supplementary_noise={actual}; its noise floor requires {expected}"
+        )
+    for noise in record.supplementary_noise:
+        deviation = compute_deviation(record.learning_rate, record.batch_size, noise.weight)
+        if len(noise.fingerprint) != FINGERPRINT_SIZE or not is_noise_fingerprint(
+            noise.fingerprint, deviation, manifest.parameter_count
+        ):
+            raise IntegrityError(
+                f"step={record.step} has {noise}, whose weight cannot explain its fingerprint"
+            )
 
 
 def _verify_schedule(

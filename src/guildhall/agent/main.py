@@ -17,7 +17,7 @@ from guildhall.agent.update_log import UpdateLogger
 from guildhall.agent.visits import VisitRunner, prepare_passes
 from guildhall.agent.warm_up import warm_up_agent
 from guildhall.config import AgentConfig, FileSource
-from guildhall.data.consent import NO_CONSENT_REASON, get_disclosure
+from guildhall.data.consent import find_missing_consent, get_disclosure
 from guildhall.data.index.cleanup import erase_removed_text
 from guildhall.data.sources import Dataset
 from guildhall.errors import GuildhallError
@@ -60,15 +60,14 @@ def run_agent(config_path: Path, intercept_reply: ReplyInterceptor | None = None
 
 
 def _prepare_model(config: AgentConfig) -> FlatModel | None:
-    """Return None if the node neither consents to disclosure nor has pinned a custodian."""
-    is_protected = get_disclosure(config) == "protected"
-    if is_protected and not config.custodian_key:
+    """Return None if the node must send nothing about its data."""
+    if find_missing_consent(config):
         return None
     model = build_model(config.model)
     check_disclosure(model, config.allow_token_activations, config.allow_embedding_gradients)
     if get_disclosure(config) != "members":
         ensure_noise_key(config)
-    prepare_passes(model, sends_shares=is_protected)
+    prepare_passes(model, sends_shares=get_disclosure(config) == "protected")
     return model
 
 
@@ -77,10 +76,10 @@ def _create_runner(
 ) -> VisitRunner:
     if (disclosure := get_disclosure(config)) == "members":
         return VisitRunner(model, dataset, config.region, sample_seconds)
-    noise_key = ensure_noise_key(config)
+    noise = ensure_noise_key(config), config.min_member_count or 1
     if disclosure == "operator":
-        return VisitRunner(model, dataset, config.region, sample_seconds, noise_key)
-    return ShareRunner(model, dataset, config.region, sample_seconds, config.custodian_key or "", noise_key)
+        return VisitRunner(model, dataset, config.region, sample_seconds, *noise)
+    return ShareRunner(model, dataset, config.region, sample_seconds, config.custodian_key or "", *noise)
 
 
 async def _follow_config(config_file: ConfigFile, intercept_reply: ReplyInterceptor | None) -> None:
@@ -138,7 +137,7 @@ async def _erase_removed_text(config: AgentConfig) -> None:
 
 async def _stay_idle(config: AgentConfig) -> None:
     async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(_log_periodically(NO_CONSENT_REASON))
+        tasks.create_task(_log_periodically(str(find_missing_consent(config))))
         while True:
             start_time = time.monotonic()
             await _erase_removed_text(config)
@@ -157,14 +156,14 @@ async def _serve_config(
         while True:
             await run_until_renewal(config, _stay_idle(config))
     sample_seconds = warm_up_agent(model)
-    group_spec = resolve_local_copy(model.spec)
+    floor_spec = resolve_local_copy(model.spec)
     visit_log = VisitLog(get_log_directory(config.data_directory, config.name))
     log_reply = UpdateLogger(visit_log).log_reply
 
     async def serve_dataset(dataset: Dataset) -> None:
         is_protected = get_disclosure(config) == "protected"
-        # Without a session, the node does not count toward a group that it could not join.
-        while is_protected and (shortage := describe_row_shortage(group_spec, dataset.sample_count)):
+        # Without a session, the node is not visited, and its member can use another.
+        while is_protected and (shortage := describe_row_shortage(floor_spec, dataset.sample_count)):
             await run_until_renewal(config, _log_periodically(shortage))
         while True:
             logger.info("serving sample_count=%d, dataset_digest=%s", dataset.sample_count, dataset.digest)

@@ -29,7 +29,12 @@ from guildhall.formats.wire.agent_messages import (
 )
 from guildhall.formats.wire.step_messages import Message
 from guildhall.system.computation_runner import MAX_INLINE_SECONDS, ComputationRunner
-from guildhall.transport.agent_handshake import AGENT_CHANNEL, connect_to_worker, receive_request
+from guildhall.transport.agent_handshake import (
+    AGENT_CHANNEL,
+    connect_to_worker,
+    receive_first_route,
+    receive_request,
+)
 from guildhall.transport.connection import Connection
 
 # Receiving pauses while this many requests are unanswered.
@@ -87,13 +92,12 @@ class AgentService:
             endpoint, self._config.tls, hello, AGENT_CHANNEL, self._check_consent
         )
         with contextlib.closing(connection):
+            self._follow_route(endpoint, await receive_first_route(connection))
             connection.offer_messages(functools.partial(self._answer_inline, connection))
             while True:
                 request = await receive_request(connection)
                 if isinstance(request, Route):
-                    self._known_workers.add_workers([*request.all_workers, *request.workers])
-                    self._connector.add_workers(request.all_workers)
-                    self._connector.set_route(endpoint, request.workers)
+                    self._follow_route(endpoint, request)
                 elif isinstance(request, Ping):
                     self._answer_ping(connection, request)
                 elif not self._answer_inline(connection, request):
@@ -101,6 +105,11 @@ class AgentService:
                     await self._request_limit.acquire()
                     self._threaded_request_count += 1
                     self._tasks.create_task(self._answer_on_thread(connection, request, arrival_time))
+
+    def _follow_route(self, endpoint: Endpoint, route: Route) -> None:
+        self._known_workers.add_workers([*route.all_workers, *route.workers])
+        self._connector.add_workers(route.all_workers)
+        self._connector.set_route(endpoint, route.workers)
 
     def _answer_ping(self, connection: Connection, ping: Ping) -> None:
         if ping.is_excluded:

@@ -26,8 +26,8 @@ SKIP_CAUSES = {
     "not_due": "its nodes are distant, so it supplies all of its samples in fewer, larger visits.",
     "invalid": "a node's reply was malformed or not finite. Run `guildhall node preflight` on its machine.",
     "no_data": "no node had usable data. Run `guildhall node data` on their machines.",
-    "small_group": "the step was too small to hide the words of a node from the other members. A node "
-    'takes part in such steps only with disclosure="members"; see docs/privacy.md.',
+    "small_group": "the step had fewer members with noise than min_member_count in the node's agent.toml. "
+    "Before release 0.5.0, it was too small to hide the node's words; see docs/privacy.md.",
     "no_custodian": "the service reached no custodian, which a protected node needs. Tell the operator.",
     "rule_error": "a profile rule could not be evaluated, so the update was withheld. Tell the operator.",
     "profile_cost": "the profile's probes are too large to evaluate in every step. Use smaller ones.",

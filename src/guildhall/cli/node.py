@@ -48,7 +48,7 @@ def enroll_node(
         Disclosure,
         typer.Option(
             help="operator: consent to the service seeing this node's activations, labels and gradients, "
-            "which reveal its words. members: also train in steps that are too small to hide those words "
+            "which reveal its words. members: also train without the noise that hides those words "
             "from the other members. protected: never send them, and train only with --custodian-key."
         ),
     ] = "protected",

@@ -32,8 +32,8 @@ def show_status(client: Client, as_json: JsonOption = False) -> None:
     print(f"Training: {_describe_training(health)}")
     if status.small_group_count:
         print(
-            f"Warning: the latest step skipped {status.small_group_count:,} of its members, because it was "
-            "too small to hide their words from the other members; see docs/privacy.md"
+            f"Warning: the latest step skipped {status.small_group_count:,} of its members, because it had "
+            "fewer members than their nodes' min_member_count; see docs/privacy.md"
         )
     _print_missing_keys(client)
     print(f"Model version: {latest.version}, validation loss {latest.validation_loss:.4f}")

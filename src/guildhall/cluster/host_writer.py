@@ -215,6 +215,7 @@ class HostWriter:
             disclosure=self._disclosures[agent.member_id],
             custodian_key=self._custodian_key,
             profile=self._credentials.profiles.get(agent.member_id),
+            min_member_count=1,
             data_directory=self._get_data_directory(agent.name),
         )
 

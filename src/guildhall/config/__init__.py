@@ -21,6 +21,7 @@ Seconds = Annotated[float, msgspec.Meta(ge=0, le=86400)]
 # The public key of the custodian's authority: a compressed P-256 point in hexadecimal.
 CustodianKey = Annotated[str, msgspec.Meta(pattern=r"^0[23][0-9a-f]{64}$", max_length=66)]
 # Who may recover a node's words: nobody, the operator's service, or also the other members.
+MemberCount = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 Disclosure = Literal["protected", "operator", "members"]
 
 DEFAULT_MIN_FREE_BYTES = 512 << 20
@@ -214,6 +215,9 @@ class AgentConfig(Settings, frozen=True, kw_only=True):
     disclosure: Disclosure | None = None
     # A "protected" node trains only with this custodian. Obtain the value from it, not from the operator.
     custodian_key: CustodianKey | None = None
+    # With "protected" or "operator", an update is applied only in a sum of at least this many members with
+    # noise. Setting it accepts the noise floor: without it, such a node sends nothing. See docs/privacy.md.
+    min_member_count: MemberCount | None = None
     # Both disclose the text to the service; see docs/privacy.md. Enable them only for public data.
     allow_token_activations: bool = False
     allow_embedding_gradients: bool = False

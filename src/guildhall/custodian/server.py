@@ -36,7 +36,9 @@ async def serve_custodian(
                 await run_job(job.check_shares)
                 return core.finish_check(job)
             case ReleaseSum():
-                return core.release_sum(request).data
+                release = core.start_release(request)
+                await run_job(release.compute_sum)
+                return release.result
 
     logger.info("serving on port=%d with session_key=%s", config.port, core.session_key.public_key.hex())
     await serve_rpc(

@@ -8,16 +8,20 @@ _OPERATOR_RISK = (
 )
 # What a node accepts with each value under which it trains.
 DISCLOSURE_RISKS: dict[Disclosure, str] = {
-    "operator": f"{_OPERATOR_RISK}; its updates are applied only in steps that are large enough to hide most "
-    "words from the other members, who can still test whether a text that they know was used "
+    "operator": f"{_OPERATOR_RISK}; noise hides most words from the other members, who can still test "
+    "whether a text that they know was used (see docs/privacy.md)",
+    "members": f"{_OPERATOR_RISK}; its updates have no noise, so every other member can recover words too "
     "(see docs/privacy.md)",
-    "members": f"{_OPERATOR_RISK}; its updates are also applied in small steps, from which every other "
-    "member can recover those words (see docs/privacy.md)",
 }
 SHARE_DISCLOSURE = (
     'with disclosure="protected", each update is split between the service and the pinned custodian, who can '
-    "recover its words only together; it is applied only in a sum with enough other protected members "
-    "(see docs/privacy.md)"
+    "recover its words only together; it is applied with noise that hides most of them (see docs/privacy.md)"
+)
+NO_ACCEPTANCE_REASON = (
+    "without min_member_count, this node sends nothing about its data and earns no credit. Since release "
+    "0.5.0, noise hides an update instead of a minimum group of members, so a step can apply it alone. To "
+    "accept that, add min_member_count = 1 at the top of the agent's configuration, or a higher value to "
+    "demand that many members in each sum (see docs/privacy.md)"
 )
 NO_CONSENT_REASON = (
     f'with disclosure="protected" and no custodian_key, this node sends nothing about its data and earns no '
@@ -30,3 +34,10 @@ NO_CONSENT_REASON = (
 def get_disclosure(config: AgentConfig) -> Disclosure:
     """Return the configured mode. The default protects all data except synthetic data."""
     return config.disclosure or ("members" if isinstance(config.data, SyntheticSource) else "protected")
+
+
+def find_missing_consent(config: AgentConfig) -> str | None:
+    """Return why config lets the node send nothing about its data, or None."""
+    if (disclosure := get_disclosure(config)) == "protected" and not config.custodian_key:
+        return NO_CONSENT_REASON
+    return NO_ACCEPTANCE_REASON if disclosure != "members" and config.min_member_count is None else None

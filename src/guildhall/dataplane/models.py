@@ -13,8 +13,6 @@ from guildhall.ledger.training.training_state import load_training_state
 class ModelState(NamedTuple):
     weights: Vector
     second_moment: Vector
-    # Whether the step that produced this version was withheld; see accounting.groups.
-    is_withheld: bool = False
 
 
 class ModelKey(NamedTuple):

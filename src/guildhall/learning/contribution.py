@@ -8,11 +8,12 @@ from typing import NamedTuple
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.entries import Entries
 from guildhall.accounting.fingerprints import Fingerprinter
+from guildhall.accounting.noise_floor import count_floor_samples
 from guildhall.formats.weights import Vector
 from guildhall.learning.update import UpdateBuilder, UpdateNorms, discount_update
 from guildhall.learning.verdict import Verdict
 
-_get_fingerprinter = functools.lru_cache(1)(Fingerprinter)
+get_fingerprinter = functools.lru_cache(1)(Fingerprinter)
 
 
 @dataclass(frozen=True, eq=False)
@@ -39,14 +40,20 @@ class FilterResult(NamedTuple):
 
 
 def create_update(
-    step: UpdateParameters, gradient: Vector, sample_count: int, discount: int, trunk_start: int
+    step: UpdateParameters,
+    gradient: Vector,
+    sample_count: int,
+    discount: int,
+    trunk_start: int,
+    has_noise: bool = False,
 ) -> UpdateNorms:
     """Overwrite gradient, a sum over sample_count samples, with its update. Return its undiscounted norms.
 
     The trunk's norm covers the elements from trunk_start on.
     Raises InvalidInputError if gradient is not finite.
     """
-    norms = step.builder.scale_gradient(gradient, sample_count, trunk_start)
+    floor_count = count_floor_samples(step.control.manifest.model, sample_count) if has_noise else 0
+    norms = step.builder.scale_gradient(gradient, sample_count, trunk_start, floor_count)
     discount_update(gradient, discount)
     return norms
 
@@ -55,7 +62,7 @@ def create_filter_result(
     step: UpdateParameters, update: Vector, norms: UpdateNorms, verdict: Verdict
 ) -> FilterResult:
     """Return the result of an update that passed the rules."""
-    fingerprinter = _get_fingerprinter(step.control.manifest.seed, update.size)
+    fingerprinter = get_fingerprinter(step.control.manifest.seed, update.size)
     return FilterResult(verdict, fingerprinter.compute_fingerprint(update), norms)
 
 

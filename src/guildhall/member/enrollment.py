@@ -57,7 +57,7 @@ def enroll_node(
     token comes last, after every file has been created. model_factory must repeat the cooperative's factory
     if that is a custom one. replace_existing allows taking over a node_id that has a valid certificate.
     disclosure="operator" consents to the service seeing the node's activations, labels and gradients.
-    "members" also consents to steps that are too small to hide its words from the other members.
+    "members" also consents to updates without noise, which reveal its words to the other members.
     "protected" trains only with custodian_key, which must come from the custodian and not from the service.
     A member's first enrollment creates its keys in client.key_directories[0], and passes their paths to
     report_key_files. recovery_key is the public key that the member must already have.
@@ -79,6 +79,7 @@ def enroll_node(
         data_directory=data_directory.absolute() if data_directory else DEFAULT_DATA_DIRECTORY,
         disclosure=disclosure,
         custodian_key=custodian_key,
+        min_member_count=1,
     )
     config_path = output_directory / CONFIG_FILE
     key_pem, csr_pem = create_key_and_request()

@@ -10,14 +10,14 @@ from datetime import UTC, datetime, timedelta
 from msgspec.structs import replace
 
 from guildhall.config import AgentConfig, Endpoint, FileSource, TlsConfig
-from guildhall.data.consent import DISCLOSURE_RISKS, NO_CONSENT_REASON, SHARE_DISCLOSURE, get_disclosure
+from guildhall.data.consent import DISCLOSURE_RISKS, SHARE_DISCLOSURE, find_missing_consent, get_disclosure
 from guildhall.data.file_dataset import FileDataset
 from guildhall.data.index.indexer import choose_process_count
 from guildhall.data.index.report import describe_usage, list_problems, require_samples
 from guildhall.data.sources import open_dataset
 from guildhall.data.tokenizer import load_tokenizer
 from guildhall.errors import GuildhallError, InvalidInputError, PermissionDeniedError, UnavailableError
-from guildhall.formats.wire.agent_messages import Hello, Route
+from guildhall.formats.wire.agent_messages import MESSAGE_VERSION, Hello, Route
 from guildhall.member.checks import Check
 from guildhall.member.node_data import index_current_files
 from guildhall.models.disclosure import check_disclosure
@@ -28,10 +28,9 @@ from guildhall.protection.noise_keys import get_noise_key_path, read_noise_key
 from guildhall.protection.sealing import verify_session_key
 from guildhall.protection.shares import describe_row_shortage
 from guildhall.transport.agent_handshake import (
-    AGENT_CHANNEL,
     CONNECT_TIMEOUT_SECONDS,
     connect_to_worker,
-    receive_request,
+    receive_first_route,
 )
 from guildhall.transport.connection import Connection, ConnectionClosedError, ProtocolError
 from guildhall.transport.node_credentials import read_identity, require_writable_credentials
@@ -91,9 +90,9 @@ def _check_model(config: AgentConfig) -> str:
 
 
 def _check_disclosure(config: AgentConfig) -> str:
-    if (disclosure := get_disclosure(config)) == "protected" and not config.custodian_key:
-        raise PermissionDeniedError(NO_CONSENT_REASON)
-    model = build_model(config.model)
+    if reason := find_missing_consent(config):
+        raise PermissionDeniedError(reason)
+    disclosure, model = get_disclosure(config), build_model(config.model)
     settings = {
         "allow_token_activations": config.allow_token_activations,
         "allow_embedding_gradients": config.allow_embedding_gradients,
@@ -135,7 +134,9 @@ async def _check_workers(config: AgentConfig, model: FlatModel | None) -> list[C
     """Without a model, only the connection and the worker's certificate are checked."""
     digest, output = (model.digest, model.reference_output) if model else ("", ())
     hello = Hello(digest, sample_count=0, dataset_digest="", reference_output=output, is_preflight=True)
-    hello = replace(hello, precise_output=model.precise_output if model else ())
+    hello = replace(
+        hello, precise_output=model.precise_output if model else (), message_version=MESSAGE_VERSION
+    )
     results = await asyncio.gather(*(_check_worker(worker, config.tls, hello) for worker in config.workers))
     checks = [check for check, _ in results]
     if get_disclosure(config) == "protected" and config.custodian_key:
@@ -171,15 +172,13 @@ async def _check_worker(worker: Endpoint, tls: TlsConfig, hello: Hello) -> tuple
             route = await _receive_acceptance(connection)
     except GuildhallError as error:
         return Check(worker.name, "failed", str(error)), None
-    version = AGENT_CHANNEL.protocol.version
-    detail = f"{address} accepts the certificate, protocol_version={version}, model and tokenizer"
+    detail = f"{address} accepts the certificate, protocol_version={MESSAGE_VERSION}, model and tokenizer"
     return Check(worker.name, "ok", detail), route
 
 
-async def _receive_acceptance(connection: Connection) -> Route | None:
+async def _receive_acceptance(connection: Connection) -> Route:
     try:
-        answer = await asyncio.wait_for(receive_request(connection), CONNECT_TIMEOUT_SECONDS)
-        return answer if isinstance(answer, Route) else None
+        return await asyncio.wait_for(receive_first_route(connection), CONNECT_TIMEOUT_SECONDS)
     except TimeoutError as error:
         raise UnavailableError(f"no answer within timeout_seconds={CONNECT_TIMEOUT_SECONDS}") from error
     except ProtocolError:

@@ -4,6 +4,7 @@ import functools
 from collections.abc import Sequence
 
 from guildhall import schemas
+from guildhall.accounting.noise_floor import count_floor_samples
 from guildhall.accounting.profiles import Rule, get_skill_names
 from guildhall.accounting.skill_totals import MemberTotals
 from guildhall.client import Client
@@ -99,7 +100,12 @@ class UpdateRecomputer:
         dropout_seed = derive_visit_seed(self.manifest.seed, seed_version, state.inputs.member.index)
         gradient = run_visit(self._model, state.traversed_weights, batch, dropout_seed)
         scale = compute_scale(policy, state.second_moment)
-        update = build_update(gradient, scale, policy, step.learning_rate, len(batch), step.batch_size)
+        # Before format version 5, an update with noise had no further norm limit.
+        has_floor = noise_seed is not None and step.format_version >= 5
+        floor_count = count_floor_samples(self.manifest.model, len(batch)) if has_floor else 0
+        update = build_update(
+            gradient, scale, policy, step.learning_rate, len(batch), step.batch_size, floor_count
+        )
         discount_update(update, state.discount)
         if state.unit:
             round_update(update, state.unit)

@@ -8,6 +8,7 @@ import numpy as np
 
 from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS, Status
 from guildhall.accounting.fingerprints import Fingerprinter
+from guildhall.accounting.noise_floor import SAMPLE_WEIGHT, compute_noise_terms
 from guildhall.accounting.profiles import DenyAll, Rules
 from guildhall.client import Client
 from guildhall.config import AgentConfig
@@ -98,6 +99,14 @@ def _check_update(
     ]
     if entry.status == "applied":
         checks.append(_check_fingerprint(entry, update, recomputer.manifest.seed, state.unit))
+    if entry.status == "applied" and visit.noise_nonce and state.step.format_version >= 5:
+        floor = (
+            compute_noise_terms(recomputer.manifest.model, len(batch), entry.discount).floor / SAMPLE_WEIGHT
+        )
+        detail = (
+            f"the step has the noise of {state.step.noise_sample_count:g} samples; the floor is {floor:g}"
+        )
+        checks.append(create_check("noise", state.step.noise_sample_count >= floor, detail))
     if entry.skill_gains or verdict.skill_gains:
         checks.append(_check_skill_gains(entry, verdict))
     return checks

@@ -9,7 +9,6 @@ from guildhall.accounting.absences import UNSCHEDULED_REASONS
 from guildhall.accounting.control import ControlState, apply_events
 from guildhall.accounting.entries import Entries, Reason, Status
 from guildhall.accounting.events import Event
-from guildhall.accounting.groups import describe_minimum_group
 from guildhall.accounting.profiles import DenyAll
 from guildhall.accounting.quotas import QUOTA_CHANGES, allocate_batch
 from guildhall.accounting.records import Head
@@ -24,11 +23,10 @@ from guildhall.formats.wire.step_messages import (
 )
 from guildhall.orchestrator.assignment import Shards, assign_members, list_candidates, should_reassign
 from guildhall.orchestrator.code_agreement import describe_code_mismatch
-from guildhall.orchestrator.durations import Integers
 from guildhall.orchestrator.layout import group_workers, list_dedicated_coordinators
 from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.workers import WorkerPool
-from guildhall.protection.planning import Flags, choose_session_key, find_ready_nodes, plan_shares
+from guildhall.protection.planning import Flags, choose_session_key, find_ready_nodes, plan_noise
 from guildhall.transport.routes import Readiness, Route, Router
 
 REBALANCE_INTERVAL_SECONDS = 1.0
@@ -68,7 +66,7 @@ class Membership:
         self.nodes = find_ready_nodes(control, (), None)
         # The quota of allocation, or 0 if no step visits the member.
         self.visit_quotas = np.zeros(0, np.int64)
-        # Whether the member is visited, and has a ready node with any minimum group that it needs.
+        # Whether the member is visited, and has a ready node that plan_noise admits.
         self.can_contribute = np.zeros(0, bool)
         # By member index: when its visit last failed, unless one of its nodes has connected since.
         self._failure_times: dict[int, float] = {}
@@ -207,15 +205,12 @@ class Membership:
         quotas = np.array([self.allocation.quotas.get(member.member_id, 0) for member in members], np.int64)
         is_allowed &= np.array([DenyAll() not in member.profile.rules for member in members], bool)
         self.visit_quotas = quotas * is_allowed
-        # Only steps can change a discount that follows from a standing, so that must cause no pause.
-        discounts = np.zeros_like(quotas)
-        discounts[self.allocation.member_indexes] = self.allocation.size_discounts
-        plan = plan_shares(self.control.manifest.model, nodes, self.visit_quotas, discounts)
-        self.can_contribute, self._invalid_counts = plan.can_contribute, np.zeros_like(quotas)
-        self._node_pause_reason = self._describe_missing_nodes(quotas > 0, discounts)
+        self.can_contribute = plan_noise(nodes, self.visit_quotas > 0).can_contribute
+        self._invalid_counts = np.zeros_like(quotas)
+        self._node_pause_reason = self._describe_missing_nodes(quotas > 0)
 
-    def _describe_missing_nodes(self, has_data: Flags, discounts: Integers) -> str | None:
-        nodes, spec = self.nodes, self.control.manifest.model
+    def _describe_missing_nodes(self, has_data: Flags) -> str | None:
+        nodes = self.nodes
         is_connected = has_data & (nodes.has_plain_node | nodes.has_share_node)
         if not is_connected.any():
             return "no member has a connected agent with data"
@@ -228,21 +223,10 @@ class Membership:
             return (
                 'all connected nodes have disclosure="protected", and the workers reach no common custodian'
             )
-        quotas = self.visit_quotas[is_connected]
-        reason = (
-            f"a step has {quotas.sum():,} samples from {np.count_nonzero(quotas):,} of the members, "
-            f"but hiding their words from each other takes {describe_minimum_group(spec)}, and no node "
-            'consents to less with disclosure="members"'
+        return (
+            "every node that could train demands more members than a step would have, with min_member_count "
+            "in its agent.toml; see docs/privacy.md"
         )
-        if nodes.has_share_node[is_visited].any() and nodes.has_plain_node[is_visited].any():
-            reason += '. The nodes with disclosure="protected" ' + (
-                "must reach that minimum by themselves, or else the others must"
-                if nodes.session_key
-                else "do not count, because the workers reach no common custodian"
-            )
-        if discounts[is_connected].any():
-            reason += ". The samples of small datasets count for less"
-        return f"{reason}; see docs/privacy.md"
 
     def _list_warm_workers(self, now: float) -> set[str]:
         warm_up = self.pool.warm_up

@@ -275,7 +275,7 @@ class Pipeline:
         member_indexes, reasons = step.entries["member_index"], step.entries["reason"]
         self._pool.durations.reset_round_trips(member_indexes[reasons == Reason.NO_CUSTODIAN])
         self._pool.warm_up.absent_member_indexes = set(member_indexes[reasons == Reason.ABSENT].tolist())
-        self._pool.group_gate.record_step(step.entries, step.group_counts, is_withheld=step.is_withheld)
+        self._pool.small_group_count = int((step.entries["reason"] == Reason.SMALL_GROUP).sum())
         self.membership.record_entries(step.entries, now)
         self._pacer.record_reduction(is_productive=bool((step.entries["status"] == Status.APPLIED).any()))
         self._on_stage_end(step.key.step, "reduce")

@@ -23,7 +23,7 @@ from guildhall.orchestrator.periods import choose_periods
 from guildhall.orchestrator.sends import Send
 from guildhall.orchestrator.step import PlannerState
 from guildhall.orchestrator.visit_limits import VisitLimits
-from guildhall.protection.planning import Flags, plan_shares
+from guildhall.protection.planning import Flags, plan_noise
 
 # A local visit saves a round trip but moves more bytes. It is used from this round trip on, if that is also
 # this fraction of a step.
@@ -78,11 +78,11 @@ class Planner:
         is_visited = np.frombuffer(reasons, np.uint8) == Reason.NONE
         estimate.record_plan(is_visited, now)
         nodes = self._membership.nodes
-        shares = plan_shares(control.manifest.model, nodes, quotas * is_visited, discounts)
+        noise = plan_noise(nodes, is_visited & (quotas > 0))
         min_local_seconds = max(MIN_LOCAL_SECONDS, MIN_LOCAL_STEP_FRACTION * estimate.step_seconds)
         is_local = (estimate.round_trip_seconds >= min_local_seconds) | (periods > 1)
         norm_discounts = {}
-        if shares.session_key:
+        if noise.session_key:
             is_local |= nodes.has_share_node
             pairs = zip(indexes.tolist(), compute_norm_discounts(*inputs).tolist(), strict=True)
             norm_discounts = {index: discount for index, discount in pairs if discount}
@@ -101,13 +101,10 @@ class Planner:
             local_flags=is_local.tobytes(),
             visit_seconds=tuple(estimate.estimate_visit_seconds(periods).tolist()),
             round_trip_seconds=tuple(estimate.estimate_round_trip_seconds().tolist()),
-            admits_protected_nodes=self._membership.pool.group_gate.admit_protected_nodes(
-                is_minimum_expected=shares.is_minimum_expected,
-                has_consenting_member=bool(self._membership.visit_quotas[nodes.has_consenting_node].any()),
-            ),
-            session_key=shares.session_key,
-            share_reason=shares.reason,
-            prefers_shares=shares.prefers_shares,
+            noisy_member_count=noise.noisy_member_count,
+            protected_member_count=noise.protected_member_count,
+            session_key=noise.session_key,
+            has_custodian=nodes.session_key is not None,
             visit_sizes=tuple(((quotas + limits.probe_counts) * is_visited // periods).tolist()),
             typical_visit_size=estimate.typical_visit_size,
             scores_first=step < self._membership.pool.scores_first_end_step,

@@ -141,5 +141,5 @@ class Orchestrator:
             or pause_reason
             or self._pool.get_repeated_failure(),
             warm_up=self._runner.get_warm_up() if self._runner else self._get_initial_warm_up(),
-            small_group_count=self._pool.group_gate.skipped_member_count,
+            small_group_count=self._pool.small_group_count,
         )

@@ -8,7 +8,6 @@ import numpy as np
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.entries import Entries, Reason, Status
 from guildhall.accounting.events import Event
-from guildhall.accounting.groups import GroupCounts, add_group_counts, withhold_entries
 from guildhall.accounting.records import CHECKPOINT_INTERVAL, StepRecord
 from guildhall.accounting.schedule import count_probe_samples
 from guildhall.accounting.skill_totals import SkillTotals, advance_skill_totals
@@ -57,11 +56,9 @@ class PendingStep:
 
     def __init__(self, plan: StartStep, pin: Pin, shards: Shards, backends: Iterable[str]) -> None:
         self.key = plan.key
-        # These four are set by reduce_shards.
+        # These two are set by reduce_shards.
         self.result: PlannerState | None = None
         self.entries = create_entries(0)
-        self.group_counts = GroupCounts()
-        self.is_withheld = False
         self._plan = plan
         self._pin = pin
         self._shards = shards
@@ -120,11 +117,6 @@ class PendingStep:
         order = np.argsort(entries["member_index"])
         self.entries = entries.take(order)
         control = self._pin.control
-        # The hosts reach the same decision from the same integers.
-        self.group_counts = add_group_counts(update.group_counts for update in updates)
-        self.is_withheld = self.group_counts.is_withheld(control.manifest.model)
-        if self.is_withheld:
-            withhold_entries(self.entries)
         inspector.write_evidence(self.entries)
         self.result = PlannerState(
             advance_planner_state(parent.checkpoint, self.entries),
@@ -162,21 +154,21 @@ class PendingStep:
         return np.asarray(counts, np.int64)
 
     def get_sketches(self) -> bytes:
-        return b"" if self.is_withheld else b"".join(self._updates[name].sketches for name in self._shards)
+        return b"".join(self._updates[name].sketches for name in self._shards)
 
     def get_validation_sketches(self) -> bytes:
         return b"".join(result.validation_sketches for result in self._host_results)
 
     def write_scores(self) -> None:
         """Complete entries. Call this once is_scored, before create_draft."""
-        scores = sorted(item for message in self._list_applied_scores() for item in message.scores.items())
+        scores = sorted(item for message in self._scores.values() for item in message.scores.items())
         self.entries["score"][self.entries["status"] == Status.APPLIED] = [score for _, score in scores]
 
     def create_draft(self, checkpoint: Checkpoint) -> StepDraft:
         control = self._pin.control
         draw = self._plan.validation_draw
         differences = sorted(
-            item for message in self._list_applied_scores() for item in message.half_differences.items()
+            item for message in self._scores.values() for item in message.half_differences.items()
         )
         loss = next((result.held_out_loss for result in self._host_results if result.held_out_loss), None)
         record = StepRecord(
@@ -204,13 +196,13 @@ class PendingStep:
             checkpoint_sha256=None,
             workers=tuple(self._shards),
             backends=self._backends,
+            supplementary_noise=tuple(
+                noise for update in self._updates.values() for noise in update.supplementary_noise
+            ),
             entries=encode_entries(self.entries),
         )
         has_checkpoint = record.model_version % CHECKPOINT_INTERVAL == 0
         return StepDraft(record, encode_checkpoint(checkpoint) if has_checkpoint else None)
-
-    def _list_applied_scores(self) -> list[ShardScores]:
-        return [] if self.is_withheld else list(self._scores.values())
 
 
 def _identify_result(result: HostResult) -> tuple[object, ...]:

@@ -5,7 +5,6 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Iterable
 from dataclasses import dataclass
 
-from guildhall.accounting.group_gate import GroupGate
 from guildhall.formats.wire.step_messages import WorkerStatus
 from guildhall.learning.inspector_cache import InspectorCache
 from guildhall.orchestrator.assignment import LoadModel
@@ -47,7 +46,8 @@ class WorkerPool:
         self.member_regions: dict[str, str] = {}
         self.load_model = LoadModel()
         self.durations = DurationEstimate()
-        self.group_gate = GroupGate()
+        # The members that the latest step skipped with Reason.SMALL_GROUP.
+        self.small_group_count = 0
         self.inspector_cache = InspectorCache()
         self.slow_hosts = SlowHostDetector()
         self.warm_up = WarmUpTracker()
@@ -145,7 +145,7 @@ class WorkerPool:
             for name, status in self.statuses.items()
             if name not in self.warm_up.warming_names
         )
-        if not (has_replacement and any(status.share_member_ids for status in self.statuses.values())):
+        if not (has_replacement and any(status.protected_minimums for status in self.statuses.values())):
             names = []
         self._custodian_loss_times = {name: self._custodian_loss_times.get(name, now) for name in names}
         return [name for name in names if now - self._custodian_loss_times[name] >= CUSTODIAN_GRACE_SECONDS]

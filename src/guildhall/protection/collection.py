@@ -1,7 +1,7 @@
 """One step's protected contributions on one worker: their requests, their checks and their release.
 
-Call order: load_probes, then create_request and check_reply for each visit, then release_updates. Every
-worker of the epoch must call release_updates if the plan has a session key.
+Call order: load_probes, then create_request and check_reply for each visit, then the rounds of a
+NoiseExchange, then finish_step.
 """
 
 import asyncio
@@ -16,28 +16,32 @@ import numpy as np
 
 from guildhall.accounting.control import ControlState, Member
 from guildhall.accounting.entries import FINGERPRINT_SIZE, Reason, Status
-from guildhall.accounting.groups import count_masking_samples, get_min_sample_count
+from guildhall.accounting.noise_floor import (
+    compute_deviation,
+    compute_noise_terms,
+    count_floor_samples,
+    is_noise_fingerprint,
+)
 from guildhall.accounting.profiles import get_skill_names
+from guildhall.accounting.records import SupplementaryNoise
 from guildhall.accounting.skill_totals import MemberTotals
 from guildhall.backends.selection import get_backend
 from guildhall.dataplane.arena import Shared
-from guildhall.dataplane.peers import PeerNetwork
 from guildhall.errors import GuildhallError, InvalidInputError
 from guildhall.formats.entries import DISCOUNT_SCALE
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire import custodian_messages as messages
 from guildhall.formats.wire.agent_messages import EvaluatedProbe, ForwardRequest, ShareReply, ShareRequest
-from guildhall.formats.wire.peer_messages import ReleaseOutcome, ShareSum, Topic
+from guildhall.formats.wire.peer_messages import ShareSum
 from guildhall.formats.wire.step_messages import SessionKey, StartStep
 from guildhall.learning.contribution import FilterResult
 from guildhall.learning.curvature import score_products
 from guildhall.learning.step_scoring import UpdateScore
-from guildhall.learning.update import UpdateNorms, compute_max_norm
+from guildhall.learning.update import UpdateNorms, compute_max_norm, compute_noisy_max_norm
 from guildhall.learning.verdict import Verdict
 from guildhall.models.flat import FlatModel
 from guildhall.protection.links import CustodianLinks
-from guildhall.protection.noise import compute_noise_deviation
-from guildhall.protection.projections import Floats, Projection, Projector, has_fingerprint
+from guildhall.protection.projections import Floats, Projection, Projector, compute_exact_fingerprint
 from guildhall.protection.requests import copy_probe, read_verdict
 from guildhall.protection.shares import Share, compute_unit
 from guildhall.scoring.jobs import SharedBaseline, SharedProbe
@@ -58,7 +62,6 @@ class ShareServices(NamedTuple):
 
     model: FlatModel
     custodians: CustodianLinks
-    peers: PeerNetwork
     runner: ComputationRunner
 
 
@@ -74,25 +77,26 @@ class _PendingShare:
     verdict: Verdict
 
 
-class ShareCollector:
-    """worker_names are those of the epoch, in the same order on every worker. The first requests the sum."""
+class _AcceptedShare(NamedTuple):
+    share: Share
+    mask_fingerprint: tuple[float, ...]
 
+
+class ShareCollector:
     def __init__(
         self,
         plan: StartStep,
         control: ControlState,
         services: ShareServices,
-        worker_names: Sequence[str],
         baseline: Awaitable[Shared[SharedBaseline]],
     ) -> None:
-        # By member index, for the accepted shares. Both are empty after a step without a release.
+        # By member index, for the accepted shares.
         self.results: dict[int, FilterResult] = {}
         self.scores: dict[int, UpdateScore] = {}
         self._plan = plan
         self._session_key = cast(SessionKey, plan.session_key)
         self._control = control
         self._services = services
-        self._worker_names = worker_names
         self._baseline = baseline
         self._length = services.model.parameter_count
         self._backend = get_backend(services.model).description
@@ -103,8 +107,8 @@ class ShareCollector:
         self._projector: Projector | None = None
         self._unsent_basis: messages.Basis | None = None
         self._share_total = np.zeros(self._length, np.int64)
-        self._mask_fingerprint = np.zeros(FINGERPRINT_SIZE)
-        self._masking_count = 0
+        self._accepted: dict[int, _AcceptedShare] = {}
+        self._has_released = False
         self._previous_batch_size = 0
         self._has_logged_failure = False
 
@@ -136,13 +140,17 @@ class ShareCollector:
             skill_totals=skill_totals,
             probes={skill: self._probes[skill] for skill in get_skill_names(rules) & self._probes.keys()},
             backend=self._backend,
-            supports_noise=True,
         )
 
     async def check_reply(
-        self, reply: ShareReply, member: Member, skill_totals: MemberTotals, row_count: int
+        self,
+        reply: ShareReply,
+        member: Member,
+        skill_totals: MemberTotals,
+        row_count: int,
+        min_member_count: int,
     ) -> Verdict:
-        """Return the member's verdict. An applied one holds only if release_updates succeeds."""
+        """Return the member's verdict. An applied one holds only if the NoiseExchange does not skip it."""
         try:
             verdict = read_verdict(reply, member.profile.rules, skill_totals)
             if verdict.status != Status.APPLIED:
@@ -152,12 +160,11 @@ class ShareCollector:
             logger.warning("step=%d skips member_id=%s: %s", self._plan.key.step, member.member_id, error)
             return Verdict(Status.SKIPPED, Reason.INVALID)
         spec, discount = self._control.manifest.model, self._plan.discounts[member.index]
-        masking_count = count_masking_samples(spec, row_count, discount)
-        deviation = compute_noise_deviation(
-            self._plan.learning_rate, self._plan.batch_size, row_count, discount
-        )
         context = messages.ShareContext(
-            member.index, masking_count, get_min_sample_count(spec), deviation / self._unit
+            member.index,
+            *compute_noise_terms(spec, row_count, discount),
+            compute_deviation(self._plan.learning_rate, self._plan.batch_size) / self._unit,
+            min_member_count,
         )
         projector = await self._get_projector()
         projection = await self._services.runner.run_computation(
@@ -175,33 +182,61 @@ class ShareCollector:
                 await self._check_shares(batch)
         return pending.verdict
 
-    async def release_updates(self, total: Vector) -> Reason:
-        """Return Reason.NONE if the accepted shares are applied, or else the reason to skip them all.
+    def discard_share(self, member_index: int) -> None:
+        if accepted := self._accepted.pop(member_index, None):
+            self._share_total -= accepted.share
+            del self.results[member_index], self.scores[member_index]
 
-        On the first worker, add the sum of all workers' protected updates to total.
+    def get_share_sum(self) -> ShareSum | None:
+        if not self._accepted:
+            return None
+        fingerprint = np.sum([each.mask_fingerprint for each in self._accepted.values()], axis=0)
+        return ShareSum(self._share_total.data, tuple(fingerprint.tolist()))
+
+    async def add_released_sum(
+        self, member_indexes: Iterable[int], sums: Sequence[ShareSum], salt: bytes, weight: int, total: Vector
+    ) -> SupplementaryNoise | None:
+        """Add all workers' protected updates to total, with the custodian's supplementary noise of weight.
+
+        Returns None, with total unchanged, if the custodian fails.
         """
-        peers, first_name = self._services.peers, self._worker_names[0]
-        sum_topic = Topic(self._plan.key.epoch, self._plan.key.step, "share sum")
-        outcome_topic = sum_topic._replace(name="release outcome")
-        data = self._share_total.data if self.results else memoryview(b"")
-        fingerprint = tuple(self._mask_fingerprint.tolist())
-        peers.send_message(
-            [first_name], ShareSum(sum_topic, tuple(self.results), self._masking_count, data, fingerprint)
-        )
-        if peers.name == first_name:
-            sums = [
-                cast(ShareSum, await peers.receive_message(each, sum_topic)) for each in self._worker_names
-            ]
-            peers.send_message(
-                self._worker_names, ReleaseOutcome(outcome_topic, await self._unmask(sums, total))
+        mask_fingerprint = np.sum([each.mask_fingerprint for each in sums], axis=0)
+        deviation = compute_deviation(self._plan.learning_rate, self._plan.batch_size, weight)
+
+        def is_valid(released: messages.ReleasedSum) -> bool:
+            """The replicas would refuse a model with another fingerprint, and so stop every member."""
+            fingerprint = released.supplement_fingerprint
+            return (
+                released.data.nbytes == self._share_total.nbytes
+                and is_noise_fingerprint(fingerprint, deviation / self._unit, self._length)
+                and np.array_equal(
+                    compute_exact_fingerprint(
+                        np.frombuffer(released.data, np.int64), self._control.manifest.seed
+                    ),
+                    mask_fingerprint + fingerprint,
+                )
             )
-        reason = cast(ReleaseOutcome, await peers.receive_message(first_name, outcome_topic)).reason
-        if reason:
-            self.results.clear()
-            self.scores.clear()
-        else:
+
+        request = messages.ReleaseSum(self._plan.key, frozenset(member_indexes), salt)
+        # The custodian expands the supplementary noise, and again each share that the sum omits.
+        share_count = self._plan.protected_member_count - len(request.member_indexes) + 1
+        released = await self._call_custodian(
+            request, messages.ReleasedSum, is_valid, SECONDS_PER_ELEMENT * self._length * share_count
+        )
+        if released is None:
+            return None
+        units = np.frombuffer(released.data, np.int64).copy()
+        for each in sums:
+            units += np.frombuffer(each.data, np.int64)
+        total += (self._unit * units).astype(np.float32)
+        self._has_released = True
+        fingerprint = tuple(self._unit * value for value in released.supplement_fingerprint)
+        return SupplementaryNoise("custodian", weight, fingerprint)
+
+    def finish_step(self) -> None:
+        if self._accepted or self._has_released:
             self._services.custodians.record_release(self._session_key)
-        return reason
+        self._accepted.clear()
 
     async def _get_projector(self) -> Projector:
         baseline = await self._baseline
@@ -253,7 +288,8 @@ class ShareCollector:
                 pending.verdict = Verdict(Status.SKIPPED, Reason.NO_CUSTODIAN)
             elif result := results[index]:
                 self._accept_share(pending, pending.projection.products + result.products, result.norm)
-                self._mask_fingerprint += result.products[:FINGERPRINT_SIZE]
+                accepted = _AcceptedShare(pending.share, result.products[:FINGERPRINT_SIZE])
+                self._accepted[pending.context.member_index] = accepted
                 await self._services.runner.wait_for_time_slice()
             else:
                 logger.warning("the custodian refused the share of %s in %s", pending.context, request.step)
@@ -264,7 +300,11 @@ class ShareCollector:
 
     def _compute_max_norm(self, pending: _PendingShare) -> float:
         """In units. Rounding adds at most half a unit to each element."""
-        norm = compute_max_norm(self._control.policy, self._length, self._plan.batch_size, pending.row_count)
+        plan, floor_count = self._plan, count_floor_samples(self._control.manifest.model, pending.row_count)
+        norm = min(
+            compute_max_norm(self._control.policy, self._length, plan.batch_size, pending.row_count),
+            compute_noisy_max_norm(plan.learning_rate, self._length, plan.batch_size, floor_count),
+        )
         return self._get_discount_factor(pending) * norm / self._unit + math.sqrt(self._length) / 2
 
     def _accept_share(self, pending: _PendingShare, products: Floats, norm: float) -> None:
@@ -274,31 +314,6 @@ class ShareCollector:
         self.results[index] = FilterResult(pending.verdict, fingerprint.astype(np.float32), norms)
         self.scores[index] = score_products(score_terms)
         self._share_total += pending.share
-        self._masking_count += pending.context.masking_count
-
-    async def _unmask(self, sums: Sequence[ShareSum], total: Vector) -> Reason:
-        if sum(each.masking_count for each in sums) < get_min_sample_count(self._control.manifest.model):
-            is_usable = self._services.custodians.is_usable(self._session_key)
-            return Reason.SMALL_GROUP if is_usable else Reason.NO_CUSTODIAN
-        indexes = frozenset(index for each in sums for index in each.member_indexes)
-        request = messages.ReleaseSum(self._plan.key, indexes)
-        fingerprint = np.sum([each.mask_fingerprint for each in sums], axis=0)
-
-        def is_valid(data: memoryview) -> bool:
-            """The replicas would refuse a model with another fingerprint, and so stop every member."""
-            return data.nbytes == self._share_total.nbytes and has_fingerprint(
-                np.frombuffer(data, np.int64), self._control.manifest.seed, fingerprint
-            )
-
-        masks = await self._call_custodian(request, memoryview, is_valid)
-        if masks is None:
-            return Reason.NO_CUSTODIAN
-        units = np.frombuffer(masks, np.int64).copy()
-        for each in sums:
-            if each.member_indexes:
-                units += np.frombuffer(each.data, np.int64)
-        total += (self._unit * units).astype(np.float32)
-        return Reason.NONE
 
     async def _call_custodian(
         self,

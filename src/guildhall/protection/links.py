@@ -94,9 +94,6 @@ class CustodianLinks:
             self._set_session_key(link, None, error)
             raise
 
-    def is_usable(self, session_key: SessionKey) -> bool:
-        return any(link.session_key == session_key for link in self._links)
-
     def record_release(self, session_key: SessionKey) -> None:
         """Only a whole step resets the backoff, because a slow process answers its first requests in time."""
         for link in self._links:

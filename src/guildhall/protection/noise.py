@@ -5,25 +5,36 @@ lookup or correctly rounded. See journal/bug-words-in-model-versions.md.
 """
 
 import functools
+import hashlib
 import hmac
-import math
 import statistics
+from collections.abc import Mapping
 
 import numpy as np
 
-from guildhall.accounting.groups import NOISE_LEVEL
-from guildhall.formats.entries import DISCOUNT_SCALE
+from guildhall.accounting.noise_floor import compute_deviation, compute_weight
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire.step_messages import StepKey
 from guildhall.protection.shares import Share, expand_key_stream, round_update
 
+# The member_index with which supplementary noise is expanded.
+SUPPLEMENT_INDEX = -1
 _QUANTILE_COUNT = 1 << 16
 
 
 def compute_noise_deviation(learning_rate: float, batch_size: int, sample_count: int, discount: int) -> float:
-    """Return the standard deviation per element. A whole batch has NOISE_LEVEL * learning_rate."""
-    factor = NOISE_LEVEL * (1 - discount / DISCOUNT_SCALE)
-    return factor * learning_rate * math.sqrt(sample_count / batch_size)
+    """Return the standard deviation per element of one update's own noise."""
+    return compute_deviation(learning_rate, batch_size, compute_weight(sample_count, discount))
+
+
+def combine_seeds(purpose: str, seeds: Mapping[int, bytes], salt: bytes = b"") -> bytes:
+    """Return a seed for supplementary noise. seeds has the noise seeds of the updates, by member index.
+
+    Only a party that knows the noise of every update that it hides can compute the result. So the members
+    together can reproduce it, and nobody who could learn anything by subtracting it.
+    """
+    label = f"guildhall-supplement-1:{purpose}:".encode()
+    return hashlib.sha256(b"".join([label, salt, *(seeds[index] for index in sorted(seeds))])).digest()
 
 
 def expand_noise(seed: bytes, step: StepKey, member_index: int, length: int, deviation: float) -> Vector:

@@ -1,19 +1,16 @@
-"""Which nodes can form a step's minimum group, and with which custodian process. No I/O.
+"""Which of the nodes with noise a step can visit, and with which custodian process. No I/O.
 
-The plan, the periods, the profile offsets and the pause reason all follow from plan_shares.
 Arrays are indexed by member index.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.accounting.control import ControlState
-from guildhall.accounting.entries import Reason
-from guildhall.accounting.groups import count_masking_samples, get_min_sample_count
-from guildhall.accounting.manifest import ModelSpec
+from guildhall.accounting.noise_floor import count_admitted_members
 from guildhall.formats.wire.step_messages import SessionKey, WorkerStatus
 
 Flags = NDArray[np.bool_]
@@ -22,25 +19,28 @@ Flags = NDArray[np.bool_]
 class ReadyNodes(NamedTuple):
     """The kinds of ready node that each member has."""
 
-    has_share_node: Flags
-    # A plain node sends no shares. A consenting one is a plain node that needs no minimum group.
-    has_plain_node: Flags
     has_consenting_node: Flags
+    # The lowest min_member_count of its nodes with "protected", and with "operator". 0 if it has none.
+    protected_minimums: NDArray[np.int64]
+    operator_minimums: NDArray[np.int64]
     session_key: SessionKey | None
 
     @property
-    def needs_group(self) -> Flags:
-        return self.has_share_node | (self.has_plain_node & ~self.has_consenting_node)
+    def has_share_node(self) -> Flags:
+        return self.protected_minimums > 0
+
+    @property
+    def has_plain_node(self) -> Flags:
+        """A plain node sends no shares."""
+        return self.has_consenting_node | (self.operator_minimums > 0)
 
 
-class SharePlan(NamedTuple):
-    """See the fields session_key, share_reason and prefers_shares of StartStep."""
+class NoisePlan(NamedTuple):
+    """See StartStep for the first three."""
 
+    noisy_member_count: int
+    protected_member_count: int
     session_key: SessionKey | None
-    reason: Reason
-    prefers_shares: bool
-    # Whether the members that are certain to use a node with noise reach the minimum group.
-    is_minimum_expected: bool
     can_contribute: Flags
 
 
@@ -53,35 +53,31 @@ def choose_session_key(statuses: Collection[WorkerStatus]) -> SessionKey | None:
 def find_ready_nodes(
     control: ControlState, statuses: Collection[WorkerStatus], session_key: SessionKey | None
 ) -> ReadyNodes:
-    def create_flags(id_sets: Iterable[frozenset[str]]) -> Flags:
-        member_ids = frozenset[str]().union(*id_sets)
-        return np.array([member_id in member_ids for member_id in control.members], bool)
+    def find_lowest(minimums: Iterable[Mapping[str, int]]) -> NDArray[np.int64]:
+        # The last item of a member_id remains.
+        lowest = dict(sorted((item for each in minimums for item in each.items()), reverse=True))
+        return np.array([lowest.get(member_id, 0) for member_id in control.members], np.int64)
 
+    consenting_ids = set[str]().union(*(each.ready_member_ids - each.noisy_member_ids for each in statuses))
     return ReadyNodes(
-        create_flags(each.share_member_ids for each in statuses),
-        create_flags(
-            each.ready_member_ids - each.share_member_ids | each.mixed_member_ids for each in statuses
-        ),
-        create_flags(each.ready_member_ids - each.protected_member_ids for each in statuses),
+        np.array([member_id in consenting_ids for member_id in control.members], bool),
+        find_lowest(each.protected_minimums for each in statuses),
+        find_lowest(each.operator_minimums for each in statuses),
         session_key,
     )
 
 
-def plan_shares(
-    spec: ModelSpec, nodes: ReadyNodes, visit_quotas: NDArray[np.int64], discounts: NDArray[np.int64]
-) -> SharePlan:
-    """visit_quotas is 0 for a member that is not visited."""
-
-    def reaches_minimum(is_included: Flags) -> bool:
-        masking_count = count_masking_samples(spec, visit_quotas[is_included], discounts[is_included])
-        return masking_count >= get_min_sample_count(spec)
-
-    # The operator sees the plain nodes' updates, so the shares must reach the minimum by themselves.
-    if nodes.session_key and reaches_minimum(nodes.has_share_node):
-        prefers_shares = not reaches_minimum(nodes.has_share_node & ~nodes.has_plain_node)
-        has_node = nodes.has_share_node | nodes.has_plain_node
-        return SharePlan(nodes.session_key, Reason.NONE, prefers_shares, True, has_node & (visit_quotas > 0))
-    reason = Reason.SMALL_GROUP if nodes.session_key else Reason.NO_CUSTODIAN
-    is_minimum_expected = reaches_minimum(nodes.has_plain_node & ~nodes.has_consenting_node)
-    has_node = nodes.has_plain_node if is_minimum_expected else nodes.has_consenting_node
-    return SharePlan(None, reason, False, is_minimum_expected, has_node & (visit_quotas > 0))
+def plan_noise(nodes: ReadyNodes, is_visited: Flags) -> NoisePlan:
+    """A node with the min_member_count of 1 depends on no other member."""
+    sends_shares = is_visited & nodes.has_share_node & (nodes.session_key is not None)
+    protected_count = count_admitted_members(nodes.protected_minimums[sends_shares].tolist())
+    sends_shares &= nodes.protected_minimums <= protected_count
+    is_noisy = is_visited & (nodes.operator_minimums > 0) & ~sends_shares
+    noisy_count = count_admitted_members(nodes.operator_minimums[is_noisy].tolist(), protected_count)
+    is_noisy &= nodes.operator_minimums <= noisy_count
+    return NoisePlan(
+        noisy_count,
+        protected_count,
+        nodes.session_key if protected_count else None,
+        sends_shares | is_noisy | (is_visited & nodes.has_consenting_node),
+    )

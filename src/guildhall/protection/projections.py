@@ -66,10 +66,9 @@ def estimate_norm(random_products: Floats) -> float:
     return math.sqrt(np.square(random_products).mean())
 
 
-def has_fingerprint(mask_sum: NDArray[np.int64], fingerprint_seed: int, expected: Floats) -> bool:
-    """The comparison is exact, because sums of masks with random signs are integers far below 2**53."""
-    signs = _get_fingerprint_signs(fingerprint_seed, len(mask_sum))
-    return np.array_equal(_compute_fingerprint(_split_blocks(mask_sum), signs), expected)
+def compute_exact_fingerprint(units: NDArray[np.int64] | Share, fingerprint_seed: int) -> Floats:
+    """The result is exact, because sums of masks with random signs are integers far below 2**53."""
+    return _compute_fingerprint(_split_blocks(units), _get_fingerprint_signs(fingerprint_seed, len(units)))
 
 
 def _compute_fingerprint(blocks: Floats, signs: Floats) -> Floats:

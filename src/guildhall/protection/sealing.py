@@ -20,7 +20,7 @@ from guildhall.protection.shares import SEED_BYTES
 _SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
 _SIGNATURE_ALGORITHM = ec.ECDSA(hashes.SHA256())
 _SESSION_KEY_LABEL = b"guildhall-custodian-session-key-1:"
-_SEED_LABEL = b"guildhall-mask-seed-2:"
+_SEED_LABEL = b"guildhall-mask-seed-3:"
 
 
 class ShareSeeds(NamedTuple):

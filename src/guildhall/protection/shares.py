@@ -13,8 +13,8 @@ import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 
-from guildhall.accounting.groups import get_min_sample_count
 from guildhall.accounting.manifest import ModelSpec
+from guildhall.accounting.noise_floor import get_min_sample_count
 from guildhall.errors import InvalidInputError
 from guildhall.formats.weights import Vector
 
@@ -77,8 +77,8 @@ def split_update(units: Share) -> tuple[Share, bytes]:
 def describe_row_shortage(spec: ModelSpec, row_count: int, sample_count: int = 0) -> str | None:
     """Return why a node with row_count rows must not send shares of a visit of sample_count, or None.
 
-    The dot products of many visits add up to the mean gradient of the node's rows, so those must be a minimum
-    group themselves. And at least half of a retry's samples must be new, to mask the difference of two sums.
+    The dot products of many visits add up to the mean gradient of the node's rows, so those must be numerous.
+    And at least half of a retry's samples must be new, so that its sum does not repeat the first attempt's.
     """
     min_count = max(get_min_sample_count(spec), MIN_ROWS_PER_SAMPLE * sample_count)
     if row_count >= min_count:

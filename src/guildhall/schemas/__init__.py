@@ -292,6 +292,13 @@ class EntryPage(Struct, frozen=True, kw_only=True):
     next_step: int | None
 
 
+class SupplementaryNoise(Struct, frozen=True):
+    """Noise that raises a step to its noise floor. It equals the noise of sample_count samples."""
+
+    source: str
+    sample_count: float
+
+
 class Step(Struct, frozen=True, kw_only=True):
     """validation_loss and weights_sha256 describe model version step + 1."""
 
@@ -313,6 +320,9 @@ class Step(Struct, frozen=True, kw_only=True):
     weights_sha256: str
     # What executed the model on the step's workers. Empty in records of format version 1.
     backends: tuple[str, ...] = ()
+    # The variance of all noise in the step, in samples. It includes supplementary_noise.
+    noise_sample_count: float = 0.0
+    supplementary_noise: tuple[SupplementaryNoise, ...] = ()
     entries: list[Entry]
 
 

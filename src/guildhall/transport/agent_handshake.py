@@ -8,6 +8,8 @@ from guildhall.config import Endpoint, TlsConfig
 from guildhall.errors import PermissionDeniedError
 from guildhall.formats.wire.agent_messages import (
     AGENT_IDLE_TIMEOUT_SECONDS,
+    MESSAGE_RELEASE,
+    MESSAGE_VERSION,
     Hello,
     MessageToAgent,
     Ping,
@@ -55,8 +57,19 @@ async def connect_to_worker(
 
 
 async def receive_request(connection: Connection) -> Route | VisitRequest | Ping:
-    """Return the worker's next message, the first being a Route. Raises PermissionDeniedError if rejected."""
+    """Return the worker's next message. Raises PermissionDeniedError if rejected."""
     message: MessageToAgent = await connection.receive_message()
     if isinstance(message, Rejection):
         raise PermissionDeniedError(f"{connection.peer.name} rejected this agent: {message.reason}")
     return message
+
+
+async def receive_first_route(connection: Connection) -> Route:
+    """Return the answer to a Hello. Raises PermissionDeniedError if rejected or the worker is outdated."""
+    route = await receive_request(connection)
+    if not isinstance(route, Route) or route.message_version != MESSAGE_VERSION:
+        raise PermissionDeniedError(
+            f"{connection.peer.name} runs a release before {MESSAGE_RELEASE}: the operator must upgrade the "
+            "service before this node can train"
+        )
+    return route

@@ -13,8 +13,6 @@ Link = Hashable
 class Send:
     link: Link
     message: Message
-    # Shares one TLS record with message, so that the peer handles both without a task switch.
-    preceding_message: Message | None = None
 
 
 @dataclass(slots=True)

@@ -9,7 +9,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from guildhall.accounting.groups import GroupCounts, add_group_counts
 from guildhall.accounting.profiles import get_skill_names
 from guildhall.accounting.records import compute_sha256
 from guildhall.dataplane.arena import Shared
@@ -33,9 +32,17 @@ BASELINE = "baseline"
 SHARD_SUM = "shard sum"
 
 
+class StepCounts(NamedTuple):
+    """See MomentTransition. Integers, so that all hosts compute the same sums."""
+
+    sample_count: int
+    noise_weight: int
+    applied_weight: int
+
+
 class ShardSum(NamedTuple):
     total: Shared[Vector]
-    counts: GroupCounts
+    counts: StepCounts
 
 
 class HostCoordinator:
@@ -78,21 +85,19 @@ class HostCoordinator:
         """Every host receives the same total and advances its own copy, so only the total is exchanged."""
         host_sum = await self._add_shard_sums(plan.step, len(parent.weights))
         total, count_totals = await self._collective.add_vectors(plan.step, "update", host_sum)
-        counts = GroupCounts(*count_totals)
-        # Decided here, because workers send a model to agents as soon as they receive it.
-        is_withheld = counts.is_withheld(plan.control.manifest.model)
-        sample_count = 0 if is_withheld else counts.sample_count
+        counts = StepCounts(*count_totals)
         # Adding zero would turn a weight of -0.0 into 0.0, and so change the hash of an unchanged model.
-        weights = parent.weights + total if sample_count else parent.weights
+        weights = parent.weights + total if counts.sample_count else parent.weights
         transition = MomentTransition(
             plan.control.policy,
             plan.message.learning_rate,
-            sample_count,
+            counts.sample_count,
             plan.batch_size,
             counts.noise_weight,
+            counts.applied_weight,
         )
         second_moment = advance_second_moment(parent.second_moment, parent.weights, weights, transition)
-        self._host.broadcast_value(plan.step + 1, MODEL, ModelState(weights, second_moment, is_withheld))
+        self._host.broadcast_value(plan.step + 1, MODEL, ModelState(weights, second_moment))
 
     async def describe_result(
         self, plan: StepPlan, model: Shared[ModelState], shared: SharedBaseline
@@ -115,11 +120,11 @@ class HostCoordinator:
         """Add them as they arrive, so that only one addition follows the slowest worker."""
         total = np.zeros(parameter_count, np.float32)
 
-        async def add_shard_sum(name: str) -> GroupCounts:
+        async def add_shard_sum(name: str) -> StepCounts:
             shard_sum: ShardSum = (await self._host.receive_value(step, SHARD_SUM, name)).value
             np.add(total, shard_sum.total.value, out=total)
             shard_sum.total.verify()
             return shard_sum.counts
 
         counts = await asyncio.gather(*map(add_shard_sum, self._host.worker_names))
-        return CountedSum(total, add_group_counts(counts))
+        return CountedSum(total, tuple(map(sum, zip(*counts, strict=True))))

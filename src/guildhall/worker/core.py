@@ -13,8 +13,6 @@ from guildhall.worker.sessions import SessionRegistry
 
 # After this long without a leader, agents get an empty route, which makes them ask other workers.
 ROUTE_EXPIRY_SECONDS = 5.0
-# Older agents are directed to another worker this often. It exceeds the 10 s after which they leave this one.
-REDIRECT_INTERVAL_SECONDS = 20.0
 
 
 class WorkerCore:
@@ -43,8 +41,6 @@ class WorkerCore:
         self._sent_status: WorkerStatus | None = None
         self._has_leaving_members = False
         self._route_expiry_time: float | None = None
-        self._redirect_time: float | None = None
-        self._redirect_count = 0
 
     def accepts_epoch(self, epoch: int) -> bool:
         # Without a leader any epoch is accepted: etcd fences commits, and a restore under a wrong clock can
@@ -89,17 +85,7 @@ class WorkerCore:
         if self.control and self._has_leaving_members:
             rejections = self._reject_unauthorized_agents(self.control, list_planned_member_ids())
         pings = self._sessions.ping_failed_nodes(now)
-        routes = [*self._expire_routes(now), *self._redirect_older_agents(now)]
-        return [*rejections, *pings, *routes, *self._send_status()]
-
-    def _redirect_older_agents(self, now: float) -> list[Send | Reject]:
-        if self.leader_link is not None or self._redirect_time is None:
-            self._redirect_time = now + REDIRECT_INTERVAL_SECONDS
-        if now < self._redirect_time:
-            return []
-        self._redirect_time = now + REDIRECT_INTERVAL_SECONDS
-        self._redirect_count += 1
-        return self._admission.redirect_older_agents(self._redirect_count)
+        return [*rejections, *pings, *self._expire_routes(now), *self._send_status()]
 
     def _expire_routes(self, now: float) -> list[Send | Reject]:
         if self.leader_link is not None:

@@ -283,9 +283,7 @@ class WorkerServer:
     def _perform_actions(self, actions: Iterable[Send | Reject]) -> None:
         for action in actions:
             connection = cast(Connection, action.link)
-            if isinstance(action, Send) and action.preceding_message is not None:
-                connection.send_messages(action.preceding_message, action.message)
-            elif isinstance(action, Send):
+            if isinstance(action, Send):
                 connection.send_message(action.message)
             else:
                 logger.warning("rejected node_id=%s: %s", connection.peer.name, action.reason)

@@ -129,7 +129,11 @@ class SessionRegistry:
     def build_status(self, epoch: int, control: ControlState) -> WorkerStatus:
         self.is_status_stale = False
         ready_member_ids, data_changes, regions = set(), [], dict[str, str]()
-        consenting_member_ids, share_member_ids, plain_member_ids = set(), set(), set()
+        consenting_member_ids, protected_minimums, operator_minimums = (
+            set(),
+            dict[str, int](),
+            dict[str, int](),
+        )
         node_indexes = set()
         self._refused_certificates = {
             each for each in self._refused_certificates if is_lost_certificate(control, *each)
@@ -146,12 +150,12 @@ class SessionRegistry:
                 data_changes.append(change)
             elif node and node.sample_count and not session.has_failed:
                 ready_member_ids.add(member_id)
-                if hello.sends_shares:
-                    share_member_ids.add(member_id)
+                if hello.needs_noise:
+                    minimums = protected_minimums if hello.sends_shares else operator_minimums
+                    count = hello.min_member_count
+                    minimums[member_id] = min(count, minimums.get(member_id, count))
                 else:
-                    plain_member_ids.add(member_id)
-                    if hello.discloses_to_members:
-                        consenting_member_ids.add(member_id)
+                    consenting_member_ids.add(member_id)
         return WorkerStatus(
             epoch,
             len(self.by_link),
@@ -160,7 +164,7 @@ class SessionRegistry:
             member_regions=regions,
             lost_certificates=tuple(sorted(self._refused_certificates)),
             node_indexes=frozenset(node_indexes),
-            protected_member_ids=frozenset(ready_member_ids - consenting_member_ids),
-            share_member_ids=frozenset(share_member_ids),
-            mixed_member_ids=frozenset(share_member_ids & plain_member_ids),
+            noisy_member_ids=frozenset(ready_member_ids - consenting_member_ids),
+            protected_minimums=protected_minimums,
+            operator_minimums=operator_minimums,
         )

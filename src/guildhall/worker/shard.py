@@ -149,11 +149,11 @@ class Shard:
         self._decisions[member_id].verdict = verdict
         self._undecided_count -= 1
 
-    def advance_skill_totals(self, decisions: Sequence[Decision], *, is_withheld: bool) -> None:
-        """decisions is the result of finish_step. A withheld step adds no gain."""
+    def advance_skill_totals(self, decisions: Sequence[Decision]) -> None:
+        """decisions is the result of finish_step."""
         for decision in decisions:
             member = decision.member
-            gains = decision.verdict.skill_gains if decision.verdict and not is_withheld else ()
+            gains = decision.verdict.skill_gains if decision.verdict else ()
             if (totals := self._skill_totals[member.member_id]) or gains:
                 self._skill_totals[member.member_id] = advance_member_totals(
                     totals, member.profile.rules, gains

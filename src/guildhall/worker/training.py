@@ -10,7 +10,6 @@ from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from guildhall.accounting.control import ControlState
-from guildhall.accounting.groups import GroupCounts
 from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.collective import Collective
 from guildhall.dataplane.host import HostGroup
@@ -19,9 +18,11 @@ from guildhall.dataplane.peers import PeerNetwork
 from guildhall.errors import GuildhallError, IntegrityError, UndefinedLossError
 from guildhall.formats.weights import Vector
 from guildhall.formats.wire import step_messages as messages
+from guildhall.learning.contribution import get_fingerprinter
 from guildhall.learning.step_scoring import UpdateScore
 from guildhall.protection.collection import ShareCollector, ShareServices
 from guildhall.protection.links import CustodianLinks
+from guildhall.protection.release import NoiseExchange
 from guildhall.scoring.jobs import SharedBaseline, SharedProbe
 from guildhall.scoring.probe_exchange import ProbeExchange
 from guildhall.scoring.rules import RuleEvaluator
@@ -171,11 +172,9 @@ class EpochTrainer:
         shares = None
         start_baseline = functools.cache(lambda: self._start_baseline(plan, parent))
         if plan.message.session_key:
-            services = ShareServices(
-                components.scoring.model, components.custodians, components.peers, components.runner
-            )
+            services = ShareServices(components.scoring.model, components.custodians, components.runner)
             # Shares are scored before their sum is released, so that no custodian can fail between the two.
-            shares = ShareCollector(plan.message, plan.control, services, self._peer_names, start_baseline())
+            shares = ShareCollector(plan.message, plan.control, services, start_baseline())
             members = map(plan.control.members.__getitem__, self.shard.member_ids)
             await shares.load_probes(plan.filter_visited_members(members), receive_probe)
         updates = ShardUpdates(plan, parent.value, evaluator.evaluate_rules, components.passes, shares)
@@ -190,24 +189,28 @@ class EpochTrainer:
             baseline = (await start_baseline()).value
             scores = await score_valid_updates(components.scoring, parent, baseline, updates.applied)
             updates.discard_updates(decisions, updates.applied.keys() - scores.keys())
+        if plan.message.noisy_member_count:
+            fingerprinter = get_fingerprinter(plan.control.manifest.seed, len(parent.value.weights))
+            exchange = NoiseExchange(plan.message, components.peers, self._peer_names, fingerprinter, shares)
+            await updates.reach_noise_floor(decisions, exchange)
+            scores = {index: scores[index] for index in scores.keys() & updates.applied.keys()}
         if shares:
-            await updates.release_shares(decisions)
             scores |= shares.scores
         if coordinator:
             # Probes that no update has awaited would otherwise accumulate over steps.
             await probe_sharing
-        counts = updates.count_group()
+        counts = updates.count_applied_samples()
         self._host.send_to_coordinator(plan.step, SHARD_SUM, ShardSum(updates.total, counts))
 
         # The host's cores would be idle from here until the next model arrives.
         self._plans.popleft()
-        self._send_entries(plan, updates, decisions, counts)
+        self._send_entries(plan, updates, decisions)
         baseline_task = start_baseline()
         next_model = self._start_task(self._receive_model(plan.step + 1))
         unscored_updates = {index: each for index, each in updates.applied.items() if index not in scores}
         self._start_task(self._send_scores(plan, parent, unscored_updates, scores, baseline_task, next_model))
         model = await next_model
-        self.shard.advance_skill_totals(decisions, is_withheld=model.value.is_withheld)
+        self.shard.advance_skill_totals(decisions)
         return model
 
     def _start_baseline(
@@ -217,9 +220,7 @@ class EpochTrainer:
             self._start_task(self._coordinator.share_baseline(plan, parent))
         return self._start_task(self._host.receive_value(plan.step, BASELINE))
 
-    def _send_entries(
-        self, plan: StepPlan, updates: ShardUpdates, decisions: Sequence[Decision], counts: GroupCounts
-    ) -> None:
+    def _send_entries(self, plan: StepPlan, updates: ShardUpdates, decisions: Sequence[Decision]) -> None:
         previous_cpu_seconds = self._reported_cpu_seconds
         self._reported_cpu_seconds = time.process_time()
         message = messages.ShardUpdate(
@@ -231,7 +232,7 @@ class EpochTrainer:
                 each.attempt.round_trip_seconds if each.attempt else 0.0 for each in decisions
             ),
             cpu_seconds=self._reported_cpu_seconds - previous_cpu_seconds,
-            group_counts=counts,
+            supplementary_noise=updates.supplements,
         )
         self._send_to_leader(message)
 

@@ -1,19 +1,23 @@
 import functools
 import itertools
+from collections import Counter
 
 import pytest
 
-from guildhall.accounting.entries import Reason, decode_entries
+from guildhall.accounting import noise_floor
+from guildhall.accounting.entries import Reason, Status, decode_entries
 from guildhall.agent import shares
+from guildhall.custodian import core
 from guildhall.custodian.core import CustodianCore
 from guildhall.errors import ConflictError
-from guildhall.formats.wire.agent_messages import Hello
 from guildhall.orchestrator import plans
-from guildhall.protection import collection, noise
+from guildhall.protection import collection, release
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.faults import Fault, SharePhase
 from guildhall.testing.simulator.loop import Scheduler
+from guildhall.testing.simulator.occurrences import Occurrence
 from guildhall.testing.simulator.run import run_protected_seed
+from guildhall.worker import updates
 
 SEED_COUNT = 8
 
@@ -23,6 +27,9 @@ def test_seeds_with_protected_members_keep_every_guarantee():
 
     assert {result.seed: result.violation for result in results if result.violation} == {}
     assert run_protected_seed(0) == results[0]
+    occurrences = sum((result.occurrences for result in results), Counter())
+    for occurrence in Occurrence.CUSTODIAN_NOISE, Occurrence.SERVICE_NOISE, Occurrence.UNMET_MEMBER_COUNT:
+        assert occurrences[occurrence]
 
 
 @pytest.mark.parametrize(("seed", "phase"), list(enumerate(SharePhase)))
@@ -34,15 +41,15 @@ def test_faults_in_each_phase_of_the_custodian_keep_every_guarantee(seed, phase)
 
 
 def test_refused_release_credits_no_protected_member_and_aborts_no_step(monkeypatch):
-    release_sum = CustodianCore.release_sum
+    start_release = CustodianCore.start_release
 
     def refuse_odd_steps(self, request):
         if request.step.step % 2:
             raise ConflictError("refused")
-        return release_sum(self, request)
+        return start_release(self, request)
 
-    monkeypatch.setattr(CustodianCore, "release_sum", refuse_odd_steps)
-    shape = ClusterShape(member_count=4, protected_member_count=3, client_count=0)
+    monkeypatch.setattr(CustodianCore, "start_release", refuse_odd_steps)
+    shape = ClusterShape(member_count=5, protected_member_count=3, operator_member_count=1, client_count=0)
     with simulate_cluster(Scheduler(seed=0), shape) as cluster:
         cluster.has_random_failures = False
         cluster.scheduler.advance_time(10)
@@ -51,12 +58,24 @@ def test_refused_release_credits_no_protected_member_and_aborts_no_step(monkeypa
     assert len(records) > 10 and len({record.epoch for record in records}) == 1
     for record in records:
         expected = Reason.NO_CUSTODIAN if record.step % 2 else Reason.NONE
-        assert decode_entries(record.entries)["reason"].tolist() == [Reason.NONE, *3 * [expected]]
+        assert decode_entries(record.entries)["reason"].tolist() == [*2 * [Reason.NONE], *3 * [expected]]
 
 
-def release_a_single_share(monkeypatch):
-    for module in shares, collection:
-        monkeypatch.setattr(module, "get_min_sample_count", lambda spec: 1)
+def omit_the_custodians_noise(monkeypatch):
+    monkeypatch.setattr(core, "scale_deviation", lambda *_: 0.0)
+
+
+def omit_the_services_noise(monkeypatch):
+    monkeypatch.setattr(release, "compute_deviation", lambda *_: 0.0)
+
+
+def lower_the_floor(monkeypatch):
+    monkeypatch.setattr(noise_floor, "FLOOR_VISIT_COUNT", 7)
+
+
+def ignore_min_member_count(monkeypatch):
+    for module in core, release:
+        monkeypatch.setattr(module, "count_admitted_members", lambda *_: 1000)
 
 
 def omit_the_rules(monkeypatch):
@@ -66,25 +85,36 @@ def omit_the_rules(monkeypatch):
 
 
 def withhold_every_sum(monkeypatch):
-    async def withhold_sum(*_):
-        return Reason.SMALL_GROUP
+    monkeypatch.setattr(
+        release, "_list_unadmitted", lambda updates, _: [each.member_index for each in updates]
+    )
 
-    monkeypatch.setattr(collection.ShareCollector, "_unmask", withhold_sum)
 
+def plan_a_single_protected_member_in_every_other_step(monkeypatch):
+    plan_noise, choices = plans.plan_noise, itertools.cycle([False, True])
 
-def plan_a_small_group_in_every_other_step(monkeypatch):
-    plan_shares, choices = plans.plan_shares, itertools.cycle([False, True])
+    def plan_wrong_noise(*arguments):
+        plan = plan_noise(*arguments)
+        return (
+            plan._replace(protected_member_count=min(1, plan.protected_member_count))
+            if next(choices)
+            else plan
+        )
 
-    def plan_wrong_shares(*arguments):
-        plan = plan_shares(*arguments)
-        return plan._replace(session_key=None, reason=Reason.SMALL_GROUP) if next(choices) else plan
-
-    monkeypatch.setattr(plans, "plan_shares", plan_wrong_shares)
+    monkeypatch.setattr(plans, "plan_noise", plan_wrong_noise)
 
 
 @pytest.mark.parametrize(
     "add_defect",
-    [release_a_single_share, omit_the_rules, withhold_every_sum, plan_a_small_group_in_every_other_step],
+    [
+        omit_the_custodians_noise,
+        omit_the_services_noise,
+        lower_the_floor,
+        ignore_min_member_count,
+        omit_the_rules,
+        withhold_every_sum,
+        plan_a_single_protected_member_in_every_other_step,
+    ],
 )
 def test_simulator_reports_a_defect_of_the_protocol(monkeypatch, add_defect):
     add_defect(monkeypatch)
@@ -95,9 +125,15 @@ def repeat_the_noise_seed(monkeypatch):
     monkeypatch.setattr(shares, "create_noise_seed", functools.cache(shares.create_noise_seed))
 
 
-def omit_the_noise_and_its_flag(monkeypatch):
-    monkeypatch.setattr(noise, "NOISE_LEVEL", 0)
-    monkeypatch.setattr(Hello, "needs_noise", False)
+def omit_the_noise_flag(monkeypatch):
+    create_entries = updates.ShardUpdates.create_entries
+
+    def clear_flag(self, decisions):
+        entries = create_entries(self, decisions)
+        entries["has_noise"] *= entries["status"] == Status.APPLIED
+        return entries
+
+    monkeypatch.setattr(updates.ShardUpdates, "create_entries", clear_flag)
 
 
 def double_the_curvature_term(monkeypatch):
@@ -111,7 +147,7 @@ def double_the_curvature_term(monkeypatch):
     ("add_defect", "expected_text"),
     [
         (repeat_the_noise_seed, "is repeated"),
-        (omit_the_noise_and_its_flag, "has has_noise=0"),
+        (omit_the_noise_flag, "has has_noise=0"),
         (double_the_curvature_term, "the score of"),
     ],
 )

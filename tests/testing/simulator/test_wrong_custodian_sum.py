@@ -1,5 +1,11 @@
+import numpy as np
+import pytest
+
 from guildhall.accounting.entries import Reason, decode_entries
-from guildhall.custodian.core import CustodianCore
+from guildhall.formats.wire.custodian_messages import ReleasedSum
+from guildhall.protection.links import CustodianLinks
+from guildhall.protection.projections import compute_exact_fingerprint
+from guildhall.testing.simulator import model
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
 from guildhall.testing.simulator.loop import Scheduler
 
@@ -8,16 +14,25 @@ def list_reasons(records):
     return {tuple(decode_entries(record.entries)["reason"]) for record in records}
 
 
-def test_wrong_sum_skips_only_protected_members_until_the_custodian_recovers(monkeypatch):
-    release_sum = CustodianCore.release_sum
-    error = 1 << 20
+@pytest.mark.parametrize("is_stated_as_noise", [False, True])
+def test_wrong_sum_skips_only_protected_members_until_the_custodian_recovers(monkeypatch, is_stated_as_noise):
+    call_custodian, error = CustodianLinks.call_custodian, 1 << 30
 
-    def release_wrong_sum(self, request):
-        masks = release_sum(self, request)
-        masks[0] += error
-        return masks
+    def add_error(released):
+        if not isinstance(released, ReleasedSum):
+            return released
+        errors = np.zeros(released.data.nbytes // 8, np.int64)
+        errors[0] = error
+        fingerprint = compute_exact_fingerprint(errors * is_stated_as_noise, model.SEED)
+        total = np.frombuffer(released.data, np.int64) + errors
+        return ReleasedSum(total.data, tuple(fingerprint + released.supplement_fingerprint))
 
-    monkeypatch.setattr(CustodianCore, "release_sum", release_wrong_sum)
+    def call_faulty_custodian(self, key, request, response_type, is_valid, timeout_seconds):
+        return call_custodian(
+            self, key, request, response_type, lambda each: is_valid(add_error(each)), timeout_seconds
+        )
+
+    monkeypatch.setattr(CustodianLinks, "call_custodian", call_faulty_custodian)
     shape = ClusterShape(member_count=4, protected_member_count=3, client_count=0)
     with simulate_cluster(Scheduler(seed=0), shape) as cluster:
         cluster.has_random_failures = False

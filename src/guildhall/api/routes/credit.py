@@ -8,6 +8,7 @@ from guildhall import schemas
 from guildhall.accounting.balances import Balances
 from guildhall.accounting.control import Member
 from guildhall.accounting.months import get_month_of_step
+from guildhall.accounting.noise_floor import SAMPLE_WEIGHT, sum_noise_weights
 from guildhall.api.access import READERS, STAFF
 from guildhall.api.context import RequestContext
 from guildhall.api.entries import describe_entries
@@ -98,6 +99,12 @@ async def get_step(context: RequestContext, step: UrlNumber) -> schemas.Step:
         validation_loss=await context.services.reader.get_validation_loss(context.view, step + 1),
         weights_sha256=record.weights_sha256,
         backends=record.backends,
+        noise_sample_count=sum_noise_weights(committed.entries, record.supplementary_noise) / SAMPLE_WEIGHT,
+        # With its fingerprint, a member would obtain that of the updates without this noise.
+        supplementary_noise=tuple(
+            schemas.SupplementaryNoise(noise.source, noise.weight / SAMPLE_WEIGHT)
+            for noise in record.supplementary_noise
+        ),
         entries=await _list_visible_entries(context, committed),
     )
 

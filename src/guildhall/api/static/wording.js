@@ -30,7 +30,7 @@ export const SKIP_CAUSES = {
   invalid: "The node's reply was malformed or not finite.",
   no_data: "No node had usable data.",
   no_custodian: "The service reached no custodian, which a protected node needs.",
-  small_group: "The step was too small to hide the words of a node that has not consented to disclosure to members.",
+  small_group: "The step had fewer members than the node demands to hide its words.",
   rule_error: "A rule could not be evaluated, so the update was withheld.",
   profile_cost: "The profile's probes are too large to evaluate in every step.",
   all_excluded: "The profile excludes the tasks of all samples that were drawn.",

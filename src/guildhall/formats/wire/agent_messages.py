@@ -10,10 +10,14 @@ from msgspec import Meta, Struct
 from guildhall.accounting.events import SampleCount
 from guildhall.accounting.manifest import ReferenceOutput
 from guildhall.accounting.profiles import MAX_RULE_COUNT, Rules
-from guildhall.config import Endpoint, Region
+from guildhall.config import Endpoint, MemberCount, Region
 from guildhall.formats.entries import NOISE_NONCE_BYTES
 from guildhall.formats.wire.step_messages import Message, SessionKey
 
+# An agent and a worker must have the same version, which MESSAGE_RELEASE introduced. Every field that is
+# added to Hello or Route needs a default, so that the receiver can name a mismatch.
+MESSAGE_VERSION = 5
+MESSAGE_RELEASE = "0.5.0"
 # Long, because thousands of connections carry heartbeats and visit timers detect failures sooner.
 AGENT_IDLE_TIMEOUT_SECONDS = 40.0
 Digest = Annotated[str, Meta(max_length=128, pattern=r"^[0-9A-Za-z:._-]*\Z")]
@@ -30,10 +34,6 @@ SkillGain = Annotated[int, Meta(ge=-(1 << 63), le=(1 << 63) - 1)]
 class VisitIdentity(Struct, frozen=True, array_like=True):
     epoch: int
     step: int
-    # Always empty. Agents of earlier releases require it.
-    serial: Annotated[str, Meta(max_length=128)]
-    # Always 0. A worker of release 0.2.0 sets it, and ignores a reply that does not echo it.
-    max_overlap: int = 0
 
 
 class VisitKey(Struct, frozen=True, array_like=True):
@@ -60,14 +60,16 @@ class Hello(Message, frozen=True):
     region: Region = ""
     # Whether the agent accepts ForwardRequest.trunk_weights. False above MAX_LOCAL_TRUNK_PARAMETERS.
     can_run_trunk: bool = False
-    # Whether the node's updates may be applied in a step that is too small to hide its words from members.
+    # Whether the node's updates may be applied without noise, which reveals its words to the members.
     discloses_to_members: bool = False
     # Whether the node answers ShareRequest. It then answers no ForwardRequest.
     sends_shares: bool = False
-    # Empty before release 0.4.0.
     precise_output: ReferenceOutput = ()
-    # Whether the node sends a noise seed with each update that needs noise. False before release 0.4.0.
-    supports_noise: bool = False
+    # Of the rows as the files store them, which no model changes. Empty while indexing or without files.
+    source_digest: Digest = ""
+    # See AgentConfig.
+    min_member_count: MemberCount = 1
+    message_version: int = 0
 
     @property
     def needs_noise(self) -> bool:
@@ -152,6 +154,8 @@ class Route(Message, frozen=True, omit_defaults=True):
     session_keys: tuple[SessionKey, ...] | None = None
     # Only in the answer to an agent's Hello: the workers to try once those of the route are gone.
     all_workers: tuple[Endpoint, ...] = ()
+    # Only in the answer to a Hello.
+    message_version: int = 0
 
 
 class Rejection(Message, frozen=True):
@@ -202,8 +206,6 @@ class ShareRequest(Message, frozen=True):
     probes: dict[str, EvaluatedProbe]
     # The description of the backend that evaluated them.
     backend: str
-    # Whether the custodian adds the noise. False before release 0.4.0.
-    supports_noise: bool = False
 
     @property
     def visit(self) -> VisitKey:

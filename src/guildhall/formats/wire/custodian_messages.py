@@ -4,6 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from guildhall.accounting.noise_floor import NoiseTerms, scale_deviation
 from guildhall.formats.wire.agent_messages import SealedSeed
 from guildhall.formats.wire.step_messages import Message, StepKey
 
@@ -19,11 +20,20 @@ class ShareContext(Struct, frozen=True, array_like=True):
     """The node seals its seeds with these values, so the custodian can rely on the worker's copy."""
 
     member_index: int
-    # See count_masking_samples and get_min_sample_count.
-    masking_count: int
-    min_masking_count: int
-    # In fixed-point units. The bound keeps the sum of a mask and the noise within int32.
-    noise_deviation: Annotated[float, Meta(ge=0, le=1 << 26)]
+    # See NoiseTerms. With sample_deviation, the bounds keep the sum of a mask and any noise within int32.
+    noise_weight: Annotated[int, Meta(ge=0, le=1 << 36)]
+    floor_weight: Annotated[int, Meta(ge=0, le=1 << 39)]
+    # That of the noise of one undiscounted sample, in fixed-point units.
+    sample_deviation: Annotated[float, Meta(ge=0, le=1 << 18)]
+    min_member_count: int
+
+    @property
+    def terms(self) -> NoiseTerms:
+        return NoiseTerms(self.noise_weight, self.floor_weight)
+
+    @property
+    def noise_deviation(self) -> float:
+        return scale_deviation(self.sample_deviation, self.noise_weight)
 
 
 class Basis(Struct, frozen=True):
@@ -65,13 +75,24 @@ class CheckedShare(Struct, frozen=True, array_like=True):
 
 
 class ReleaseSum(Message, frozen=True):
-    """Ends the step. Answered by the int64 sum of the masks and the noise of member_indexes.
+    """Ends the step. Answered by a ReleasedSum.
 
-    Those must be exactly the members whose shares were accepted.
+    member_indexes must be exactly the members whose shares were accepted, and whose min_member_count is met.
     """
 
     step: StepKey
     member_indexes: frozenset[int]
+    # From the seeds of the service's noise. A single protected member could otherwise subtract the
+    # supplementary noise, which also hides the nodes with disclosure="operator".
+    salt: Annotated[bytes, Meta(max_length=32)]
+
+
+class ReleasedSum(Struct, frozen=True):
+    """In fixed-point units."""
+
+    # Of int64: the sum of the members' masks, their noise and the supplementary noise.
+    data: memoryview
+    supplement_fingerprint: tuple[float, float, float, float]
 
 
 CustodianRequest = GetSessionKey | CheckShares | ReleaseSum

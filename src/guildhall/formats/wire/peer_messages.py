@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from guildhall.accounting.entries import Reason
+from guildhall.accounting.noise_floor import NoiseTerms
 from guildhall.formats.wire.step_messages import Message
 
 
@@ -64,21 +65,35 @@ class ProbeEvaluation(Message, frozen=True):
     logit_error: float = 0.0
 
 
-class ShareSum(Message, frozen=True):
-    """The int64 sum of a worker's accepted shares. It is empty without member_indexes."""
+class NoisyUpdate(NamedTuple):
+    """An update with noise that has passed its rules."""
 
-    topic: Topic
-    member_indexes: tuple[int, ...]
-    masking_count: int
+    member_index: int
+    terms: NoiseTerms
+    min_member_count: int
+    # None if the update is protected.
+    noise_seed: bytes | None
+
+
+class ShareSum(NamedTuple):
+    # Of int64: the sum of a worker's accepted shares.
     data: memoryview
     # The sum of the fingerprints that the custodian stated for their masks.
     mask_fingerprint: tuple[float, ...]
 
 
+class NoiseReport(Message, frozen=True):
+    """See protection.release."""
+
+    topic: Topic
+    updates: tuple[NoisyUpdate, ...]
+    share_sum: ShareSum | None
+
+
 class ReleaseOutcome(Message, frozen=True):
     topic: Topic
-    # Reason.NONE if the step applies every accepted share. Otherwise it applies none.
-    reason: Reason
+    # By member index. Empty if the step applies every reported update.
+    skip_reasons: dict[int, Reason]
 
 
-PeerMessage = SharedValue | VectorSlice | ProbeEvaluation | ShareSum | ReleaseOutcome
+PeerMessage = SharedValue | VectorSlice | ProbeEvaluation | NoiseReport | ReleaseOutcome

@@ -9,13 +9,11 @@ class WireProtocol:
     version: int
 
 
-# Members upgrade their agents independently of the service, so this link changes only by optional fields
-# and by messages that the agent has asked for.
+# This frame version never changes, so that an outdated agent can read its Rejection. See MESSAGE_VERSION.
 AGENT_PROTOCOL = WireProtocol("agent-worker", 1)
-ORCHESTRATOR_PROTOCOL = WireProtocol("orchestrator-worker", 4)
-PEER_PROTOCOL = WireProtocol("worker-worker", 4)
-# The custodian upgrades independently too.
-CUSTODIAN_PROTOCOL = WireProtocol("worker-custodian", 2)
+ORCHESTRATOR_PROTOCOL = WireProtocol("orchestrator-worker", 5)
+PEER_PROTOCOL = WireProtocol("worker-worker", 5)
+CUSTODIAN_PROTOCOL = WireProtocol("worker-custodian", 3)
 # Increment both with REPLICA_DIRECTORY_FORMAT, so that a replica of an earlier release receives no data.
-REPLICA_PROTOCOL = WireProtocol("replica", 4)
-GUARD_PROTOCOL = WireProtocol("etcd guard", 4)
+REPLICA_PROTOCOL = WireProtocol("replica", 5)
+GUARD_PROTOCOL = WireProtocol("etcd guard", 5)

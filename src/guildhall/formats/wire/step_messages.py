@@ -8,11 +8,9 @@ StoreSteps and StoreResult. The failure of any worker in StartTraining ends the 
 from msgspec import Struct
 
 from guildhall.accounting.control import ControlState
-from guildhall.accounting.entries import Reason
 from guildhall.accounting.events import Event, NodeDataChanged
-from guildhall.accounting.groups import GroupCounts
 from guildhall.accounting.held_out_loss import HeldOutLoss
-from guildhall.accounting.records import Head, ScoringSubset, StepRecord
+from guildhall.accounting.records import Head, ScoringSubset, StepRecord, SupplementaryNoise
 from guildhall.accounting.skill_totals import MemberTotals
 from guildhall.accounting.validation_draw import DrawnRows, ValidationDraw
 
@@ -120,19 +118,18 @@ class StartStep(Message, frozen=True):
     round_trip_seconds: tuple[float, ...]
     # At most how many samples the member's node processes per step of its period, its own probes included.
     visit_sizes: tuple[int, ...]
-    # Whether the nodes that need the minimum group may be visited.
-    admits_protected_nodes: bool = True
-    # The nodes that send shares are visited with this key. Without one, they are skipped for share_reason.
+    # At most how many members the step applies with noise, and with shares. A node is visited only if that
+    # reaches its min_member_count. The workers run a NoiseExchange unless noisy_member_count is 0.
+    noisy_member_count: int = 0
+    protected_member_count: int = 0
+    # Set unless protected_member_count is 0.
     session_key: SessionKey | None = None
-    share_reason: Reason = Reason.NO_CUSTODIAN
-    # Whether the shares reach the minimum group only if each member that has such a node uses it.
-    prefers_shares: bool = False
+    has_custodian: bool = False
     # The size for which typical_visit_seconds holds, or 0 if that is unknown.
     typical_visit_size: float = 0.0
     # Whether updates are scored before they are summed. One whose loss is undefined is then invalid.
     scores_first: bool = False
     # See StepRecord.
-    is_aligned: bool = False
     has_rotated_quotas: bool = False
     # By member index, without zeros. See the entries' column norm_discount.
     norm_discounts: dict[int, int] = {}
@@ -167,10 +164,11 @@ class WorkerStatus(Message, frozen=True):
     is_loading: bool = False
     # The workers to which it has lost its connection, and has not connected again.
     unreachable_peers: frozenset[str] = frozenset()
-    # The ready members whose ready nodes all need the minimum group.
-    protected_member_ids: frozenset[str] = frozenset()
-    # The ready members with a ready node that sends shares.
-    share_member_ids: frozenset[str] = frozenset()
+    # The ready members whose ready nodes all need noise.
+    noisy_member_ids: frozenset[str] = frozenset()
+    # By member_id, the lowest min_member_count of its ready nodes with "protected", and with "operator".
+    protected_minimums: dict[str, int] = {}
+    operator_minimums: dict[str, int] = {}
     # Of the custodian processes that it can use, in order of preference.
     session_keys: tuple[SessionKey, ...] = ()
     # Whether no custodian process answers it. One that answers may still be unusable after a late result.
@@ -181,8 +179,6 @@ class WorkerStatus(Message, frozen=True):
     node_indexes: frozenset[int] = frozenset()
     # The member_id, node_id and serial of each presented certificate that a restore has lost.
     lost_certificates: tuple[tuple[str, str, str], ...] = ()
-    # Those of share_member_ids that also have a ready node that sends no shares.
-    mixed_member_ids: frozenset[str] = frozenset()
 
 
 class ShardUpdate(Message, frozen=True):
@@ -198,8 +194,8 @@ class ShardUpdate(Message, frozen=True):
     round_trip_seconds: tuple[float, ...]
     # The worker's CPU time since its previous ShardUpdate.
     cpu_seconds: float
-    # If the total of all shards is withheld, so are the applied entries, their sketches and their scores.
-    group_counts: GroupCounts = GroupCounts()
+    # See StepRecord. Only the epoch's first worker sets it.
+    supplementary_noise: tuple[SupplementaryNoise, ...] = ()
 
 
 class HostResult(Struct, frozen=True):

@@ -69,5 +69,7 @@ class PayloadVerifier:
         if not has_model_change(record.events):
             is_cached = parent.record.weights_sha256 == self._weights_sha256
             parent_vector = self._vector if is_cached else decode_weights(read_parent_weights())
-            verify_fingerprints(self._fingerprinter, entries, parent_vector, vector)
+            verify_fingerprints(
+                self._fingerprinter, entries, parent_vector, vector, record.supplementary_noise
+            )
         self._weights_sha256, self._vector = record.weights_sha256, vector

@@ -69,6 +69,7 @@ async def load_training_state(
                 record.learning_rate,
                 record.batch_size,
                 record.format_version,
+                record.supplementary_noise,
             )
         return decode_weights(encoded_weights), checkpoint
 

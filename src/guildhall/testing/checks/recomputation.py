@@ -40,7 +40,7 @@ from guildhall.testing.checks.reference_noise import NoiseChecker
 from guildhall.testing.checks.reference_training import (
     OptimizerStep,
     Vector64,
-    compute_applied_fraction,
+    compute_moment_factors,
     create_second_moment,
 )
 from guildhall.testing.checks.validation import (
@@ -55,6 +55,7 @@ from guildhall.testing.workload.cooperative import create_members
 MIN_ENTRIES_PER_PROCESS = 6
 FLOAT32_UNIT_ROUNDOFF = 2.0**-24
 UPDATE_RELATIVE_TOLERANCE = 1e-4
+SUPPLEMENT_RELATIVE_TOLERANCE = 1e-6
 SECOND_MOMENT_RELATIVE_TOLERANCE = 1e-4
 LOSS_TOLERANCE = 1e-5
 # The norm of the fixed-point error is a sum over all parameters, so it is close to its expectation.
@@ -108,15 +109,19 @@ def recompute_steps(
 def _check_noise(evidence: Evidence) -> Iterator[str]:
     """Covers every step after the preloaded ones, also those that are not recomputed."""
     ledger = evidence.ledger
+    checker = NoiseChecker(ledger.creation.manifest.model, _derive_noise_keys(evidence))
+    for step in range(evidence.workload.preloaded_step_count, ledger.step_count):
+        yield from checker.check_step(ledger.steps[step], ledger.entries[step])
+
+
+def _derive_noise_keys(evidence: Evidence) -> dict[int, bytes]:
     keys = {
         (member.member_id, node_id): derive_synthetic_key(cast(SyntheticSource, source))
         for member in create_members(evidence.workload)
         if member.disclosure == "protected"
         for node_id, source in member.get_node_sources().items()
     }
-    checker = NoiseChecker({index: keys[node] for index, node in enumerate(ledger.nodes) if node in keys})
-    for step in range(evidence.workload.preloaded_step_count, ledger.step_count):
-        yield from checker.check_step(step, ledger.entries[step])
+    return {index: keys[node] for index, node in enumerate(evidence.ledger.nodes) if node in keys}
 
 
 class Recomputation:
@@ -142,7 +147,7 @@ class Recomputation:
                 self.result.violations.append(f"{step=} has drawn_rows outside its validation_set")
             elif step in steps:
                 self._recompute_step(
-                    create_step_inputs(self._ledger, step, weights, second_moment, self._executor.map),
+                    create_step_inputs(self._evidence, step, weights, second_moment, self._executor.map),
                     next_weights,
                 )
             second_moment = self._advance_second_moment(step, second_moment, next_weights - weights)
@@ -160,9 +165,9 @@ class Recomputation:
 
     def _advance_second_moment(self, step: int, second_moment: Vector64, change: Vector64) -> Vector64:
         ledger, record, policy = self._ledger, self._ledger.steps[step], self._ledger.policies[step]
-        fraction = compute_applied_fraction(ledger.entries[step], record.batch_size)
+        factors = compute_moment_factors(ledger.creation.manifest.model, record, ledger.entries[step])
         optimizer = OptimizerStep(policy, record.learning_rate, second_moment)
-        return optimizer.advance_second_moment(change, fraction)
+        return optimizer.advance_second_moment(change, *factors)
 
     def _compare_checkpoint(self, frame: StepFrame, version: int, expected: Vector64) -> Vector64:
         """Return the stored second moment if there is one, so that rounding errors do not accumulate."""
@@ -248,18 +253,23 @@ def compute_residual(
     tolerance = FLOAT32_UNIT_ROUNDOFF * np.linalg.norm(next_weights)
     tolerance += UPDATE_RELATIVE_TOLERANCE * np.linalg.norm(norms)
     tolerance += ROUNDING_MARGIN * np.sqrt(sum(chunk.rounding_variance for chunk in chunks))
-    return next_weights - inputs.weights - sum(chunk.applied_sum for chunk in chunks), float(tolerance)
+    # The supplementary noise is computed in float32, and added to the updates in it.
+    tolerance += SUPPLEMENT_RELATIVE_TOLERANCE * np.linalg.norm(inputs.supplementary_noise)
+    change = sum((chunk.applied_sum for chunk in chunks), inputs.supplementary_noise)
+    return next_weights - inputs.weights - change, float(tolerance)
 
 
 def create_step_inputs(
-    ledger: ExportedLedger,
+    evidence: Evidence,
     step: int,
     weights: Vector64,
     second_moment: Vector64,
     map_chunks: MapFunction = map,
 ) -> StepInputs:
     """weights and second_moment are those of the parent of step."""
+    ledger = evidence.ledger
     manifest, record = ledger.creation.manifest, ledger.steps[step]
+    optimizer = OptimizerStep(ledger.policies[step], record.learning_rate, second_moment)
     subset = record.scoring_subset
     create_baseline = functools.partial(LossBaseline, manifest.model, weights, map_chunks=map_chunks)
     validation_set = read_drawn_samples(ledger, record)
@@ -284,6 +294,9 @@ def create_step_inputs(
             else None
         ),
         probes={skill.name: create_baseline(decode_batch(ledger.assets[skill.probe])) for skill in skills},
+        supplementary_noise=optimizer.compute_supplement(
+            manifest.model, record, ledger.entries[step], _derive_noise_keys(evidence)
+        ),
     )
 
 

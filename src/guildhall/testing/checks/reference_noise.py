@@ -1,22 +1,27 @@
-"""Checks the entries' has_noise and noise_nonce, which the replay of an update takes as given."""
+"""Checks the noise that a record states: has_noise, noise_nonce and the weights of the supplements."""
 
 from collections.abc import Iterator, Mapping
 
 import numpy as np
 
 from guildhall.accounting.entries import Entries, Status
+from guildhall.accounting.manifest import ModelSpec
+from guildhall.accounting.records import StepRecord
 from guildhall.protection.noise_keys import find_noise_seed
+from guildhall.testing.checks.reference_training import count_supplement_samples
 
 
 class NoiseChecker:
     """noise_keys has the key of each node whose configured disclosure requires noise, by node index."""
 
-    def __init__(self, noise_keys: Mapping[int, bytes]) -> None:
+    def __init__(self, spec: ModelSpec, noise_keys: Mapping[int, bytes]) -> None:
+        self._spec = spec
         self._noise_keys = noise_keys
         self._nonces: set[bytes] = set()
 
-    def check_step(self, step: int, entries: Entries) -> Iterator[str]:
+    def check_step(self, record: StepRecord, entries: Entries) -> Iterator[str]:
         """Describe each violation. A nonce must also differ from those of all earlier calls."""
+        step = record.step
         needs_noise = np.isin(entries["node_index"], list(self._noise_keys)) & (entries["sample_count"] > 0)
         for index, has_noise in entries[["member_index", "has_noise"]][entries["has_noise"] != needs_noise]:
             yield f"member_index={index} in {step=} has has_noise={has_noise}, against its node's disclosure"
@@ -30,3 +35,9 @@ class NoiseChecker:
             elif nonce in self._nonces:
                 yield f"{subject} is repeated"
             self._nonces.add(nonce)
+        counts = zip(
+            ("custodian", "service"), count_supplement_samples(self._spec, record, entries), strict=True
+        )
+        expected = [(source, round(count * 10**6)) for source, count in counts if count]
+        if (actual := [(each.source, each.weight) for each in record.supplementary_noise]) != expected:
+            yield f"{step=} has supplementary_noise={actual}; its noise floor requires {expected}"

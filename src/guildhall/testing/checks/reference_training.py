@@ -11,7 +11,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from guildhall.accounting.entries import SCORE_UNITS_PER_LOSS, Entries, Status
-from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.manifest import ModelSpec, TrainingPolicy
+from guildhall.accounting.noise_floor import get_min_sample_count
 from guildhall.accounting.profiles import (
     ExcludeTask,
     MaxSkillGain,
@@ -23,13 +24,16 @@ from guildhall.accounting.profiles import (
 from guildhall.accounting.records import StepRecord
 from guildhall.formats.entries import count_used_samples
 from guildhall.formats.wire.step_messages import StepKey
-from guildhall.protection.noise import expand_noise
+from guildhall.protection.noise import SUPPLEMENT_INDEX, combine_seeds, expand_noise
 from guildhall.protection.noise_keys import find_noise_seed
 from guildhall.protection.shares import compute_unit
 
 Vector64 = NDArray[np.float64]
 # The variance per element of a whole batch's noise, relative to the squared learning rate.
 NOISE_VARIANCE = 0.81
+# A floor has the noise of this many visits, and an update is limited to this fraction of that noise's norm.
+FLOOR_VISIT_COUNT = 8
+MAX_SIGNAL_RATIO = 0.3
 
 
 class Baseline(Protocol):
@@ -62,45 +66,115 @@ class OptimizerStep:
         self._step_sizes = learning_rate / (np.sqrt(second_moment) + policy.epsilon)
 
     def compute_update(
-        self, gradient: Vector64, sample_count: int, batch_size: int, discount: int = 0
+        self, gradient: Vector64, sample_count: int, batch_size: int, discount: int = 0, floor_count: int = 0
     ) -> Vector64:
-        """gradient is summed over sample_count samples. discount is in thousandths."""
+        """gradient is summed over sample_count samples. discount is in thousandths.
+
+        floor_count is the result of count_floor_samples.
+        """
         update: Vector64 = -self._step_sizes * gradient / batch_size
         max_norm = self._policy.clip_factor * self._policy.learning_rate
         max_norm *= math.sqrt(len(update) * sample_count / batch_size)
+        if floor_count:
+            floor_norm = self._learning_rate * math.sqrt(
+                NOISE_VARIANCE * len(update) * floor_count / batch_size
+            )
+            max_norm = min(max_norm, MAX_SIGNAL_RATIO * floor_norm)
         if (norm := float(np.linalg.norm(update))) > max_norm:
             update *= max_norm / norm
         return update * (1 - discount / 1000)
 
     def compute_noise(self, record: StepRecord, entry: np.void, noise_key: bytes) -> Vector64:
         """Return the noise in the update of entry. Only its random numbers come from the system's code."""
-        length, seed = len(self._second_moment), find_noise_seed(noise_key, entry["noise_nonce"].tobytes())
+        seed = find_noise_seed(noise_key, entry["noise_nonce"].tobytes())
         if not entry["has_noise"] or seed is None:
             # With a nonce from another key, the replay then differs from the model by the noise.
-            return np.zeros(length)
-        key = StepKey(record.epoch, record.step)
-        noise = expand_noise(seed, key, int(entry["member_index"]), length, deviation=1).astype(np.float64)
-        noise *= self._learning_rate * math.sqrt(
-            NOISE_VARIANCE * _count_noisy_samples(entry) / record.batch_size
+            return np.zeros(len(self._second_moment))
+        sample_count = _discount_samples(entry, _count_samples(entry))
+        return self._expand_noise(
+            record, seed, int(entry["member_index"]), sample_count, entry["is_protected"]
         )
-        unit = compute_unit(record.learning_rate, record.batch_size)
-        return np.asarray(np.rint(noise / unit) * unit) if entry["is_protected"] else noise
 
-    def advance_second_moment(self, total_update: Vector64, applied_fraction: float) -> Vector64:
-        """Return the next second moment. See compute_applied_fraction."""
-        rate, gradient = self._policy.second_moment_rate, total_update / self._step_sizes
+    def compute_supplement(
+        self, spec: ModelSpec, record: StepRecord, entries: Entries, noise_keys: Mapping[int, bytes]
+    ) -> Vector64:
+        """Return the step's supplementary noise from entries alone. See NoiseChecker for noise_keys."""
+        seeds: tuple[dict[int, bytes], dict[int, bytes]] = ({}, {})
+        for entry in _select_noisy_entries(entries):
+            seed = find_noise_seed(
+                noise_keys.get(int(entry["node_index"]), b""), entry["noise_nonce"].tobytes()
+            )
+            seeds[entry["is_protected"]][int(entry["member_index"])] = seed or b""
+        service_seed = combine_seeds("service", seeds[0])
+        custodian_seed = combine_seeds("custodian", seeds[1], combine_seeds("salt", seeds[0]))
+        custodian_count, service_count = count_supplement_samples(spec, record, entries)
+        noise = self._expand_noise(record, custodian_seed, SUPPLEMENT_INDEX, custodian_count, True)
+        return noise + self._expand_noise(record, service_seed, SUPPLEMENT_INDEX, service_count, False)
+
+    def advance_second_moment(
+        self, total_update: Vector64, applied_fraction: float, rate_factor: float = 1.0
+    ) -> Vector64:
+        """Return the next second moment. See compute_moment_factors."""
+        rate, gradient = rate_factor * self._policy.second_moment_rate, total_update / self._step_sizes
         return np.asarray((1 - rate * applied_fraction) * self._second_moment + rate * gradient**2)
 
+    def _expand_noise(
+        self, record: StepRecord, seed: bytes, index: int, sample_count: float, is_rounded: bool
+    ) -> Vector64:
+        key = StepKey(record.epoch, record.step)
+        noise = expand_noise(seed, key, index, len(self._second_moment), deviation=1).astype(np.float64)
+        noise *= self._learning_rate * math.sqrt(NOISE_VARIANCE * sample_count / record.batch_size)
+        unit = compute_unit(record.learning_rate, record.batch_size)
+        return np.asarray(np.rint(noise / unit) * unit) if is_rounded else noise
 
-def compute_applied_fraction(entries: Entries, batch_size: int) -> float:
-    """Return the applied share of the batch's samples. In a step with noise, only those with noise count."""
-    applied = entries[entries["status"] == Status.APPLIED]
-    noisy_count = sum(map(_count_noisy_samples, applied[applied["has_noise"] > 0]))
-    return (noisy_count or int(count_used_samples(applied).sum())) / max(1, batch_size)
+
+def count_floor_samples(spec: ModelSpec, record: StepRecord, entry: np.void) -> int:
+    """Return the samples whose noise is the floor of entry before its discount, or 0 if it has no floor."""
+    if not entry["has_noise"] or record.format_version < 5:
+        return 0
+    return max(get_min_sample_count(spec), FLOOR_VISIT_COUNT * _count_samples(entry))
 
 
-def _count_noisy_samples(entry: np.void) -> float:
-    return int(entry["sample_count"] - entry["excluded_count"]) * (1 - int(entry["discount"]) / 1000) ** 2
+def count_supplement_samples(spec: ModelSpec, record: StepRecord, entries: Entries) -> tuple[float, float]:
+    """Return for how many samples the custodian must add noise, and the service."""
+    noisy, total_count, counts = _select_noisy_entries(entries), 0.0, []
+    for is_protected in True, False:
+        group = noisy[noisy["is_protected"] == is_protected]
+        total_count += sum(_discount_samples(entry, _count_samples(entry)) for entry in group)
+        floors = (_discount_samples(entry, count_floor_samples(spec, record, entry)) for entry in group)
+        # The counts are multiples of 1e-6, and a square root would magnify their rounding error near zero.
+        counts.append(round(max(0, max(floors, default=0) - total_count), 6))
+        total_count += counts[-1]
+    return counts[0], counts[1]
+
+
+def compute_moment_factors(spec: ModelSpec, record: StepRecord, entries: Entries) -> tuple[float, float]:
+    """Return applied_fraction and rate_factor for advance_second_moment."""
+    applied, batch_size = entries[entries["status"] == Status.APPLIED], max(1, record.batch_size)
+    noise_count = sum(
+        _discount_samples(each, _count_samples(each)) for each in _select_noisy_entries(entries)
+    )
+    if not noise_count:
+        return int(count_used_samples(applied).sum()) / batch_size, 1.0
+    if record.format_version < 5:
+        return noise_count / batch_size, 1.0
+    noise_count += sum(count_supplement_samples(spec, record, entries))
+    signal_count = sum(_discount_samples(entry, _count_samples(entry)) for entry in applied)
+    excess_count = max(0, noise_count - max(batch_size, signal_count))
+    fraction = (NOISE_VARIANCE * noise_count + (1 - NOISE_VARIANCE) * signal_count) / batch_size
+    return fraction, batch_size / (batch_size + excess_count)
+
+
+def _select_noisy_entries(entries: Entries) -> Entries:
+    return entries.compress((entries["status"] == Status.APPLIED) & (entries["has_noise"] > 0))
+
+
+def _count_samples(entry: np.void) -> int:
+    return int(entry["sample_count"] - entry["excluded_count"])
+
+
+def _discount_samples(entry: np.void, sample_count: int) -> float:
+    return sample_count * (1 - int(entry["discount"]) / 1000) ** 2
 
 
 def compute_score(update: Vector64, validation: Baseline, subset: Baseline | None) -> float:

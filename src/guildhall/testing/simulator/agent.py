@@ -9,20 +9,20 @@ from msgspec.structs import replace
 from guildhall.agent.connector import Connector
 from guildhall.agent.shares import ShareRunner
 from guildhall.agent.visits import VisitRunner
-from guildhall.config import Endpoint
+from guildhall.config import Disclosure, Endpoint
 from guildhall.data.batch import Batch, Indexes
 from guildhall.errors import NotFoundError
 from guildhall.formats.wire import agent_messages as messages
 from guildhall.testing.simulator import model
 from guildhall.testing.simulator.backend import get_flat_model
+from guildhall.testing.simulator.custodian import CUSTODIAN_KEY
 from guildhall.testing.simulator.network import Process
 from guildhall.transport.agent_handshake import AGENT_CHANNEL, receive_request
 from guildhall.transport.connection import Connection, open_connection
 
 CONNECT_TIMEOUT_SECONDS = 5.0
-# An agent of release 0.1.0 ignores excluded_tasks and cannot run a local visit. Each start draws the release,
-# so a member's nodes can have different ones.
-OLD_RELEASE_PROBABILITY = 0.2
+# Such an agent cannot run a local visit. Each start draws this, so a member's nodes can differ.
+SPLIT_ONLY_PROBABILITY = 0.2
 MAX_COMPUTATION_SECONDS = 0.05
 # A slow computation causes hedging, but ends before the timeout.
 SLOW_COMPUTATION_PROBABILITY = 0.03
@@ -62,17 +62,21 @@ class SimulatedAgent:
         self._check_request = check_request
         self._has_random_failures = has_random_failures
         self._get_extra_seconds = get_extra_seconds
-        self._is_old_release = self._random.random() < OLD_RELEASE_PROBABILITY
+        self._is_split_only = self._random.random() < SPLIT_ONLY_PROBABILITY
+        self._has_noise = False
         region = process.network.regions[process.name]
         self._dataset = _NodeDataset(node_index, process.identity.member_id)
         self._runner = VisitRunner(get_flat_model(), self._dataset, region)
 
-    def pin_custodian(self, custodian_key: str) -> None:
-        """Make this a protected node. Call it before the connector runs."""
-        self._is_old_release = False
-        self._runner = ShareRunner(
-            get_flat_model(), self._dataset, self._runner.hello.region, 0, custodian_key, model.NOISE_KEY
-        )
+    def require_noise(self, disclosure: Disclosure, min_member_count: int) -> None:
+        """Call this before the connector runs."""
+        self._has_noise = True
+        arguments = get_flat_model(), self._dataset, self._runner.hello.region, 0
+        if disclosure == "protected":
+            self._is_split_only = False
+            self._runner = ShareRunner(*arguments, CUSTODIAN_KEY, model.NOISE_KEY, min_member_count)
+        else:
+            self._runner = VisitRunner(*arguments, model.NOISE_KEY, min_member_count)
 
     async def _serve_worker(self, endpoint: Endpoint) -> None:
         connection = await open_connection(
@@ -80,7 +84,9 @@ class SimulatedAgent:
         )
         try:
             hello = replace(
-                self._runner.hello, can_run_trunk=not self._is_old_release, discloses_to_members=True
+                self._runner.hello,
+                can_run_trunk=not self._is_split_only,
+                discloses_to_members=not self._has_noise,
             )
             connection.send_message(hello)
             await self._receive_requests(endpoint, connection)
@@ -115,12 +121,10 @@ class SimulatedAgent:
             self._check_request(request.forward)
         if isinstance(request, messages.ForwardRequest):
             self._check_request(request)
-            if self._is_old_release:
-                request = replace(request, excluded_tasks=())
         try:
             reply: messages.VisitReply = self._runner.run_request(request)
         except NotFoundError:
             reply = messages.VisitFailed(request.visit)
-        if isinstance(reply, messages.ForwardReply | messages.ShareReply) and not self._is_old_release:
+        if isinstance(reply, messages.ForwardReply | messages.ShareReply):
             reply = replace(reply, busy_seconds=busy_seconds)
         connection.send_message(reply)

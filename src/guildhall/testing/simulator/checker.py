@@ -52,7 +52,6 @@ class SafetyChecker:
         self._control = apply_events(None, decode_record(genesis.record).events)
         self._pay_auditor = PayAuditor(self._control)
         self.occurrences = self._reference.occurrences
-        self.min_step_quotas = self._reference.min_step_quotas
         # A model is identified by its encoder's weights. These are all that a worker has computed or loaded.
         self._shared_models: set[bytes] = set()
         # By node index and sample_start, the first epoch that requested the range.

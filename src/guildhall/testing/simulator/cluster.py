@@ -3,8 +3,8 @@
 import asyncio
 import contextlib
 import tempfile
-from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import numpy as np
@@ -16,6 +16,7 @@ from guildhall.accounting.manifest import ScoringMethod
 from guildhall.accounting.pay_rules import SettlementRule
 from guildhall.config import (
     CustodianAddresses,
+    Disclosure,
     Endpoint,
     LedgerConfig,
     OrchestratorConfig,
@@ -74,6 +75,10 @@ class ClusterShape:
     nodes_per_member: int = 2
     # This many of the last members send shares. Two custodian processes then run.
     protected_member_count: int = 0
+    # This many members before those have disclosure="operator".
+    operator_member_count: int = 0
+    # By member index, the min_member_count of its nodes. The default is 1.
+    min_member_counts: Mapping[int, int] = field(default_factory=dict)
     # The round trips of the first members, in addition to the network's random latency.
     member_round_trips: tuple[float, ...] = ()
     # This many of the first members have a tenth of the others' size.
@@ -115,9 +120,11 @@ class ClusterShape:
     def get_region(self, index: int) -> str:
         return f"region-{index % self.region_count}" if self.region_count > 1 else ""
 
-    def list_protected_node_indexes(self) -> range:
-        first_member_index = max(0, self.member_count - self.protected_member_count)
-        return range(first_member_index * self.nodes_per_member, self.member_count * self.nodes_per_member)
+    def get_disclosure(self, member_index: int) -> Disclosure:
+        first_protected_index = self.member_count - self.protected_member_count
+        if member_index >= first_protected_index:
+            return "protected"
+        return "operator" if member_index >= first_protected_index - self.operator_member_count else "members"
 
     def get_node_ids(self) -> dict[str, list[str]]:
         member_ids = [f"member-{index}" for index in range(self.member_count)]
@@ -159,7 +166,11 @@ class SimulatedCluster:
         self.store = MemoryStore(
             keys.create_initial_keys(advance_state(None, genesis.record).head, model.FIRST_MONTH)
         )
-        noise_keys = dict.fromkeys(shape.list_protected_node_indexes(), model.NOISE_KEY)
+        noise_keys = {
+            node_index: model.NOISE_KEY
+            for node_index in range(shape.member_count * shape.nodes_per_member)
+            if shape.get_disclosure(node_index // shape.nodes_per_member) != "members"
+        }
         self.checker = SafetyChecker(genesis, self.store, self.disks, noise_keys)
 
     def list_hosts(self, role: str) -> list[str]:
@@ -254,8 +265,9 @@ class SimulatedCluster:
             lambda: self.has_random_failures,
             lambda: self.shape.slow_member_seconds if is_slow and self.may_disrupt else 0.0,
         )
-        if node_index in self.shape.list_protected_node_indexes():
-            agent.pin_custodian(custodian.CUSTODIAN_KEY)
+        member_index = node_index // self.shape.nodes_per_member
+        if (disclosure := self.shape.get_disclosure(member_index)) != "members":
+            agent.require_noise(disclosure, self.shape.min_member_counts.get(member_index, 1))
         await agent.connector.run()
 
     async def _run_worker(self, process: Process) -> None:
@@ -322,10 +334,11 @@ class SimulatedCluster:
 @contextlib.contextmanager
 def simulate_cluster(scheduler: Scheduler, shape: ClusterShape) -> Iterator[SimulatedCluster]:
     """Yield a cluster whose processes have all been started."""
+    has_noise = shape.protected_member_count or shape.operator_member_count
     with (
         tempfile.TemporaryDirectory(prefix="guildhall-simulator-", dir=MEMORY_DIRECTORY) as directory,
         virtualize_environment(scheduler),
-        custodian.scale_protection() if shape.protected_member_count else contextlib.nullcontext(),
+        custodian.scale_protection() if has_noise else contextlib.nullcontext(),
     ):
         cluster = SimulatedCluster(scheduler, shape, Path(directory))
         try:

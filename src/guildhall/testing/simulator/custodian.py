@@ -2,23 +2,25 @@
 
 import asyncio
 import contextlib
+import functools
+import math
 import random
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from unittest.mock import patch
 
 import numpy as np
-from numpy.typing import NDArray
 
-from guildhall.accounting import groups
+from guildhall.accounting import noise_floor
 from guildhall.accounting.entries import Status, decode_entries
 from guildhall.accounting.records import StepRecord
 from guildhall.config import CustodianConfig, TlsConfig
-from guildhall.custodian.core import CustodianCore
+from guildhall.custodian.core import CustodianCore, ReleaseJob
 from guildhall.custodian.server import serve_custodian
 from guildhall.formats.wire.custodian_messages import ReleaseSum
 from guildhall.formats.wire.step_messages import StepKey
 from guildhall.protection import shares
+from guildhall.protection.noise import SUPPLEMENT_INDEX, combine_seeds, expand_noise
 from guildhall.protection.sealing import format_custodian_key
 from guildhall.testing.simulator.loop import ViolationError
 from guildhall.testing.simulator.network import Process
@@ -27,7 +29,8 @@ from guildhall.transport.certificates import Authority
 
 AUTHORITY = Authority.create("simulated custodian")
 CUSTODIAN_KEY = format_custodian_key(AUTHORITY.key.public_key())
-MIN_MEMBER_COUNT = 2
+# The lowest floor, in samples. It exceeds 8 visits of the smallest quotas, and a node has as many rows.
+MIN_SAMPLE_COUNT = 24
 MAX_CHECK_SECONDS = 0.03
 
 
@@ -36,10 +39,25 @@ class ReleaseLog:
         # The members of each released sum.
         self.sums: dict[StepKey, frozenset[int]] = {}
 
-    def record_release(self, request: ReleaseSum) -> None:
-        if request.step in self.sums or len(request.member_indexes) < MIN_MEMBER_COUNT:
-            raise ViolationError(f"{request} was answered after the sum of {self.sums.get(request.step)}")
-        self.sums[request.step] = request.member_indexes
+    def record_release(self, job: ReleaseJob) -> None:
+        """Covers the sums of aborted steps too. The noise is expanded again, at the sealed floor."""
+        step, indexes = job.request.step, job.request.member_indexes
+        if step in self.sums:
+            raise ViolationError(f"{job.request} was answered after the sum of {self.sums[step]}")
+        self.sums[step] = indexes
+        included = [share for share in job.batch.accepted if share.context.member_index in indexes]
+        contexts = [share.context for share in included]
+        if len(indexes) < max(context.min_member_count for context in contexts):
+            raise ViolationError(f"{job.request} has fewer members than one of {contexts} demands")
+        actual = np.frombuffer(job.result.data, np.int64).copy()
+        for share in included:
+            actual -= np.add(*share.expand_vectors(step, len(actual)))
+        weight = max(each.floor_weight for each in contexts) - sum(each.noise_weight for each in contexts)
+        seeds = {share.context.member_index: share.seeds.noise for share in included}
+        deviation = contexts[0].sample_deviation * math.sqrt(max(0, weight) / 10**6)
+        seed = combine_seeds("custodian", seeds, job.request.salt)
+        if np.abs(actual - expand_noise(seed, step, SUPPLEMENT_INDEX, len(actual), deviation)).max() > 1:
+            raise ViolationError(f"the sum of {job.request} lacks the noise of its floor")
 
     def check_record(self, record: StepRecord) -> None:
         """A released sum may be lost on its way. Then the step applies no protected update."""
@@ -56,17 +74,25 @@ class _ObservedCore(CustodianCore):
         self._process = process
         self._log = log
 
-    def release_sum(self, request: ReleaseSum) -> NDArray[np.int64]:
-        total = super().release_sum(request)
+    def start_release(self, request: ReleaseSum) -> ReleaseJob:
+        return _ObservedRelease(super().start_release(request), self._process, self._log)
+
+
+class _ObservedRelease(ReleaseJob):
+    def __init__(self, job: ReleaseJob, process: Process, log: ReleaseLog) -> None:
+        super().__init__(job.batch, job.request)
         # The server would turn an exception into an error response.
-        self._process.scheduler.schedule_call(0, self._log.record_release, request)
-        return total
+        self._record = functools.partial(process.scheduler.schedule_call, 0, log.record_release, self)
+
+    def compute_sum(self) -> None:
+        super().compute_sum()
+        self._record()
 
 
 async def run_custodian(process: Process, tls: TlsConfig, port: int, log: ReleaseLog) -> None:
-    async def run_job(check_shares: Callable[[], None]) -> None:
+    async def run_job(compute: Callable[[], None]) -> None:
         await asyncio.sleep(process.scheduler.random.uniform(0, MAX_CHECK_SECONDS))
-        check_shares()
+        compute()
 
     config = CustodianConfig(
         name=process.name, tls=tls, port=port, authority_file=Path(), authority_key_file=Path()
@@ -76,9 +102,9 @@ async def run_custodian(process: Process, tls: TlsConfig, port: int, log: Releas
 
 @contextlib.contextmanager
 def scale_protection() -> Iterator[None]:
-    """Let two members form a group, round within the tolerances of the reference, and seed the masks."""
+    """Scale the floor to the model, round within the tolerances of the reference, and seed the masks."""
     with (
-        patch.multiple(groups, MIN_SAMPLE_COUNT=MIN_MEMBER_COUNT, MIN_MEMBER_COUNT=MIN_MEMBER_COUNT),
+        patch.object(noise_floor, "MIN_SAMPLE_COUNT", MIN_SAMPLE_COUNT),
         patch.object(shares, "MIN_UNITS_PER_ELEMENT", 1 << 17),
         patch("secrets.token_bytes", random.Random(0).randbytes),
     ):

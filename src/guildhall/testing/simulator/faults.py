@@ -63,7 +63,7 @@ class SharePhase(PacketKind):
 
     SHARE = "ShareReply"
     CHECK = "CheckShares"
-    SHARE_SUM = "ShareSum"
+    REPORT = "NoiseReport"
     RELEASE = "ReleaseSum"
     OUTCOME = "ReleaseOutcome"
 

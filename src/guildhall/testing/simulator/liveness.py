@@ -7,10 +7,8 @@ import numpy as np
 
 from guildhall.accounting.entries import Entries, Reason, Status, decode_entries
 from guildhall.accounting.records import StepRecord
-from guildhall.formats.entries import DISCOUNT_SCALE
 from guildhall.testing.checks.progress import PROFILE_SKIP_REASONS
-from guildhall.testing.simulator.cluster import SimulatedCluster
-from guildhall.testing.simulator.custodian import MIN_MEMBER_COUNT
+from guildhall.testing.simulator.cluster import ClusterShape, SimulatedCluster
 from guildhall.testing.simulator.loop import ViolationError
 
 # Below the orchestrator's stall timeout, so that a lost message is reported instead of being masked.
@@ -57,6 +55,10 @@ def _wait_for_every_member(cluster: SimulatedCluster) -> None:
             entries = decode_entries(record.entries)
             if not len(_select_misses(cluster, record)):
                 visited_indexes.update(entries["member_index"][entries["sample_count"] > 0].tolist())
+                # That skip is not a miss, so the member's demand cannot be met.
+                visited_indexes.update(
+                    entries["member_index"][entries["reason"] == Reason.SMALL_GROUP].tolist()
+                )
         return len(visited_indexes) == cluster.shape.member_count
 
     _wait_until(cluster, "each member is visited in a step that skips no member", has_visited_every_member)
@@ -68,28 +70,26 @@ def _list_steps_after(cluster: SimulatedCluster, start_time: float) -> list[Step
 
 
 def _select_misses(cluster: SimulatedCluster, record: StepRecord) -> Entries:
-    """Return the entries of due members whose skip neither their profile nor the group's size explains."""
+    """Return the entries of due members whose skip neither their profile nor their nodes' demand explains."""
     entries = decode_entries(record.entries)
     is_expected = np.isin(entries["reason"], (Reason.NOT_DUE, *PROFILE_SKIP_REASONS))
-    shape = cluster.shape
-    is_protected = entries["member_index"] >= shape.member_count - shape.protected_member_count
-    is_withheld = is_protected & (entries["reason"] == Reason.SMALL_GROUP)
-    is_released = (entries["status"][is_protected] == Status.APPLIED).any()
-    # The other protected members' vetoes and periods can leave too few.
-    if not is_released and _count_group_members(cluster, record, entries[is_withheld]) < MIN_MEMBER_COUNT:
-        is_expected |= is_withheld
+    for row in np.flatnonzero(entries["reason"] == Reason.SMALL_GROUP).tolist():
+        is_expected[row] = not _can_meet_demand(cluster.shape, entries, row)
     return entries.compress((entries["status"] == Status.SKIPPED) & ~is_expected)
 
 
-def _count_group_members(cluster: SimulatedCluster, record: StepRecord, entries: Entries) -> int:
-    """Under scale_protection, a member counts if its discounted update masks as much as one sample."""
-    sample_counts = np.where(
-        entries["sample_count"] > 0,
-        entries["sample_count"] - entries["excluded_count"],
-        cluster.checker.min_step_quotas[record.step][entries["member_index"]],
+def _can_meet_demand(shape: ClusterShape, entries: Entries, row: int) -> bool:
+    """Return whether a sum could have included row, with the other members that were skipped for a demand."""
+    indexes = entries["member_index"].tolist()
+    disclosures = np.array(list(map(shape.get_disclosure, indexes)))
+    min_counts = np.array([shape.min_member_counts.get(index, 1) for index in indexes])
+    is_peer = disclosures == "protected" if disclosures[row] == "protected" else disclosures != "members"
+    applied_count = np.count_nonzero(is_peer & (entries["status"] == Status.APPLIED))
+    is_candidate = (disclosures == disclosures[row]) & (entries["reason"] == Reason.SMALL_GROUP)
+    return any(
+        applied_count + np.count_nonzero(is_candidate & (min_counts <= count)) >= count
+        for count in range(min_counts[row], len(entries) + 1)
     )
-    factors = np.square(DISCOUNT_SCALE - entries["discount"].astype(np.int64))
-    return int((sample_counts * factors >= DISCOUNT_SCALE**2).sum())
 
 
 def _wait_until(cluster: SimulatedCluster, description: str, condition: Callable[[], bool]) -> None:

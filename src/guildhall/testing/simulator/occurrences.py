@@ -24,6 +24,10 @@ class Occurrence(enum.Enum):
     DISCOUNTED_UPDATE = enum.auto()
     DIRECT_SCORE = enum.auto()
     SAMPLED_SCORE = enum.auto()
+    # These need nodes with noise. The last is an update that had passed its rules.
+    CUSTODIAN_NOISE = enum.auto()
+    SERVICE_NOISE = enum.auto()
+    UNMET_MEMBER_COUNT = enum.auto()
 
 
 Occurrences = Counter[Occurrence]

@@ -22,13 +22,13 @@ from guildhall.learning.planner import derive_permutation_seed, get_sample_index
 from guildhall.learning.validation_pool import select_samples
 from guildhall.testing.checks.reference_curvature import ProtectedScoring
 from guildhall.testing.checks.reference_noise import NoiseChecker
-from guildhall.testing.checks.reference_quotas import Integers
 from guildhall.testing.checks.reference_schedule import ReferenceSchedule
 from guildhall.testing.checks.reference_training import (
     OptimizerStep,
-    compute_applied_fraction,
     compute_learning_rate,
+    compute_moment_factors,
     compute_score,
+    count_floor_samples,
     measure_excess,
 )
 from guildhall.testing.simulator import model
@@ -107,15 +107,14 @@ class StepReplay:
         self.changes: list[events.Change] = []
         # For each committed step, the scores by member_id.
         self.scores: list[dict[str, int]] = []
-        # For each committed step, a lower bound on each due member's step quota, by member index.
-        self.min_step_quotas: list[Integers] = []
         self.occurrences: Occurrences = Counter()
         self.members: dict[str, _Member] = {}
         self._policy = TrainingPolicy()
         self._weights = decode_weights(genesis.weights).astype(np.float64)
         self._second_moment = decode_checkpoint(genesis.checkpoint or b"").second_moment.astype(np.float64)
         self._first_steps_by_epoch: dict[int, int] = {}
-        self._noise_checker = NoiseChecker(noise_keys)
+        self._noise_checker = NoiseChecker(model.SPEC, noise_keys)
+        self._noise_keys = noise_keys
         self._schedule = ReferenceSchedule()
         self._schedule.skip_step(record := decode_record(genesis.record))
         self._apply_events(record)
@@ -124,7 +123,7 @@ class StepReplay:
         self._apply_events(record)
         entries = decode_entries(record.entries)
         self._check_schedule(record, entries)
-        for message in self._noise_checker.check_step(record.step, entries):
+        for message in self._noise_checker.check_step(record, entries):
             raise ViolationError(message)
         enrolled = {member_id: member for member_id, member in self.members.items() if member.is_enrolled}
         indexes = [member.index for member in enrolled.values()]
@@ -136,14 +135,18 @@ class StepReplay:
         applied_updates = {member_id: update for member_id, update in updates.items() if update is not None}
         applied = entries[entries["status"] == Status.APPLIED]
         self._check_scores(record, applied, list(applied_updates.values()))
-        expected_weights = sum(applied_updates.values(), self._weights)
+        noise = self._create_optimizer().compute_supplement(model.SPEC, record, entries, self._noise_keys)
+        expected_weights = sum(applied_updates.values(), self._weights + noise)
+        self.occurrences.update(
+            Occurrence[f"{each.source.upper()}_NOISE"] for each in record.supplementary_noise
+        )
         weights = decode_weights(payload.weights).astype(np.float64)
         _check_close(f"the model after step={record.step}", weights, expected_weights, WEIGHT_TOLERANCE)
         if record.validation_loss is not None:
             loss = model.compute_losses(weights, model.HELD_OUT_SET).mean()
             _check_close(f"the validation loss of step={record.step}", record.validation_loss, loss, 1e-9)
         self._second_moment = self._create_optimizer().advance_second_moment(
-            weights - self._weights, compute_applied_fraction(entries, record.batch_size)
+            weights - self._weights, *compute_moment_factors(model.SPEC, record, entries)
         )
         self._weights = weights
         self.scores.append(dict(zip(enrolled, entries["score"].tolist(), strict=True)))
@@ -169,7 +172,6 @@ class StepReplay:
         previous_quotas = self._schedule.quotas
         for _, message in self._schedule.check_step(record, entries):
             raise ViolationError(message)
-        self.min_step_quotas.append(self._schedule.compute_quota_bounds(record.step)[0])
         not_due_count = int((entries["reason"] == Reason.NOT_DUE).sum())
         if self._first_steps_by_epoch.setdefault(record.epoch, record.step) == record.step:
             self.occurrences[Occurrence.FAILOVER_WITHIN_PERIOD] += not_due_count
@@ -221,7 +223,10 @@ class StepReplay:
     def _compute_update(self, record: StepRecord, entry: np.void, samples: Batch) -> Floats:
         gradient = model.compute_gradients(self._weights, samples).sum(axis=0)
         optimizer = self._create_optimizer()
-        update = optimizer.compute_update(gradient, len(samples), record.batch_size, int(entry["discount"]))
+        floor_count = count_floor_samples(model.SPEC, record, entry)
+        update = optimizer.compute_update(
+            gradient, len(samples), record.batch_size, int(entry["discount"]), floor_count
+        )
         return update + optimizer.compute_noise(record, entry, model.NOISE_KEY)
 
     def _evaluate_rules(self, member: _Member, samples: Batch, update: Floats, margin: float) -> Status:
@@ -278,6 +283,7 @@ class StepReplay:
             Occurrence.PERIOD_DECREASE: period < member.period,
             Occurrence.SLOW_NODES: entry["reason"] == Reason.SLOW_NODES,
             Occurrence.PROFILE_COST: entry["reason"] == Reason.PROFILE_COST,
+            Occurrence.UNMET_MEMBER_COUNT: entry["reason"] == Reason.SMALL_GROUP and entry["sample_count"],
             Occurrence.MOVE_WITH_SKILL_TOTALS: has_moved and any(member.skill_totals.values()),
             Occurrence.DISCOUNTED_UPDATE: entry["discount"] and entry["status"] == Status.APPLIED,
         }

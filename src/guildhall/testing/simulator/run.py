@@ -56,9 +56,17 @@ def run_seed(seed: int) -> SeedResult:
 def run_protected_seed(
     seed: int, pairs: Sequence[tuple[PacketKind, Fault]] = (*PAIRS, *SHARE_PAIRS)
 ) -> SeedResult:
-    """Like run_seed, with four or five protected members and at most one other."""
+    """Like run_seed, with one to five protected members. The others have any disclosure."""
+    generator = random.Random(f"protection {seed}")
+    protected_count = generator.choice((1, 2, 3, 4, 4, 5))
     shape = replace(
-        draw_shape(seed), member_count=5, protected_member_count=4 + seed % 2, has_peer_faults=False
+        draw_shape(seed),
+        member_count=5,
+        protected_member_count=protected_count,
+        operator_member_count=generator.randint(0, 5 - protected_count),
+        # The first member demands nothing, so that training never pauses.
+        min_member_counts={index: generator.choice((1, 1, 1, 2, 3, 4)) for index in range(1, 5)},
+        has_peer_faults=False,
     )
     return run_scenario(seed, shape, pairs)
 

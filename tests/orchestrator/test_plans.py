@@ -1,5 +1,6 @@
-"""The plan, the periods and the pause reason agree on who can form the minimum group of 32 members."""
+"""The plan, the periods and the pause reason agree on who can contribute, in any mix of disclosures."""
 
+import itertools
 import random
 from types import SimpleNamespace
 
@@ -23,21 +24,26 @@ SESSION_KEY = SessionKey(bytes(32), bytes(64))
 NOW = 100.0
 
 
-def create_membership(disclosures, *changes, session_keys=(SESSION_KEY,)):
-    """Each element of disclosures names those of one member's ready nodes."""
+def create_membership(disclosures, *changes, session_keys=(SESSION_KEY,), min_counts=()):
+    """Each element of disclosures names those of one member's ready nodes.
+
+    min_counts has the min_member_count of the first members' nodes.
+    """
     kinds = {f"member-{index}": set(each.split()) for index, each in enumerate(disclosures)}
 
-    def select_members(predicate):
-        return frozenset(member_id for member_id in kinds if predicate(kinds[member_id]))
+    counts = dict(zip(kinds, min_counts, strict=False))
+
+    def select_minimums(disclosure):
+        return {member_id: counts.get(member_id, 1) for member_id in kinds if disclosure in kinds[member_id]}
 
     status = WorkerStatus(
         1,
         len(kinds),
         frozenset(kinds),
         (),
-        protected_member_ids=select_members(lambda each: "members" not in each),
-        share_member_ids=select_members(lambda each: "protected" in each),
-        mixed_member_ids=select_members(lambda each: each > {"protected"}),
+        noisy_member_ids=frozenset(member_id for member_id in kinds if "members" not in kinds[member_id]),
+        protected_minimums=select_minimums("protected"),
+        operator_minimums=select_minimums("operator"),
         session_keys=session_keys,
     )
     pool = WorkerPool(1)
@@ -75,43 +81,50 @@ def create_expensive_profiles(indexes, probe_sample_count=1024):
     return events.SkillRegistered("skill", "1" * 64, probe_sample_count), *edits
 
 
-def test_training_pauses_if_neither_kind_of_node_reaches_the_minimum():
-    membership = create_membership(["protected"] * 20 + ["operator"] * 20)
-    assert "must reach that minimum by themselves" in membership.get_pause_reason(NOW)
+@pytest.mark.parametrize("session_keys", [(SESSION_KEY,), ()])
+def test_member_without_a_demand_depends_only_on_its_own_custodian(session_keys):
+    kinds = "members", "operator", "protected", "operator protected", "members protected"
+    for disclosures in itertools.chain(*(itertools.product(kinds, repeat=count) for count in (1, 2, 3))):
+        membership = create_membership(disclosures, session_keys=session_keys)
+        expected = [bool(session_keys) or each != "protected" for each in disclosures]
+        assert membership.can_contribute.tolist() == expected
+        assert (membership.get_pause_reason(NOW) is None) == any(expected)
 
 
-@pytest.mark.parametrize(("operator_count", "is_admitted"), [(31, False), (32, True)])
-def test_nodes_without_noise_do_not_complete_the_minimum_group(operator_count, is_admitted):
-    (plan,) = build_plans(create_membership(["operator"] * operator_count + ["members"] * 40), [0])
-    assert plan.admits_protected_nodes == is_admitted
+@pytest.mark.parametrize(
+    ("disclosures", "min_counts", "expected_flags", "expected_counts"),
+    [
+        (["protected"] * 3, [3, 3, 3], [True] * 3, (3, 3)),
+        (["protected"] * 3, [4, 3], [False, False, True], (1, 1)),
+        # The operator sees the other updates, so they hide no protected one from it.
+        (["protected", "operator", "members"], [2], [False, True, True], (0, 1)),
+        (["operator", "protected", "members"], [2], [True] * 3, (1, 2)),
+        (["operator", "protected", "members"], [3], [False, True, True], (1, 1)),
+    ],
+)
+def test_min_member_count_skips_only_the_nodes_that_demand_it(
+    disclosures, min_counts, expected_flags, expected_counts
+):
+    membership = create_membership(disclosures, min_counts=min_counts)
+    (plan,) = build_plans(membership, [0])
+    assert membership.can_contribute.tolist() == expected_flags
+    assert (plan.protected_member_count, plan.noisy_member_count) == expected_counts
+    assert (plan.session_key is None) == (plan.protected_member_count == 0)
 
 
-def test_training_pauses_while_deny_all_leaves_too_few_members():
-    membership = create_membership(["operator"] * 32)
-    assert "from 31 of the members" in apply_changes(
-        membership, events.ProfileEdited("member-0", 1, (DenyAll(),))
-    )
+def test_training_pauses_while_deny_all_leaves_no_demand_met():
+    membership = create_membership(["operator"] * 2, min_counts=[2, 2])
+    assert "min_member_count" in apply_changes(membership, events.ProfileEdited("member-0", 1, (DenyAll(),)))
     assert apply_changes(membership, events.ProfileEdited("member-0", 2, ())) is None
 
 
-@pytest.mark.parametrize(("mixed_count", "session_keys"), [(1, (SESSION_KEY,)), (32, ())])
-def test_unusable_protected_node_does_not_disqualify_its_sibling(mixed_count, session_keys):
-    disclosures = ["operator protected"] * mixed_count + ["operator"] * (32 - mixed_count)
-    membership = create_membership(disclosures, session_keys=session_keys)
-    (plan,) = build_plans(membership, [0])
-    assert membership.get_pause_reason(NOW) is None
-    assert plan.admits_protected_nodes
-
-
-@pytest.mark.parametrize(("pure_count", "prefers_shares"), [(10, True), (32, False)])
-def test_mixed_members_send_shares_only_if_the_group_needs_them(pure_count, prefers_shares):
-    (plan,) = build_plans(create_membership(["protected"] * pure_count + ["protected members"] * 30), [0])
-    assert (plan.session_key, plan.prefers_shares) == (SESSION_KEY, prefers_shares)
-
-
-def test_training_pauses_if_the_only_consenting_member_has_deny_all():
-    edit = events.ProfileEdited("member-0", 1, (DenyAll(),))
-    assert create_membership(["members"] + ["operator"] * 4, edit).get_pause_reason(NOW)
+@pytest.mark.parametrize("probe_sample_count", [1024, 64 * 32])
+def test_protected_member_with_an_expensive_profile_is_visited_whenever_it_is_due(probe_sample_count):
+    policy = events.PolicyChanged(TrainingPolicy(probe_sample_budget=64))
+    profiles = create_expensive_profiles(range(1, 4), probe_sample_count)
+    plans = build_plans(create_membership(["members"] + ["protected"] * 3, policy, *profiles), range(1024))
+    due_counts = [plan.reasons[1:].count(0) for plan in plans]
+    assert [plan.protected_member_count for plan in plans] == due_counts and any(due_counts)
 
 
 def test_training_pauses_while_every_connected_member_has_deny_all():

@@ -1,0 +1,71 @@
+import itertools
+
+import pytest
+from msgspec.structs import replace
+
+from guildhall.accounting.manifest import ModelSpec, Task
+from guildhall.accounting.noise_floor import (
+    compute_noise_terms,
+    compute_supplement_weights,
+    count_admitted_members,
+    get_min_sample_count,
+)
+from guildhall.models.options import complete_options
+
+STANDIN = ModelSpec(tasks=(Task("task", ("no", "yes")),))
+MINILM = replace(STANDIN, factory="huggingface", tokenizer="sentence-transformers/all-MiniLM-L6-v2")
+
+
+@pytest.mark.parametrize(
+    ("spec", "expected"),
+    [
+        (STANDIN, 1024),
+        (complete_options(MINILM), 1024),
+        # Without options, all layers have adapters.
+        (MINILM, 8192),
+        (complete_options(replace(MINILM, options={"target_modules": "query"})), 8192),
+        (complete_options(replace(MINILM, options={"adapted_layer_count": 4})), 8192),
+        (complete_options(replace(MINILM, options={"lora_rank": 64})), 2048),
+        (replace(STANDIN, factory="package.module:create"), 2048),
+        (replace(STANDIN, tasks=(Task("text", kind="masked-token"),)), 2048),
+    ],
+)
+def test_only_measured_models_have_the_smaller_minimum(spec, expected):
+    assert get_min_sample_count(spec) == expected
+
+
+@pytest.mark.parametrize(
+    ("protected_counts", "operator_counts", "discount", "expected_counts"),
+    [
+        ([], [], 0, (0, 0)),
+        ([2], [], 0, (1022, 0)),
+        ([], [2], 0, (0, 1022)),
+        (32 * [32], [], 0, (0, 0)),
+        # No member knows more than an eighth of the noise.
+        (7 * [4096], [], 0, (4096, 0)),
+        ([1000, 24], [], 0, (6976, 0)),
+        # The service knows the noise of the nodes with disclosure="operator".
+        ([32], 64 * [32], 0, (992, 0)),
+        ([32], [256], 0, (992, 768)),
+        ([32], [], 500, (248, 0)),
+        ([32], [32], 1000, (0, 0)),
+    ],
+)
+def test_supplementary_noise_is_what_the_highest_floor_lacks(
+    protected_counts, operator_counts, discount, expected_counts
+):
+    terms = (
+        [compute_noise_terms(STANDIN, count, discount) for count in counts]
+        for counts in (protected_counts, operator_counts)
+    )
+    assert compute_supplement_weights(*terms) == tuple(count * 10**6 for count in expected_counts)
+
+
+@pytest.mark.parametrize("other_count", [0, 2])
+def test_admitted_nodes_are_the_largest_set_that_meets_all_of_its_demands(other_count):
+    for min_counts in itertools.product(range(1, 7), repeat=4):
+        subsets = (each for size in range(5) for each in itertools.combinations(min_counts, size))
+        expected = max((each for each in subsets if max(each, default=0) <= len(each) + other_count), key=len)
+        member_count = count_admitted_members(min_counts, other_count)
+        assert sorted(count for count in min_counts if count <= member_count) == sorted(expected)
+        assert member_count == len(expected) + other_count
