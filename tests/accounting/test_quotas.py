@@ -4,15 +4,24 @@ import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from guildhall.accounting.control import Member, Node, apply_events
-from guildhall.accounting.events import Event, NodeDataChanged, PayRulesAdopted, PayRulesScheduled
-from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.events import (
+    Event,
+    ModelChanged,
+    NodeDataChanged,
+    PayRulesAdopted,
+    PayRulesScheduled,
+)
+from guildhall.accounting.manifest import ModelSpec, Task, TrainingPolicy
 from guildhall.accounting.pay_rules import PayRules
-from guildhall.accounting.quotas import allocate_batch, count_distinct_samples
+from guildhall.accounting.quotas import QUOTA_CHANGES, allocate_batch, count_distinct_samples
+from guildhall.testing.checks.reference_quotas import compute_quotas
 from tests.support.memory_ledger import FIRST_MONTH, MEMBER_IDS, MemoryLedger
 
 DEFAULT_RULES = PayRules()
+SPEC = ModelSpec(tasks=(Task("task", ("no", "yes")),))
 
 
 def create_member(index, size, verified_size=None, digests=None):
@@ -25,9 +34,12 @@ def create_member(index, size, verified_size=None, digests=None):
     )
 
 
-def create_allocation(members, pay_rules=DEFAULT_RULES, **policy):
+def create_allocation(members, pay_rules=DEFAULT_RULES, spec=SPEC, **policy):
     control = SimpleNamespace(
-        policy=TrainingPolicy(**policy), pay_rules=pay_rules, list_enrolled_members=lambda: members
+        policy=TrainingPolicy(**{"max_quota": 32} | policy),
+        pay_rules=pay_rules,
+        list_enrolled_members=lambda: members,
+        manifest=SimpleNamespace(model=spec),
     )
     return allocate_batch(control)
 
@@ -108,3 +120,56 @@ def test_rotation_spares_other_and_unverified_sizes():
     members = [create_member(index, *each) for index, each in enumerate(sizes)]
     allocation = create_allocation(members, target_batch_size=41)
     assert {tuple(allocation.rotate_quotas(step)) for step in range(9)} == {(10, 13, 12, 6), (10, 12, 13, 6)}
+
+
+def list_default_quotas(sizes, is_verified=True, **options):
+    members = [create_member(index, size, size if is_verified else None) for index, size in enumerate(sizes)]
+    return allocate_samples(members, max_quota=TrainingPolicy().max_quota, **options)[0]
+
+
+@pytest.mark.parametrize("is_verified", [False, True])
+@pytest.mark.parametrize(
+    ("member_count", "batch_size"),
+    [(1, 171), (3, 513), (6, 1026), (9, 1026), (16, 1024), (32, 1024), (64, 2048), (400, 4096)],
+)
+def test_default_batch_carries_the_noise_floor_from_six_members_on(member_count, batch_size, is_verified):
+    quotas = list_default_quotas([10_000] * member_count, is_verified)
+    assert sum(quotas) == (batch_size if is_verified else batch_size // member_count * member_count)
+
+
+def test_default_quotas_are_proportional_to_verified_sizes():
+    assert list_default_quotas([2000] * 3 + [4000] * 3) == [114] * 3 + [228] * 3
+    assert list_default_quotas([2000] * 8 + [135_701]) == [97, 97] + [96] * 6 + [256]
+    assert list_default_quotas([10_000] * 48 + [30_000] * 16)[47:49] == [21, 64]
+    assert list_default_quotas([2000] * 8 + [135_701], is_verified=False) == [114] * 9
+
+
+def test_default_quotas_follow_the_models_floor_but_exceed_no_explicit_batch_size():
+    assert ModelChanged in QUOTA_CHANGES
+    spec = replace(SPEC, tasks=(*SPEC.tasks, Task("text", kind="masked-token")))
+    assert list_default_quotas([10_000] * 8, spec=spec) == [256] * 8
+    assert list_default_quotas([10_000] * 8, target_batch_size=80) == [10] * 8
+
+
+def test_default_quotas_grow_no_further_than_a_quarter_of_small_datasets():
+    assert list_default_quotas([400] * 6) == [100] * 6
+    assert list_default_quotas([100] * 6) == [32] * 6
+
+
+@given(
+    st.lists(st.tuples(st.sampled_from([0, 1, 2000]) | st.integers(0, 10**6), st.booleans()), max_size=40),
+    st.sampled_from([100, 4096]),
+    st.sampled_from([None, 32, 500]),
+    st.sampled_from([None, DEFAULT_RULES]),
+)
+def test_quotas_equal_the_reference(pairs, batch_size, max_quota, rules):
+    members = [
+        create_member(index, size, size + 1 if is_verified else None)
+        for index, (size, is_verified) in enumerate(pairs)
+    ]
+    policy = {"target_batch_size": batch_size, "max_quota": max_quota}
+    quotas, _ = allocate_samples(members, rules, **policy)
+    sizes, flags = np.array(pairs, np.int64).reshape(-1, 2).T
+    assert quotas == compute_quotas(sizes, flags > 0, TrainingPolicy(**policy), bool(rules), 1024)[0].tolist()
+    # A protected node has at least 1,024 rows, and refuses a visit for more than half of them.
+    assert max_quota or max(quotas, default=0) <= 256

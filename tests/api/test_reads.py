@@ -81,7 +81,7 @@ def test_applied_entry_names_its_path_and_inputs(clients):
     inputs = client.get_step_inputs("member-001", entry.step)
     assert (entry.reason, len(entry.fingerprint), visit.worker) == (None, 4, "worker-0")
     assert inputs.member.nodes[visit.node_id].index == visit.node_index
-    assert inputs.policy.min_quota <= visit.sample_count <= inputs.policy.max_quota
+    assert inputs.policy.min_quota <= visit.sample_count <= inputs.policy.target_batch_size
 
 
 def test_member_receives_optimizer_state_without_cursors(clients):

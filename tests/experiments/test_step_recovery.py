@@ -45,7 +45,7 @@ def test_two_model_versions_reveal_the_tokens_of_a_small_step(decode_step, priva
 def test_minimum_group_hides_the_tokens_that_only_one_member_has(
     decode_step, private, size_divisor, is_hidden
 ):
-    quota = TrainingPolicy().max_quota
+    quota = 32
     peers = create_validation_set(SPEC, 0, get_min_sample_count(SPEC) // size_divisor - quota)
     batch = Batch(*map(np.concatenate, zip(astuple(private[:quota]), astuple(peers), strict=True)))
 

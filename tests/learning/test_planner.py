@@ -48,7 +48,7 @@ def test_quotas_respect_bounds_and_sum_to_the_nearest_feasible_batch_size(sizes,
 
 
 def test_quotas_are_proportional_between_the_bounds():
-    assert list_quotas([1, 1000, 2000, 3000, 10**9], target_batch_size=64) == [2, 5, 10, 15, 32]
+    assert list_quotas([1, 1000, 2000, 3000, 10**9], target_batch_size=64, max_quota=32) == [2, 5, 10, 15, 32]
 
 
 @given(st.integers(1, 300), st.integers(0, 2**62))

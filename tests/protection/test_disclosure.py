@@ -46,7 +46,7 @@ def run_private_steps(training, public, private, generator, has_noise):
         own = private[start : start + 2]
         peers = public[generator.integers(len(public), size=get_min_sample_count(SPEC) - len(own))]
         batch = Batch(*map(np.concatenate, zip(astuple(own), astuple(peers), strict=True)))
-        yield training.run_step(batch, TrainingPolicy().max_quota, noise_generator)
+        yield training.run_step(batch, 32, noise_generator)
 
 
 def test_steps_of_the_minimum_group_reveal_at_most_5_percent_of_unique_tokens(public, private, has_noise):

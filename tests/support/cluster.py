@@ -17,7 +17,7 @@ def create_test_spec(member_count=4, nodes_per_member=2, overrides=None, **field
     overrides = dict(overrides or {})
     overrides["orchestrator"] = {"min_step_interval_seconds": 0.1} | overrides.get("orchestrator", {})
     fields.setdefault("validation", SyntheticValidation(sample_count=128))
-    fields["policy"] = replace(fields.get("policy", TrainingPolicy()), pause_on_convergence=False)
+    fields["policy"] = replace(fields.get("policy", TrainingPolicy(max_quota=32)), pause_on_convergence=False)
     return create_synthetic_spec(member_count, nodes_per_member, overrides=overrides, **fields)
 
 

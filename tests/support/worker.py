@@ -45,7 +45,7 @@ def create_control(member_ids):
         seed=1,
         first_month="2030-01",
     )
-    changes = [events.CooperativeCreated(manifest, TrainingPolicy(), "0" * 64)]
+    changes = [events.CooperativeCreated(manifest, TrainingPolicy(max_quota=32), "0" * 64)]
     for member_id in member_ids:
         changes.append(events.MemberAdmitted(member_id))
         for node_id in NODE_IDS:

@@ -122,7 +122,8 @@ class TrainingPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 
     target_batch_size: Annotated[int, Meta(ge=1, le=1 << 24)] = 4096
     min_quota: Annotated[int, Meta(ge=1, le=65535)] = 2
-    max_quota: Annotated[int, Meta(ge=1, le=65535)] = 32
+    # None adapts the quotas to the number of members; see accounting.quotas.
+    max_quota: Annotated[int, Meta(ge=1, le=65535)] | None = None
     # A distant member is visited once in at most this many steps, for that many times its quota. With 1,
     # every step waits for every member.
     max_period: Annotated[int, Meta(ge=1, le=MAX_PERIOD)] = 128
@@ -163,7 +164,7 @@ class TrainingPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     pause_on_convergence: bool = True
 
     def __post_init__(self) -> None:
-        if self.min_quota > self.max_quota:
+        if self.max_quota is not None and self.min_quota > self.max_quota:
             raise ValueError(f"min_quota={self.min_quota} exceeds max_quota={self.max_quota}")
 
     def __hash__(self) -> int:

@@ -1,9 +1,11 @@
 """How many samples each member supplies per step. Only the control state determines that."""
 
 import functools
+import math
 import statistics
 from collections import defaultdict
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,13 +14,14 @@ from guildhall.accounting import events
 from guildhall.accounting.control import ControlState, Member
 from guildhall.accounting.dataset_priority import DIGEST_SEPARATOR as DIGEST_SEPARATOR
 from guildhall.accounting.dataset_priority import list_first_reporters
-from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.noise_floor import get_min_sample_count
 from guildhall.formats.entries import DISCOUNT_SCALE
 
 # No other change affects the result of allocate_batch.
 QUOTA_CHANGES = (
     events.MemberAdmitted,
     events.MemberRemoved,
+    events.ModelChanged,
     events.NodeEnrolled,
     events.NodeDataChanged,
     events.PayRulesAdopted,
@@ -27,6 +30,17 @@ QUOTA_CHANGES = (
 )
 # A member's rows count at most this many times as often as those of a median member with the equal share.
 MAX_RELATIVE_SAMPLING_RATE = 2
+# The following apply without a max_quota, and recorded steps depend on them. See journal/automatic-quotas.md.
+# The mean quota and the bound on a quota are at least this, as far as target_batch_size allows the former.
+BASE_QUOTA = 32
+# Fewer members supply no more each, because the noise floor of a larger visit grows with it.
+MIN_FLOOR_MEMBER_COUNT = 6
+# The mean quota grows to at most the inverse of this times the median member's rows.
+MIN_STEPS_PER_PASS = 4
+# A verified size raises a quota to at most this many equal shares,
+MAX_EQUAL_SHARE_COUNT = 3
+# and to at most the inverse of this times the lowest floor, so that no visit more than doubles the floor.
+MIN_VISITS_PER_FLOOR = 4
 # The golden ratio's fractional part in units of 2**-32. Its multiples are evenly spread at every period.
 _GOLDEN_RATIO_FRACTION = 0x9E3779B9
 
@@ -52,24 +66,32 @@ class Allocation:
         return quotas
 
 
+class _Bounds(NamedTuple):
+    batch_size: int
+    # The bounds on the quota of a member whose size is unverified, and of one whose size is verified.
+    equal_share: int
+    max_quota: int
+
+
 def allocate_batch(control: ControlState) -> Allocation:
-    """Divide target_batch_size in proportion to the members' sizes, as far as their bounds allow."""
-    policy = control.policy
+    """Divide the batch in proportion to the members' sizes, as far as their bounds allow."""
+    min_quota = control.policy.min_quota
     members = control.list_enrolled_members()
     sizes = count_distinct_samples(members) if control.pay_rules else [each.sample_count for each in members]
-    max_quotas = [policy.max_quota if size else 0 for size in sizes]
+    rows = np.flatnonzero(sizes).tolist()
+    median_size = statistics.median_low([sizes[row] for row in rows] or [0])
+    bounds = _compute_bounds(control, max(1, len(rows)), median_size)
+    max_quotas = [bounds.max_quota if size else 0 for size in sizes]
     size_discounts = np.zeros(len(members), np.int64)
-    if control.pay_rules and (rows := np.flatnonzero(sizes).tolist()):
-        equal_share = max(policy.min_quota, min(policy.target_batch_size // len(rows), policy.max_quota))
-        median_size = statistics.median_low(sizes[row] for row in rows)
+    if control.pay_rules:
         for row in rows:
             scaled_quota = (
-                DISCOUNT_SCALE * MAX_RELATIVE_SAMPLING_RATE * equal_share * sizes[row] // median_size
+                DISCOUNT_SCALE * MAX_RELATIVE_SAMPLING_RATE * bounds.equal_share * sizes[row] // median_size
             )
-            size_discounts[row] = max(0, DISCOUNT_SCALE - scaled_quota // policy.min_quota)
-            max_quota = equal_share if members[row].max_sample_count is None else policy.max_quota
-            max_quotas[row] = max(policy.min_quota, min(scaled_quota // DISCOUNT_SCALE, max_quota))
-    quotas = _apportion_batch(tuple(sizes), tuple(max_quotas), policy)
+            size_discounts[row] = max(0, DISCOUNT_SCALE - scaled_quota // min_quota)
+            max_quota = bounds.equal_share if members[row].max_sample_count is None else bounds.max_quota
+            max_quotas[row] = max(min_quota, min(scaled_quota // DISCOUNT_SCALE, max_quota))
+    quotas = _apportion_batch(tuple(sizes), tuple(max_quotas), min_quota, bounds)
     member_indexes = np.array([member.index for member in members], np.intp)
     return Allocation(
         member_indexes,
@@ -77,6 +99,23 @@ def allocate_batch(control: ControlState) -> Allocation:
         size_discounts,
         _find_tied_groups(sizes, max_quotas, quotas),
     )
+
+
+def _compute_bounds(control: ControlState, member_count: int, median_size: int) -> _Bounds:
+    """Without a max_quota, a small cooperative's batch grows to the samples of the lowest noise floor."""
+    policy = control.policy
+    batch_size, max_quota = policy.target_batch_size, policy.max_quota
+    if max_quota is not None:
+        return _Bounds(
+            batch_size, max(policy.min_quota, min(batch_size // member_count, max_quota)), max_quota
+        )
+    floor_count = get_min_sample_count(control.manifest.model)
+    floor_quota = math.ceil(floor_count / max(member_count, MIN_FLOOR_MEMBER_COUNT))
+    mean_quota = max(BASE_QUOTA, min(floor_quota, median_size // MIN_STEPS_PER_PASS))
+    batch_size = min(batch_size, member_count * mean_quota)
+    equal_share = max(policy.min_quota, batch_size // member_count)
+    max_quota = min(MAX_EQUAL_SHARE_COUNT * equal_share, floor_count // MIN_VISITS_PER_FLOOR)
+    return _Bounds(batch_size, equal_share, max(BASE_QUOTA, equal_share, max_quota))
 
 
 def _find_tied_groups(
@@ -116,23 +155,23 @@ def count_distinct_samples(members: list[Member]) -> list[int]:
 
 @functools.lru_cache(maxsize=4)
 def _apportion_batch(
-    sample_counts: tuple[int, ...], max_quotas: tuple[int, ...], policy: TrainingPolicy
+    sample_counts: tuple[int, ...], max_quotas: tuple[int, ...], min_quota: int, bounds: _Bounds
 ) -> tuple[int, ...]:
     """Apply Webster's divisor method with bounds. Ties go to the lowest index."""
     sizes = np.array(sample_counts, np.float64)
     upper_bounds = np.array(max_quotas)
 
     def round_quotas(rate: float) -> NDArray[np.int64]:
-        quotas = np.floor(rate * sizes + 0.5).clip(policy.min_quota)
+        quotas = np.floor(rate * sizes + 0.5).clip(min_quota)
         return np.asarray(np.minimum(quotas, upper_bounds), np.int64)
 
-    low_rate, high_rate = 0.0, float(policy.max_quota)
+    low_rate, high_rate = 0.0, float(bounds.max_quota)
     while low_rate < (rate := (low_rate + high_rate) / 2) < high_rate:
-        if round_quotas(rate).sum() <= policy.target_batch_size:
+        if round_quotas(rate).sum() <= bounds.batch_size:
             low_rate = rate
         else:
             high_rate = rate
     quotas = round_quotas(low_rate)
-    remainder = max(0, policy.target_batch_size - int(quotas.sum()))
+    remainder = max(0, bounds.batch_size - int(quotas.sum()))
     quotas[np.flatnonzero(round_quotas(high_rate) > quotas)[:remainder]] += 1
     return tuple(quotas.tolist())

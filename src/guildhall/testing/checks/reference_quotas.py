@@ -13,16 +13,31 @@ Integers = NDArray[np.int64]
 
 
 def compute_quotas(
-    sizes: Integers, is_verified: NDArray[np.bool_], policy: TrainingPolicy, has_pay_rules: bool
+    sizes: Integers,
+    is_verified: NDArray[np.bool_],
+    policy: TrainingPolicy,
+    has_pay_rules: bool,
+    floor_sample_count: int,
 ) -> tuple[Integers, list[Integers]]:
     """Return the quotas of step 0, and each group of member indexes within which they rotate."""
-    max_quotas = np.full(len(sizes), policy.max_quota)
-    if has_pay_rules and sizes.any():
-        ranking = np.sort(sizes[sizes > 0])
-        equal_share = np.clip(policy.target_batch_size // len(ranking), policy.min_quota, policy.max_quota)
-        size_bounds = 2 * equal_share * sizes // ranking[(len(ranking) - 1) // 2]
-        max_quotas = np.minimum(size_bounds, np.where(is_verified, policy.max_quota, equal_share))
-    quotas = _apportion_samples(tuple(sizes.tolist()), tuple(max_quotas.tolist()), policy)
+    if not sizes.any():
+        return np.zeros_like(sizes), []
+    ranking = np.sort(sizes[sizes > 0])
+    member_count, median_size = len(ranking), int(ranking[(len(ranking) - 1) // 2])
+    batch_size, max_quota = policy.target_batch_size, policy.max_quota
+    if max_quota is None:
+        grown_quota = min(-(-floor_sample_count // max(6, member_count)), median_size // 4)
+        batch_size = min(batch_size, member_count * max(32, grown_quota))
+        share = max(policy.min_quota, batch_size // member_count)
+        max_quota = max(32, share, min(3 * share, floor_sample_count // 4))
+    max_quotas = np.full(len(sizes), max_quota)
+    if has_pay_rules:
+        equal_share = np.clip(batch_size // member_count, policy.min_quota, max_quota)
+        size_bounds = 2 * equal_share * sizes // median_size
+        max_quotas = np.minimum(size_bounds, np.where(is_verified, max_quota, equal_share))
+    quotas = _apportion_samples(
+        tuple(sizes.tolist()), tuple(max_quotas.tolist()), policy.min_quota, batch_size
+    )
     max_quotas = max_quotas.clip(policy.min_quota)
     distinct_sizes, member_counts = np.unique(sizes, return_counts=True)
     return quotas, [
@@ -57,12 +72,12 @@ def compute_step_quota_bounds(quotas: Integers, periods: Integers, step: int) ->
 
 @functools.lru_cache(maxsize=1)
 def _apportion_samples(
-    member_sizes: tuple[int, ...], max_quotas: tuple[int, ...], policy: TrainingPolicy
+    member_sizes: tuple[int, ...], max_quotas: tuple[int, ...], min_quota: int, batch_size: int
 ) -> Integers:
     """Apply Webster's method one sample at a time, independently of the planner's bisection."""
-    quotas = [policy.min_quota if size else 0 for size in member_sizes]
+    quotas = [min_quota if size else 0 for size in member_sizes]
     heap = sorted((-size / (quotas[index] + 0.5), index) for index, size in enumerate(member_sizes) if size)
-    remaining_count = policy.target_batch_size - sum(quotas)
+    remaining_count = batch_size - sum(quotas)
     while heap and remaining_count > 0:
         _, index = heapq.heappop(heap)
         if quotas[index] < max_quotas[index]:

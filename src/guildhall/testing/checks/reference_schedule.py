@@ -15,6 +15,7 @@ import numpy as np
 from guildhall.accounting import events
 from guildhall.accounting.entries import Entries, Reason, decode_entries
 from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.noise_floor import get_min_sample_count
 from guildhall.accounting.profiles import DenyAll, Rules, SkillRule
 from guildhall.accounting.records import GENESIS_STEP, StepRecord
 from guildhall.testing.checks.reference_quotas import (
@@ -85,6 +86,7 @@ class ReferenceSchedule:
         self._policy = TrainingPolicy()
         self._has_pay_rules = False
         self._model_index = 0
+        self._floor_sample_count = 0
 
     def skip_step(self, record: StepRecord) -> None:
         """Apply the record's events, and ignore its entries."""
@@ -207,6 +209,8 @@ class ReferenceSchedule:
         return 1 << math.ceil(math.log2(budget_ratio**2))
 
     def _apply_event(self, event: events.Event) -> None:
+        if isinstance(event.change, events.CooperativeCreated | events.ModelChanged):
+            self._floor_sample_count = get_min_sample_count(event.change.manifest.model)
         match event.change:
             case events.CooperativeCreated(policy=policy) | events.PolicyChanged(policy):
                 self._policy = policy
@@ -289,7 +293,11 @@ class ReferenceSchedule:
             sizes[member_id] = min(size, member.sample_limit or size)
         is_verified = np.array([member.sample_limit is not None for member in self._members.values()], bool)
         return compute_quotas(
-            np.fromiter(sizes.values(), np.int64), is_verified, self._policy, self._has_pay_rules
+            np.fromiter(sizes.values(), np.int64),
+            is_verified,
+            self._policy,
+            self._has_pay_rules,
+            self._floor_sample_count,
         )
 
 
