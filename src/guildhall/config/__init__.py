@@ -252,4 +252,13 @@ def write_config(path: Path, config: msgspec.Struct, stored_format: StoredFormat
 
 def encode_config(config: msgspec.Struct, stored_format: StoredFormat) -> bytes:
     fields = msgspec.to_builtins(config, str_keys=True, enc_hook=os.fspath)
-    return msgspec.toml.encode({"format_version": stored_format.version} | fields)
+    return msgspec.toml.encode({"format_version": stored_format.version} | _omit_nulls(fields))
+
+
+def _omit_nulls(fields: dict[str, object]) -> dict[str, object]:
+    """TOML has no null, so a field that can be None must have that default."""
+    return {
+        name: _omit_nulls(value) if isinstance(value, dict) else value
+        for name, value in fields.items()
+        if value is not None
+    }
