@@ -18,8 +18,8 @@ MODEL_CHANGE = events.ModelChanged(
 )
 
 
-def create_report(member_id, digest, sample_count=1000, node_id="node"):
-    return events.NodeDataChanged(member_id, node_id, sample_count, digest)
+def create_report(member_id, digest, sample_count=1000, node_id="node", source=""):
+    return events.NodeDataChanged(member_id, node_id, sample_count, digest, source)
 
 
 def apply_after_copy(changes, format_version=4):
@@ -110,3 +110,48 @@ def test_rows_that_an_older_node_adds_at_a_model_change_have_no_priority():
     reports = create_report(THIRD_ID, "new", 500), create_report(ORIGINAL_ID, "both", 1500)
     control = apply_after_copy([MODEL_CHANGE, *reports])
     assert get_row_priority(control, THIRD_ID) < get_row_priority(control, ORIGINAL_ID)
+
+
+SOURCE_REPORTS = [
+    create_report(COPIER_ID, "own", 600, source="own files"),
+    create_report(THIRD_ID, "third", 500, source="files"),
+]
+COPIES = {
+    "replaced dataset of that size": [create_report(COPIER_ID, "new", 600, source="files")],
+    "converted files": [create_report(COPIER_ID, "new", 600, source="converted files")],
+    "new node": [
+        events.NodeEnrolled(COPIER_ID, "node", ()),
+        events.NodeEnrolled(COPIER_ID, "next", ("serial",)),
+        create_report(COPIER_ID, "new", 600, "next", "files"),
+    ],
+}
+
+
+@pytest.mark.parametrize("part_count", [0, 8])
+@pytest.mark.parametrize("model_change_count", [1, 2])
+@pytest.mark.parametrize("copy", COPIES.values(), ids=COPIES)
+def test_copy_that_is_first_reported_at_a_model_change_does_not_displace_a_resized_original(
+    copy, model_change_count, part_count
+):
+    parts = [create_report(THIRD_ID, f"part-{index}", 510 + index) for index in range(part_count)]
+    updates = [MODEL_CHANGE, *parts] * model_change_count
+    report = create_report(THIRD_ID, "new", 600, source="files")
+    control = apply_after_copy([*SOURCE_REPORTS, *updates, *copy, report], format_version=5)
+    assert count_distinct_samples(control.list_enrolled_members()) == [1, 1000, 600]
+    assert get_row_priority(control, THIRD_ID) < get_row_priority(control, COPIER_ID)
+
+
+def test_older_node_that_takes_most_of_anothers_rows_at_a_model_change_has_no_priority_for_them():
+    older_report = create_report(ORIGINAL_ID, "order:set", source="older files")
+    reports = (
+        create_report(ORIGINAL_ID, "most", 599, source="edited files"),
+        create_report(THIRD_ID, "new", 600, source="files"),
+    )
+    control = apply_after_copy([older_report, *SOURCE_REPORTS, MODEL_CHANGE, *reports], format_version=5)
+    assert get_row_priority(control, THIRD_ID) < get_row_priority(control, ORIGINAL_ID)
+
+
+def test_source_digest_of_another_member_gives_no_priority():
+    reports = create_report(ORIGINAL_ID, "third", 500, source="files")
+    control = apply_after_copy([*SOURCE_REPORTS, reports], format_version=5)
+    assert count_distinct_samples(control.list_enrolled_members()) == [600, 1, 500]

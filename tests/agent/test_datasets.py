@@ -88,7 +88,10 @@ def test_metadata_changes_delay_an_append_by_at_most_their_duration(tmp_path, mo
 )
 def test_progress_of_indexing_is_reported_sparingly(sample_count, is_complete, elapsed_seconds, expected):
     catalog = SimpleNamespace(
-        generation=b"", sample_count=sample_count, progress=Progress(is_complete=is_complete)
+        generation=b"",
+        source_digest="",
+        sample_count=sample_count,
+        progress=Progress(is_complete=is_complete),
     )
-    dataset = SimpleNamespace(generation=b"", sample_count=100)
+    dataset = SimpleNamespace(generation=b"", source_digest="", sample_count=100)
     assert is_report_due(catalog, dataset, elapsed_seconds) == expected

@@ -403,9 +403,10 @@ def _change_node_data(
                 original=state.members[change.member_id].nodes[node.node_id].original,
             )
             # Nobody has copied a node before its first report, of which a new cooperative has thousands.
-            node = assign_priority(
-                previous, node, own_nodes, _list_nodes(state) if previous.dataset_digest else ()
-            )
+            nodes = _list_nodes(state) if previous.dataset_digest else ()
+            node = assign_priority(previous, node, change.source_digest, own_nodes, nodes)
+    if change.source_digest:
+        node = replace(node, source_digest=change.source_digest, source_sequence=node.digest_sequence)
     return _replace_node(state, state.members[change.member_id], node)
 
 

@@ -1,7 +1,7 @@
 """Which of several nodes with the same rows reported them first. No I/O.
 
-Digests are unverified. A node therefore keeps its priority only for a dataset that it has reported before,
-and otherwise only over the nodes that have held a copy of its dataset.
+Digests are unverified. A node therefore keeps its priority only for a dataset or for files that it has
+reported before, and otherwise only over the nodes that have held a copy of its dataset.
 """
 
 import hashlib
@@ -51,6 +51,9 @@ class Node(Struct, frozen=True, array_like=True):
     # The previous dataset, and the largest other ones: a node that indexes its files reports parts first.
     earlier_reports: tuple[Report, ...] = ()
     original: Original | None = None
+    # The last source_digest that the node has reported, and the digest_sequence that it then had.
+    source_digest: str = ""
+    source_sequence: int = 0
 
     @property
     def set_digest(self) -> str:
@@ -59,6 +62,11 @@ class Node(Struct, frozen=True, array_like=True):
     @property
     def row_priority(self) -> int:
         return self.digest_sequence if self.row_sequence is None else self.row_sequence
+
+    def has_dataset(self, sample_count: int, dataset_digest: str, source_digest: str) -> bool:
+        """Return whether a NodeDataChanged with these values would change nothing."""
+        is_same_source = source_digest in ("", self.source_digest)
+        return is_same_source and (sample_count, dataset_digest) == (self.sample_count, self.dataset_digest)
 
 
 def list_first_reporters(nodes: Iterable[Node]) -> set[int]:
@@ -88,10 +96,13 @@ def mark_copies(node: Node, nodes: Iterable[Node]) -> list[Node]:
     return [replace(each, original=Original(holders[0].index, node.model_index)) for each in holders[1:]]
 
 
-def assign_priority(previous: Node, node: Node, own_nodes: Collection[Node], nodes: Iterable[Node]) -> Node:
+def assign_priority(
+    previous: Node, node: Node, source_digest: str, own_nodes: Collection[Node], nodes: Iterable[Node]
+) -> Node:
     """Return node, which is previous with another digest, report_sequence and model_index, with its priority.
 
-    own_nodes are those of its member, revoked ones included, and nodes are those of all members.
+    source_digest is that of the report. own_nodes are those of its member, revoked ones included, and nodes
+    are those of all members.
     """
     own_indexes = {each.index for each in own_nodes}
     copies = [
@@ -105,10 +116,15 @@ def assign_priority(previous: Node, node: Node, own_nodes: Collection[Node], nod
     sequences += (each.digest_sequence for each in own_reports if each.abbreviation == abbreviation)
     sequences += (each.digest_sequence - 1 for each in copies if each.set_digest == node.set_digest)
     # A model change gives every dataset a new digest, in the order in which the members update their nodes.
-    is_model_update = previous.model_index != node.model_index and previous.sample_count > 0
+    if source_digest:
+        sequences += (each.source_sequence for each in own_nodes if each.source_digest == source_digest)
+    # Only for a node without a source_digest does the size indicate that it has kept its files.
+    is_model_update = (
+        previous.model_index != node.model_index and previous.sample_count > 0 and not previous.source_digest
+    )
     reports = _list_reports(previous)
     equal_reports = [each for each in reports if each.sample_count == node.sample_count]
-    if all(each.model_index < node.model_index for each in equal_reports):
+    if not previous.source_digest and all(each.model_index < node.model_index for each in equal_reports):
         sequences += (each.digest_sequence for each in equal_reports)
     digest_sequence = min(sequences)
     is_copied = any(each.original and each.original.node_index == node.index for each in copies)

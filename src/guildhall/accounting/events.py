@@ -70,6 +70,9 @@ class NodeDataChanged(BaseChange, frozen=True):
     node_id: Identifier
     sample_count: SampleCount
     dataset_digest: str
+    # Of the rows as the files store them. Unlike dataset_digest, no model change alters it. Empty while the
+    # node is indexing, for generated data, and before format version 5.
+    source_digest: str = ""
 
 
 class ProfileEdited(BaseChange, frozen=True):

@@ -49,7 +49,7 @@ async def serve_datasets(config: AgentConfig, serve_dataset: DatasetServer) -> N
 
 def is_report_due(catalog: Catalog, dataset: FileDataset, elapsed_seconds: float) -> bool:
     """Return whether catalog should replace dataset, which has been served for elapsed_seconds."""
-    if catalog.generation != dataset.generation:
+    if catalog.generation != dataset.generation or catalog.source_digest not in ("", dataset.source_digest):
         return True
     return catalog.sample_count != dataset.sample_count and (
         catalog.progress.is_complete

@@ -50,6 +50,7 @@ class FileDataset:
     def __init__(self, catalog: Catalog, sample_count: int) -> None:
         self.generation = catalog.generation
         self.sample_count = sample_count
+        self.source_digest = catalog.source_digest
         self._catalog = catalog
         self._files = catalog.files
         self._segments = catalog.segments

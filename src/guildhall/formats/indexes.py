@@ -125,6 +125,8 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     reader_version: int = 1
     # Replaces FileState.layout, because the header and the evidence for dialects change within a file.
     layout: FileLayout | None = None
+    # Of all lines, valid or not, so no model changes it. None throughout a generation begun before version 5.
+    total_source_hash: int | None = None
 
 
 class Progress(msgspec.Struct, frozen=True, array_like=True):

@@ -248,4 +248,4 @@ class EpochRunner:
 
 def _is_recorded(change: NodeDataChanged, control: ControlState) -> bool:
     node = control.members[change.member_id].nodes[change.node_id]
-    return (node.sample_count, node.dataset_digest) == (change.sample_count, change.dataset_digest)
+    return node.has_dataset(change.sample_count, change.dataset_digest, change.source_digest)

@@ -2,7 +2,7 @@
 
 import hashlib
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -36,6 +36,7 @@ class IndexedChunk:
     end: int
     layout: FileLayout
     checksum: int
+    source_hash: int
     line_count: int
     row_counts: RowCounts
     # Each with its line index within the chunk.
@@ -79,6 +80,7 @@ def index_chunk(spec: ModelSpec, chunk: Chunk) -> IndexedChunk:
         end=chunk.start + len(chunk.content),
         layout=layout,
         checksum=zlib.crc32(data),
+        source_hash=_hash_source(chunk),
         line_count=chunk.count_lines(),
         row_counts=RowCounts(valid_count, len(invalid_rows), unlabelled_count, split_count, rejected_count),
         invalid_rows=invalid_rows[:MAX_STORED_INVALID_ROWS],
@@ -107,6 +109,17 @@ def hash_passages(passages: Sequence[Document]) -> Hashes:
         b"%d %d %b" % (each.task_index, each.label_index, b" ".join(each.text.casefold().encode().split()))
         for each in passages
     )
+    return _hash_keys(keys)
+
+
+def _hash_source(chunk: Chunk) -> int:
+    """Sum the hashes of the lines or Parquet rows, so that the division into chunks does not matter."""
+    content = chunk.content
+    keys = content.splitlines() if isinstance(content, bytes) else (ascii(row).encode() for row in content)
+    return int(_hash_keys(filter(None, keys)).sum())
+
+
+def _hash_keys(keys: Iterable[bytes]) -> Hashes:
     return np.frombuffer(b"".join(hashlib.sha256(key).digest()[:8] for key in keys), "<u8")
 
 

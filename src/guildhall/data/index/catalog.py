@@ -82,6 +82,14 @@ class Catalog:
         return self.segments[-1].total_sample_count if self.segments and self.progress.has_files else 0
 
     @property
+    def source_digest(self) -> str:
+        """See NodeDataChanged. Empty until the index is complete."""
+        if not (self.sample_count and self.progress.is_complete):
+            return ""
+        source_hash = self.segments[-1].total_source_hash
+        return "" if source_hash is None else compute_sha256(b"source %d" % source_hash)
+
+    @property
     def is_outdated(self) -> bool:
         """Whether rows were read under another dialect setting, or by rules that gave wrong rows.
 

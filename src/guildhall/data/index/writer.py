@@ -11,6 +11,7 @@ from typing import BinaryIO
 import numpy as np
 from numpy.typing import NDArray
 
+from guildhall.data.hashing import UINT64_MASK
 from guildhall.data.index.blocks import IndexedChunk, extend_set_hash, extend_total_hash
 from guildhall.data.index.catalog import ERASED_TEXT_MARKER, Catalog
 from guildhall.data.index.hash_set import HashSet
@@ -72,6 +73,7 @@ class IndexWriter:
         self._total_sample_count = catalog.segments[-1].total_sample_count if catalog.segments else 0
         self._total_hash = catalog.segments[-1].total_hash if catalog.segments else 0
         self._total_set_hash = catalog.segments[-1].total_set_hash if catalog.segments else 0
+        self._total_source_hash = catalog.segments[-1].total_source_hash if catalog.segments else 0
 
     def update_file(self, file_index: int, state: FileState, chunks: list[IndexedChunk]) -> None:
         """state describes the file including chunks."""
@@ -115,6 +117,8 @@ class IndexWriter:
         counts = np.where(is_first, chunk.sample_counts, 0)
         self._total_hash = extend_total_hash(self._total_hash, self._total_sample_count, chunk.hashes, counts)
         self._total_set_hash = extend_set_hash(self._total_set_hash, chunk.hashes, counts)
+        if self._total_source_hash is not None:
+            self._total_source_hash = (self._total_source_hash + chunk.source_hash) & UINT64_MASK
         self._total_sample_count += int(counts.sum())
         table = encode_table(chunk.blocks, counts)
         table_offset = stream.tell()
@@ -133,6 +137,7 @@ class IndexWriter:
             total_sample_count=self._total_sample_count,
             total_hash=self._total_hash,
             total_set_hash=self._total_set_hash,
+            total_source_hash=self._total_source_hash,
             reader_version=READER_VERSION,
             layout=chunk.layout if chunk.layout.format == "delimited" else None,
         )

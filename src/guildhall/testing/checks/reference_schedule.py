@@ -56,6 +56,8 @@ class _Node:
     reports: dict[str, tuple[int, int, int]] = field(default_factory=dict)
     # The node whose rows this one has held, and under which model_index.
     original: tuple[int, int] | None = None
+    # The last source_digest that it has reported, with its digest_sequence then.
+    source: tuple[str, int] | None = None
 
 
 @dataclass
@@ -232,7 +234,7 @@ class ReferenceSchedule:
                     member.nodes[node_id] = _Node(len(self._nodes))
                     self._nodes.append((member, member.nodes[node_id]))
                 member.nodes[node_id].is_usable = bool(certificate_serials)
-            case events.NodeDataChanged(member_id, node_id, sample_count, dataset_digest):
+            case events.NodeDataChanged(member_id, node_id, sample_count, dataset_digest, source_digest):
                 member = self._members[member_id]
                 node, rows = member.nodes[node_id], dataset_digest.split(":")[-1]
                 if self._has_pay_rules and dataset_digest != node.dataset_digest:
@@ -241,11 +243,15 @@ class ReferenceSchedule:
                         if event.format_version > 3
                         else []
                     )
+                    sources = filter(None, (each.source for each in member.nodes.values()))
+                    earlier += (sequence for digest, sequence in sources if digest == source_digest)
                     node.digest_sequence, node.model_index = (
                         min([event.sequence, *earlier]),
                         self._model_index,
                     )
                 node.sample_count, node.dataset_digest = sample_count, dataset_digest
+                if source_digest:
+                    node.source = source_digest, node.digest_sequence
                 if sample_count:
                     node.reports[rows] = sample_count, node.digest_sequence, node.model_index
             case events.ModelChanged():
@@ -272,7 +278,7 @@ class ReferenceSchedule:
             if holder.original and holder.original[0] in own_indexes and holder.index not in own_indexes:
                 priorities.append(holder.digest_sequence - 1)
         equal_reports = [report for report in node.reports.values() if report[0] == sample_count]
-        if self._model_index not in (report[2] for report in equal_reports):
+        if not node.source and self._model_index not in (report[2] for report in equal_reports):
             priorities += (report[1] for report in equal_reports)
         return priorities
 
