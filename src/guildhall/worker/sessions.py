@@ -56,10 +56,7 @@ class AgentSession:
         return node if node and self.peer.serial in node.certificate_serials else None
 
     def has_data_of(self, node: Node) -> bool:
-        return (self.hello.sample_count, self.hello.dataset_digest) == (
-            node.sample_count,
-            node.dataset_digest,
-        )
+        return node.has_dataset(self.hello.sample_count, self.hello.dataset_digest, self.hello.source_digest)
 
 
 class SessionRegistry:
@@ -146,7 +143,9 @@ class SessionRegistry:
                 # The minimum makes workers agree on a member whose nodes name different regions.
                 regions[member_id] = min(hello.region, regions.get(member_id, hello.region))
             if node and not session.has_data_of(node):
-                change = NodeDataChanged(member_id, node.node_id, hello.sample_count, hello.dataset_digest)
+                change = NodeDataChanged(
+                    member_id, node.node_id, hello.sample_count, hello.dataset_digest, hello.source_digest
+                )
                 data_changes.append(change)
             elif node and node.sample_count and not session.has_failed:
                 ready_member_ids.add(member_id)
