@@ -171,6 +171,12 @@ def test_spark_doubles_backslashes_only_in_quoted_cells(tmp_path):
     assert read_texts(path) == texts
 
 
+@pytest.mark.parametrize("content", ['text,note\n"a\\\\b, c",\nlast,"\\', "text\tnote\na\\\\b\t\nlast\t\\"])
+def test_truncated_escape_is_no_evidence_against_its_dialect(tmp_path, content):
+    (path := tmp_path / "rows.csv").write_text(content)
+    assert read_texts(path) == []
+
+
 def test_null_of_a_database_is_a_blank_cell(tmp_path):
     (path := tmp_path / "rows.tsv").write_text("text\tlabel\none\\ttwo\t\\N\n\\N\t\\N\n")
     for dialect in "mysql", "postgresql":
@@ -250,6 +256,7 @@ def test_column_names_within_rows_are_no_header(tmp_path, content, expected):
     [
         "text\tnote\nfirst\t\nDear all,\n\nfragment\tsecret\nlast\t\n",
         "note\ttext\n\tfirst\nsecret\tfragment\nits second line\n\tlast\n",
+        "note,text,other\n,first,\nsecret,secret,shifted,\n,last,\n",
         "id\ttext\tnote\n1\tfirst\t\n2\tfragment\nits second line\tsecret\n3\tlast\t\n",
         'text,note\nfirst,\ncut,"secret\nsecret,secret\nsecnext,"a\nsecret,secret\n"\nlast,"a,b,c"\n',
         'text,note\nfirst,\ncut,\0\0\0\0\nsecret,secret\nsecret"\nlast,\n',

@@ -39,8 +39,10 @@ VALID_FILES = {
     "semicolons.csv": "sep=;\n" + CSV_TEMPLATE.format(";"),
     "tabs.tsv": CSV_TEMPLATE.format("\t"),
     "spaces.csv": CSV_TEMPLATE.format(", "),
-    "title_and_empty_rows.csv": f"Reviews, March\n\n{CSV},,\n\n",
+    "title_and_empty_rows.csv": f"Reviews, March\n\n{CSV},,\n \t\n\n",
     "repeated_header.csv": CSV.replace("fine", "text,task,label\nfine"),
+    "trailing_tabs.tsv": 'task\tlabel\ttext\t\nsentiment\tpositive\t"Café, ""great""\nreally"\t\n'
+    "stars\t2\tfine\t\n",
     "trailing_delimiters.csv": CSV.replace("label\n", "LABEL,\n").replace("2\n", "2,,\n"),
 }
 INVALID_FILES = {
@@ -68,6 +70,9 @@ INVALID_FILES = {
     "stray_quote.csv": ('text,task,label\n"secret" word,stars,1\n', "line 2: has unbalanced double quotes"),
     "no_header.csv": ("secret,stars,1\n", "none of the first 20 lines is a header"),
     "duplicate_column.csv": ("text,Text,label\n", "line 1: has more than one 'text' column"),
+    "hadoop.csv.lz4": ("\0\0\0\6\0\0\0\7`secret", "cannot be read: it lacks the LZ4 frame format"),
+    "long.csv.zst": ("(\udcb5/\udcfd\0\udca81\0\0secret", "cannot be read: `zstd --long` wrote it"),
+    "rows.tar.gz": ("secret", "has the format tar, which cannot be read"),
     "text.parquet": ("secret" * 5, "is not a valid Parquet file"),
     "workbook.xlsx": ("secret", "expected a file whose extension is one of"),
 }
@@ -83,7 +88,7 @@ def test_ordinary_variant_gives_the_clean_examples(tmp_path, name):
 def test_error_names_the_file_and_line_but_not_the_text(tmp_path, monkeypatch, name):
     monkeypatch.setattr(formats, "MAX_ROW_BYTES", 2 << 20)
     content, message = INVALID_FILES[name]
-    (tmp_path / name).write_bytes(content.encode())
+    (tmp_path / name).write_bytes(content.encode(errors="surrogateescape"))
     with pytest.raises(InvalidInputError) as error:
         read_examples(tmp_path / name, TEXT_SPEC)
     assert str(error.value).startswith(f"{tmp_path / name}: {message}")

@@ -5,12 +5,23 @@ well-formed file's own dialect stays 0 for every prefix. The dialects with the l
 """
 
 import bisect
+import functools
+import math
 import re
 from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
-from guildhall.data.dialects import DIALECTS, WELL_FORMED_KINDS, Dialect, Record, match_records, parse_cells
+from guildhall.data.dialects import (
+    DIALECTS,
+    WELL_FORMED_KINDS,
+    Dialect,
+    Grammar,
+    Record,
+    match_records,
+    parse_cells,
+    skip_regular_records,
+)
 from guildhall.data.headers import Header, find_later_headers, normalize_names
 from guildhall.data.rows import NUL_RUN, NUL_RUN_PROBLEM, Row, Values, count_line_breaks, find_columns
 from guildhall.errors import InvalidInputError
@@ -50,27 +61,11 @@ def find_chunk_end(data: bytes, layout: FileLayout, setting: str, is_last: bool)
     layout is that of the previous chunk. data ends with a line break, unless is_last. A last line without
     one is a chunk by itself. Raises InvalidInputError if the first record of data is in doubt for good.
     """
-    lines = _terminate_last_line(data)
-    headers = find_later_headers(lines, layout.delimiter, layout.header)
+    headers = find_later_headers(_terminate_last_line(data), layout.delimiter, layout.header)
     if headers and headers[0].names and not headers[0].start:
         return find_chunk_end(data, apply_header(layout, headers[0], setting), setting, is_last)
     limit = len(data) if is_last else max(0, len(data) - LOOKAHEAD_BYTES)
-    if not headers and b'"' not in data and b"\\" not in data:
-        # Each line is a record in every dialect, so only the lines near limit need a match.
-        offset = data.rfind(b"\n", 0, max(0, limit - LOOKAHEAD_BYTES)) + 1
-        records = [(offset, ""), *_match_records(lines[offset:], DIALECTS["plain"], layout, offset)]
-        return _select_end([records], limit, is_last) or (len(data) if is_last else 0), layout
-    names = [name for name, _ in layout.dialect_penalties]
-    dialects = _simplify_dialects(names, lines)
-    readings = {dialect: _match_records(lines, dialect, layout) for dialect in set(dialects.values())}
-    header_offsets = _find_common_ends(list(readings.values())) & {header.start for header in headers}
-    # The rows after another header have another number of cells.
-    evidence_end = min(header_offsets, default=len(lines))
-    additions = {each: _sum_penalties(data, readings[each], evidence_end) for each in readings}
-    penalties = [(name, penalty + additions[dialects[name]]) for name, penalty in layout.dialect_penalties]
-    max_penalty = _find_lowest_penalty(penalties, layout.delimiter) + _MAX_PENALTY_EXCESS
-    layout = replace(layout, dialect_penalties=tuple(each for each in penalties if each[1] <= max_penalty))
-    active_readings = [readings[each] for each in {dialects[name] for name in _list_active_dialects(layout)}]
+    layout, active_readings = _evaluate_dialects(data, layout, headers, limit)
     header = next((each for each in headers if not _is_in_cell(each, active_readings)), None)
     if header and header.start <= limit:
         if end := _select_end(active_readings, header.start, is_last=True):
@@ -108,13 +103,52 @@ def parse_table(data: bytes, layout: FileLayout) -> Iterator[Row]:
             yield min(end, len(data)), line_index, values
 
 
+def _evaluate_dialects(
+    data: bytes, layout: FileLayout, headers: list[Header], limit: int
+) -> tuple[FileLayout, list[list[Record]]]:
+    """Return layout with the penalties of data added, and the records up to limit in each active dialect."""
+    lines, penalties = _terminate_last_line(data), dict(layout.dialect_penalties)
+    dialects = _simplify_dialects(list(penalties), lines)
+    grammars = {
+        dialect: _create_grammar(dialect, layout.delimiter, layout.header) for dialect in dialects.values()
+    }
+    start, evidence_end = 0, len(lines)
+    if headers:
+        # The rows after another header have another number of cells.
+        ends = _find_common_ends([list(match_records(lines, grammar)) for grammar in grammars.values()])
+        evidence_end = min(ends & {header.start for header in headers}, default=len(lines))
+    elif line_end := data.rfind(b"\n", 0, max(0, limit - LOOKAHEAD_BYTES)) + 1:
+        # Records that are regular in all dialects need no examination.
+        if b'"' not in data and b"\\" not in data:
+            start = line_end
+        elif len(grammars) == 1:
+            start = skip_regular_records(lines, next(iter(grammars.values())), line_end)
+    readings: dict[Dialect, tuple[list[Record], int]] = {}
+    max_penalty = math.inf
+    for name, dialect in dialects.items():
+        if dialect not in readings:
+            records = match_records(lines, grammars[dialect], start)
+            readings[dialect] = _collect_records(data, records, start, evidence_end, max_penalty)
+        penalties[name] += readings[dialect][1]
+        if dialect.has_quoting:
+            max_penalty = min(max_penalty, penalties[name] + _MAX_PENALTY_EXCESS)
+    max_penalty = _find_lowest_penalty(list(penalties.items()), layout.delimiter) + _MAX_PENALTY_EXCESS
+    layout = replace(
+        layout, dialect_penalties=tuple(each for each in penalties.items() if each[1] <= max_penalty)
+    )
+    return layout, [
+        readings[each][0] for each in dict.fromkeys(dialects[name] for name in _list_active_dialects(layout))
+    ]
+
+
 def _terminate_last_line(data: bytes) -> bytes:
     return data if data.endswith(b"\n") else data + b"\n"
 
 
-def _match_records(data: bytes, dialect: Dialect, layout: FileLayout, offset: int = 0) -> list[Record]:
-    records = match_records(data, dialect, layout.delimiter, len(normalize_names(layout.header)))
-    return [(offset + end, kind) for end, kind in records] if offset else list(records)
+@functools.lru_cache(maxsize=256)
+def _create_grammar(dialect: Dialect, delimiter: str, header: tuple[str, ...]) -> Grammar:
+    column_count = len(normalize_names(header))
+    return Grammar(dialect, delimiter, column_count, len(header) - column_count)
 
 
 def _simplify_dialects(names: Sequence[str], data: bytes) -> dict[str, Dialect]:
@@ -130,21 +164,26 @@ def _simplify_dialects(names: Sequence[str], data: bytes) -> dict[str, Dialect]:
     }
 
 
-def _sum_penalties(data: bytes, records: list[Record], evidence_end: int) -> int:
-    """Only records that dialects read differently count, so that a damaged row favors none of them."""
-    penalty = start = 0
-    for end, kind in records:
-        # The other cells of a line without a line break may not have been written yet.
-        if (
-            kind in _PENALTIES
-            and end <= evidence_end
-            and (end <= len(data) or kind not in ("single", "short"))
-        ):
-            follows_backslash = data.endswith((b"\\\n", b"\\\r\n"), 0, start)
-            if follows_backslash or _QUOTE_OR_BACKSLASH.search(data, start, end):
+def _collect_records(
+    data: bytes, records: Iterator[Record], start: int, evidence_end: int, max_penalty: float
+) -> tuple[list[Record], int]:
+    """Return the records from the offset start and their penalty, and stop once that exceeds max_penalty.
+
+    Only records that dialects read differently count, so that a damaged row favors none of them.
+    """
+    # The rest of a line without a line break may not have been written yet.
+    unfinished_kinds = ("single", "short", "unclosed") if data.endswith(b"\\") else ("single", "short")
+    collected, penalty = [(start, "empty")], 0
+    for record in records:
+        end, kind = record
+        if kind in _PENALTIES and end <= evidence_end and (end <= len(data) or kind not in unfinished_kinds):
+            start = collected[-1][0]
+            if data.endswith((b"\\\n", b"\\\r\n"), 0, start) or _QUOTE_OR_BACKSLASH.search(data, start, end):
                 penalty += _PENALTIES[kind]
-        start = end
-    return penalty
+            if penalty > max_penalty:
+                break
+        collected.append(record)
+    return collected, penalty
 
 
 def _find_lowest_penalty(penalties: Sequence[tuple[str, int]], delimiter: str) -> int:
@@ -186,7 +225,7 @@ def _is_in_cell(header: Header, readings: list[list[Record]]) -> bool:
     """Return whether header continues a well-formed or unfinished record in all readings."""
     for records in readings:
         index = bisect.bisect(records, (header.start + 1,))
-        start, kind = records[index - 1][0] if index else 0, records[index][1]
+        start, kind = records[index - 1][0], records[index][1]
         if start == header.start or kind not in (*WELL_FORMED_KINDS, "open", "unclosed"):
             return False
     return True
@@ -196,7 +235,7 @@ def _parse_records(data: bytes, dialect: Dialect, layout: FileLayout) -> list[_P
     columns, header = find_columns(layout.header), normalize_names(layout.header)
     text_index = header.index("text")
     byte_count, data = len(data), _terminate_last_line(data)
-    records = _match_records(data, dialect, layout)
+    records = list(match_records(data, _create_grammar(dialect, layout.delimiter, layout.header)))
     starts = [0, *(end for end, _ in records)]
     parsed_kinds = ("regular", "irregular", "short")
     texts = (
@@ -206,30 +245,35 @@ def _parse_records(data: bytes, dialect: Dialect, layout: FileLayout) -> list[_P
     )
     rows = parse_cells(texts, dialect, layout.delimiter)
     results: list[_ParsedRecord] = []
-    line_index = 0
+    line_index, has_one_line_each = 0, count_line_breaks(data) == len(records)
     for start, (end, kind) in zip(starts, records, strict=False):
         values: Values | str | None = None
-        line_count = count_line_breaks(data[start:end])
+        line_count = 1 if has_one_line_each else count_line_breaks(data[start:end])
         cells = next(rows) if kind in parsed_kinds else []
-        if cells and (kind != "short" or (end <= byte_count and _has_label_after_text(cells, columns))):
-            is_header = len(cells[text_index]) < 16 and "text" in cells[text_index].lower()
-            if not (is_header and normalize_names(cells) == header) and any(map(str.strip, cells)):
-                if "\r" in (text := cells[text_index]):
-                    cells[text_index] = text.replace("\r\n", "\n").replace("\r", "\n")
-                values = {name: cells[index] for name, index in columns}
-        elif kind != "empty":
+        if len(cells) > len(layout.header) and text_index < len(header) - 1:
+            # If the last cell is blank, an unquoted delimiter shifts the others and looks like a final one.
+            kind = "long"
+        if cells and not any(map(str.strip, cells)):
+            kind = "empty"
+        elif cells and (kind == "long" or (kind == "short" and end <= byte_count)):
+            kind = "irregular" if _has_label_after_text(cells, columns) else kind
+        if kind not in WELL_FORMED_KINDS:
             values = _describe_record(kind, line_count, len(header))
+        elif kind != "empty":
+            text = cells[text_index]
+            if "\r" in text:
+                cells[text_index] = text.replace("\r\n", "\n").replace("\r", "\n")
+            is_header = len(text) < 16 and "text" in text.lower() and normalize_names(cells) == header
+            values = None if is_header else {name: cells[index] for name, index in columns}
         results.append((start, end, line_index, values))
         line_index += line_count
-    if text_index == 0:
-        _withhold_fragments(results, records, range(len(records)))
-    elif text_index == len(header) - 1:
-        _withhold_fragments(results, records, range(len(records))[::-1])
+    if text_index in (0, len(header) - 1) and any(kind == "single" for _, kind in records):
+        _withhold_fragments(results, records, range(len(records))[:: -1 if text_index else 1])
     return results
 
 
 def _has_label_after_text(cells: list[str], columns: Sequence[tuple[str, int]]) -> bool:
-    """A row may omit ignored cells at its end only if a label, which must be valid, shows it to be whole."""
+    """With too few or too many cells, only a label, which must be valid, shows that a row is whole."""
     indexes = dict(columns)
     label_index = indexes.get("label", -1)
     return columns[-1][1] < len(cells) and label_index > indexes["text"] and bool(cells[label_index].strip())

@@ -8,11 +8,11 @@ import functools
 import re
 import sys
 from collections.abc import Iterable, Iterator
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 from guildhall.data.rows import NUL_RUN
 
-# The end offset of a record and its kind, which is "nul" or the name of a group in _compile_grammar.
+# The end offset of a record and its kind, which is "nul" or the name of a group in _create_patterns.
 Record = tuple[int, str]
 WELL_FORMED_KINDS = ("regular", "irregular", "empty")
 
@@ -28,6 +28,14 @@ class Dialect(NamedTuple):
     escapes_unquoted_cells: bool = False
 
 
+class Grammar(NamedTuple):
+    dialect: Dialect
+    delimiter: str
+    column_count: int
+    # Unnamed columns after those of column_count, whose cells are blank.
+    blank_count: int
+
+
 DIALECTS = {
     "rfc4180": Dialect(True),
     "spark": Dialect(True, r'"\\'),
@@ -39,21 +47,32 @@ DIALECTS = {
 }
 
 
-def match_records(data: bytes, dialect: Dialect, delimiter: str, column_count: int) -> Iterator[Record]:
+def skip_regular_records(data: bytes, grammar: Grammar, limit: int) -> int:
+    """Return the end of the regular records at the start of data. limit is the end of a line."""
+    match = _compile_pattern(grammar, "run").match(data, 0, limit)
+    return match.end() if match and NUL_RUN not in data else 0
+
+
+def match_records(data: bytes, grammar: Grammar, start: int = 0) -> Iterator[Record]:
     """Yield the records of data, which ends with a line break.
 
     A malformed record can end within a quoted cell, as after a crash of its writer. It therefore includes
     the following lines if the next double quote could close that cell.
     """
-    record_pattern, remainder_pattern = _compile_grammar(dialect, delimiter, column_count)
-    has_nul_run = NUL_RUN in data
-    start, opening_quote_offset = 0, -1
-    while start < len(data) and (match := record_pattern.match(data, start)):
+    has_nul_run, opening_quote_offset = NUL_RUN in data, -1
+    match_regular_record = _compile_pattern(grammar, "regular").match
+    while start < len(data):
+        if not has_nul_run and (match := match_regular_record(data, start)):
+            yield (start := match.end()), "regular"
+            continue
+        match = cast(re.Match[bytes], _compile_pattern(grammar, "any").match(data, start))
         start, kind = match.end(), str(match.lastgroup)
-        if has_nul_run and NUL_RUN in match[0] and kind not in ("open", "unclosed"):
+        if NUL_RUN in match[0] and kind not in ("open", "unclosed"):
             kind = "nul"
-        if kind not in WELL_FORMED_KINDS and dialect.has_quoting and (kind == "nul" or b'"' in match[0]):
-            while start > opening_quote_offset and (remainder := remainder_pattern.match(data, start)):
+        has_quote = kind == "nul" or b'"' in match[0]
+        if has_quote and grammar.dialect.has_quoting and kind not in WELL_FORMED_KINDS:
+            match_remainder = _compile_pattern(grammar, "remainder").match
+            while start > opening_quote_offset and (remainder := match_remainder(data, start)):
                 if remainder["closing_line"]:
                     start, kind = remainder.end(), "nul" if kind == "nul" else "malformed"
                 else:
@@ -91,8 +110,12 @@ def _convert_letter_escape(escape: re.Match[str]) -> str:
 
 
 @functools.lru_cache(maxsize=256)
-def _compile_grammar(dialect: Dialect, delimiter: str, column_count: int) -> list[re.Pattern[bytes]]:
-    """Return the pattern of a record, and that of the rest of a quoted cell.
+def _compile_pattern(grammar: Grammar, name: str) -> re.Pattern[bytes]:
+    return re.compile(_create_patterns(*grammar)[name].encode())
+
+
+def _create_patterns(dialect: Dialect, delimiter: str, column_count: int, blank_count: int) -> dict[str, str]:
+    """Return the patterns of a regular record, of a run of them, of any record, and of a quoted cell's rest.
 
     Each part has three forms: what the dialect's writers produce, what its readers accept, and anything.
     """
@@ -123,12 +146,15 @@ def _compile_grammar(dialect: Dialect, delimiter: str, column_count: int) -> lis
         # After a quote, a delimiter before white space is punctuation of a quoted text.
         prose_guard = rf'(?![^"\r\n]*+"[^\r\n]*?(?<!\\){separator}\s)'
     written, accepted, anything = cells
-    blank = '[ ]*+(?:"")?+' if dialect.has_quoting else "[ ]*+"
+    blank = "[ ]*+" if delimiter == "\t" else r"[ \t]*+"
+    if dialect.has_quoting:
+        blank = f'(?> *+""|{blank})'
     row_end = f"(?:{separator}{blank})*+{_LINE_BREAK}"
     other_count = column_count - 1
+    regular_end = f"(?:{separator}{blank}){{{blank_count},}}+{_LINE_BREAK}"
     kinds = {
         "empty": f"{blank}{row_end}",
-        "regular": f"{prose_guard}{written}(?:{separator}{written}){{{other_count}}}{row_end}",
+        "regular": f"{prose_guard}{written}(?:{separator}{written}){{{other_count}}}{regular_end}",
         "irregular": f"{accepted}(?:{separator}{accepted}){{{other_count}}}{row_end}",
         "long": f"{accepted}(?:{separator}{accepted}){{{column_count},}}+{_LINE_BREAK}",
         "single": f"{accepted}{_LINE_BREAK}",
@@ -141,5 +167,9 @@ def _compile_grammar(dialect: Dialect, delimiter: str, column_count: int) -> lis
     groups = "|".join(f"(?P<{kind}>{pattern})" for kind, pattern in kinds.items())
     closing_line = rf'"(?=[{separator}\r\n])[^\r\n]*+{_LINE_BREAK}'
     # Concatenated files have a byte order mark at the start of each part.
-    patterns = rf"(?:\xef\xbb\xbf)?+(?:{groups})", f"{contents[2]}(?P<closing_line>{closing_line})?"
-    return [re.compile(pattern.encode()) for pattern in patterns]
+    return {
+        "any": rf"(?:\xef\xbb\xbf)?+(?:{groups})",
+        "regular": (regular := rf"(?!\xef\xbb\xbf|{kinds['empty']}){kinds['regular']}"),
+        "run": f"(?:{regular})*+",
+        "remainder": f"{contents[2]}(?P<closing_line>{closing_line})?",
+    }

@@ -83,6 +83,12 @@ _MAGIC_NUMBER_PATTERN = re.compile(
     rb"|(?P<sevenzip>7z\xbc\xaf)|(?P<rar>Rar!\x1a)|(?P<lzo>\x89LZO)|(?P<snappy>\xff\x06\0\0sNaPpY)",
     re.DOTALL,
 )
+# By a part of PyArrow's message.
+_CODEC_PROBLEMS = {
+    "too much memory for decoding": "`zstd --long` wrote it with a window above 128 MiB; extract it first",
+    "Unknown frame descriptor": "it is corrupt, or all or part of it is not zstd data",
+    "frameType_unknown": "it lacks the LZ4 frame format, as files of Hadoop and Spark do; extract it first",
+}
 # UTF-32 is first, because its little-endian mark begins with that of UTF-16.
 _BYTE_ORDER_MARKS = {
     "UTF-32": (codecs.BOM_UTF32_LE, codecs.BOM_UTF32_BE),
@@ -322,7 +328,8 @@ def _convert_read_errors(layout: FileLayout) -> Iterator[None]:
             f"cannot be read: it is corrupt, or all or part of it is not {layout.codec} data"
         ) from None
     except OSError as error:
-        raise InvalidInputError(f"cannot be read: {error.strerror or error}") from error
+        cause = next((text for symptom, text in _CODEC_PROBLEMS.items() if symptom in str(error)), None)
+        raise InvalidInputError(f"cannot be read: {error.strerror or cause or error}") from error
 
 
 def _require_utf8(data: bytes) -> None:

@@ -1,0 +1,16 @@
+"""Damage that leaves a well-formed CSV file. See docs/data.md."""
+
+import pytest
+
+from tests.data.test_dialects import read_texts
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the same bytes are an undamaged file")
+@pytest.mark.parametrize(
+    "content",
+    ["id,text\n1,first\n2,cut within a wo", "text,note\nfirst,\ncut within a wo" + "next row,note\n"],
+    ids=["truncated", "appended_after_a_crash"],
+)
+def test_row_that_is_cut_within_an_unquoted_text_is_left_out(tmp_path, content):
+    (path := tmp_path / "rows.csv").write_text(content)
+    assert read_texts(path) == ["first"]
