@@ -17,6 +17,13 @@ groups:
           (sum(rate(guildhall_committed_steps_total[2m])) or vector(0)) == 0
           unless max(guildhall_ledger_converged) == 1
         for: 3m
+      - alert: MemberStopped
+        # A change of epoch resets both gauges for a moment.
+        expr: max(max_over_time(guildhall_stopped_members[2m])) > 0
+        for: 10m
+      - alert: TaskStopped
+        expr: max(max_over_time(guildhall_stopped_tasks[2m])) > 0
+        for: 10m
       - alert: RepeatedFailover
         expr: sum(increase(guildhall_epochs_total[10m])) > 10
       - alert: ReplicaBehind

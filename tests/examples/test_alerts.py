@@ -37,6 +37,8 @@ HEALTHY = {get_up_series(role): "1x20" for role in ("ledger", "orchestrator", "w
         ({"guildhall_certificate_expiry_timestamp_seconds": f"{59 * 86400}x20"}, ["CertificateExpiring"]),
         ({"guildhall_certificate_expiry_timestamp_seconds": f"{61 * 86400}x20"}, []),
         ({"guildhall_node_certificate_expiry_timestamp_seconds": "0x20"}, ["NodeCertificateExpiring"]),
+        ({"guildhall_stopped_members": "3x7 0 3x12", "guildhall_stopped_tasks": "0x20"}, ["MemberStopped"]),
+        ({"guildhall_stopped_members": "1x5 0x15", "guildhall_stopped_tasks": "1x20"}, ["TaskStopped"]),
     ],
     ids=[
         "healthy",
@@ -49,6 +51,8 @@ HEALTHY = {get_up_series(role): "1x20" for role in ("ledger", "orchestrator", "w
         "expiring",
         "valid",
         "node-expired",
+        "member-stopped",
+        "task-stopped",
     ],
 )
 def test_alerts_fire_although_series_are_absent(tmp_path, changes, expected_alerts):

@@ -34,6 +34,22 @@ def test_preflight_receives_the_session_keys(worker):
     assert action.message.session_keys == keys
 
 
+@pytest.mark.parametrize("is_preflight", [False, True])
+@pytest.mark.parametrize(
+    ("min_member_count", "needs_confirmation", "expected_reason"),
+    [(100, False, "demands min_member_count=100"), (1, True, "guildhall profile confirm")],
+)
+def test_only_the_preflight_fails_for_a_node_that_every_step_would_skip(
+    worker, is_preflight, min_member_count, needs_confirmation, expected_reason
+):
+    running, control = next(iter(worker.sessions.by_link.values())), worker.core.control
+    member = replace(control.members[running.peer.member_id], needs_confirmation=needs_confirmation)
+    control = replace(control, members=control.members | {member.member_id: member})
+    hello = replace(running.hello, is_preflight=is_preflight, min_member_count=min_member_count)
+    *_, action = worker.admission.admit_agent(AgentSession("new", running.peer, hello), control)
+    assert expected_reason in action.reason if is_preflight else isinstance(action.message, Route)
+
+
 def test_admitted_agent_is_told_every_worker():
     workers = tuple(Endpoint(name=f"worker-{index}", host="localhost", port=1 + index) for index in range(4))
     admission = AgentAdmission(SessionRegistry(), workers, "digest", (), ())

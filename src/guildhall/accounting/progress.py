@@ -9,7 +9,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from guildhall.accounting import events
-from guildhall.accounting.absences import Absences, advance_absences, list_stopped_members
+from guildhall.accounting.absences import Absences, advance_absences, advance_veto_runs, list_stopped_members
 from guildhall.accounting.best_version import BestVersion, compute_untrained_losses
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.convergence import Convergence
@@ -32,8 +32,9 @@ class Progress(Struct, frozen=True, kw_only=True):
     # Those of the control state which the last record pinned.
     control_sequence: int = 0
     resume_sequence: int = 0
-    # Only records of format version 4 or later change this.
+    # Records change these from format versions 4 and 5 on.
     absences: Absences = {}
+    veto_runs: Absences = {}
 
     @property
     def retained_versions(self) -> frozenset[int]:
@@ -106,7 +107,10 @@ def _record_absences(progress: Progress, record: StepRecord) -> Progress:
     ended_indexes = list_stopped_members(progress.absences, record.step) - absences.keys()
     if ended_indexes and not ended_indexes.isdisjoint(entries["member_index"].tolist()):
         progress = _resume_training(progress, record.step)
-    return replace(progress, absences=absences)
+    veto_runs = (
+        advance_veto_runs(progress.veto_runs, record.step, entries) if record.format_version >= 5 else {}
+    )
+    return replace(progress, absences=absences, veto_runs=veto_runs)
 
 
 def _resume_training(progress: Progress, step: int) -> Progress:
@@ -119,7 +123,9 @@ def _apply_events(
     has_other_samples = get_held_out_samples(control) != get_held_out_samples(parent_control)
     if has_other_samples or events.has_model_change(record.events):
         best_versions = tuple(sorted(progress.retained_versions))
-        return Progress(earlier_best_versions=best_versions, absences=progress.absences)
+        return Progress(
+            earlier_best_versions=best_versions, absences=progress.absences, veto_runs=progress.veto_runs
+        )
     if control.resume_sequence != progress.resume_sequence:
         progress = _resume_training(progress, record.step)
     if convergence := progress.convergence:

@@ -9,11 +9,12 @@ from rich.filesize import decimal
 from rich.table import Table
 from rich.text import Text
 
+from guildhall.accounting.absences import LONG_ABSENCE_STEP_COUNT
 from guildhall.cli.connection import pass_client
 from guildhall.cli.options import JsonOption, print_json
 from guildhall.client import Client
 from guildhall.member.keys import describe_missing_keys
-from guildhall.schemas import CertificateExpiry, ClusterHealth, ReplicaHealth
+from guildhall.schemas import CertificateExpiry, ClusterHealth, ClusterStatus, ReplicaHealth
 from guildhall.transport.certificates import EXPIRY_WARNING_INTERVAL
 
 app = typer.Typer(add_completion=False)
@@ -35,6 +36,7 @@ def show_status(client: Client, as_json: JsonOption = False) -> None:
             f"Warning: the latest step skipped {status.small_group_count:,} of its members, because it had "
             "fewer members than their nodes' min_member_count; see docs/privacy.md"
         )
+    _print_stoppages(status)
     _print_missing_keys(client)
     print(f"Model version: {latest.version}, validation loss {latest.validation_loss:.4f}")
     best = client.get_best_model()
@@ -52,6 +54,19 @@ def show_status(client: Client, as_json: JsonOption = False) -> None:
     for worker in health.workers:
         table.add_row(worker.name, "up" if worker.is_connected else "unreachable")
     rich.print(table)
+
+
+def _print_stoppages(status: ClusterStatus) -> None:
+    if status.stopped_member_count:
+        print(
+            f"Warning: {status.stopped_member_count:,} of the members had no update applied in the last "
+            f"{LONG_ABSENCE_STEP_COUNT} steps; see `guildhall step show` and `guildhall explain`"
+        )
+    if status.stopped_tasks:
+        print(
+            f"Warning: the model is not learning these tasks: {', '.join(status.stopped_tasks)}. "
+            "Check that members with their data take part."
+        )
 
 
 def _print_missing_keys(client: Client) -> None:

@@ -133,9 +133,13 @@ def _require_protected_rows(config: AgentConfig, row_count: int) -> None:
 async def _check_workers(config: AgentConfig, model: FlatModel | None) -> list[Check]:
     """Without a model, only the connection and the worker's certificate are checked."""
     digest, output = (model.digest, model.reference_output) if model else ("", ())
+    min_member_count = 1 if get_disclosure(config) == "members" else config.min_member_count or 1
     hello = Hello(digest, sample_count=0, dataset_digest="", reference_output=output, is_preflight=True)
     hello = replace(
-        hello, precise_output=model.precise_output if model else (), message_version=MESSAGE_VERSION
+        hello,
+        precise_output=model.precise_output if model else (),
+        message_version=MESSAGE_VERSION,
+        min_member_count=min_member_count,
     )
     results = await asyncio.gather(*(_check_worker(worker, config.tls, hello) for worker in config.workers))
     checks = [check for check, _ in results]

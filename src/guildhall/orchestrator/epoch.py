@@ -90,6 +90,10 @@ class EpochRunner:
             self._connections.listener = None
             STEPS_IN_FLIGHT.set(0)
 
+    @property
+    def committed(self) -> Snapshot:
+        return self._pipeline.committed
+
     def get_warm_up(self) -> WarmUp | None:
         return self._pipeline.get_warm_up()
 

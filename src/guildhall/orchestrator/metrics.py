@@ -14,6 +14,10 @@ EPOCHS = Counter("guildhall_epochs", "Epochs that this orchestrator acquired")
 STEPS_IN_FLIGHT = Gauge("guildhall_steps_in_flight", "Steps that are begun and uncommitted")
 IS_LEADER = Gauge("guildhall_is_leader", "1 while this orchestrator runs an epoch")
 CONNECTED_WORKERS = Gauge("guildhall_connected_workers", "Workers that this orchestrator reaches")
+STOPPED_MEMBERS = Gauge(
+    "guildhall_stopped_members", "On the leader, the members without an applied update in at least 100 steps"
+)
+STOPPED_TASKS = Gauge("guildhall_stopped_tasks", "On the leader, the tasks that the model does not learn")
 
 
 class StageTimer:

@@ -6,6 +6,7 @@ import logging
 import random
 
 from guildhall.accounting.records import Head
+from guildhall.accounting.stoppages import count_stopped_members, list_stopped_tasks
 from guildhall.config import OrchestratorConfig
 from guildhall.errors import ExpiredError, FencedError, GuildhallError, UnavailableError
 from guildhall.ledger.control.metadata import MetadataStore
@@ -15,7 +16,7 @@ from guildhall.ledger.training.leadership import EarlierReleaseError, Leadership
 from guildhall.orchestrator.connections import WorkerConnections
 from guildhall.orchestrator.election import CutOffDetector, Election, IsolatedError, OutageTimer
 from guildhall.orchestrator.epoch import Components, EpochRunner
-from guildhall.orchestrator.metrics import EPOCHS, IS_LEADER
+from guildhall.orchestrator.metrics import EPOCHS, IS_LEADER, STOPPED_MEMBERS, STOPPED_TASKS
 from guildhall.orchestrator.pacing import Pacer
 from guildhall.orchestrator.storage import LedgerWriter
 from guildhall.schemas import WarmUp
@@ -113,6 +114,8 @@ class Orchestrator:
             self._election.record_yield(epoch)
         finally:
             self._runner = None
+            STOPPED_MEMBERS.set(0)
+            STOPPED_TASKS.set(0)
 
     async def _send_heartbeats(self, epoch: int) -> None:
         loop = asyncio.get_running_loop()
@@ -121,6 +124,8 @@ class Orchestrator:
         while True:
             status = self._get_status(loop.time())
             self._cut_off_detector.record_own_status(status)
+            STOPPED_MEMBERS.set(status.stopped_member_count)
+            STOPPED_TASKS.set(len(status.stopped_tasks))
             with contextlib.suppress(UnavailableError):
                 await self._leadership.send_heartbeat(epoch, status)
             outage.observe_reachability(bool(self._pool.connected_names), loop.time())
@@ -131,7 +136,13 @@ class Orchestrator:
 
     def _get_status(self, now: float) -> LeaderStatus:
         pause_reason = self._runner.get_pause_reason(now) if self._runner else None
+        stopped_count, stopped_tasks = 0, tuple[str, ...]()
+        if committed := self._runner and self._runner.committed:
+            stopped_count = count_stopped_members(committed.progress, committed.head.model_version)
+            stopped_tasks = list_stopped_tasks(committed.progress, committed.state.control)
         return LeaderStatus(
+            stopped_member_count=stopped_count,
+            stopped_tasks=stopped_tasks,
             live_workers=tuple(sorted(self._pool.connected_names)),
             agent_count=self._pool.count_agents(),
             ready_member_count=len(

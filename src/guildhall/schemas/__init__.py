@@ -146,6 +146,10 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     warm_up: WarmUp | None = None
     # The members that the latest step skipped with the reason small_group.
     small_group_count: int = 0
+    # The members without an applied update in at least 100 steps, except those that chose deny_all.
+    stopped_member_count: int = 0
+    # The tasks that the model has not learned or is forgetting, by their held-out losses.
+    stopped_tasks: tuple[str, ...] = ()
 
 
 class Cooperative(Struct, frozen=True, kw_only=True):

@@ -57,6 +57,8 @@ class AgentAdmission:
             return [Reject(session.link, reason)]
         route = Route(self._list_route(session), message_version=MESSAGE_VERSION)
         if session.hello.is_preflight:
+            if control and (reason := _find_skip_reason(session, control)):
+                return [Reject(session.link, reason)]
             return [Send(session.link, replace(route, session_keys=session_keys))]
         route = replace(route, all_workers=tuple(self._endpoints.values()))
         return [*self._sessions.add_session(session), Send(session.link, route)]
@@ -102,6 +104,19 @@ def _find_rejection_reason(session: AgentSession, control: ControlState | None) 
             f"certificate serial={session.peer.serial} is not enrolled for "
             f"member_id={session.peer.member_id!r}, node_id={session.peer.name!r}"
         )
+    return None
+
+
+def _find_skip_reason(session: AgentSession, control: ControlState) -> str | None:
+    """Return why every step would skip the node. That fails a preflight, but rejects no agent."""
+    member_id, min_member_count = session.peer.member_id, session.hello.min_member_count
+    if control.members[member_id].needs_confirmation:
+        return (
+            f"{member_id=} trains only once it has confirmed its profile: run `guildhall restore confirm` "
+            "after a restore, and `guildhall profile confirm` after a model change"
+        )
+    if min_member_count > (member_count := len(control.list_enrolled_members())):
+        return f"this node demands {min_member_count=}, but the cooperative has {member_count=}"
     return None
 
 

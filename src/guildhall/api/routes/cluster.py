@@ -28,6 +28,8 @@ async def get_status(context: RequestContext) -> schemas.ClusterStatus:
         pause_reason=context.services.monitor.get_pause_reason(view),
         warm_up=view.leader_status.warm_up,
         small_group_count=view.leader_status.small_group_count,
+        stopped_member_count=view.leader_status.stopped_member_count,
+        stopped_tasks=view.leader_status.stopped_tasks,
     )
 
 

@@ -19,11 +19,22 @@ export function createTrainingBadge(health) {
   return health.status.warm_up ? createBadge("warning", "Starting") : createBadge("success", "Training");
 }
 
+function describeStoppages({ stopped_member_count: memberCount, stopped_tasks: tasks }) {
+  const sentences = [];
+  if (memberCount > 0) sentences.push(`${formatCount(memberCount, "member")} had no update applied in the last 100 steps.`);
+  if (tasks.length > 0) sentences.push(`The model is not learning these tasks: ${tasks.join(", ")}.`);
+  return sentences.map((sentence) => createElement("p", {}, sentence));
+}
+
 export function createPauseNotice({ health }) {
   const reason = getPauseReason(health);
-  if (reason === null) return [];
+  const stoppages = describeStoppages(health.status);
+  if (reason === null) {
+    return stoppages.length > 0 ? [createElement("h2", {}, "Training is incomplete"), ...stoppages] : [];
+  }
   const sentence = `${reason.charAt(0).toUpperCase()}${reason.slice(1)}.`;
-  return [createElement("h2", {}, "Training is paused"), createElement("p", {}, formatCommands(sentence))];
+  const cause = createElement("p", {}, formatCommands(sentence));
+  return [createElement("h2", {}, "Training is paused"), cause, ...stoppages];
 }
 
 export function createMetrics({ cooperative, health, history }) {

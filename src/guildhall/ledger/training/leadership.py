@@ -37,6 +37,8 @@ class LeaderStatus(Struct, frozen=True):
     pause_reason: str | None = None
     warm_up: WarmUp | None = None
     small_group_count: int = 0
+    stopped_member_count: int = 0
+    stopped_tasks: tuple[str, ...] = ()
 
 
 class Leader(Struct, frozen=True):

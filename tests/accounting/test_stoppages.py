@@ -1,0 +1,73 @@
+"""The status names the members and tasks that have stopped training."""
+
+import math
+
+import pytest
+
+from guildhall.accounting import events
+from guildhall.accounting.entries import Reason, Status, decode_entries, encode_entries
+from guildhall.accounting.manifest import TrainingPolicy
+from guildhall.accounting.stoppages import count_stopped_members, list_stopped_tasks
+from tests.accounting.test_absences import set_reasons, train_steps
+from tests.accounting.test_progress import Run
+
+
+def set_verdicts(run, status, reason):
+    """The last three members get them, and the others' updates are applied."""
+    set_reasons(run, reason, 3)
+    entries = decode_entries(run.entries)
+    entries["status"][-3:] = status
+    run.entries = encode_entries(entries)
+
+
+@pytest.mark.parametrize(
+    ("status", "reason", "expected_count"),
+    [
+        (Status.SKIPPED, Reason.ABSENT, 3),
+        (Status.SKIPPED, Reason.NO_CUSTODIAN, 3),
+        (Status.SKIPPED, Reason.ALL_EXCLUDED, 3),
+        (Status.VETOED, Reason.MAX_SKILL_GAIN, 3),
+        (Status.VETOED, Reason.DENY_ALL, 0),
+        (Status.SKIPPED, Reason.NOT_DUE, 0),
+    ],
+)
+def test_member_is_stopped_from_100_steps_without_an_applied_update_until_the_next_one(
+    status, reason, expected_count
+):
+    run, counts = Run(), []
+    set_verdicts(run, status, reason)
+    for step_count in 99, 1:
+        train_steps(run, step_count)
+        counts.append(count_stopped_members(run.progress, run.version))
+    set_reasons(run, reason, 0)
+    train_steps(run, 1)
+    assert [*counts, count_stopped_members(run.progress, run.version)] == [0, expected_count, 0]
+
+
+def compute_learned_loss(version):
+    return 0.2 + 0.5 * math.exp(-version / 30)
+
+
+def compute_rising_loss(version):
+    return compute_learned_loss(version) + 0.0005 * max(0, version - 100)
+
+
+@pytest.mark.parametrize(
+    ("first_curve", "second_curve", "version", "expected_tasks"),
+    [
+        (compute_learned_loss, compute_learned_loss, 800, ()),
+        (lambda version: 0.69 + version / 10**5, compute_learned_loss, 190, ()),
+        (lambda version: 0.69 + version / 10**5, compute_learned_loss, 210, ("first",)),
+        (compute_learned_loss, compute_rising_loss, 800, ("second",)),
+        (compute_rising_loss, compute_rising_loss, 800, ()),
+        (lambda version: 0.0, compute_learned_loss, 800, ()),
+    ],
+    ids=["learned", "too early", "never learned", "forgotten", "all overfit", "no held-out samples"],
+)
+def test_task_is_stopped_if_it_was_never_learned_or_worsens_alone(
+    first_curve, second_curve, version, expected_tasks
+):
+    run = Run()
+    run.append_changes(events.PolicyChanged(TrainingPolicy(pause_on_convergence=False)))
+    run.train_until(version, first_curve, second_curve)
+    assert list_stopped_tasks(run.progress, run.control) == expected_tasks
