@@ -18,6 +18,7 @@ from guildhall.models.prediction import Predictor
 from tests.support.api import create_client
 from tests.support.cluster import create_test_spec, run_cluster, wait_for_steps
 from tests.support.docs import DocumentRunner
+from tests.support.proofs import assert_checkpoint_verifies
 from tests.support.waiting import wait_until
 
 RULE_ID, DENYING_ID, PLAIN_ID = (f"member-00{index}" for index in range(3))
@@ -72,6 +73,7 @@ def test_ledger_continues_across_model_changes(tmp_path):
             denial = denying_member.edit_profile(DENYING_ID, 0, [DenyAll()])
         old_step = wait_for_applied_step(auditor, RULE_ID, profile.effective_step)
         auditor.download_export(tmp_path / "earlier.export")
+        assert_checkpoint_verifies(cluster, tmp_path, RULE_ID)
 
         first_task, *other_tasks = spec.model.tasks
         first_task = replace(first_task, labels=("sarcastic", *first_task.labels))
@@ -114,6 +116,7 @@ def test_ledger_continues_across_model_changes(tmp_path):
         month = treasurer.end_month(treasurer.get_status().open_month).month
         treasurer.settle_month(month, 100_000)
         auditor.download_export(tmp_path / "ledger.export", include_assets=True)
+        assert_checkpoint_verifies(cluster, tmp_path, RULE_ID)
     report = audit_export(tmp_path / "ledger.export", audit_export(tmp_path / "earlier.export"))
     assert report.model_change_steps == [second_version - 1, third_version - 1]
     assert report.fingerprinted_step_count == report.head.model_version - 2

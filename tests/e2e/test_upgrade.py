@@ -16,6 +16,7 @@ from guildhall.transport.tls import create_tls_context
 from tests.support.cluster import wait_for_steps
 from tests.support.commands import run_guildhall
 from tests.support.members import get_failures
+from tests.support.proofs import assert_checkpoint_verifies
 from tests.support.released import RELEASE_0_1, RELEASES, assert_released_values, read_files
 from tests.support.training import wait_for_entry
 
@@ -107,6 +108,7 @@ def test_released_cluster_opens_whole_and_continues(release, cluster, tmp_path):
         assert treasurer.mark_paid(SETTLED_MONTH, "loss", "transfer-2").is_paid
         treasurer.settle_month(OPEN_MONTH, 777, end_early=True)
         operator.download_export(tmp_path / "upgraded.export")
+        assert_checkpoint_verifies(cluster, tmp_path, "gain")
 
     report = audit_export(tmp_path / "upgraded.export", audit_export(tmp_path / "ledger.export"))
     assert report.head.model_version > release.model_version

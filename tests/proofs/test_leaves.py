@@ -39,7 +39,7 @@ RULES = (
     *(ExcludeTask("risk"), MaxUpdateNorm(1e-7), DenyAll()),
 )
 PROFILE = Profile(2, RULES)
-AMOUNTS = {"2027-01": {"m0": 10**25, "m1": 777_777, "m2": 0}}
+AMOUNTS = {"m0": {"2027-01": 10**25}, "m1": {"2027-01": 777_777}}
 
 
 def compute_reference_root(leaves):

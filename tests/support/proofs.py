@@ -5,6 +5,7 @@ import json
 from typer.testing import CliRunner
 
 from guildhall.cli import proof
+from guildhall.proofs.verification.auditor import CheckpointAuditor
 
 
 def run_proof_command(*arguments):
@@ -36,3 +37,19 @@ def assert_verified(checks):
     """Assert that there is no failure or warning."""
     assert all(text.startswith(("ok", "skipped")) for text in checks.values()), checks
     assert "entries" in checks
+
+
+def audit_checkpoint(cluster, directory):
+    """Verify and cosign a current checkpoint as an auditor that has just started, and return its key."""
+    directory.mkdir(exist_ok=True)
+    with cluster.create_client("auditor") as client:
+        client.sign_checkpoint()
+        auditor = CheckpointAuditor(client, directory, include_weights=True)
+        auditor.verify_latest()
+        auditor.cosign_checkpoint()
+    return auditor.public_key
+
+
+def assert_checkpoint_verifies(cluster, directory, member_id):
+    audit_checkpoint(cluster, directory / "auditor")
+    assert_verified(verify_as_member(cluster, directory / "proofs", member_id=member_id))

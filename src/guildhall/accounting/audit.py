@@ -88,49 +88,72 @@ def audit_export(path: Path, earlier: AuditReport | None = None) -> AuditReport:
 
     Raises IntegrityError that describes the first violation.
     """
-    frames = read_export(path)
-    try:
-        return audit_frames(frames, earlier)
-    except GuildhallError:
-        # Reach the file's digest, so that a damaged copy is not reported as a fault of the ledger.
-        deque(frames, maxlen=0)
-        raise
+    return LedgerAudit(earlier).verify_export(path)
 
 
 def audit_frames(frames: Iterable[Frame], earlier: AuditReport | None = None) -> AuditReport:
-    remaining = iter(frames)
-    header, first = next(remaining, None), next(remaining, None)
-    if not (isinstance(header, HeaderFrame) and isinstance(first, StepFrame | MembersFrame)):
-        raise IntegrityError("the export does not start with a header and the genesis record")
-    source = _Chain(first, earlier) if isinstance(first, StepFrame) else first
-    auditor = CreditAuditor(header)
-    balances = _read_steps(remaining, source, auditor)
-    members = source.verify_end(header) if isinstance(source, _Chain) else source
-    auditor.verify_totals(members, balances, remaining)
-    if isinstance(source, _Chain):
-        settlements = auditor.settlements.values()
-        unverified = source.pay_auditor.verify_months(header.months, settlements, source.latest_control)
-        unverified += source.verify_payouts(auditor)
-    else:
-        unverified = [
-            "settlement rules, rate limits, transfers, batch sizes and the sums of update norms, because a "
-            "treasurer's export has no step records"
-        ]
-    currency = resolve_currency(members.currency, members.currency_decimal_count)
-    report = AuditReport(
-        head=header.head,
-        currency=currency.code,
-        currency_decimal_count=currency.decimal_count,
-        months=header.months,
-        entry_counts={status.name.lower(): int(auditor.status_counts[status]) for status in Status},
-        settlements=auditor.settlements,
-        payouts=auditor.payouts,
-        pending_events=header.pending_events or (),
-        unverified=unverified,
-    )
-    if earlier:
-        _verify_treasury_retained(earlier, report)
-    return source.extend_report(report) if isinstance(source, _Chain) else report
+    return LedgerAudit(earlier).verify_frames(frames)
+
+
+class LedgerAudit:
+    """Verifies a whole export, and then any number of exports that each start at the head of the last."""
+
+    def __init__(self, earlier: AuditReport | None = None) -> None:
+        self._earlier = earlier
+        self._state: tuple[_Chain | MembersFrame, CreditAuditor] | None = None
+
+    def verify_export(self, path: Path) -> AuditReport:
+        frames = read_export(path)
+        try:
+            return self.verify_frames(frames)
+        except GuildhallError:
+            # Reach the file's digest, so that a damaged copy is not reported as a fault of the ledger.
+            deque(frames, maxlen=0)
+            raise
+
+    def verify_frames(self, frames: Iterable[Frame]) -> AuditReport:
+        remaining = iter(frames)
+        header = next(remaining, None)
+        if self._state and self._earlier and isinstance(header, HeaderFrame):
+            source, auditor = self._state
+            auditor.continue_export(header)
+            if isinstance(source, _Chain):
+                source.continue_export(self._earlier)
+        else:
+            first = next(remaining, None)
+            if not (isinstance(header, HeaderFrame) and isinstance(first, StepFrame | MembersFrame)):
+                raise IntegrityError("the export does not start with a header and the genesis record")
+            source = _Chain(first, self._earlier) if isinstance(first, StepFrame) else first
+            auditor = CreditAuditor(header)
+            self._state = source, auditor
+        balances = _read_steps(remaining, source, auditor)
+        members = source.verify_end(header) if isinstance(source, _Chain) else source
+        auditor.verify_totals(members, balances, remaining)
+        if isinstance(source, _Chain):
+            settlements = auditor.settlements.values()
+            unverified = source.pay_auditor.verify_months(header.months, settlements, source.latest_control)
+            unverified += source.verify_payouts(auditor)
+        else:
+            unverified = [
+                "settlement rules, rate limits, transfers, batch sizes and the sums of update norms, because "
+                "a treasurer's export has no step records"
+            ]
+        currency = resolve_currency(members.currency, members.currency_decimal_count)
+        report = AuditReport(
+            head=header.head,
+            currency=currency.code,
+            currency_decimal_count=currency.decimal_count,
+            months=header.months,
+            entry_counts={status.name.lower(): int(auditor.status_counts[status]) for status in Status},
+            settlements=auditor.settlements,
+            payouts=auditor.payouts,
+            pending_events=header.pending_events or (),
+            unverified=unverified,
+        )
+        if self._earlier:
+            _verify_treasury_retained(self._earlier, report)
+        self._earlier = source.extend_report(report) if isinstance(source, _Chain) else report
+        return self._earlier
 
 
 class _Chain:
@@ -152,6 +175,11 @@ class _Chain:
         self.pay_auditor = PayAuditor(self.control)
         self._skill_totals: SkillTotals = {}
         self._apply_step(genesis, record)
+
+    def continue_export(self, earlier: AuditReport) -> None:
+        """earlier is the report of the steps so far. The next export must have its pending events again."""
+        self._missing_events = {event.sequence: event for event in earlier.pending_events}
+        self.restored_steps = [step for step in self.restored_steps if step < self.head.model_version]
 
     def append_step(self, frame: StepFrame) -> tuple[Entries, int]:
         """Return the step's entries and batch size."""

@@ -4,7 +4,6 @@ A signer only reads committed state, so no step waits for it.
 """
 
 import asyncio
-import functools
 import logging
 import secrets
 import time
@@ -29,7 +28,7 @@ from guildhall.proofs.checkpoints import (
     list_settled_months,
 )
 from guildhall.proofs.entry_digests import EntryDigests
-from guildhall.proofs.leaves import LeafTree, SettledAmounts, create_tree
+from guildhall.proofs.leaves import LeafTree, SettledAmounts, collect_amounts, create_tree
 from guildhall.proofs.signatures import encode_public_key, sign_message
 
 SIGNING_INTERVAL_SECONDS = 300.0
@@ -42,7 +41,6 @@ MIN_INTERVAL_SECONDS_PER_MEMBER = 0.002
 # A ledger that is longer at its first signed checkpoint, which is one of an earlier release, is hashed from
 # its head on.
 MAX_INITIAL_STEP_COUNT = 1024
-MAX_CACHED_MONTHS = 1200
 
 logger = logging.getLogger(__name__)
 
@@ -67,7 +65,7 @@ class CheckpointSigner:
         self._public_key = encode_public_key(key)
         self._latest: LatestCheckpoint | None = None
         self._hashed: _HashedEntries | None = None
-        self._amounts: LoadingCache[dict[str, int]] = LoadingCache(MAX_CACHED_MONTHS)
+        self._amounts: LoadingCache[SettledAmounts] = LoadingCache(max_size=2)
         self._trees: LoadingCache[LeafTree] = LoadingCache(max_size=1)
         self._signing_lock = asyncio.Lock()
 
@@ -195,13 +193,13 @@ class CheckpointSigner:
         return self._latest
 
     async def _read_amounts(self, generation: int, months: Sequence[Month]) -> SettledAmounts:
-        async def load_amounts(month: str) -> dict[str, int]:
-            return (await self._ledger.treasury.get_settlement(month)).amounts
+        names = tuple(list_settled_months(months))
 
-        return {
-            month: await self._amounts.get_value((generation, month), functools.partial(load_amounts, month))
-            for month in list_settled_months(months)
-        }
+        async def load_amounts() -> SettledAmounts:
+            settlements = [await self._ledger.treasury.get_settlement(name) for name in names]
+            return await asyncio.to_thread(collect_amounts, settlements)
+
+        return await self._amounts.get_value((generation, names), load_amounts)
 
 
 def _includes_view(body: CheckpointBody, view: LedgerView) -> bool:

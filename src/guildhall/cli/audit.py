@@ -1,4 +1,4 @@
-"""guildhall audit: verify an export without a cluster."""
+"""guildhall audit: verify an export without a cluster, or follow a running ledger."""
 
 from pathlib import Path
 from typing import Annotated
@@ -6,23 +6,55 @@ from typing import Annotated
 import typer
 
 from guildhall.accounting.audit import AuditReport, audit_export
+from guildhall.cli.connection import API_URL_OPTION, CA_FILE_OPTION, TOKEN_FILE_OPTION, create_client
 from guildhall.cli.options import JsonOption, print_json
+from guildhall.cli.proof import ServiceKeyOption
+from guildhall.client import Client
 from guildhall.errors import InvalidInputError
+from guildhall.ledger.data_directory import lock_data_directory
+from guildhall.proofs.verification.auditor import CheckpointAuditor
 
 app = typer.Typer(add_completion=False)
 
-ExportArgument = Annotated[Path, typer.Argument(help="A file written by `guildhall export`.")]
+_EXPORT_HELP = "A file written by `guildhall export`."
+ExportArgument = Annotated[Path, typer.Argument(help=_EXPORT_HELP)]
 
 
 @app.command()
 def audit_ledger(
-    export_file: ExportArgument,
+    export_file: Annotated[Path | None, typer.Argument(help=_EXPORT_HELP)] = None,
     extends: Annotated[
         Path | None, typer.Option(help="An earlier export, whose contents this one must retain.")
     ] = None,
     as_json: JsonOption = False,
+    directory: Annotated[
+        Path | None,
+        typer.Option(
+            "--follow",
+            file_okay=False,
+            help="Verify and cosign each signed checkpoint. The directory keeps your key and progress.",
+        ),
+    ] = None,
+    weights: Annotated[
+        bool, typer.Option(help="With --follow: download models to check fingerprints.")
+    ] = False,
+    service_key: ServiceKeyOption = None,
+    api_urls: Annotated[list[str] | None, API_URL_OPTION] = None,
+    token_file: Annotated[Path | None, TOKEN_FILE_OPTION] = None,
+    ca_file: Annotated[Path | None, CA_FILE_OPTION] = None,
 ) -> None:
-    """Verify an exported ledger offline. Exits with status 1 at the first violation."""
+    """Verify an exported ledger offline, or a running one. Exits with status 1 at the first violation."""
+    if directory and not (export_file or extends or as_json):
+        if not (api_urls and token_file and ca_file):
+            raise InvalidInputError("--follow needs --api-url, --token-file and --ca-file")
+        with create_client(api_urls, token_file, ca_file) as client:
+            _follow_ledger(client, directory, weights, service_key)
+        return
+    if export_file is None or directory or weights or service_key:
+        raise InvalidInputError(
+            "pass either an export file, with --extends and --json, "
+            "or --follow DIRECTORY, with --weights and --service-key"
+        )
     report = audit_export(export_file, audit_export(extends) if extends else None)
     if not report.has_chain:
         raise InvalidInputError(
@@ -33,6 +65,16 @@ def audit_ledger(
         print_json(report)
     else:
         _print_report(report)
+
+
+def _follow_ledger(client: Client, directory: Path, include_weights: bool, service_key: str | None) -> None:
+    if (role := client.get_identity().role) != "auditor":
+        raise InvalidInputError(f"only an auditor's token can cosign; this one has {role=}")
+    with lock_data_directory(directory):
+        auditor = CheckpointAuditor(client, directory, include_weights, service_key)
+        typer.echo(f"Give members this key for `guildhall proof verify --auditor-key`: {auditor.public_key}")
+        for line in auditor.follow_checkpoints():
+            typer.echo(line)
 
 
 def _print_report(report: AuditReport) -> None:

@@ -27,17 +27,20 @@ from guildhall.ledger.store.ledger_retention import create_retention
 
 
 async def stream_export(
-    ledger: LedgerClient, weights_from: int | None = None, include_assets: bool = False
+    ledger: LedgerClient,
+    weights_from: int | None = None,
+    include_assets: bool = False,
+    start_step: int = GENESIS_STEP,
 ) -> AsyncIterator[bytes]:
     """Yield an export of the ledger at its current head.
 
     Retained weights and checkpoints are included from model version weights_from on; None omits them all.
-    include_assets adds the validation sets and probes.
+    include_assets adds the validation sets and probes. A later start_step omits the steps before it.
     """
     view = await ledger.metadata.read_view()
     header = HeaderFrame(view.head, view.months, view.pending_events)
     async for chunk in _encode_export(
-        ledger, view, header, _stream_steps(ledger.replicas, view, weights_from, include_assets)
+        ledger, view, header, _stream_steps(ledger.replicas, view, weights_from, include_assets, start_step)
     ):
         yield chunk
 
@@ -69,15 +72,17 @@ async def _encode_export(
 
 
 async def _stream_steps(
-    replicas: ReplicaClient, view: LedgerView, weights_from: int | None, include_assets: bool
+    replicas: ReplicaClient, view: LedgerView, weights_from: int | None, include_assets: bool, start_step: int
 ) -> AsyncIterator[Frame]:
     head = view.head
-    retention = create_retention(view, await replicas.get_state(head, head.model_version))
-    async for data in _stream_records(replicas, head, GENESIS_STEP):
+    retention = None
+    if weights_from is not None:
+        retention = create_retention(view, await replicas.get_state(head, head.model_version))
+    async for data in _stream_records(replicas, head, start_step):
         record = decode_record(data)
         weights = checkpoint = None
         is_requested = weights_from is not None and record.model_version >= weights_from
-        if is_requested and retention.is_retained(record.model_version):
+        if is_requested and retention and retention.is_retained(record.model_version):
             weights = await _fetch_if_retained(replicas.get_weights(head, record.model_version))
             if record.checkpoint_sha256 is not None:
                 checkpoint = await _fetch_if_retained(replicas.get_checkpoint(head, record.model_version))

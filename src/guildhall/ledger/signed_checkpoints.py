@@ -20,7 +20,7 @@ from guildhall.ledger.keyspace.transactions import (
     ValueCondition,
 )
 from guildhall.proofs.checkpoints import Leaf, SignedCheckpoint
-from guildhall.proofs.leaves import LeafTree, SettledAmounts, select_amounts
+from guildhall.proofs.leaves import LeafTree, SettledAmounts
 from guildhall.proofs.signatures import Signature
 
 LATEST = keys.PREFIX + "signed-checkpoints/latest"
@@ -50,7 +50,7 @@ def encode_tree(tree: LeafTree) -> bytes:
 
 def decode_tree(data: bytes, amounts: SettledAmounts) -> LeafTree:
     stored = msgspec.json.decode(zlib.decompress(data), type=_StoredLeaves)
-    leaves = [replace(leaf, amounts=select_amounts(amounts, leaf.member_id)) for leaf in stored.leaves]
+    leaves = [replace(leaf, amounts=amounts.get(leaf.member_id, {})) for leaf in stored.leaves]
     return LeafTree(stored.salt_seed, leaves)
 
 

@@ -1,17 +1,18 @@
 """Builds the leaves of a signed checkpoint. The service and the auditor run the same code."""
 
 import hashlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from guildhall.accounting.balances import Balances
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.profiles import Profile
+from guildhall.accounting.settlement import Settlement
 from guildhall.proofs.checkpoints import Leaf, ProfileOpening, Proof, SignedCheckpoint
 from guildhall.proofs.entry_digests import EntryDigests
 from guildhall.proofs.merkle import MerkleTree
 
-# By settled month, in calendar order, and then by member_id.
-SettledAmounts = Mapping[str, Mapping[str, int]]
+# Leaf.amounts by member_id.
+SettledAmounts = Mapping[str, dict[str, int]]
 
 
 class LeafTree:
@@ -57,14 +58,20 @@ def create_tree(
             entries_sha256=digests.get_digest(member.index).hex(),
             credit=credit,
             penalty=penalty,
-            amounts=select_amounts(amounts, member_id),
+            amounts=amounts.get(member_id, {}),
         )
         leaves.append(leaf)
     return LeafTree(salt_seed, leaves)
 
 
-def select_amounts(amounts: SettledAmounts, member_id: str) -> dict[str, int]:
-    return {month: cents for month, table in amounts.items() if (cents := table.get(member_id))}
+def collect_amounts(settlements: Iterable[Settlement]) -> SettledAmounts:
+    """settlements are in calendar order."""
+    amounts: dict[str, dict[str, int]] = {}
+    for settlement in settlements:
+        for member_id, cents in settlement.amounts.items():
+            if cents:
+                amounts.setdefault(member_id, {})[settlement.month] = cents
+    return amounts
 
 
 def _open_profile(salt_seed: str, index: int, profile: Profile) -> ProfileOpening:

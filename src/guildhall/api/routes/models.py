@@ -7,6 +7,7 @@ from typing import Annotated
 from msgspec import Meta
 
 from guildhall import schemas
+from guildhall.accounting.records import GENESIS_STEP
 from guildhall.api.access import READERS, STAFF, authorize_caller
 from guildhall.api.context import RequestContext
 from guildhall.api.operations import OperationGroup, UrlNumber
@@ -88,17 +89,22 @@ async def export_ledger(
     include_weights: bool = True,
     weights_from: UrlNumber = 0,
     include_assets: bool = False,
+    start_step: UrlNumber | None = None,
 ) -> AsyncIterator[bytes]:
     """Stream the ledger for `guildhall audit`, with the retained models from version weights_from on.
 
     include_assets adds the validation sets and probes. The treasurer may read neither those nor profiles, and
     receives only the entries, balances and settlements that `guildhall month reproduce` needs.
+    start_step omits the earlier steps, for `guildhall audit --follow`.
     """
-    if include_assets:
+    if include_assets or start_step is not None:
         authorize_caller(context.caller, ("operator", "auditor"), member_id=None)
     if context.caller.role == "treasurer":
         return stream_credit_export(context.ledger, context.view)
-    return stream_export(context.ledger, weights_from if include_weights else None, include_assets)
+    first_step = GENESIS_STEP if start_step is None else start_step
+    return stream_export(
+        context.ledger, weights_from if include_weights else None, include_assets, first_step
+    )
 
 
 def select_versions(latest_version: int, point_count: int) -> list[int]:

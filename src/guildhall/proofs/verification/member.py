@@ -38,6 +38,8 @@ from guildhall.proofs.visit_log import get_log_directory
 
 DEFAULT_TIMEOUT_SECONDS = 60.0
 POLL_INTERVAL_SECONDS = 0.25
+# Three times the interval at which the service signs.
+MAX_AGE_SECONDS = 900
 
 
 class MemberState(Document, frozen=True, kw_only=True):
@@ -107,6 +109,7 @@ class _Verification:
         leaf_checks = [
             self._check_cosignature(proof),
             self._check_profile(proof, earlier_proof),
+            self._check_keys(proof, earlier_proof),
             self._check_amounts(proof),
             *self._check_entries(proof),
         ]
@@ -135,6 +138,8 @@ class _Verification:
                 yield check
         if not _is_one_checkpoint(proofs) or proof.leaf.member_id != self._member_id:
             yield Check("signed checkpoint", "failed", "the service shows different checkpoints or members")
+        if time.time() - proof.checkpoint.body.timestamp > MAX_AGE_SECONDS:
+            yield Check("age", "warning", "the checkpoint is old, so the service may be hiding later steps")
         key, requested_key = proof.checkpoint.body.service_key, self._options.service_key
         earlier_keys = {earlier.checkpoint.body.service_key for earlier in self._earlier_proofs.values()}
         if other_keys := ({requested_key} if requested_key else earlier_keys) - {key}:
@@ -174,11 +179,20 @@ class _Verification:
                 return Check(
                     "profile", "failed", f"the service shows other rules of {version=} than it signed"
                 )
-        leaf = proof.leaf
-        keys = f"signing key {leaf.signing_key} and recovery key {leaf.recovery_key}"
-        return Check(
-            "profile", "ok", f"version {leaf.profile_version}, with {keys if leaf.signing_key else 'no keys'}"
-        )
+        return Check("profile", "ok", f"version {proof.leaf.profile_version} is as signed")
+
+    def _check_keys(self, proof: Proof, earlier: Proof | None) -> Check:
+        key = proof.leaf.recovery_key
+        for config in self._options.configs:
+            if config.profile and (pinned_key := config.profile.recovery_key) != key:
+                return Check(
+                    "keys", "failed", f"the recovery key is {key}, but {config.name} pins {pinned_key}"
+                )
+        if earlier and (earlier_key := earlier.leaf.recovery_key) not in (None, key):
+            return Check("keys", "warning", f"the recovery key has changed from {earlier_key} to {key}")
+        if key is None:
+            return Check("keys", "skipped", "you have none; see `guildhall key create`")
+        return Check("keys", "ok", f"recovery key {key}, signing key {proof.leaf.signing_key}")
 
     def _check_amounts(self, proof: Proof) -> Check:
         body, leaf = proof.checkpoint.body, proof.leaf
