@@ -36,6 +36,11 @@ def test_noise_does_not_separate_equal_members(offset, first_quota):
     assert 90 <= percentages.min() <= percentages.max() <= 120
 
 
+def test_two_rates_that_coincide_by_chance_do_not_make_the_third_an_outlier():
+    month = [create_step([3000, -3000, -200]), create_step([-2800, 3200, -200])] * 50
+    assert compute_relative_pay(month) == [100, 100, 100]
+
+
 def test_useless_member_among_three_earns_nothing():
     assert compute_relative_pay([create_step([1000, 1010, 0])]) == [100, 100, 0]
 
@@ -101,9 +106,18 @@ def test_short_months_do_not_replace_the_month_that_trained_the_model():
     assert 0 < compute_relative_pay(trained_month, *[short_month] * 6)[4] <= 1
 
 
-def test_samples_count_less_below_a_quarter_of_the_median_squared_norm():
-    norms = np.sqrt([1, 1, 1, 1, 1, 100, 0.25, 0.125, 0])
-    assert compute_relative_pay([create_step([1000] * 9, update_norm=norms)]) == [100] * 7 + [50, 0]
+def test_samples_count_less_below_a_fifth_of_the_ordinary_squared_norm():
+    norms = np.sqrt([1] * 17 + [0.2, 0.1, 0])
+    month = [
+        create_step([1000] * 20, [100] * 17 + [10] * 3, update_norm=norms * np.sqrt([100] * 17 + [10] * 3))
+    ]
+    percentages = get_percentages(settle_months(month), 20)
+    assert percentages[17:] / percentages[0] == pytest.approx([0.1, 0.025, 0], rel=0.02)
+
+
+def test_majority_of_newcomers_with_larger_norms_costs_the_founders_nothing():
+    norms = np.sqrt([1, 0.6, 1.3] + [6] * 6)
+    assert compute_relative_pay([create_step([1000] * 9, update_norm=norms)]) == [100] * 9
 
 
 def test_difference_of_totals_is_exact_after_their_sums_have_wrapped():

@@ -230,7 +230,10 @@ async def test_distant_member_pays_only_for_the_due_steps_that_it_misses():
         ({"score": SCORE // 2}, {"score": 50_000}),
         ({"score": 2 * SCORE}, {"rate_limit": 80_000, "score": -100_000}),
         ({"sample_count": QUOTA // 2, "score": SCORE // 2}, {"data_size": 50_000}),
-        ({"update_norm": 0.25}, {"memorized_rows": 75_200}),
+        (
+            {"sample_count": 2, "score": SCORE // 5, "update_norm": 0},
+            {"data_size": 80_000, "memorized_rows": 20_000},
+        ),
         ({"discount": 500, "score": SCORE // 2}, {"large_updates": 50_000}),
         (
             {"discount": 500, "score": SCORE // 2, "compared_count": 4, "recency": 512, "copy_count": 2},

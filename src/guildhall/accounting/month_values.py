@@ -27,7 +27,7 @@ class MonthValues:
     factors: Mapping[str, Fraction]
     # Both kinds of value include this factor for rows that the model has memorized. The default is 1.
     novelty_factors: Mapping[str, Fraction] = field(default_factory=dict)
-    # The part of this month that belongs to the paid period.
+    # The paid period includes each member's enrollment in this month this many times.
     paid_fraction: Fraction = Fraction(0)
     # Whether the values count each sample with its step's weight.
     is_weighted: bool = False

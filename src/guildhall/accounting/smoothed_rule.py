@@ -17,8 +17,8 @@ MAX_MULTIPLIER = 3
 # of all samples that were applied until its end.
 MIN_PERIOD_WEIGHT = 100 * FULL_STEP_WEIGHT
 FULL_MONTH_FRACTION = Fraction(1, 10)
-# A member's samples count in proportion to its relative norm if that is below this fraction of the median.
-MIN_NORM_FRACTION = Fraction(1, 4)
+# A member's samples count less if its relative norm is below this fraction of the lowest ordinary one.
+MIN_NORM_FRACTION = Fraction(1, 5)
 # Rates and relative norms are floored to multiples of its inverse.
 PRECISION = 10**15
 
@@ -33,15 +33,15 @@ def value_months(months: Sequence[MonthTotals], max_rate_percent: int | None) ->
 
     So neither the months before its admission nor a change of the batch size dilute its pay.
     """
+    latest = months[0].cooperative
     multipliers, paid_fractions = [], []
-    multiplier, missing_weight = (
-        Fraction(MAX_MULTIPLIER),
-        max(MIN_PERIOD_WEIGHT, months[0].cooperative.weight),
-    )
+    multiplier, missing_weight = Fraction(MAX_MULTIPLIER), max(MIN_PERIOD_WEIGHT, latest.weight)
     for totals in months:
         paid_weight = min(missing_weight, totals.cooperative.weight)
         multipliers.append(multiplier)
-        paid_fractions.append(Fraction(paid_weight, totals.cooperative.weight))
+        # An earlier month's part of the paid period counts at the latest month's average quota.
+        paid_enrollment = Fraction(paid_weight * latest.enrollment, latest.weight)
+        paid_fractions.append(paid_enrollment / totals.cooperative.enrollment)
         multiplier -= _compute_month_size(totals)
         missing_weight -= paid_weight
 
@@ -82,13 +82,22 @@ def _value_month(
     votes = {member_id: member.applied for member_id, member in members.items()}
     mean_rate = PRECISION * totals.cooperative.score // sum(votes.values())
     rates = {key: mean_rate + PRECISION * each.excess_score // each.applied for key, each in members.items()}
-    median_rate, median_votes = _compute_median(rates, votes)
+    median_rate, median_votes = _compute_band_mean(rates, votes, first_tenth=4)
     # The members that form the median deviate little by definition, so they say nothing about the noise.
     band_size = sum(median_votes.values())
     other_votes = {key: vote * (band_size - median_votes[key]) for key, vote in votes.items()}
     deviations = {member_id: abs(rate - median_rate) for member_id, rate in rates.items()}
     # The lower band ignores the outlier among three members.
-    tolerance, _ = _compute_median(deviations, other_votes, first_tenth=3)
+    tolerance, _ = _compute_band_mean(deviations, other_votes, first_tenth=3)
+    # A few members' rates can be close by chance, so the tolerance is at least their standard error.
+    root_of_steps = math.isqrt(FULL_STEP_WEIGHT * max(FULL_STEP_WEIGHT, totals.cooperative.weight))
+    errors = {
+        key: PRECISION * (each.absolute_excess - abs(each.excess_score)) // each.applied
+        for key, each in members.items()
+    }
+    tolerance = max(
+        tolerance, FULL_STEP_WEIGHT * _compute_band_mean(errors, votes, first_tenth=4)[0] // root_of_steps
+    )
     novelty_factors = _compute_novelty_factors(members, votes)
     values, limited_values = {}, {}
     for member_id, member in members.items():
@@ -110,14 +119,16 @@ def _compute_novelty_factors(
 ) -> dict[str, Fraction]:
     """Rows that the model has memorized have almost no gradient, whether or not their node is protected."""
     norms = {key: PRECISION * member.relative_norm // member.applied for key, member in members.items()}
-    min_norm = MIN_NORM_FRACTION * _compute_median(norms, votes)[0]
+    # Newcomers have about five times the founders' norm, and can be the majority.
+    min_norm = MIN_NORM_FRACTION * _compute_band_mean(norms, votes, first_tenth=1)[0]
     return {
-        member_id: norm / min_norm if norm < min_norm else Fraction(1) for member_id, norm in norms.items()
+        member_id: (norm / min_norm) ** 2 if norm < min_norm else Fraction(1)
+        for member_id, norm in norms.items()
     }
 
 
-def _compute_median(
-    values: Mapping[str, int], votes: Mapping[str, int], first_tenth: int = 4
+def _compute_band_mean(
+    values: Mapping[str, int], votes: Mapping[str, int], first_tenth: int
 ) -> tuple[int, dict[str, int]]:
     """Return the mean value of two tenths of the ordered votes, and ten times each member's votes in them.
 

@@ -38,6 +38,8 @@ class MemberTotals(NamedTuple):
     vetoed: int = 0
     # The score, less that of as many applied samples at the step's mean rate.
     excess_score: int = 0
+    # The same terms without their signs.
+    absolute_excess: int = 0
     # applied, times the update's squared norm per sample relative to the step's median.
     relative_norm: int = 0
 
@@ -93,6 +95,7 @@ class WeightedTotals:
             weight * applied,
             weight * (counts - applied) * (entries["status"] == Status.VETOED),
             scores - expected_scores,
+            np.abs(scores - expected_scores),
             weight * applied * _compute_norm_ratios(entries, is_applied) // MEDIAN_NORM_RATIO,
         )
         return self + step

@@ -24,6 +24,7 @@ class _Sums(NamedTuple):
     applied: Counter[str]
     vetoed: Counter[str]
     score: Counter[str]
+    spread: Counter[str]
     norm: Counter[str]
 
 
@@ -87,6 +88,7 @@ def _sum_steps(member_ids: Sequence[str], steps: Sequence[ReferenceStep]) -> _Su
             norm**2 / count for norm, count in zip(norms, counts, strict=True)
         )
         sums.total.update(weight=weight, score=weight * total_score, unweighted=total_count)
+        sums.total["quota"] += weight * average_quota
         for key, status, count, paid_count, score, norm in rows:
             sums.enrollment[key] += weight * average_quota
             if status == Status.VETOED:
@@ -94,7 +96,9 @@ def _sum_steps(member_ids: Sequence[str], steps: Sequence[ReferenceStep]) -> _Su
             if status == Status.APPLIED:
                 ratio = min(10_000, int(1000 * (norm**2 / count) / median_square)) if median_square else 1000
                 sums.applied[key] += weight * paid_count
-                sums.score[key] += weight * score - weight * paid_count * total_score // total_count
+                excess = weight * score - weight * paid_count * total_score // total_count
+                sums.score[key] += excess
+                sums.spread[key] += abs(excess)
                 sums.norm[key] += weight * paid_count * ratio // 1000
     return sums
 
@@ -107,11 +111,12 @@ def _weigh_smoothly(months: Sequence[_Sums], max_rate_percent: int | None) -> di
         if age >= 3:
             break
         weight = month.total["weight"]
+        latest_quota = Fraction(months[-1].total["quota"], months[-1].total["weight"])
         paid_weight = min(weight, max(0, 100_000 - later_weight)) if later_weight else weight
         for sums, terms, coefficient in (
             (values, _value_month(month, max_rate_percent), 3 - age),
             (enrollment, month.enrollment, 3 - age),
-            (paid_enrollment, month.enrollment, Fraction(paid_weight, weight)),
+            (paid_enrollment, month.enrollment, paid_weight * latest_quota / month.total["quota"]),
         ):
             sums.update({key: sums.get(key, 0) + coefficient * term for key, term in terms.items()})
         count_so_far = sum(each.total["unweighted"] for each in months[: index + 1])
@@ -131,9 +136,12 @@ def _value_month(month: _Sums, max_rate_percent: int | None) -> dict[str, int]:
     deviations = {key: abs(rate - median) for key, rate in rates.items()}
     votes = {key: applied[key] * (1 - parts[key]) for key in applied}
     tolerance = _sum_band(deviations, _split_band(deviations, votes, Fraction(3, 10)))
+    spreads = {key: 10**15 * (month.spread[key] - abs(month.score[key])) // applied[key] for key in applied}
+    spread = _sum_band(spreads, _split_band(spreads, applied, Fraction(2, 5)))
+    tolerance = max(tolerance, 1000 * spread // math.isqrt(1000 * max(1000, month.total["weight"])))
     scale = max(abs(median), 5 * tolerance)
     norms = {key: 10**15 * month.norm[key] // applied[key] for key in applied}
-    median_norm = _sum_band(norms, _split_band(norms, applied, Fraction(2, 5)))
+    low_norm = _sum_band(norms, _split_band(norms, applied, Fraction(1, 10)))
     values = {}
     for key in rates:
         rate = max(rates[key], min(0, median, rates[key] + 10 * tolerance))
@@ -141,7 +149,7 @@ def _value_month(month: _Sums, max_rate_percent: int | None) -> dict[str, int]:
         value = max(Fraction(0), applied[key] * (1 + change if rate > median else 1 - change))
         if max_rate_percent:
             value = min(value, Fraction(max_rate_percent, 100) * (applied[key] + month.vetoed[key]))
-        values[key] = math.floor(value * min(1, Fraction(4 * norms[key], median_norm) if median_norm else 1))
+        values[key] = math.floor(value * min(1, Fraction(5 * norms[key], low_norm) ** 2 if low_norm else 1))
     return values
 
 
