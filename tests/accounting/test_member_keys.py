@@ -7,9 +7,11 @@ from msgspec.structs import replace
 from guildhall.accounting import events
 from guildhall.accounting.control import apply_events
 from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxSkillGain, MaxTotalSkillGain, MaxUpdateNorm
+from guildhall.accounting.records import decode_record, encode_record
 from guildhall.client.key_files import create_recovery_key
 from guildhall.errors import ConflictError, IntegrityError, InvalidInputError, PermissionDeniedError
 from guildhall.ledger.control.admission import normalize_change
+from guildhall.ledger.store.state import advance_state
 from tests.accounting.test_control import apply_changes
 from tests.accounting.test_model_changes import MEMBER_ID, SKILL, TASK, create_change
 from tests.support.member_keys import (
@@ -67,6 +69,22 @@ def test_relaxation_needs_the_members_signature(control, rules, format_version):
         apply_changes(control, [create_signed_edit(OPERATOR_KEY, control, rules)])
     edited = apply_changes(control, [create_signed_edit(KEY, control, rules)])
     assert edited.members[MEMBER_ID].profile.rules == rules
+
+
+def test_replica_refuses_a_record_with_an_unsigned_relaxation():
+    chain = Chain()
+    chain.append_step(events.ProfileEdited(MEMBER_ID, 1, (MaxUpdateNorm(1),)))
+    chain.append_step(create_registration(KEY, chain.control))
+    chain.append_step(create_signed_edit(KEY, chain.control, ()))
+    *earlier_payloads, payload = chain.payloads
+    state = None
+    for earlier in earlier_payloads:
+        state = advance_state(state, earlier.record)
+    advance_state(state, payload.record)
+    record = decode_record(payload.record)
+    unsigned = replace(record.events[0], change=events.ProfileEdited(MEMBER_ID, 2, ()))
+    with pytest.raises(PermissionDeniedError, match="needs the signing key"):
+        advance_state(state, encode_record(replace(record, events=(unsigned,))))
 
 
 def test_earlier_format_has_no_signatures(control):

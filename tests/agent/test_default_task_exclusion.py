@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from guildhall.accounting.enforced_profiles import ClaimedProfile
 from guildhall.accounting.profiles import ExcludeTask
 from guildhall.agent.visits import VisitRunner
 from guildhall.config import FileSource
@@ -51,7 +52,8 @@ def test_excluded_default_task_includes_its_rows_with_a_blank_label(
     dataset = open_dataset(config.data, SPEC, config.data_directory)
     encoder, trunk = np.split(model.initial_weights, [model.encoder_parameter_count])
     key = VisitKey(VisitIdentity(0, 0), 0)
-    request = ForwardRequest(key, 0, 0, 0, 0, dataset.sample_count, encoder.data, excluded_tasks, trunk.data)
+    profile = ClaimedProfile(tuple(ExcludeTask(SPEC.tasks[index].name) for index in excluded_tasks))
+    request = ForwardRequest(key, 0, 0, 0, 0, dataset.sample_count, encoder.data, profile, trunk.data)
     assert len(VisitRunner(model, dataset, region="").run_request(request).tasks) == expected_count
 
 

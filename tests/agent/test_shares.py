@@ -5,6 +5,7 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from guildhall.accounting.enforced_profiles import ClaimedProfile
 from guildhall.accounting.profiles import MaxSkillGain, MaxUpdateNorm
 from guildhall.agent.shares import ShareRunner
 from guildhall.config import SyntheticSource
@@ -41,7 +42,9 @@ def create_request(model, rules=(), authority=AUTHORITY):
     weights = np.split(model.initial_weights, [model.encoder_parameter_count])
     visit = messages.VisitKey(messages.VisitIdentity(1, 0), 0)
     return messages.ShareRequest(
-        forward=messages.ForwardRequest(visit, 0, 0, 0, 0, 8, weights[0].data, (), weights[1].data),
+        forward=messages.ForwardRequest(
+            visit, 0, 0, 0, 0, 8, weights[0].data, ClaimedProfile(rules), weights[1].data
+        ),
         session_key=CustodianCore(authority.key).session_key,
         member_index=0,
         scale=np.ones(model.parameter_count, np.float32).data,
@@ -50,7 +53,6 @@ def create_request(model, rules=(), authority=AUTHORITY):
         policy_learning_rate=0.003,
         clip_factor=0.5,
         discount=0,
-        rules=rules,
         skill_totals={},
         probes={},
         backend="",

@@ -22,7 +22,9 @@ def run_request(task_weights, **request_fields):
     source = SyntheticSource(seed=0, sample_count=100, task_weights=task_weights)
     encoder_weights, trunk_weights = np.split(model.initial_weights, [model.encoder_parameter_count])
     key = VisitKey(VisitIdentity(0, 0), 0)
-    request = ForwardRequest(key, 0, 0, 0, 0, SAMPLE_COUNT, encoder_weights.data, (), trunk_weights.data)
+    request = ForwardRequest(
+        key, 0, 0, 0, 0, SAMPLE_COUNT, encoder_weights.data, trunk_weights=trunk_weights.data
+    )
     runner = VisitRunner(model, SyntheticDataset(source, MASKED_SPEC), region="")
     return runner.run_request(replace(request, **request_fields))
 

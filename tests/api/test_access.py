@@ -6,12 +6,11 @@ import msgspec
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from guildhall.client.signing import sign_context
+from guildhall.client.signing import require_signing_key, sign_context
 from guildhall.proofs.checkpoints import AuditedCheckpoint
 from guildhall.proofs.signatures import sign_message
 from guildhall.transport.certificates import create_key_and_request
 from tests.support.api import assert_problem, create_client, create_examples, send_request
-from tests.support.member_keys import create_signing_key
 
 # The {member_id} of each path is that of "member" and "enrollment".
 CALLERS = {"operator", "treasurer", "auditor", "member", "other_member", "enrollment", "other_enrollment"}
@@ -100,7 +99,9 @@ class Scenario:
     def __init__(self, cluster, clients, http):
         self._cluster, self._operator, self._http = cluster, clients["operator"], http
         self._csr_pem = create_key_and_request()[1]
-        self._signing_key = create_signing_key(MEMBER_ID)
+        self._signing_key = require_signing_key(
+            cluster.admin.key_directories, self._operator.get_signing_context(MEMBER_ID)
+        )
         self._skill_numbers = itertools.count()
         self._month = self._operator.get_status().open_month
         self._operator.adjust_member(self._month, MEMBER_ID, 10, "Repeated rows")

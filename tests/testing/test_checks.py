@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from guildhall.accounting.control import apply_events
 from guildhall.accounting.entries import Reason, Status
 from guildhall.accounting.events import (
     Event,
@@ -17,7 +18,9 @@ from guildhall.accounting.events import (
 from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.months import Month, get_next_month
 from guildhall.accounting.profiles import DenyAll, ExcludeTask, MaxSkillGain, MaxTotalSkillGain, MaxUpdateNorm
-from guildhall.accounting.records import ScoringSubset
+from guildhall.accounting.records import ScoringSubset, decode_record
+from guildhall.client.key_files import SigningKey
+from guildhall.config import load_config
 from guildhall.formats.weights import Checkpoint, decode_checkpoint, encode_checkpoint
 from guildhall.schemas import ProfileReceipt
 from guildhall.testing.checks.evidence import Evidence
@@ -28,11 +31,14 @@ from guildhall.testing.recording.run_directory import RunDirectory
 from guildhall.testing.recording.runner import record_local_run
 from guildhall.testing.results.verification import HISTORY_CHECKS
 from guildhall.testing.workload.spec import RuleMix, Stragglers, Traffic
+from tests.support.member_keys import create_signed_edit
 from tests.support.scenarios import REVENUE_CENTS, create_test_workload
 from tests.support.tampering import TamperedRun
 
 # Each function that introduces a defect, with the checks that must report it.
 DEFECTS = {}
+# Those of the recorded run, by member_id.
+SIGNING_KEYS = {}
 
 
 def expect_detection(*check_names):
@@ -46,6 +52,9 @@ def expect_detection(*check_names):
 @pytest.fixture(scope="module")
 def run_directory(tmp_path_factory):
     async def train_and_settle(driver):
+        for path in driver.session.key_directories[-1].glob("*.signing.key"):
+            key = load_config(path, SigningKey)
+            SIGNING_KEYS[key.member_id] = key
         await driver.wait_for_new_steps(20)
         await driver.traffic.close_month(REVENUE_CENTS)
         for kind in driver.workload.traffic.read_weights:
@@ -63,11 +72,13 @@ def run_directory(tmp_path_factory):
     return directory
 
 
-def pin_rules(run, member_index, rules):
+def pin_rules(run, member_index, rules, is_signed=True):
     """Make the last step pin a new profile version with rules."""
     run.entries["profile_version"][member_index] += 1
-    version = int(run.entries["profile_version"][member_index])
-    pin_change(run, ProfileEdited(run.ledger.member_ids[member_index], version, rules))
+    records = [*(decode_record(frame.record) for frame in run.earlier_frames), run.record]
+    control = apply_events(None, (event for record in records for event in record.events))
+    edit = create_signed_edit(SIGNING_KEYS[run.ledger.member_ids[member_index]], control, rules)
+    pin_change(run, edit if is_signed else ProfileEdited(edit.member_id, edit.version, rules))
 
 
 def pin_change(run, change):
@@ -285,6 +296,18 @@ def lose_acknowledged_edit(run):
 def store_refused_edits(run):
     for edit in [operation for operation in run.operations if operation.request.kind == "edit"]:
         run.replace_operation(edit, status_code=409)
+
+
+@expect_detection("audit", "check_relaxations_are_signed")
+def remove_rule_without_a_signature(run):
+    index = run.list_applied_indexes()[0]
+    pin_rules(run, index, (DenyAll(),))
+    pin_rules(run, index, (), is_signed=False)
+
+
+@expect_detection("check_nodes_refuse_no_pinned_profile")
+def refuse_pinned_profile(run):
+    run.entries[["status", "reason"]][0] = Status.SKIPPED, Reason.PROFILE_REFUSED
 
 
 @expect_detection("check_members_act_only_for_themselves")

@@ -4,6 +4,7 @@ The recovery key certifies a signing key, and the signing key signs profile stat
 as the JSON text that was signed, so a signer needs no canonical encoding.
 """
 
+import functools
 from typing import Annotated, Literal
 
 import msgspec
@@ -22,6 +23,7 @@ Signature = Annotated[str, Meta(pattern=r"^[0-9a-f]{128}$", max_length=128)]
 # counter, this also exceeds the values that a restore has lost. JavaScript represents the range exactly.
 SignerSequence = Annotated[int, Meta(ge=0, lt=1 << 53)]
 Purpose = Literal["keys", "edit", "confirmation"]
+CACHED_SIGNATURE_COUNT = 1024
 
 
 class KeyCertificate(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -110,6 +112,8 @@ def verify_successor(
             raise ConflictError(f"the signed statement has {name}={value!r}; expected {expected!r}")
 
 
+# A member's certificate recurs in each of its edits, and an API server applies each edit twice.
+@functools.lru_cache(CACHED_SIGNATURE_COUNT)
 def _verify_signature(public_key: str, signature: str, message: bytes) -> None:
     try:
         Ed25519PublicKey.from_public_bytes(bytes.fromhex(public_key)).verify(

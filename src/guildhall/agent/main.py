@@ -10,6 +10,7 @@ from pathlib import Path
 
 from guildhall.agent.config_file import ConfigChangedError, ConfigFile
 from guildhall.agent.datasets import serve_datasets
+from guildhall.agent.profile_guard import ProfileGuard
 from guildhall.agent.renewal import run_until_renewal
 from guildhall.agent.service import AgentService, ReplyInterceptor
 from guildhall.agent.shares import ShareRunner
@@ -159,6 +160,7 @@ async def _serve_config(
     floor_spec = resolve_local_copy(model.spec)
     visit_log = VisitLog(get_log_directory(config.data_directory, config.name))
     log_reply = UpdateLogger(visit_log).log_reply
+    guard = ProfileGuard(config.data_directory / f"profile-{config.name}.toml", config.profile, model.digest)
 
     async def serve_dataset(dataset: Dataset) -> None:
         is_protected = get_disclosure(config) == "protected"
@@ -169,7 +171,13 @@ async def _serve_config(
             logger.info("serving sample_count=%d, dataset_digest=%s", dataset.sample_count, dataset.digest)
             runner = _create_runner(config, model, dataset, sample_seconds)
             service = AgentService(
-                config, runner, computations, config_file.require_unchanged, intercept_reply, log_reply
+                config,
+                runner,
+                computations,
+                config_file.require_unchanged,
+                intercept_reply,
+                log_reply,
+                guard.check_request,
             )
             await run_until_renewal(config, service.run())
 

@@ -15,7 +15,7 @@ from guildhall.agent.visits import VisitRunner
 from guildhall.config import AgentConfig, Endpoint
 from guildhall.data.consent import get_disclosure
 from guildhall.data.sources import DatasetChangedError
-from guildhall.errors import GuildhallError
+from guildhall.errors import GuildhallError, ProfileRefusedError
 from guildhall.formats.wire.agent_messages import (
     ForwardReply,
     ForwardRequest,
@@ -64,9 +64,11 @@ class AgentService:
         check_consent: Callable[[], None],
         intercept_reply: ReplyInterceptor | None,
         log_reply: Callable[[VisitRequest, Message], None] = lambda *_: None,
+        check_request: Callable[[VisitRequest], None] = lambda _: None,
     ) -> None:
         """check_consent precedes each message. An error from it withholds the message, and ends run."""
         self._check_consent = check_consent
+        self._check_request = check_request
         self._config = config
         self._runner = runner
         self._computations = computations
@@ -145,11 +147,15 @@ class AgentService:
 
     def _compute_reply(self, request: VisitRequest) -> Message:
         try:
+            self._check_request(request)
             reply = self._runner.run_request(request)
             self._log_reply(request, reply)
             return reply
         except DatasetChangedError:
             raise
+        except ProfileRefusedError as error:
+            logger.error("refused the visit of step=%d: %s", request.visit.identity.step, error)
+            return VisitFailed(request.visit, is_refusal=True)
         except GuildhallError as error:
             logger.warning("visit of step=%d failed: %s", request.visit.identity.step, error)
             return VisitFailed(request.visit)

@@ -22,6 +22,8 @@ SKIP_CAUSES = {
     "network connection.",
     "slow_nodes": "its nodes compute too slowly, or their network delays vary too much, to be visited in "
     "every step. Give them more processor time, or a steadier connection.",
+    "profile_refused": "a node refused a request that would have weakened the profile. The agent's log has "
+    "the cause; see docs/keys.md.",
     "node_error": "its nodes could not complete the visit. The agent's log has the cause.",
     "not_due": "its nodes are distant, so it supplies all of its samples in fewer, larger visits.",
     "invalid": "a node's reply was malformed or not finite. Run `guildhall node preflight` on its machine.",

@@ -10,10 +10,10 @@ from rich.table import Column, Table
 from guildhall.cli.connection import pass_client
 from guildhall.cli.options import DialectOption, JsonOption, print_json
 from guildhall.client import Client
-from guildhall.member.skills import read_probe
+from guildhall.member.skills import read_probe, verify_probe
 from guildhall.schemas import RECOMMENDED_PROBE_SAMPLES
 
-app = typer.Typer(add_completion=False, no_args_is_help=True, help="Register and list skills.")
+app = typer.Typer(add_completion=False, no_args_is_help=True, help="Register, verify and list skills.")
 
 
 @app.command("register")
@@ -42,6 +42,19 @@ def register_skill(
         )
     skill = client.register_skill(name, examples, allow_small_probe)
     print(f"Registered {skill.name} with {skill.sample_count:,} samples and SHA-256 {skill.probe}.")
+
+
+@app.command("verify")
+@pass_client
+def verify_skill(
+    client: Client,
+    name: Annotated[str, typer.Argument(help="From `guildhall skill list`.")],
+    examples_file: Annotated[Path, typer.Argument(help="The file that you registered.")],
+    dialect: DialectOption = "auto",
+) -> None:
+    """Check on this machine that a skill's probe consists of your examples. Needs the model's tokenizer."""
+    digest = verify_probe(client, name, examples_file, dialect)
+    print(f"The probe of {name} has these examples, and SHA-256 {digest}.")
 
 
 @app.command("list")

@@ -23,6 +23,7 @@ from guildhall.cluster.genesis import create_genesis
 from guildhall.cluster.host_writer import HostWriter
 from guildhall.cluster.inventory import Inventory
 from guildhall.cluster.layout import HOST_FILE, HostLayout, Role
+from guildhall.cluster.member_keys import add_member_keys
 from guildhall.cluster.placement import Placement, PreviousService, place_processes
 from guildhall.cluster.seeding import Genesis, copy_unused_genesis
 from guildhall.cluster.spec import CooperativeSpec
@@ -113,6 +114,8 @@ def write_directories(
     serials = {node_id: agent.serial for node_id, agent in credentials.agents.items()}
     genesis = create_genesis(spec, serials, credentials.token_changes)
     _write_secrets(admin_directory, credentials)
+    genesis, profiles = add_member_keys(spec, genesis, admin_directory / admin.TOKEN_DIRECTORY)
+    credentials = dataclasses.replace(credentials, profiles=profiles)
     _write_addresses(
         admin_directory, placement, credentials, tuple(member.member_id for member in spec.members)
     )

@@ -136,7 +136,6 @@ class ShareCollector:
             policy_learning_rate=policy.learning_rate,
             clip_factor=policy.clip_factor,
             discount=self._plan.discounts[member.index],
-            rules=rules,
             skill_totals=skill_totals,
             probes={skill: self._probes[skill] for skill in get_skill_names(rules) & self._probes.keys()},
             backend=self._backend,

@@ -7,6 +7,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from guildhall.accounting.enforced_profiles import ClaimedProfile
 from guildhall.accounting.events import SampleCount
 from guildhall.accounting.manifest import ReferenceOutput
 from guildhall.accounting.profiles import MAX_RULE_COUNT, Rules
@@ -140,6 +141,8 @@ class VisitFailed(Message, frozen=True):
     """The agent cannot complete the visit. The cause stays in the agent's log."""
 
     visit: VisitKey
+    # Whether the cause is a ProfileRefusedError.
+    is_refusal: bool = False
 
 
 class Pong(Message, frozen=True):
@@ -170,8 +173,8 @@ class ForwardRequest(Message, frozen=True):
     sample_start: int
     sample_count: Annotated[int, Meta(ge=1, le=65535)]
     encoder_weights: memoryview
-    # The node omits the rows of these tasks from the range. If none remains, an empty reply ends the visit.
-    excluded_tasks: tuple[int, ...] = ()
+    # The node omits the rows of the tasks that it excludes. If none remains, an empty reply ends the visit.
+    profile: ClaimedProfile = ClaimedProfile()
     # The rest of the parameter vector. It makes the visit local: the node computes the cut gradient itself.
     trunk_weights: memoryview | None = None
 
@@ -200,7 +203,6 @@ class ShareRequest(Message, frozen=True):
     policy_learning_rate: float
     clip_factor: float
     discount: int
-    rules: Rules
     skill_totals: dict[str, int]
     # By skill. One is missing if its evaluation failed.
     probes: dict[str, EvaluatedProbe]
@@ -210,6 +212,10 @@ class ShareRequest(Message, frozen=True):
     @property
     def visit(self) -> VisitKey:
         return self.forward.visit
+
+    @property
+    def rules(self) -> Rules:
+        return self.forward.profile.rules
 
 
 class BackwardRequest(Message, frozen=True):

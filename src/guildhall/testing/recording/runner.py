@@ -54,7 +54,9 @@ def record_local_run(workload: Workload, output: RunDirectory, scenario: Scenari
         if workload.preloaded_step_count:
             logger.info("Preloading %d steps", workload.preloaded_step_count)
             directories = [cluster.get_data_directory(name) for name in cluster.list_names("ledger")]
-            preload_history(directories, workload.preloaded_step_count, workload.seed)
+            preload_history(
+                directories, workload.preloaded_step_count, workload.seed, cluster.admin.key_directories
+            )
         try:
             uvloop.run(run_cluster(cluster))
         finally:

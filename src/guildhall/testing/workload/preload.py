@@ -46,6 +46,7 @@ from guildhall.accounting.records import (
     encode_record,
 )
 from guildhall.accounting.validation_draw import DrawnRows, create_draw
+from guildhall.client.signing import sign_confirmation
 from guildhall.data.batch import decode_batch
 from guildhall.errors import ConflictError, InvalidInputError
 from guildhall.formats.weights import Checkpoint, decode_checkpoint, encode_checkpoint
@@ -60,13 +61,16 @@ from guildhall.ledger.store.member_index import MemberIndex, TransposedSegment
 from guildhall.ledger.store.retention import get_checkpoint_version
 from guildhall.ledger.store.state import LedgerState, advance_state
 from guildhall.ledger.store.step_store import StepStore
+from guildhall.schemas import SigningContext
 
 PRELOAD_EPOCH = 1
 MIN_STEP_COUNT = 2
 SCORE_RANGE = (-200_000, 1_000_000)
 
 
-def preload_history(data_directories: Sequence[Path], step_count: int, seed: int = 0) -> Head:
+def preload_history(
+    data_directories: Sequence[Path], step_count: int, seed: int = 0, key_directories: Sequence[Path] = ()
+) -> Head:
     """Append step_count steps to the genesis in each of data_directories, and return the new head."""
     if step_count < MIN_STEP_COUNT:
         raise InvalidInputError(f"step_count={step_count} is less than {MIN_STEP_COUNT}")
@@ -78,19 +82,24 @@ def preload_history(data_directories: Sequence[Path], step_count: int, seed: int
     key_values = keys.create_initial_keys(state.head, state.control.manifest.first_month)
     # As after a restore, a new generation lets etcd's revisions start below the recorded ones.
     key_values = keys.create_restored_keys(key_values | {keys.EPOCH: keys.encode_number(PRELOAD_EPOCH)})
-    key_values = add_initial_changes(key_values, list(_generate_restore_changes(state.control)))
+    changes = _generate_restore_changes(state.control, state.head.model_version, key_directories)
+    key_values = add_initial_changes(key_values, list(changes))
     for directory in data_directories:
         write_bootstrap(directory, key_values)
     return state.head
 
 
-def _generate_restore_changes(control: ControlState) -> Iterator[Change]:
+def _generate_restore_changes(
+    control: ControlState, step: int, key_directories: Sequence[Path]
+) -> Iterator[Change]:
     """Yield the restore that a new generation requires, and the changes that end all its suspensions."""
     yield LedgerRestored()
     yield from (TokenReinstated(sha256) for sha256 in control.tokens)
     for member in control.list_enrolled_members():
         yield MemberReinstated(member.member_id)
-        yield ProfileConfirmed(member.member_id, member.profile.version)
+        terms = replace(control.get_profile_terms(member), restore_step=step)
+        context = SigningContext(terms=terms, probes={}, signed_profile=member.signed_profile)
+        yield ProfileConfirmed(member.member_id, terms.version, sign_confirmation(key_directories, context))
     yield TreasuryReconciled()
 
 
