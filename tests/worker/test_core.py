@@ -63,6 +63,7 @@ def test_removed_member_completes_the_step_that_began_before_its_removal(worker)
 
 
 def test_node_with_changed_data_is_reported_and_not_visited(worker):
+    worker.disconnect_agent(("archive", "first"))
     worker.connect_agent("new", "archive", "first", "archive-first", Hello("model", 10**9, "changed"))
     worker.advance_time(0.05)
 

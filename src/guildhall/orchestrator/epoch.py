@@ -21,6 +21,7 @@ from guildhall.ledger.control.lost_certificates import is_lost_certificate
 from guildhall.ledger.control.metadata import MetadataStore
 from guildhall.ledger.training.leadership import Leadership
 from guildhall.orchestrator.connections import WorkerConnections
+from guildhall.orchestrator.data_changes import select_data_changes
 from guildhall.orchestrator.membership import Membership
 from guildhall.orchestrator.metrics import COMMITTED_STEPS, STEPS_IN_FLIGHT, StageTimer
 from guildhall.orchestrator.pacing import Pacer
@@ -202,19 +203,13 @@ class EpochRunner:
         metadata, statuses = self._components.metadata, self._connections.pool.statuses
         while True:
             await asyncio.sleep(CONTROL_INTERVAL_SECONDS)
-            changes = {
-                (change.member_id, change.node_id): change
-                for status in statuses.values()
-                for change in status.data_changes
-            }
             certificates = {each for status in statuses.values() for each in status.lost_certificates}
             for certificate in sorted(certificates):
                 await self._revoke_replaced_node(*certificate)
-            if changes:
+            if any(status.data_changes for status in statuses.values()):
                 with contextlib.suppress(UnavailableError):
-                    # A worker reports a change until it receives the event, so compare with the log itself.
                     control = (await metadata.read_view()).control
-                    new_changes = (change for change in changes.values() if not _is_recorded(change, control))
+                    new_changes = select_data_changes(statuses.values(), control)
                     is_step_due = not control.pause_reason
                     await asyncio.gather(
                         *(self._append_data_change(each, is_step_due) for each in new_changes)
@@ -248,8 +243,3 @@ class EpochRunner:
                 self._recovery_versions[node_key] = version
         except GuildhallError as error:
             logger.warning("cannot record the data of node_id=%s yet: %s", change.node_id, error)
-
-
-def _is_recorded(change: NodeDataChanged, control: ControlState) -> bool:
-    node = control.members[change.member_id].nodes[change.node_id]
-    return node.has_dataset(change.sample_count, change.dataset_digest, change.source_digest)

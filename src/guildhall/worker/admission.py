@@ -12,6 +12,7 @@ from guildhall.formats.wire.agent_messages import MESSAGE_RELEASE, MESSAGE_VERSI
 from guildhall.formats.wire.step_messages import SessionKey
 from guildhall.models.code_identity import find_code_mismatch
 from guildhall.worker.actions import Reject, Send
+from guildhall.worker.duplicates import DuplicateArbiter
 from guildhall.worker.sessions import AgentSession, SessionRegistry
 
 
@@ -27,6 +28,7 @@ class AgentAdmission:
         precise_output: ReferenceOutput,
     ) -> None:
         self._sessions = sessions
+        self._duplicates = DuplicateArbiter()
         self._endpoints = {endpoint.name: endpoint for endpoint in workers}
         self._model_digest = model_digest
         self.reference_output = reference_output
@@ -45,7 +47,11 @@ class AgentAdmission:
             raise IntegrityError(reason)
 
     def admit_agent(
-        self, session: AgentSession, control: ControlState | None, session_keys: tuple[SessionKey, ...] = ()
+        self,
+        session: AgentSession,
+        control: ControlState | None,
+        session_keys: tuple[SessionKey, ...] = (),
+        now: float = 0.0,
     ) -> list[Send | Reject]:
         """Without control, the check of the certificate is left to reject_unauthorized_agents."""
         if reason := (
@@ -60,6 +66,10 @@ class AgentAdmission:
             if control and (reason := _find_skip_reason(session, control)):
                 return [Reject(session.link, reason)]
             return [Send(session.link, replace(route, session_keys=session_keys))]
+        node = session.find_node(control) if control else None
+        incumbent = self._sessions.find_session(session.peer.member_id, node) if node else None
+        if incumbent and (actions := self._duplicates.defend_session(incumbent, session, now)):
+            return actions
         route = replace(route, all_workers=tuple(self._endpoints.values()))
         return [*self._sessions.add_session(session), Send(session.link, route)]
 

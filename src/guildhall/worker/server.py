@@ -159,7 +159,9 @@ class WorkerServer:
         is_invalid = False
         try:
             self._perform_actions(
-                self._admission.admit_agent(session, self._core.control, self._core.session_keys)
+                self._admission.admit_agent(
+                    session, self._core.control, self._core.session_keys, time.monotonic()
+                )
             )
             await connection.dispatch_messages(functools.partial(self._handle_agent_message, session))
         except ProtocolError:
