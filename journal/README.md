@@ -19,6 +19,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Sample inspection](sample-inspection.md) | Finding repeats and wrong labels from activations |
 | [Protected contributions](protected-contributions.md) | Shares without a modulus, session keys, and scores from dot products |
 | [Fingerprints](fingerprints.md) | Detecting a dropped or doubled update without storing updates |
+| [Member keys](member-keys.md) | Which edits are signed, what a node remembers, and replacing lost keys |
 | [Member recomputation](member-recomputation.md) | Previews and entry verification from a member's own data |
 
 ## Ledger and API

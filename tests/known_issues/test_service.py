@@ -8,25 +8,13 @@ from guildhall.accounting.manifest import TrainingPolicy
 from guildhall.accounting.profiles import MaxUpdateNorm
 from guildhall.ledger.control.record_budget import measure_change
 from guildhall.ledger.store.state import advance_state, encode_snapshot
-from tests.api.test_delayed_writes import VETO, Write, create_api
 from tests.support.cluster import run_cluster
-from tests.support.coroutines import run_async
 from tests.support.replica_chain import Chain
 from tests.support.training import create_training_spec, wait_for_entry
 
 
 def expect_failure(reason):
     return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
-
-
-@expect_failure("the operator can issue a member's token")
-@run_async
-async def test_operator_cannot_remove_a_members_veto():
-    api = await create_api(earlier_write=VETO)
-    issue = Write("POST /v1/tokens", "operator", {"role": "member", "member_id": "alder"})
-    token = (await (await api.prepare_request(issue))()).json()["token"]
-    relaxation = Write(VETO.operation, "member", {"base_version": 1, "rules": []})
-    assert not (await (await api.prepare_request(relaxation, token))()).is_success
 
 
 @expect_failure("at the minimum group, one veto withholds every update of the step")
