@@ -18,6 +18,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Pay with periods](period-pay.md) | Why early and long periods underpay, and the bounds on them |
 | [Sample inspection](sample-inspection.md) | Finding repeats and wrong labels from activations |
 | [Protected contributions](protected-contributions.md) | Shares without a modulus, session keys, and scores from dot products |
+| [Sampled probe checks](sampled-probe-checks.md) | How a protected node checks the service's probe results with 4% of its CPU time |
 | [Fingerprints](fingerprints.md) | Detecting a dropped or doubled update without storing updates |
 | [Member keys](member-keys.md) | Which edits are signed, what a node remembers, and replacing lost keys |
 | [Member recomputation](member-recomputation.md) | Previews and entry verification from a member's own data |

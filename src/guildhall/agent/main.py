@@ -10,6 +10,7 @@ from pathlib import Path
 
 from guildhall.agent.config_file import ConfigChangedError, ConfigFile
 from guildhall.agent.datasets import serve_datasets
+from guildhall.agent.probe_checks import ProbeChecker
 from guildhall.agent.profile_guard import ProfileGuard
 from guildhall.agent.renewal import run_until_renewal
 from guildhall.agent.service import AgentService, ReplyInterceptor
@@ -80,7 +81,9 @@ def _create_runner(
     noise = ensure_noise_key(config), config.min_member_count or 1
     if disclosure == "operator":
         return VisitRunner(model, dataset, config.region, sample_seconds, *noise)
-    return ShareRunner(model, dataset, config.region, sample_seconds, config.custodian_key or "", *noise)
+    checker = ProbeChecker(config.data_directory / f"probe-mismatch-{config.name}.txt")
+    custodian_key = config.custodian_key or ""
+    return ShareRunner(model, dataset, config.region, sample_seconds, custodian_key, *noise, checker)
 
 
 async def _follow_config(config_file: ConfigFile, intercept_reply: ReplyInterceptor | None) -> None:

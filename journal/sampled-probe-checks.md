@@ -1,0 +1,32 @@
+# Sampled checks of probe results
+
+## Problem
+
+A protected node evaluates its member's rules, but the request supplies each probe's losses and gradient at the parent model, and the member's totals. With a wrong value in any of them, a node sent
+20 of 20 updates that its rule forbids.
+
+## Options
+
+| Option | Cost or gap |
+| --- | --- |
+| The node computes every probe itself | 27 ms per probe beside a visit of 9 ms, for the stand-in and 64 probe samples. It would save the gradient's download. |
+| A few probe rows in each visit | Checks no gradient, and misses a single altered row in most visits. |
+| A fixed fraction of the visits | Its share of the CPU time depends on the model and the probe. |
+| A probability that follows the measured cost | Chosen. |
+
+## Choice
+
+After an update has passed, the node draws each of its probes with probability `0.04 * CPU time since the last draw / (probe count * time of that probe's last check)`, from the operating system's generator.
+In 5,000 visits of 8 samples with one rule, it checked one visit in 75, which took 3.8% of its CPU time. Vetoed updates need no check, so their time goes to the next one that passes.
+
+A sampled check runs after the reply. Before the reply, it would make one of 400 nodes a straggler in almost every step, and would stop only the one update in 75 that it happens to see.
+A probe that is new to the process is checked before the reply. That measures the cost, and stops a service that is always wrong at the first visit.
+
+After a mismatch the node writes a file, and checks every visit before it replies. Stopping for good would be no safer, and one bit error would then need an administrator.
+
+## What it does not check
+
+- A node cannot recompute a total. It does not learn which of its updates were applied, or what its member's other nodes sent. Counting all that it sent as applied would veto updates that the rule allows.
+  It therefore refuses only a total below the lowest possible one, and logs the others, which the member's command compares with the proven entries.
+- `gradient_norm` and `logit_error` only decide whether float32 suffices. Wrong values can change a verdict within float32's rounding error.
+- The weights themselves. `entry verify` shows an update that was computed at other weights than the committed ones.

@@ -1,0 +1,115 @@
+"""A protected node's recomputation of the probe results that the service sends with its rules.
+
+A wrong parent loss or gradient lets any update pass, and recomputing them costs several visits. The node
+therefore checks a secret random sample. See journal/sampled-probe-checks.md.
+"""
+
+import logging
+import secrets
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from weakref import WeakKeyDictionary
+
+import numpy as np
+
+from guildhall.errors import ProfileRefusedError
+from guildhall.formats.weights import Vector
+from guildhall.learning.evaluation import LossEvaluator
+from guildhall.learning.skill_baseline import ROUNDING_ERROR, ProbeResult
+from guildhall.system.durable_files import create_directory, write_file_atomically
+
+# The expected CPU time of the sampled checks, relative to the process's other CPU time.
+CHECK_TIME_FRACTION = 0.04
+# The difference between float64 evaluations on two machines, relative to max(1, value).
+FLOAT64_TOLERANCE = 1e-9
+_SECRET_RANDOM = secrets.SystemRandom()
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class ReceivedProbe:
+    """result is the service's evaluation of evaluator's samples at weights."""
+
+    step: int
+    skill: str
+    evaluator: LossEvaluator
+    weights: Vector
+    result: ProbeResult
+
+
+def describe_mismatch(probe: ReceivedProbe) -> str | None:
+    """Return how probe.result differs from this node's evaluation, or None. A NaN is a difference."""
+    logits, gradient = probe.evaluator.passes.compute_gradient(probe.weights.astype(np.float64))
+    losses, result = probe.evaluator.compute_cross_entropies(logits), probe.result
+    subject = f"step={probe.step}: the service's evaluation of skill={probe.skill!r}"
+    if result.sample_losses.shape != losses.shape or not np.allclose(
+        result.sample_losses, losses, rtol=FLOAT64_TOLERANCE, atol=FLOAT64_TOLERANCE
+    ):
+        return f"{subject} has other sample losses than this node's, whose mean is {losses.mean():.9g}"
+    norm, error = np.linalg.norm(gradient), np.linalg.norm(result.gradient - gradient)
+    # A rule recomputes the gradient wherever gradient_error could change its verdict, so that may be large.
+    if not error <= result.gradient_error + ROUNDING_ERROR * norm + FLOAT64_TOLERANCE:
+        return f"{subject} has a gradient that is {error:.3g} from this node's, whose norm is {norm:.3g}"
+    return None
+
+
+class ProbeChecker:
+    """Once a check has failed, mismatch_path exists, and every probe is checked before its update is sent."""
+
+    def __init__(
+        self,
+        mismatch_path: Path,
+        get_cpu_seconds: Callable[[], float] = time.process_time,
+        draw_uniform: Callable[[], float] = _SECRET_RANDOM.random,
+    ) -> None:
+        self._mismatch_path = mismatch_path
+        self._has_mismatch = mismatch_path.exists()
+        self._get_cpu_seconds = get_cpu_seconds
+        self._draw_uniform = draw_uniform
+        self._check_seconds: WeakKeyDictionary[LossEvaluator, float] = WeakKeyDictionary()
+        # The CPU time at the last draw, plus that of the checks since.
+        self._draw_time = get_cpu_seconds()
+        self._drawn_probes: list[ReceivedProbe] = []
+
+    @property
+    def has_drawn_probes(self) -> bool:
+        return bool(self._drawn_probes)
+
+    def approve_probes(self, probes: Sequence[ReceivedProbe]) -> None:
+        """Call this before sending an update that passed against probes. Raises ProfileRefusedError.
+
+        A probe that is new to this process is checked at once, which also measures the cost of its check.
+        The sample is left to check_drawn_probes, so that it neither delays nor changes the reply.
+        """
+        now = self._get_cpu_seconds()
+        budget_seconds, self._draw_time = CHECK_TIME_FRACTION * (now - self._draw_time), now
+        for probe in probes:
+            if self._has_mismatch or probe.evaluator not in self._check_seconds:
+                if mismatch := self._check_probe(probe):
+                    raise ProfileRefusedError(mismatch)
+            elif self._draw_uniform() * len(probes) * self._check_seconds[probe.evaluator] < budget_seconds:
+                self._drawn_probes.append(probe)
+
+    def check_drawn_probes(self) -> None:
+        while self._drawn_probes:
+            self._check_probe(self._drawn_probes.pop())
+
+    def _check_probe(self, probe: ReceivedProbe) -> str | None:
+        start_time = self._get_cpu_seconds()
+        mismatch = describe_mismatch(probe)
+        self._check_seconds[probe.evaluator] = check_seconds = self._get_cpu_seconds() - start_time
+        self._draw_time += check_seconds
+        if mismatch and not self._has_mismatch:
+            self._has_mismatch = True
+            logger.error(
+                "%s, so an update that the rules forbid may have been sent. This node checks every visit "
+                "until it starts without the file %s",
+                mismatch,
+                self._mismatch_path,
+            )
+            create_directory(self._mismatch_path.parent, 0o700)
+            write_file_atomically(self._mismatch_path, f"{mismatch}\n".encode())
+        return mismatch

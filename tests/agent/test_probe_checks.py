@@ -1,0 +1,126 @@
+import random
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from guildhall.accounting.profiles import MaxSkillGain, MaxTotalSkillGain
+from guildhall.agent import probe_checks
+from guildhall.agent.probe_checks import ProbeChecker, ReceivedProbe
+from guildhall.agent.shares import ShareRunner
+from guildhall.config import SyntheticSource
+from guildhall.data.batch import encode_batch
+from guildhall.data.synthetic import SyntheticDataset
+from guildhall.errors import ProfileRefusedError
+from guildhall.formats.wire.agent_messages import EvaluatedProbe
+from guildhall.learning.evaluation import LossEvaluator
+from guildhall.learning.skill_baseline import evaluate_probe, merge_probe_results
+from guildhall.models.factory import build_model
+from tests.agent.test_shares import NOISE_KEY, create_request
+from tests.support.models import create_small_spec
+from tests.support.protection import CUSTODIAN_KEY
+
+LENIENT_RULE = MaxSkillGain("skill", 10)
+
+
+@pytest.fixture(scope="module")
+def dataset():
+    return SyntheticDataset(SyntheticSource(seed=0, sample_count=10_000), create_small_spec())
+
+
+@pytest.fixture(scope="module")
+def model():
+    return build_model(create_small_spec())
+
+
+@pytest.fixture(scope="module")
+def probe(model, dataset):
+    """Evaluated in two parts, as a host with several scorers does."""
+    batch = dataset.read_batch(np.arange(64))
+    parts = [
+        evaluate_probe(LossEvaluator(model, batch[rows]), model.initial_weights)
+        for rows in np.split(np.arange(64), [24])
+    ]
+    result = merge_probe_results(parts)
+    return EvaluatedProbe(
+        encode_batch(batch), result.sample_losses.tobytes(), result.gradient.data, *result[2:]
+    )
+
+
+def create_runner(model, dataset, directory, draw=1e9):
+    checker = ProbeChecker(directory / "mismatch", draw_uniform=lambda: draw)
+    return ShareRunner(model, dataset, "", 0.0, CUSTODIAN_KEY, NOISE_KEY, probe_checker=checker)
+
+
+def send_probe(runner, model, probe, rule=LENIENT_RULE, **fields):
+    return runner.run_request(replace(create_request(model, (rule,)), probes={"skill": probe}, **fields))
+
+
+def lower_losses(probe, amount=1.0):
+    return replace(probe, sample_losses=(np.frombuffer(probe.sample_losses) - amount).tobytes())
+
+
+def scale_gradient(probe, factor):
+    return replace(probe, gradient=(factor * np.asarray(probe.gradient)).data)
+
+
+@pytest.mark.parametrize(
+    "alter_probe",
+    [
+        lower_losses,
+        lambda probe: lower_losses(probe, 1e-7),
+        lambda probe: replace(probe, sample_losses=probe.sample_losses[:8]),
+        lambda probe: scale_gradient(probe, 0),
+        lambda probe: scale_gradient(probe, 0.9999),
+        lambda probe: replace(scale_gradient(probe, -1), gradient_error=float("nan")),
+    ],
+)
+def test_wrong_probe_result_is_refused_and_a_right_one_is_not(model, dataset, probe, tmp_path, alter_probe):
+    runner = create_runner(model, dataset, tmp_path)
+    for _ in range(3):
+        with pytest.raises(ProfileRefusedError, match="evaluation of skill='skill'"):
+            send_probe(runner, model, alter_probe(probe), MaxTotalSkillGain("skill", 10))
+    assert send_probe(runner, model, probe).sealed_seed
+
+
+def test_sampled_mismatch_makes_the_node_check_every_visit_after_a_restart_too(
+    model, dataset, probe, tmp_path
+):
+    runner = create_runner(model, dataset, tmp_path, draw=0.0)
+    assert send_probe(runner, model, probe).sealed_seed
+    # The sample is checked after the reply.
+    assert send_probe(runner, model, lower_losses(probe)).sealed_seed
+    runner.probe_checker.check_drawn_probes()
+
+    for checking_runner in runner, create_runner(model, dataset, tmp_path):
+        assert send_probe(checking_runner, model, probe).sealed_seed
+        with pytest.raises(ProfileRefusedError):
+            send_probe(checking_runner, model, lower_losses(probe))
+
+
+def test_impossible_total_is_refused(model, dataset, probe, tmp_path):
+    with pytest.raises(ProfileRefusedError, match="skill_totals"):
+        send_probe(create_runner(model, dataset, tmp_path), model, probe, skill_totals={"skill": -(10**12)})
+
+
+@pytest.mark.parametrize(("probe_count", "check_seconds"), [(1, 0.5), (1, 6.0), (4, 3.0)])
+def test_sample_takes_just_under_a_twentieth_of_the_cpu_time(
+    tmp_path, monkeypatch, probe_count, check_seconds
+):
+    seconds = {"visits": 0.0, "checks": 0.0}
+
+    def describe_mismatch(probe):
+        seconds["checks"] += check_seconds
+
+    monkeypatch.setattr(probe_checks, "describe_mismatch", describe_mismatch)
+    checker = ProbeChecker(tmp_path / "mismatch", lambda: sum(seconds.values()), random.Random(0).random)
+    probes = [
+        ReceivedProbe(0, "skill", LossEvaluator.__new__(LossEvaluator), None, None)
+        for _ in range(probe_count)
+    ]
+    for _ in range(50_000):
+        seconds["visits"] += 1
+        checker.approve_probes(probes)
+        checker.check_drawn_probes()
+
+    assert 0.03 < seconds["checks"] / sum(seconds.values()) < 0.05
