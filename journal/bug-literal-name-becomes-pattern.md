@@ -13,8 +13,10 @@ An independent reviewer (a model) showed that this dropped the files of a workin
 In a path with a wildcard, a range now keeps its meaning. Other sets stay literal there, or a removed `Exports [2026]` would again select `Exports 2`.
 An index is archived before its reset if a file that it loses still exists.
 
-**What remains.** A removed name that is itself a valid pattern, such as the directory in `customers [1-3]/*.jsonl`, selects the files that match it. The configuration cannot say which was meant.
-`tests/known_issues/test_node_data.py` shows that.
+**A name that is itself a valid pattern**, such as the directory in `customers [1-3]/*.jsonl` or the file `why?.csv`, still selected other files once it was removed.
+The configuration cannot say which was meant. A separate `patterns` key would say it, but would change the meaning of every stored configuration with a pattern.
+The index cannot remember it either, because the removal resets the index. Enrollment and the indexer therefore leave an empty file in `data_directory/literal-paths`
+for each such name that exists or has an indexed file. `test_removed_name_does_not_become_a_pattern` covers it.
 
 **Tests.** `test_removed_file_with_square_brackets_is_not_replaced_by_an_unlisted_one`, `test_unlisted_file_keeps_the_row_order`, and the tests of patterns in `tests/data/test_file_dataset.py`.
 

@@ -11,7 +11,7 @@
 An independent reviewer (a model) showed that the first fix missed a file that ended at the cell's first line break.
 Random stalls showed a TSV line that ended after a quoted note with a tab, and was read as plain. Such a line now keeps its quoting.
 
-**Limit.** Lines with a valid label still count as rows. So do the lines after `\"` and a line break in a truncated cell of Spark, because the same bytes are a complete standard file. `tests/known_issues/test_node_data.py` shows both.
+**Limit.** Lines with a valid label still count as rows. So do the lines after `\"` and a line break in a truncated cell of Spark, because the same bytes are a complete standard file. [One dialect per file](one-dialect-per-file.md) has since removed both limits.
 
 **Test.** `test_new_file_that_ends_within_a_quoted_cell_is_indexed_up_to_that_record`.
 

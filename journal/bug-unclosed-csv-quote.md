@@ -9,4 +9,6 @@
 **Why it stays.** No reader can tell the two files apart. We tried to index the lines at once, as for TSV. The lines of an unfinished cell
 then trained as rows, also those of an ignored column. A node that cannot tell sends nothing, and the rows are only delayed.
 
-**Tests.** `tests/known_issues/test_node_data.py` shows the delay. `test_lines_of_an_unfinished_csv_cell_do_not_train_as_rows` fails with that attempt.
+**Tests.** `test_lines_of_an_unfinished_csv_cell_do_not_train_as_rows` fails with that attempt.
+
+**Later.** With [one dialect per file](one-dialect-per-file.md), `dialect = "plain"` says that the quote is text, and the rows are indexed at once.

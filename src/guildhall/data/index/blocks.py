@@ -11,7 +11,13 @@ from numpy.typing import NDArray
 
 from guildhall.accounting.manifest import ModelSpec
 from guildhall.data.annotations import RejectedRowError
-from guildhall.data.examples import Document, ExampleParser, UnlabelledExampleError, split_passages
+from guildhall.data.examples import (
+    MIN_PASSAGE_LIMIT,
+    Document,
+    ExampleParser,
+    UnlabelledExampleError,
+    split_passages,
+)
 from guildhall.data.formats import Chunk
 from guildhall.data.hashing import UINT64_MASK, hash_counter
 from guildhall.data.index.hash_set import Hashes
@@ -137,6 +143,8 @@ def extend_set_hash(set_hash: int | None, hashes: Hashes, sample_counts: NDArray
 
 
 def _split_document(document: Document, spec: ModelSpec) -> list[Document]:
+    if len(document.text) <= MIN_PASSAGE_LIMIT:
+        return [document]
     texts = split_passages(document.text, spec.sequence_length)
     return [msgspec.structs.replace(document, text=text) for text in texts]
 
