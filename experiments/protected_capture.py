@@ -1,7 +1,7 @@
 """Trains protected members on a local cluster, and records what its workers and custodians receive.
 
 The target members and as many absent ones have disjoint rows of CLINC150. The other members complete the
-minimum group with rows from one shared set. protected_run_recovery.py decodes the records.
+batch with rows from one shared set. protected_run_recovery.py decodes the records.
 """
 
 import json
@@ -54,7 +54,7 @@ class Recorder:
 
 
 def install_worker_hooks(recorder: Recorder) -> None:
-    accept_share, add_sum = ShareCollector._accept_share, ShareCollector.add_released_sum
+    accept_share = ShareCollector._accept_share
 
     def record_share(collector: ShareCollector, pending: Any, products: Any, norm: float) -> None:
         index = pending.context.member_index
@@ -62,6 +62,13 @@ def install_worker_hooks(recorder: Recorder) -> None:
         values = {"share": share, "products": products, "norm": norm, "row_count": pending.row_count}
         recorder.save_record(collector._plan.key, f"worker-{index}", **values)
         accept_share(collector, pending, products, norm)
+
+    mock.patch.object(ShareCollector, "_accept_share", record_share).start()
+    install_sum_hook(recorder)
+
+
+def install_sum_hook(recorder: Recorder) -> None:
+    add_sum = ShareCollector.add_released_sum
 
     async def record_sum(
         collector: ShareCollector, indexes: Any, sums: Any, salt: bytes, weight: int, total: Any
@@ -72,7 +79,6 @@ def install_worker_hooks(recorder: Recorder) -> None:
         total += released_sum
         return noise
 
-    mock.patch.object(ShareCollector, "_accept_share", record_share).start()
     mock.patch.object(ShareCollector, "add_released_sum", record_sum).start()
 
 
@@ -162,7 +168,7 @@ def write_cooperative(
         validation=write_source(output_directory / "validation.jsonl", examples[-VALIDATION_ROW_COUNT:]),
         members=tuple(members),
         policy=TrainingPolicy(target_batch_size=sum(quotas), max_period=1, pause_on_convergence=False),
-        # A discount would put this group below the minimum.
+        # A discount would shrink the updates that the decoders look for.
         pay_rules=PayRules(max_norm_percent=10**9, min_novelty_percent=0, min_agreement_percent=0),
         retention=RetentionPolicy(keep_latest=50),
         seed=seed,
@@ -177,7 +183,7 @@ def capture_run(
     group_factor: int = 1,
     seed: int = 0,
 ) -> None:
-    """quota is that of the targets. A step has group_factor times the samples of the minimum group.
+    """quota is that of the targets. A step has group_factor times the samples of the lowest floor.
 
     Each step adds 12 MB to output_directory, which must not exist.
     """

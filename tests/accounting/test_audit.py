@@ -14,6 +14,7 @@ from guildhall.accounting.events import MemberAdmitted, MemberRemoved, ProfileEd
 from guildhall.accounting.export_format import (
     AssetFrame,
     BalancesFrame,
+    EntriesFrame,
     ExportEncoder,
     read_export,
 )
@@ -260,6 +261,10 @@ def test_credit_export_reproduces_the_settlement_without_profiles(ledger, export
     assert (report.settlements, report.payouts) == (expected.settlements, expected.payouts)
     assert (report.has_chain, expected.has_chain) == (False, True)
     frames = list(read_export(path))
+    entries = np.concatenate(
+        [decode_entries(each.entries) for each in frames if isinstance(each, EntriesFrame)]
+    )
+    assert entries["score"].any() and not entries["fingerprint"].any() and not entries["update_norm"].any()
     for index in range(len(frames)):
         with pytest.raises(IntegrityError):
             audit_frames(frames[:index] + frames[index + 1 :])

@@ -3,6 +3,7 @@
 import hashlib
 
 import pytest
+from msgspec.structs import replace
 
 from guildhall.accounting.audit import audit_export
 from guildhall.accounting.manifest import RetentionPolicy
@@ -32,6 +33,16 @@ def test_model_version_never_decreases_across_servers(cluster):
         requests = [(first, "/v1/status"), (second, "/v1/balances")] * 100
         versions = [send_request(http, "GET", path, token).json()["model_version"] for http, path in requests]
     assert versions == sorted(versions)
+
+
+def test_treasurer_sees_scores_but_no_measurement_of_an_update(clients):
+    def read_entries(client):
+        return [*client.get_entries("member-000", 0, 8).entries, *client.get_step(7).entries]
+
+    entries = read_entries(clients["auditor"])
+    assert any(entry.fingerprint for entry in entries)
+    expected = [replace(entry, fingerprint=None, measurement=None, skill_gains=()) for entry in entries]
+    assert read_entries(clients["treasurer"]) == expected
 
 
 def test_balances_equal_the_sums_of_entries(clients):

@@ -40,7 +40,7 @@ def train_on_public_rows(public, generator):
 
 
 def run_private_steps(training, public, private, generator, has_noise):
-    """Yield the inferred gradient of each step of the minimum group, which has two rows of private."""
+    """Yield the inferred gradient of each step of 1,024 samples, which has two rows of private."""
     noise_generator = np.random.default_rng(1) if has_noise else None
     for start in range(0, len(private), 2):
         own = private[start : start + 2]
@@ -49,7 +49,7 @@ def run_private_steps(training, public, private, generator, has_noise):
         yield training.run_step(batch, 32, noise_generator)
 
 
-def test_steps_of_the_minimum_group_reveal_at_most_5_percent_of_unique_tokens(public, private, has_noise):
+def test_steps_at_the_floor_reveal_at_most_5_percent_of_unique_tokens(public, private, has_noise):
     training = train_on_public_rows(public, generator := np.random.default_rng(0))
     decode_gradient = step_recovery.create_decoder("standin", training, public, generator)
     model, decoded = training.model, set()

@@ -84,3 +84,14 @@ SKIP_REASONS = frozenset(
         Reason.PROFILE_REFUSED,
     }
 )
+
+# With a guessed text and the model, these show whose update used that text. No settlement needs them.
+_UPDATE_COLUMNS = ("fingerprint", "update_norm", "trunk_norm", "skill_gains", "measurement")
+
+
+def redact_entries(entries: Entries) -> Entries:
+    """Return a copy for the treasurer, with zeros in the columns that measure an update."""
+    redacted = entries.copy()
+    for name in _UPDATE_COLUMNS:
+        redacted[name] = 0
+    return redacted

@@ -24,7 +24,6 @@ VETOING_MEMBER = "clinic"
 RANDOM_LABEL_MEMBER = "random-labels"
 MEMBER_IDS = (VETOING_MEMBER, "credit-union", "legal-aid", "library", "school", RANDOM_LABEL_MEMBER)
 NODES_PER_MEMBER = 2
-# The minimum group needs 8 of them with this quota.
 PROTECTED_MEMBER_IDS = tuple(f"practice-{index}" for index in range(1, 10))
 QUOTA = 128
 VETOED_SKILL = "insurance-risk"

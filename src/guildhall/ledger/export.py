@@ -3,7 +3,7 @@
 from collections.abc import AsyncIterator, Awaitable
 
 from guildhall.accounting.balances import encode_balances
-from guildhall.accounting.entries import decode_entries
+from guildhall.accounting.entries import decode_entries, encode_entries, redact_entries
 from guildhall.accounting.events import list_event_assets
 from guildhall.accounting.export_format import (
     AssetFrame,
@@ -100,9 +100,11 @@ async def _stream_entries(replicas: ReplicaClient, view: LedgerView) -> AsyncIte
     totals, end_steps = WeightedTotals.create_empty(), {month.end_step for month in view.months}
     async for data in _stream_records(replicas, view.head, step=0):
         record = decode_record(data)
-        totals = totals.add_step(decode_entries(record.entries), record.batch_size)
+        totals = totals.add_step(entries := decode_entries(record.entries), record.batch_size)
         relative_norms = totals.list_relative_norms() if record.model_version in end_steps else None
-        yield EntriesFrame(record.step, record.entries, record.batch_size, relative_norms)
+        yield EntriesFrame(
+            record.step, encode_entries(redact_entries(entries)), record.batch_size, relative_norms
+        )
 
 
 async def _stream_records(replicas: ReplicaClient, head: Head, step: int) -> AsyncIterator[bytes]:

@@ -1,12 +1,15 @@
 """Steps, entries and balances."""
 
+from collections.abc import Iterator
 from typing import Annotated
 
 from msgspec import UNSET, Meta, UnsetType
+from msgspec.structs import replace
 
 from guildhall import schemas
 from guildhall.accounting.balances import Balances
 from guildhall.accounting.control import Member
+from guildhall.accounting.entries import Entries
 from guildhall.accounting.months import get_month_of_step
 from guildhall.accounting.noise_floor import SAMPLE_WEIGHT, sum_noise_weights
 from guildhall.api.access import READERS, STAFF
@@ -73,7 +76,7 @@ async def get_entries(
     has_next_page = len(steps) == limit and steps[-1] + 1 < head.model_version
     return schemas.EntryPage(
         model_version=head.model_version,
-        entries=await describe_entries(entries, origins, context.services.long_task_lock),
+        entries=await _describe_entries(context, entries, origins),
         next_step=steps[-1] + 1 if has_next_page else None,
     )
 
@@ -123,4 +126,14 @@ async def _list_visible_entries(context: RequestContext, committed: CommittedSte
         (committed.record.step, members[member_index], workers.get(worker_index, ""))
         for member_index, worker_index in entries[["member_index", "worker_index"]].tolist()
     )
-    return await describe_entries(entries, origins, context.services.long_task_lock)
+    return await _describe_entries(context, entries, origins)
+
+
+async def _describe_entries(
+    context: RequestContext, entries: Entries, origins: Iterator[tuple[int, Member, str]]
+) -> list[schemas.Entry]:
+    described = await describe_entries(entries, origins, context.services.long_task_lock)
+    if context.caller.role != "treasurer":
+        return described
+    # See redact_entries.
+    return [replace(entry, fingerprint=None, measurement=None, skill_gains=()) for entry in described]

@@ -6,7 +6,15 @@ import { formatCount, formatInteger, formatTime } from "./format.js";
 import { createMemberLink } from "./members.js";
 import { canReadProfiles, fetchProfile } from "./profile.js";
 import { createLink } from "./selection.js";
-import { SKIP_CAUSES, describeAppliedUpdate, describePeriod, describeVeto, describeVisit, getResult } from "./wording.js";
+import {
+  SKIP_CAUSES,
+  describeAppliedUpdate,
+  describePeriod,
+  describeVeto,
+  describeVisit,
+  formatRule,
+  getResult,
+} from "./wording.js";
 
 const COLUMNS = { Member: "name", Result: "", Explanation: "detail", Score: "number" };
 
@@ -44,7 +52,7 @@ async function loadCells(entry, identity) {
 async function loadCause(entry, identity) {
   if (entry.status === "applied") return describeAppliedUpdate(entry);
   if (entry.status === "skipped") return SKIP_CAUSES[entry.reason];
-  if (!canReadProfiles(identity)) return describeVeto(entry, { type: entry.reason });
+  if (!canReadProfiles(identity)) return `${formatRule({ type: entry.reason }, entry.rule_index)}.`;
   const profile = await fetchProfile(entry.member_id, entry.profile_version);
   return describeVeto(entry, profile.rules[entry.rule_index]);
 }

@@ -15,30 +15,6 @@ export const RESULTS = {
 
 export const getResult = ({ status, reason }) => RESULTS[reason === "not_due" ? reason : status];
 
-// A treasurer cannot read profiles, so its rules have only a type.
-const formatSkill = ({ skill }) => (skill === undefined ? "a skill" : `the skill ${skill}`);
-
-export const SKIP_CAUSES = {
-  absent: "No node was connected.",
-  small_nodes: "The larger nodes were unusable, and the others have too few rows to be visited in every step.",
-  late: "No node answered the visit in time.",
-  unresponsive: "No node has answered in time since it missed a visit.",
-  slow_nodes: "The nodes compute too slowly, or their network delays vary too much, to be visited in every step.",
-  profile_refused: "A node refused a request that would have weakened the profile.",
-  node_error: "No node could complete the visit.",
-  not_due: "Nothing is lost: this step's samples belong to an earlier, larger visit.",
-  invalid: "The node's reply was malformed or not finite.",
-  no_data: "No node had usable data.",
-  no_custodian: "The service reached no custodian, which a protected node needs.",
-  small_group: "The step had fewer members than the node demands to hide its words.",
-  rule_error: "A rule could not be evaluated, so the update was withheld.",
-  profile_cost: "The profile's probes are too large to evaluate in every step.",
-  all_excluded: "The profile excludes the tasks of all samples that were drawn.",
-  model_change: "The operator changed the model, so the step visited nobody.",
-  unconfirmed: "The member had not confirmed its profile.",
-  unreviewed: "The operator had not reinstated the member since the ledger was restored.",
-};
-
 // By rule type: what the rule means, and what the measurement of its veto means.
 export const RULE_TEXTS = {
   deny_all: {
@@ -51,16 +27,16 @@ export const RULE_TEXTS = {
   },
   max_skill_gain: {
     describeRule: ({ skill, limit }) => `No update may improve ${skill} by more than ${limit}.`,
-    describeVeto: (value, rule) => `The update would have improved ${formatSkill(rule)} by ${value}, above the limit.`,
+    describeVeto: (value, rule) => `The update would have improved the skill ${rule.skill} by ${value}, above the limit.`,
   },
   max_skill_loss: {
     describeRule: ({ skill, limit }) => `No update may worsen ${skill} by more than ${limit}.`,
-    describeVeto: (value, rule) => `The update would have worsened ${formatSkill(rule)} by ${value}, above the limit.`,
+    describeVeto: (value, rule) => `The update would have worsened the skill ${rule.skill} by ${value}, above the limit.`,
   },
   max_total_skill_gain: {
     describeRule: ({ skill, limit }) => `All updates together may improve ${skill} by at most ${limit}.`,
     describeVeto: (value, rule) =>
-      `The update would have taken the total gain of ${formatSkill(rule)} to ${value}, above the limit.`,
+      `The update would have taken the total gain of the skill ${rule.skill} to ${value}, above the limit.`,
   },
   max_update_norm: {
     describeRule: ({ limit }) => `No update may have a size (L2 norm) above ${limit}.`,
