@@ -10,6 +10,7 @@ from guildhall.agent import shares
 from guildhall.custodian import core
 from guildhall.custodian.core import CustodianCore
 from guildhall.errors import ConflictError
+from guildhall.formats.wire.agent_messages import VisitFailed
 from guildhall.orchestrator import plans
 from guildhall.protection import collection, release
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
@@ -59,6 +60,28 @@ def test_refused_release_credits_no_protected_member_and_aborts_no_step(monkeypa
     for record in records:
         expected = Reason.NO_CUSTODIAN if record.step % 2 else Reason.NONE
         assert decode_entries(record.entries)["reason"].tolist() == [*2 * [Reason.NONE], *3 * [expected]]
+
+
+def test_sum_omits_a_node_whose_demand_a_failure_leaves_unmet_and_includes_the_others(monkeypatch):
+    run_request = shares.ShareRunner.run_request
+
+    def fail_first_member(self, request):
+        return run_request(self, request) if request.member_index else VisitFailed(request.visit)
+
+    monkeypatch.setattr(shares.ShareRunner, "run_request", fail_first_member)
+    shape = ClusterShape(
+        member_count=4, protected_member_count=4, min_member_counts={1: 4}, worker_count=1, client_count=0
+    )
+    with simulate_cluster(Scheduler(seed=0), shape) as cluster:
+        cluster.has_random_failures = False
+        cluster.scheduler.advance_time(10)
+
+    # The simulator has replayed each model, and each released sum.
+    steps = [decode_entries(record.entries) for record in cluster.checker.records[4:]]
+    assert len(steps) > 10
+    for entries in steps:
+        assert entries["reason"].tolist() == [Reason.NODE_ERROR, Reason.SMALL_GROUP, Reason.NONE, Reason.NONE]
+        assert entries["sample_count"][1]
 
 
 def omit_the_custodians_noise(monkeypatch):

@@ -154,7 +154,7 @@ def test_distant_members_return_after_repeated_pauses(seed):
 
 
 def test_second_round_trip_of_a_split_visit_is_not_slow_computation(monkeypatch):
-    monkeypatch.setattr("guildhall.testing.simulator.agent.OLD_RELEASE_PROBABILITY", 1)
+    monkeypatch.setattr("guildhall.testing.simulator.agent.SPLIT_ONLY_PROBABILITY", 1)
     shape = ClusterShape(member_count=4, member_round_trips=(0.55,), client_count=0)
     with simulate_cluster(Scheduler(seed=0), shape) as cluster:
         cluster.has_random_failures = False
@@ -184,7 +184,7 @@ def test_distant_standby_of_an_unreliable_nearby_node_is_not_slow(protected_memb
         version = cluster.checker.model_version + step_count
         assert cluster.scheduler.run_until(lambda: cluster.checker.model_version >= version, 60)
 
-    monkeypatch.setattr("guildhall.testing.simulator.agent.OLD_RELEASE_PROBABILITY", 0)
+    monkeypatch.setattr("guildhall.testing.simulator.agent.SPLIT_ONLY_PROBABILITY", 0)
     shape = ClusterShape(member_count=4, protected_member_count=protected_member_count, client_count=0)
     with simulate_cluster(Scheduler(seed=0), shape) as cluster:
         cluster.has_random_failures = False

@@ -28,7 +28,7 @@ def test_increase_of_the_quotas_skips_no_member_and_aborts_no_step(monkeypatch, 
         return [*limits, events.PolicyChanged(policy)]
 
     monkeypatch.setattr(SimulatedAgent, "_answer_request", answer_slowly)
-    monkeypatch.setattr("guildhall.testing.simulator.agent.OLD_RELEASE_PROBABILITY", 0)
+    monkeypatch.setattr("guildhall.testing.simulator.agent.SPLIT_ONLY_PROBABILITY", 0)
     with simulate_cluster(Scheduler(seed=0), SHAPE) as cluster:
         cluster.has_random_failures = False
         assert cluster.scheduler.run_until(lambda: cluster.checker.model_version >= 5, 60)

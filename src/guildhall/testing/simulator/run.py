@@ -64,8 +64,8 @@ def run_protected_seed(
         member_count=5,
         protected_member_count=protected_count,
         operator_member_count=generator.randint(0, 5 - protected_count),
-        # The first member demands nothing, so that training never pauses.
-        min_member_counts={index: generator.choice((1, 1, 1, 2, 3, 4)) for index in range(1, 5)},
+        # The last member demands nothing, so that the custodian releases sums.
+        min_member_counts={index: generator.choice((1, 1, 1, 2, 3, 4)) for index in range(4)},
         has_peer_faults=False,
     )
     return run_scenario(seed, shape, pairs)
