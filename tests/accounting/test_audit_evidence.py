@@ -130,7 +130,7 @@ async def test_earlier_rule_version_is_refused_for_a_month_of_this_release(ledge
 
     audit_frames([*frames, last])
     view = await ledger.metadata.read_view()
-    history = await load_month_history(ledger.replicas, view, view.months[0], "smoothed")
+    history = await load_month_history(ledger.store, ledger.replicas, view, view.months[0], "smoothed")
     terms = "smoothed", settlement.max_rate_percent, (), rule_version
     earlier = settle_totals(history.totals, REVENUE_CENTS, *terms)
     with pytest.raises(IntegrityError, match=f"{rule_version=}, but the month ended after"):

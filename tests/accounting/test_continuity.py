@@ -122,9 +122,10 @@ def measure_changes(seed, version=RULE_VERSION):
             months = [list(steps) for steps in history.months]
             change_months(history, months, step_count)
             difference = np.abs(history.compute_percentages(months, version) - expected).max()
-            # Added steps with several times the mean batch size count that many times.
-            added_count = (sum(list_batch_sizes(months)) - sum(batch_sizes)) / np.mean(batch_sizes)
-            differences[change_months.__name__, step_count] = difference / max(step_count, added_count)
+            # Steps with several times the usual batch size count that many times.
+            sample_count = abs(sum(list_batch_sizes(months)) - sum(batch_sizes))
+            relative_count = sample_count / min(np.mean(batch_sizes), np.mean(batch_sizes[-MIN_STEP_COUNT:]))
+            differences[change_months.__name__, step_count] = difference / max(step_count, relative_count)
     return differences
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from unittest.mock import Mock
 
 import pytest
 
@@ -11,7 +12,9 @@ from guildhall.accounting.months import get_next_month
 from guildhall.accounting.pay_rules import PayRules
 from guildhall.accounting.profiles import DenyAll
 from guildhall.accounting.weighted_totals import measure_step
+from guildhall.ledger.months import earlier_totals
 from guildhall.testing.checks.reference_weights import ReferenceStep, compute_reference_weights
+from tests.support.coroutines import run_async
 from tests.support.memory_ledger import FIRST_MONTH, MEMBER_IDS, MemoryLedger
 
 
@@ -80,6 +83,24 @@ def test_random_months_agree_with_the_reference(seed):
             month = get_next_month(month)
 
     asyncio.run(settle_months())
+
+
+@run_async
+async def test_totals_of_earlier_steps_are_read_once_for_all_processes(monkeypatch):
+    monkeypatch.setattr(earlier_totals, "MIN_STORED_STEP_COUNT", 1)
+    add_records = Mock(wraps=earlier_totals._add_records)
+    monkeypatch.setattr(earlier_totals, "_add_records", add_records)
+    ledger = await create_ledger(first_weighted_step=1000)
+    results = []
+    for step_count in 3, 0, 2:
+        if step_count:
+            await commit_steps(ledger, step_count, MEMBER_IDS[:step_count])
+        earlier_totals._get_scan.cache_clear()
+        add_records.reset_mock()
+        results.append((await ledger.treasury.preview_settlement(FIRST_MONTH, 1300), add_records.called))
+    assert [has_scanned for _, has_scanned in results] == [True, False, True]
+    assert results[0][0] == results[1][0]
+    assert results[2][0].amounts == dict(zip(MEMBER_IDS, (500, 500, 300), strict=True))
 
 
 def test_steps_of_the_first_release_are_idle():

@@ -36,7 +36,7 @@ class TableLedger:
     """Serves a table of entries. Every cell starts as an applied entry; column 0 is the explained member."""
 
     def __init__(self, rule="smoothed", sizes=(1000, 1000, 1000)):
-        self.replicas = self.treasury = self
+        self.store = self.replicas = self.treasury = self
         self.adjustments, self.read_count = (), 0
         self.months = (Month(FIRST_MONTH, 0, STEP_COUNT),)
         control = MemoryLedger().control

@@ -19,6 +19,8 @@ MIN_PERIOD_WEIGHT = 100 * FULL_STEP_WEIGHT
 FULL_MONTH_FRACTION = Fraction(1, 10)
 # A member's samples count less if its relative norm is below this fraction of the lowest ordinary one.
 MIN_NORM_FRACTION = Fraction(1, 5)
+# Chance explains this many mean absolute errors of a rate. More would hide random labels in a first month.
+NOISE_ERROR_COUNT = 2
 # Rates and relative norms are floored to multiples of its inverse.
 PRECISION = 10**15
 
@@ -89,15 +91,7 @@ def _value_month(
     deviations = {member_id: abs(rate - median_rate) for member_id, rate in rates.items()}
     # The lower band ignores the outlier among three members.
     tolerance, _ = _compute_band_mean(deviations, other_votes, first_tenth=3)
-    # A few members' rates can be close by chance, so the tolerance is at least their standard error.
-    root_of_steps = math.isqrt(FULL_STEP_WEIGHT * max(FULL_STEP_WEIGHT, totals.cooperative.weight))
-    errors = {
-        key: PRECISION * (each.absolute_excess - abs(each.excess_score)) // each.applied
-        for key, each in members.items()
-    }
-    tolerance = max(
-        tolerance, FULL_STEP_WEIGHT * _compute_band_mean(errors, votes, first_tenth=4)[0] // root_of_steps
-    )
+    tolerance = max(tolerance, _estimate_noise(members, votes, totals.cooperative.weight))
     novelty_factors = _compute_novelty_factors(members, votes)
     values, limited_values = {}, {}
     for member_id, member in members.items():
@@ -112,6 +106,17 @@ def _value_month(
     return MonthValues(
         totals, Fraction(1), values, limited_values, factors, novelty_factors, paid_fraction, is_weighted=True
     )
+
+
+def _estimate_noise(members: Mapping[str, MemberTotals], votes: Mapping[str, int], weight: int) -> int:
+    """Return the difference of a rate that chance explains. A few members' rates alone can coincide."""
+    spreads = {
+        member_id: PRECISION * (member.absolute_excess - abs(member.excess_score)) // member.applied
+        for member_id, member in members.items()
+    }
+    spread, _ = _compute_band_mean(spreads, votes, first_tenth=4)
+    root_of_weight = math.isqrt(FULL_STEP_WEIGHT * max(FULL_STEP_WEIGHT, weight))
+    return NOISE_ERROR_COUNT * FULL_STEP_WEIGHT * spread // root_of_weight
 
 
 def _compute_novelty_factors(

@@ -59,7 +59,9 @@ class BreakdownReader:
             rule_version = (await self._ledger.treasury.get_settlement(month.month)).rule_version
 
         async def load_counted_months() -> _CountedMonths:
-            history = await load_month_history(self._ledger.replicas, view, month, rule, rule_version)
+            history = await load_month_history(
+                self._ledger.store, self._ledger.replicas, view, month, rule, rule_version
+            )
             return _CountedMonths(
                 history, value_months(history.totals, rule, history.max_rate_percent, rule_version)
             )

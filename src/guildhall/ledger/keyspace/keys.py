@@ -27,6 +27,8 @@ CALENDAR = PREFIX + "calendar"
 EVENTS = PREFIX + "events/"
 INCARNATIONS = PREFIX + "incarnations/"
 SETTLEMENTS = PREFIX + "settlements/"
+# By first step; see months.earlier_totals. The values are derived and may be deleted.
+EARLIER_TOTALS = PREFIX + "earlier-totals/"
 ADJUSTMENTS = PREFIX + "adjustments/"
 PAYOUTS = PREFIX + "payouts/"
 # By subject: the ticket of the last request that wrote it.

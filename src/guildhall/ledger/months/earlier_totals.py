@@ -4,10 +4,22 @@ import asyncio
 import functools
 from dataclasses import dataclass, field
 
+import msgspec
+
 from guildhall.accounting.entries import decode_entries
 from guildhall.accounting.records import Head, compute_sha256, decode_record
 from guildhall.accounting.weighted_totals import WeightedTotals
+from guildhall.ledger.keyspace import keys
+from guildhall.ledger.keyspace.transactions import Get, Put, TransactionStore
 from guildhall.ledger.replication.replica_client import ReplicaClient
+
+# Fewer steps take under a second at 400 members.
+MIN_STORED_STEP_COUNT = 2000
+
+
+class _StoredTotals(msgspec.Struct, frozen=True):
+    last_hash: str
+    rows: list[list[int]]
 
 
 @dataclass
@@ -22,21 +34,29 @@ def _get_scan(start_step: int, last_hash: str) -> _Scan:
     return _Scan(start_step)
 
 
-async def scan_weighted_totals(
-    replicas: ReplicaClient, head: Head, start_step: int, end_step: int
+async def load_earlier_totals(
+    store: TransactionStore, replicas: ReplicaClient, head: Head, steps: range, stores_result: bool
 ) -> WeightedTotals:
-    """Return the totals of steps [start_step, end_step).
+    """Return the totals of steps. A million steps take minutes, so etcd keeps one result per first step.
 
     The process keeps its progress, so a request that repeats a cancelled one continues the scan.
     """
-    (last_record,) = await replicas.get_records(head, end_step - 1, end_step)
-    scan = _get_scan(start_step, compute_sha256(last_record))
-    while (step := scan.next_step) < end_step:
-        records = await replicas.get_records(head, step, end_step)
+    (last_record,) = await replicas.get_records(head, steps[-1], steps.stop)
+    key, last_hash = f"{keys.EARLIER_TOTALS}{steps.start}", compute_sha256(last_record)
+    if value := (await store.run_transaction([], [Get(key)])).values.get(key):
+        stored = msgspec.json.decode(value.value, type=_StoredTotals)
+        if stored.last_hash == last_hash:
+            return WeightedTotals.create_from_rows(stored.rows)
+    scan = _get_scan(steps.start, last_hash)
+    while (step := scan.next_step) < steps.stop:
+        records = await replicas.get_records(head, step, steps.stop)
         totals = await asyncio.to_thread(_add_records, scan.totals, records)
         # A concurrent request may have added these records.
         if scan.next_step == step:
             scan.next_step, scan.totals = step + len(records), totals
+    if stores_result and len(steps) >= MIN_STORED_STEP_COUNT:
+        write = Put(key, keys.encode_value(_StoredTotals(last_hash, scan.totals.list_rows())))
+        await store.run_transaction([], [write])
     return scan.totals
 
 

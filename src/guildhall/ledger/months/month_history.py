@@ -9,7 +9,8 @@ from guildhall.accounting.months import Month
 from guildhall.accounting.pay_rules import SettlementRule
 from guildhall.accounting.valuation import RULE_VERSION, is_history_complete
 from guildhall.ledger.control.metadata import LedgerView
-from guildhall.ledger.months.earlier_totals import scan_weighted_totals
+from guildhall.ledger.keyspace.transactions import TransactionStore
+from guildhall.ledger.months.earlier_totals import load_earlier_totals
 from guildhall.ledger.replication.replica_client import ReplicaClient
 from guildhall.ledger.store.state import LedgerState
 
@@ -31,6 +32,7 @@ class MonthHistory:
 
 
 async def load_month_history(
+    store: TransactionStore,
     replicas: ReplicaClient,
     view: LedgerView,
     month: Month,
@@ -60,7 +62,9 @@ async def load_month_history(
         )
         first_weighted_step = states[end_step].first_weighted_step
         if rule == "smoothed" and rule_version > 1 and start_step < first_weighted_step:
-            scanned = await scan_weighted_totals(replicas, view.head, start_step, first_weighted_step)
+            # A caller can truncate the open month.
+            steps, is_whole = range(start_step, first_weighted_step), months[index] in view.months
+            scanned = await load_earlier_totals(store, replicas, view.head, steps, is_whole)
             end = end._replace(weighted_totals=end.weighted_totals + scanned)
         name, member_ids = months[index].month, list(view.control.members)
         history.totals.append(compute_month_totals(name, start_step, end_step, member_ids, start, end))

@@ -78,6 +78,8 @@ class Treasury:
         guard: WriteGuard | None = None,
     ) -> None:
         self._store = GuardedStore(store, guard) if guard else store
+        # For derived values, whose writes must not consume the guard.
+        self._unguarded_store = store
         self._guard = guard
         self._metadata = metadata
         self._replicas = replicas
@@ -85,7 +87,7 @@ class Treasury:
 
     def bind_guard(self, guard: WriteGuard) -> "Treasury":
         """Return a treasury whose writes raise StaleReadError once guard has failed."""
-        return Treasury(self._store, self._metadata, self._replicas, self._quorum_size, guard)
+        return Treasury(self._unguarded_store, self._metadata, self._replicas, self._quorum_size, guard)
 
     async def end_month(self, month: str) -> Month:
         """Fix the step range of month and open the next one, unless that has happened already."""
@@ -360,7 +362,9 @@ class Treasury:
         rule_version: int = RULE_VERSION,
     ) -> Settlement:
         rule = view.control.get_settlement_rule(month.month)
-        history = await load_month_history(self._replicas, view, month, rule, rule_version)
+        history = await load_month_history(
+            self._unguarded_store, self._replicas, view, month, rule, rule_version
+        )
         return settle_totals(
             history.totals, revenue_cents, rule, history.max_rate_percent, adjustments, rule_version
         )

@@ -138,7 +138,7 @@ def _value_month(month: _Sums, max_rate_percent: int | None) -> dict[str, int]:
     tolerance = _sum_band(deviations, _split_band(deviations, votes, Fraction(3, 10)))
     spreads = {key: 10**15 * (month.spread[key] - abs(month.score[key])) // applied[key] for key in applied}
     spread = _sum_band(spreads, _split_band(spreads, applied, Fraction(2, 5)))
-    tolerance = max(tolerance, 1000 * spread // math.isqrt(1000 * max(1000, month.total["weight"])))
+    tolerance = max(tolerance, 2000 * spread // math.isqrt(1000 * max(1000, month.total["weight"])))
     scale = max(abs(median), 5 * tolerance)
     norms = {key: 10**15 * month.norm[key] // applied[key] for key in applied}
     low_norm = _sum_band(norms, _split_band(norms, applied, Fraction(1, 10)))
