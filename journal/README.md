@@ -77,6 +77,7 @@ Figures describe the code at the time of the entry. The [manual](../README.md#do
 | [Host arena](host-arena.md) | Shared memory and one scoring queue, each change's gain, and the CPU roofline |
 | [Restricted hosts](restricted-hosts.md) | Address-space limits, CPU quotas, proxies, ARM, and the storage of a local cluster |
 | [Settlement rule](settlement-rule.md) | Pay in converged and paused months, the operator's adjustments, and the breakdown |
+| [Continuous settlement](continuous-settlement.md) | Step weights, same-step comparison, partial months and memorized rows |
 | [Strategies against the settlement](strategies-against-the-settlement.md) | Short months, joiners after convergence, forced pauses, and counting near repeats once |
 | [Worker failures](worker-failures.md) | Results that outlive their scorer, forks beside a thread, and descriptor reserves |
 | [Near-ties](near-ties.md) | Why the float64 replay rejected correct gradients of a max-pool, and how it decides them |

@@ -72,3 +72,16 @@ its adoption, not the step that pins it.
 
 A breakdown could come from counters per member and cause in every ledger state. That costs each step on each replica, and earlier
 months would lack them. Reading at most 10,000 of the member's entries per month needs no stored format, at the price of an estimate.
+
+## The formula of versions 1 and 2
+
+[Version 3](continuous-settlement.md) replaced this rule, which still reproduces the settlements of releases 0.3.0 and 0.4.0. `applied` and `vetoed` are unweighted, `rate` is `(credit - penalty) / applied`,
+and a median is the value of the member at which the sorted members' `applied` reaches half of the total. The latest three months with an applied update count, and earlier ones until they hold a twentieth of all applied samples.
+
+```text
+tolerance = median(|rate - median(rate)|), without the median member; 0 if there is no other
+value     = min(floor(value as in version 3, before novelty), floor(max_rate_percent / 100 * (applied + vetoed)))
+weight    = ceil(steps_1 * (4 * value_1 + 2 * value_2 + value_3) / (4 * steps_1 + 2 * steps_2 + steps_3))
+```
+
+Index 1 is the latest counted month, and 3 stands for all before the second. `steps` counts the member's entries in steps that applied any update, and in version 1 all its entries.

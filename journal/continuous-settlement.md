@@ -1,0 +1,60 @@
+# A settlement that is continuous in its steps
+
+## The problem
+
+Under version 2 of the smoothed rule, one step could change any amount by any amount. One step after a failover took a departed member from 20% to nothing,
+a member that trained alone took up to 4.6 times its share, and an honest joiner earned 14 to 120% of a founder's pay per sample. Two releases answered with rules on who may cause a step, and each had new gaps.
+Version 3 makes the steps harmless instead. [Settlement formulas](../docs/settlement-formulas.md) defines it.
+
+Version 2 had five jumps: a month with one step took the largest multiplier, that step decided who counted as a member, a month entered the twentieth whole,
+one sample could move a median to the next member, and a member's rate was compared with steps that it had no part in.
+
+## Options
+
+We tuned on six runs of a prototype's training loop (seeds 11 to 13, CLINC150 and unlimited synthetic rows, about 60 members), whose entries were settled by the product's code.
+
+**The weight of a step**, for a participation `p`. These figures are calculated for equal members, with 300 shared steps followed by 600 steps of one member alone.
+
+| Weight | Its total pay with 60, 6 and 3 members | Pay of one of three members that misses half of the steps |
+| --- | --- | --- |
+| 1 (version 2, before the scores) | 290, 225, 180% | 50% |
+| `p` (the prototype) | 103, 126, 136% | 60% |
+| `p^2` | 100, 105, 114% | 69% |
+| **`min(1, (3p/2)^2)`** | 100, 110, 129% | 50% |
+
+With `p` or `p^2`, every absence lowers the others' pay per sample, and the absent member earns more than the rate limit for the samples that it did supply. The chosen weight leaves ordinary vetoes and absences alone.
+It keeps the lone member within 115% from five members on. With three or four, one member is too large a part of the batch.
+
+**Same steps.** The prototype weighted the samples but not the differences of the scores, which inflates those by `1/p`. Both are weighted now. By itself, comparing within steps moved synthetic joiners from 39% (14 to 62) to 96% (81 to 104).
+Our first version divided each step's terms by 1,000, and the rounding moved amounts by 0.03% with scores of 1,000 units. The sums now keep the thousandths, and wrap around.
+
+**Enrollment** is measured in average quotas, not in steps. Otherwise founders' small early quotas dilute their pay once quotas grow, and a joiner earns more for the same samples.
+
+**The counted months.** A recursion in which each month displaces as much older training as it adds is simpler to state, but needs the state of every month end. The multipliers 3, 2 and 1, interpolated by the months' sizes, stop after three full months.
+A full month has a tenth of all samples instead of a twentieth, which by calculation halves the steepest slope at least. The paid period cannot be relative: after a million steps, a joiner that causes 200 more would never be paid. It is 100 full steps, half of the shortest resumption.
+
+**Medians** became means over a fifth of the votes. The tolerance uses the fifth below the middle, because otherwise the outlier among three members sets half of it and keeps 75% of its pay.
+
+**Noise.** The property test found that two of three rates can coincide by chance after convergence. The tolerance was then near 0, and the third member earned nothing. So the tolerance is at least a multiple of the rates' mean absolute error:
+
+| Multiple | Standard deviation of honest pay in a learning month, CLINC150 and synthetic | Lowest joiner | Random labels on CLINC150 |
+| --- | --- | --- | --- |
+| None | 11, 9% | 64% | 14% |
+| 1.8 | 10, 5% | 66% | 14% |
+| 2.5 | 6, 2% | 76% | 19% |
+
+We chose 2, to keep a margin below 20% for random labels. The error excludes the member's net excess, or one crafted member would widen everyone's tolerance by moving the steps' means.
+
+**Memorized rows.** The prototype cut pay below a quarter of the median squared norm. But joiners and members with five times the rows have five times the founders' norm on CLINC150, so as a majority they would cut honest founders by up to half.
+The reference is now the votes from 10 to 30%, and the factor is quadratic below a fifth of it. Exact repeats went from 16 and 24% to 8 and 15% in a converged month. The price is that a repeater with more than about a fifth of the samples is its own reference.
+
+## Continuity
+
+`tests/accounting/test_continuity.py` changes random histories by one or five steps.
+
+## Storage and time
+
+Each ledger state has seven integers per member and three in all, so a settlement reads one state per month end, whatever the number of steps. A stored settlement has no new field.
+Snapshots of earlier releases lack the sums. Rewriting them would make an upgrade's downtime grow with the ledger, so the first request reads those steps. A long first month can count for years, so the result goes into etcd, once per such month.
+
+A treasurer may not read update norms, so its export states their sums at each month end, and its audit lists them as unverified.
