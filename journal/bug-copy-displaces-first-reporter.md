@@ -20,6 +20,8 @@ No rule over the reports can close this: when two nodes replace different datase
 is the copy. A digest of the raw rows, which no model changes, was considered and not built. The ledger could not check that a new digest
 belongs to it, so an older node could keep its own and claim any dataset.
 
+Release 0.5.0 closed that for unmodified agents; see [the source digest](bug-copy-enrolled-at-model-change.md).
+
 **Test.** `tests/accounting/test_dataset_priority.py`.
 
 **Cost.** Snapshots store up to four earlier reports per node. Each change of a dataset scans all nodes twice.

@@ -64,7 +64,9 @@ These cases remain:
 - If the only member with some task goes offline, that task's rise can pause training until it returns.
 - A vetoed task that the model forgets can keep the best version at one from before the veto.
 
-## Resumption waits for the members
+## Resumption waited for the members
+
+This was the rule of releases 0.3.0 and 0.4.0. [Resumption without a quorum](resumption.md) replaced it.
 
 Members may stop their agents during a pause. One that then appended a row trained alone, and earned 186 to 197% of a clean member's pay with 200 steps, and
 362 to 373% with 600. It could repeat that for a whole month. Only the chosen option was built.
