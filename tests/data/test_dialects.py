@@ -1,5 +1,6 @@
 """A CSV or TSV file gives the texts that its writer was given, or withholds them with the cause."""
 
+import contextlib
 import csv
 import io
 import itertools
@@ -144,6 +145,34 @@ def test_rows_appended_after_a_crash_expose_no_ignored_cell(tmp_path, writer):
         assert [text for text in texts if "x" in text] == [], f"{seed=}"
         used_count += len(texts)
     assert used_count > 300
+
+
+@pytest.mark.parametrize("dialect", ["auto", *sorted(set(WRITERS.values()))])
+def test_each_block_of_random_bytes_has_the_rows_of_its_chunk(tmp_path, dialect):
+    """The index counts the rows of a chunk, and a visit parses one block."""
+    path = tmp_path / "rows.csv"
+    for seed in range(300):
+        generator = random.Random(seed)
+        delimiter = generator.choice(",\t|")
+        specials = ['"', '""', "\\", '\\"', "\\n", "\\\n", "\r", "\n", ",", " ", "\0" * 4, "\ufeff"]
+        pieces = [*generator.sample(specials, 4), *["w"] * generator.choice([4, 30])]
+        header = generator.choice([*HEADERS, ("text", "label", "note")])
+        rows = [header, *(["".join(generator.choices(pieces, k=2)) for _ in header] for _ in range(12))]
+        lines = (",".join(row[: generator.choice([2, *[3] * 5]) + (row is header)]) for row in rows)
+        content = generator.choice(["\n", "\r", "\r\n"]).join(lines)
+        path.write_bytes(content.replace(",", delimiter).encode())
+        layout = formats.read_layout(path, dialect)
+        with contextlib.suppress(InvalidInputError):
+            for chunk in formats.read_chunks(path, layout, layout.start, dialect):
+                chunk_rows = list(formats.parse_rows(chunk.content, chunk.layout))
+                ends = sorted({0, *(end for end, _, _ in chunk_rows)})
+                block_rows = [
+                    row
+                    for start, end in itertools.pairwise(ends)
+                    for row in formats.parse_rows(chunk.content[start:end], chunk.layout)
+                ]
+                expected = [values for _, _, values in chunk_rows if isinstance(values, dict)]
+                assert [values for _, _, values in block_rows if isinstance(values, dict)] == expected, seed
 
 
 @pytest.mark.parametrize("delimiter", "\t,")

@@ -1,4 +1,4 @@
-"""CSV and TSV. A file has one dialect, and a row is used only if all dialects that it may have agree on it.
+"""Finds the dialects that a CSV or TSV file may have, and divides it where all of them end a record.
 
 A dialect's penalty counts the records of the file that its writers would not have produced. That of a
 well-formed file's own dialect stays 0 for every prefix. The dialects with the lowest penalty are active.
@@ -19,11 +19,10 @@ from guildhall.data.dialects import (
     Grammar,
     Record,
     match_records,
-    parse_cells,
     skip_regular_records,
 )
 from guildhall.data.headers import Header, find_later_headers, normalize_names
-from guildhall.data.rows import NUL_RUN, NUL_RUN_PROBLEM, Row, Values, count_line_breaks, find_columns
+from guildhall.data.rows import NUL_RUN
 from guildhall.errors import InvalidInputError
 from guildhall.formats.indexes import FileLayout
 
@@ -35,10 +34,6 @@ _PENALTIES = {"irregular": 1, "unclosed": 1, "short": 1, "long": 16, "single": 1
 # A dialect whose penalty exceeds the lowest by more than this is no longer evaluated.
 _MAX_PENALTY_EXCESS = 256
 _QUOTE_OR_BACKSLASH = re.compile(rb'["\\]')
-_QUOTING_ADVICE = "put double quotes around a cell that has a delimiter, line break or quote"
-
-# The start and end offsets of a record, its line index, and what Row has. None for a line without a row.
-_ParsedRecord = tuple[int, int, int, Values | str | None]
 
 
 def apply_header(layout: FileLayout, header: Header, setting: str) -> FileLayout:
@@ -61,7 +56,7 @@ def find_chunk_end(data: bytes, layout: FileLayout, setting: str, is_last: bool)
     layout is that of the previous chunk. data ends with a line break, unless is_last. A last line without
     one is a chunk by itself. Raises InvalidInputError if the first record of data is in doubt for good.
     """
-    headers = find_later_headers(_terminate_last_line(data), layout.delimiter, layout.header)
+    headers = find_later_headers(terminate_last_line(data), layout.delimiter, layout.header)
     if headers and headers[0].names and not headers[0].start:
         return find_chunk_end(data, apply_header(layout, headers[0], setting), setting, is_last)
     limit = len(data) if is_last else max(0, len(data) - LOOKAHEAD_BYTES)
@@ -85,32 +80,42 @@ def find_chunk_end(data: bytes, layout: FileLayout, setting: str, is_last: bool)
     return len(data), layout
 
 
-def parse_table(data: bytes, layout: FileLayout) -> Iterator[Row]:
-    """Yield the rows of a chunk, or of any of its ranges between two end offsets."""
-    names = _list_active_dialects(layout)
-    dialects = dict.fromkeys(_simplify_dialects(names, data).values())
-    readings = {dialect: _parse_records(data, dialect, layout) for dialect in dialects}
-    records = readings.pop(next(iter(dialects)))
-    if readings:
-        settings = ", ".join(dict.fromkeys(name.removesuffix("-enclosed") for name in names))
-        cause = (
-            f"has quotes or backslashes whose meaning differs between the dialects that fit the file "
-            f"({settings}); {DIALECT_ADVICE}"
-        )
-        records = _compare_readings(records, readings, layout.delimiter, cause)
-    for _, end, line_index, values in records:
-        if values is not None:
-            yield min(end, len(data)), line_index, values
+def list_active_dialects(layout: FileLayout) -> list[str]:
+    lowest_penalty = _find_lowest_penalty(layout.dialect_penalties, layout.delimiter)
+    return [name for name, penalty in layout.dialect_penalties if penalty <= lowest_penalty]
+
+
+def terminate_last_line(data: bytes) -> bytes:
+    return data if data.endswith(b"\n") else data + b"\n"
+
+
+@functools.lru_cache(maxsize=256)
+def create_grammar(dialect: Dialect, delimiter: str, header: tuple[str, ...]) -> Grammar:
+    column_count = len(normalize_names(header))
+    return Grammar(dialect, delimiter, column_count, len(header) - column_count)
+
+
+def simplify_dialects(names: Sequence[str], data: bytes) -> dict[str, Dialect]:
+    """Return each dialect without the features that data does not use, so that equal ones are read once."""
+    dialects = {name: DIALECTS[name] for name in names}
+    if b"\\" in data:
+        return dialects
+    # A NUL run may have replaced a quote.
+    has_quotes, has_two_quotes = b'"' in data or NUL_RUN in data, b'""' in data
+    return {
+        name: each if each.has_quoting and has_two_quotes else Dialect(each.has_quoting and has_quotes)
+        for name, each in dialects.items()
+    }
 
 
 def _evaluate_dialects(
     data: bytes, layout: FileLayout, headers: list[Header], limit: int
 ) -> tuple[FileLayout, list[list[Record]]]:
     """Return layout with the penalties of data added, and the records up to limit in each active dialect."""
-    lines, penalties = _terminate_last_line(data), dict(layout.dialect_penalties)
-    dialects = _simplify_dialects(list(penalties), lines)
+    lines, penalties = terminate_last_line(data), dict(layout.dialect_penalties)
+    dialects = simplify_dialects(list(penalties), lines)
     grammars = {
-        dialect: _create_grammar(dialect, layout.delimiter, layout.header) for dialect in dialects.values()
+        dialect: create_grammar(dialect, layout.delimiter, layout.header) for dialect in dialects.values()
     }
     start, evidence_end = 0, len(lines)
     if headers:
@@ -137,31 +142,8 @@ def _evaluate_dialects(
         layout, dialect_penalties=tuple(each for each in penalties.items() if each[1] <= max_penalty)
     )
     return layout, [
-        readings[each][0] for each in dict.fromkeys(dialects[name] for name in _list_active_dialects(layout))
+        readings[each][0] for each in dict.fromkeys(dialects[name] for name in list_active_dialects(layout))
     ]
-
-
-def _terminate_last_line(data: bytes) -> bytes:
-    return data if data.endswith(b"\n") else data + b"\n"
-
-
-@functools.lru_cache(maxsize=256)
-def _create_grammar(dialect: Dialect, delimiter: str, header: tuple[str, ...]) -> Grammar:
-    column_count = len(normalize_names(header))
-    return Grammar(dialect, delimiter, column_count, len(header) - column_count)
-
-
-def _simplify_dialects(names: Sequence[str], data: bytes) -> dict[str, Dialect]:
-    """Return each dialect without the features that data does not use, so that equal ones are read once."""
-    dialects = {name: DIALECTS[name] for name in names}
-    if b"\\" in data:
-        return dialects
-    # A NUL run may have replaced a quote.
-    has_quotes, has_two_quotes = b'"' in data or NUL_RUN in data, b'""' in data
-    return {
-        name: each if each.has_quoting and has_two_quotes else Dialect(each.has_quoting and has_quotes)
-        for name, each in dialects.items()
-    }
 
 
 def _collect_records(
@@ -197,11 +179,6 @@ def _find_lowest_penalty(penalties: Sequence[tuple[str, int]], delimiter: str) -
     return min(eligible_penalties, default=penalties[0][1])
 
 
-def _list_active_dialects(layout: FileLayout) -> list[str]:
-    lowest_penalty = _find_lowest_penalty(layout.dialect_penalties, layout.delimiter)
-    return [name for name, penalty in layout.dialect_penalties if penalty <= lowest_penalty]
-
-
 def _find_common_ends(readings: list[list[Record]]) -> set[int]:
     return {0} | set.intersection(
         *({end for end, kind in records if kind not in ("open", "unclosed")} for records in readings)
@@ -229,124 +206,3 @@ def _is_in_cell(header: Header, readings: list[list[Record]]) -> bool:
         if start == header.start or kind not in (*WELL_FORMED_KINDS, "open", "unclosed"):
             return False
     return True
-
-
-def _parse_records(data: bytes, dialect: Dialect, layout: FileLayout) -> list[_ParsedRecord]:
-    columns, header = find_columns(layout.header), normalize_names(layout.header)
-    text_index = header.index("text")
-    byte_count, data = len(data), _terminate_last_line(data)
-    records = list(match_records(data, _create_grammar(dialect, layout.delimiter, layout.header)))
-    starts = [0, *(end for end, _ in records)]
-    parsed_kinds = ("regular", "irregular", "short")
-    texts = (
-        data[start:end].decode(errors="surrogateescape").removeprefix("\ufeff")
-        for start, (end, kind) in zip(starts, records, strict=False)
-        if kind in parsed_kinds
-    )
-    rows = parse_cells(texts, dialect, layout.delimiter)
-    results: list[_ParsedRecord] = []
-    line_index, has_one_line_each = 0, count_line_breaks(data) == len(records)
-    for start, (end, kind) in zip(starts, records, strict=False):
-        values: Values | str | None = None
-        line_count = 1 if has_one_line_each else count_line_breaks(data[start:end])
-        cells = next(rows) if kind in parsed_kinds else []
-        if len(cells) > len(layout.header) and text_index < len(header) - 1:
-            # If the last cell is blank, an unquoted delimiter shifts the others and looks like a final one.
-            kind = "long"
-        if cells and not any(map(str.strip, cells)):
-            kind = "empty"
-        elif cells and (kind == "long" or (kind == "short" and end <= byte_count)):
-            kind = "irregular" if _has_label_after_text(cells, columns) else kind
-        if kind not in WELL_FORMED_KINDS:
-            values = _describe_record(kind, line_count, len(header))
-        elif kind != "empty":
-            text = cells[text_index]
-            if "\r" in text:
-                cells[text_index] = text.replace("\r\n", "\n").replace("\r", "\n")
-            is_header = len(text) < 16 and "text" in text.lower() and normalize_names(cells) == header
-            values = None if is_header else {name: cells[index] for name, index in columns}
-        results.append((start, end, line_index, values))
-        line_index += line_count
-    if text_index in (0, len(header) - 1) and any(kind == "single" for _, kind in records):
-        _withhold_fragments(results, records, range(len(records))[:: -1 if text_index else 1])
-    return results
-
-
-def _has_label_after_text(cells: list[str], columns: Sequence[tuple[str, int]]) -> bool:
-    """With too few or too many cells, only a label, which must be valid, shows that a row is whole."""
-    indexes = dict(columns)
-    label_index = indexes.get("label", -1)
-    return columns[-1][1] < len(cells) and label_index > indexes["text"] and bool(cells[label_index].strip())
-
-
-def _withhold_fragments(results: list[_ParsedRecord], records: list[Record], indexes: range) -> None:
-    """Replace each row that follows a line with a single cell in the order of indexes.
-
-    An unquoted line break in the first or last cell leaves a line that has all cells but a part of that one.
-    """
-    single_index = None
-    for index in indexes:
-        kind = records[index][1]
-        if single_index is not None and isinstance(results[index][3], dict):
-            first, last = sorted((index, single_index))
-            cause = f"its text may include the adjacent line, which has only one field; {_QUOTING_ADVICE}"
-            results[index] = (*results[index][:3], cause)
-            # No block may end between the two lines.
-            for position in range(first, last):
-                start, _, line_index, values = results[position]
-                results[position] = start, results[last][1], line_index, values
-        if kind != "empty":
-            single_index = index if kind == "single" else None
-
-
-def _describe_record(kind: str, line_count: int, column_count: int) -> str:
-    if kind == "nul":
-        cause = NUL_RUN_PROBLEM
-    elif kind in ("long", "single", "short"):
-        cause = f"has {'more' if kind == 'long' else 'fewer'} fields than the {column_count} of the header"
-    else:
-        cause = "has unbalanced double quotes, or a backslash that its dialect does not allow"
-    extent = f" (this leaves out {line_count:,} lines)" if line_count > 1 else ""
-    return cause + extent + ("" if kind == "nul" else f"; {_QUOTING_ADVICE}, or {DIALECT_ADVICE}")
-
-
-def _compare_readings(
-    records: list[_ParsedRecord],
-    other_readings: dict[Dialect, list[_ParsedRecord]],
-    delimiter: str,
-    cause: str,
-) -> list[_ParsedRecord]:
-    """Return records, with cause for each row that another reading delimits or reads differently."""
-    common_ends = {end for _, end, *_ in records}
-    disputed_starts = set()
-    for dialect, reading in other_readings.items():
-        other_values = {(start, end): values for start, end, _, values in reading}
-        common_ends &= {end for _, end in other_values}
-        # Without tabs, a line that is a row only if its quotes are quoting is that row.
-        ignores_errors = delimiter != "\t" and dialect == DIALECTS["plain"]
-        for start, end, _, values in records:
-            other = other_values.get((start, end))
-            is_ignored = ignores_errors and isinstance(other, str)
-            if isinstance(values, dict) and not is_ignored and not _is_equal(values, other):
-                disputed_starts.add(start)
-    ends = sorted(common_ends)
-    return [
-        (
-            start,
-            ends[bisect.bisect_left(ends, end)],
-            line_index,
-            cause if start in disputed_starts else values,
-        )
-        for start, end, line_index, values in records
-    ]
-
-
-def _is_equal(values: Values, other: Values | str | None) -> bool:
-    """Quotes around a whole cell are quoting if the cell's boundaries do not depend on that."""
-    return values == other or (
-        isinstance(other, dict)
-        and all(
-            str(value).replace('"', "").strip() == str(other[name]).replace('"', "").strip()
-            for name, value in values.items()
-        )
-    )

@@ -263,6 +263,8 @@ def _create_example(values: Values) -> Example:
 
 def _get_string(values: Values, column_name: str) -> str:
     value = values.get(column_name)
+    if value is None:
+        return ""
     try:
         if isinstance(value, str):
             return value if value.isascii() else value.encode().decode()
@@ -278,7 +280,5 @@ def _get_string(values: Values, column_name: str) -> str:
         return "" if math.isnan(value) else str(value).removesuffix(".0")
     if isinstance(value, Decimal):
         return format(value, "f").rstrip("0").rstrip(".") if value != int(value) else str(int(value))
-    if value is None:
-        return ""
     type_name = "object" if isinstance(value, tuple) else type(value).__name__
     raise InvalidInputError(f"{column_name} has type {type_name}; expected a string, and one example per row")

@@ -33,6 +33,7 @@ from guildhall.data.rows import (
     normalize_column_name,
     replace_invalid_bytes,
 )
+from guildhall.data.table_rows import parse_table
 from guildhall.errors import InvalidInputError
 from guildhall.formats.indexes import READER_VERSION, FileFormat, FileLayout
 
@@ -228,7 +229,7 @@ def parse_rows(
             if any(value is not None for value in values.values()):
                 yield index + 1, index, values
     elif layout.format == "delimited":
-        yield from delimited.parse_table(content, layout)
+        yield from parse_table(content, layout)
     else:
         end = 0
         for index, line in enumerate(content.splitlines(keepends=True)):
