@@ -12,8 +12,7 @@ and the worker logs its member.
 Saturating the score was rejected, because the update would stay in the model. Skipping a named member was rejected too, because it would also
 discard valid updates, and another host's held-out loss can fail the epoch before any score names the member.
 
-**What remains.** A protected update is never evaluated alone, and a sum can be undefined although each of its terms is not.
-Such a step is repeated with other samples, and the status gives the error; see `test_status_gives_the_reason_for_repeated_aborts`.
+**What remained.** A protected update is never evaluated alone, and a sum can be undefined although each of its terms is not. [A later fix](bug-undefined-sum.md) covers both.
 
 **Test.** `tests/testing/simulator/test_undefined_loss.py`.
 

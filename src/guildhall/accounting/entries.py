@@ -60,6 +60,7 @@ class Reason(enum.IntEnum):
     NO_CUSTODIAN = 23
     SMALL_NODES = 24
     PROFILE_REFUSED = 25
+    UNDEFINED_LOSS = 26
 
 
 SKIP_REASONS = frozenset(
@@ -80,6 +81,7 @@ SKIP_REASONS = frozenset(
         Reason.UNREVIEWED,
         Reason.MODEL_CHANGE,
         Reason.NO_CUSTODIAN,
+        Reason.UNDEFINED_LOSS,
         Reason.SMALL_NODES,
         Reason.PROFILE_REFUSED,
     }

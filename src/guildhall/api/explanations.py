@@ -26,7 +26,10 @@ SKIP_CAUSES = {
     "the cause; see docs/keys.md.",
     "node_error": "its nodes could not complete the visit. The agent's log has the cause.",
     "not_due": "its nodes are distant, so it supplies all of its samples in fewer, larger visits.",
-    "invalid": "a node's reply was malformed or not finite. Run `guildhall node preflight` on its machine.",
+    "invalid": "a node's reply was malformed or not finite, or made the validation loss undefined. Run "
+    "`guildhall node preflight` on its machine.",
+    "undefined_loss": "the service left out some members while it searched for the update that makes the "
+    "validation loss undefined. If that lasts, tell the operator.",
     "no_data": "no node had usable data. Run `guildhall node data` on their machines.",
     "small_group": "the step had fewer members with noise than min_member_count in the node's agent.toml. "
     "Before release 0.5.0, it was too small to hide the node's words; see docs/privacy.md.",

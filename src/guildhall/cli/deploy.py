@@ -59,6 +59,7 @@ def generate_directories(
         instruction = (
             "Of the cooperative file, only overrides and custodian apply; the ledger holds the rest.\n"
             + procedure
+            + ("" if new_authorities else " If the deployment has never started, run `host init` first.")
         )
     for name, directory in directories.items():
         typer.echo(f"{name}: {directory}")

@@ -18,7 +18,7 @@ from guildhall.accounting.export_format import (
 )
 from guildhall.accounting.records import GENESIS_STEP, Head, decode_record
 from guildhall.accounting.weighted_totals import WeightedTotals
-from guildhall.errors import ExpiredError
+from guildhall.errors import ExpiredError, NotFoundError
 from guildhall.formats.exports import FORMAT_LINE
 from guildhall.ledger.client import LedgerClient
 from guildhall.ledger.control.metadata import LedgerView
@@ -89,10 +89,10 @@ async def _stream_steps(
         yield StepFrame(data, weights, checkpoint)
         if include_assets:
             for sha256 in list_event_assets(record.events):
-                yield AssetFrame(sha256, await replicas.get_asset(sha256))
+                yield await _fetch_asset(replicas, sha256)
     if include_assets:
         for sha256 in list_event_assets(view.pending_events):
-            yield AssetFrame(sha256, await replicas.get_asset(sha256))
+            yield await _fetch_asset(replicas, sha256)
 
 
 async def _stream_entries(replicas: ReplicaClient, view: LedgerView) -> AsyncIterator[Frame]:
@@ -112,6 +112,16 @@ async def _stream_records(replicas: ReplicaClient, head: Head, step: int) -> Asy
         for record in await replicas.get_records(head, step, head.model_version):
             yield record
             step += 1
+
+
+async def _fetch_asset(replicas: ReplicaClient, sha256: str) -> AssetFrame:
+    try:
+        return AssetFrame(sha256, await replicas.get_asset(sha256))
+    except NotFoundError as error:
+        raise NotFoundError(
+            f"every replica lacks the probe or validation set with sha256={sha256}; upload it again, copy it "
+            "from a backup into one replica's store/assets, or export without assets"
+        ) from error
 
 
 async def _fetch_if_retained(request: Awaitable[bytes]) -> bytes | None:

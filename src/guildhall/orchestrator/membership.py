@@ -42,6 +42,7 @@ _UNAVAILABLE_REASONS = (
     Reason.UNCONFIRMED,
     Reason.UNREVIEWED,
     Reason.NO_CUSTODIAN,
+    Reason.UNDEFINED_LOSS,
 )
 
 
@@ -101,6 +102,7 @@ class Membership:
         if not events:
             return []
         self.control = apply_events(self.control, events)
+        self.pool.loss_bisection.is_model_undefined = False
         if any(isinstance(event.change, QUOTA_CHANGES) for event in events):
             self.allocation = allocate_batch(self.control)
             self._readiness = {}
@@ -133,6 +135,12 @@ class Membership:
 
     def describe_invalid_updates(self) -> str | None:
         """This reason aborts no step, because the next epoch would count from zero."""
+        if self.pool.loss_bisection.is_model_undefined:
+            return (
+                "the validation loss is not finite even without any member's update, so the model has "
+                "diverged or the workers are faulty; correct the model and run `guildhall model change "
+                "--reset-weights`, replace the validation samples, or restart the workers"
+            )
         counts = self._invalid_counts[self.can_contribute]
         if len(counts) and counts.min() >= MAX_INVALID_UPDATE_COUNT:
             return (

@@ -73,6 +73,8 @@ class Pipeline:
         # The steps in flight, in order: _scored, then _pending.
         self._scored: deque[ScoredStep] = deque()
         self._pending: deque[PendingStep] = deque()
+        # By step, those of _pending.
+        self._plans: dict[int, messages.StartStep] = {}
         # Set from the begin of next_step until its plan is sent.
         self._next_pin: Pin | None = None
         self._assigned_shards: Shards = {}
@@ -148,8 +150,8 @@ class Pipeline:
             case messages.WorkerStatus():
                 self._pool.record_status(name, message, self.committed.epoch, now)
             case messages.EpochFailed() if message.epoch == self.membership.epoch and is_training:
-                if message.is_loss_undefined:
-                    self._pool.scores_first_end_step = self.next_step + SCORES_FIRST_STEP_COUNT
+                if message.is_loss_undefined and self._pending and not self.membership.failed_names:
+                    self._record_undefined_loss()
                 self.fail_worker(message.peer_name or name, message.reason, now)
             case messages.ShardUpdate() | messages.ShardScores() if is_training:
                 if step := next((step for step in self._pending if step.key == message.key), None):
@@ -193,6 +195,22 @@ class Pipeline:
         self.committed = committed
         for _ in group:
             self._scored.popleft()
+
+    def _record_undefined_loss(self) -> None:
+        """The first remedy is to score updates before their sum. The bisection finds what that cannot."""
+        plans, bisection = [self._plans[step.key.step] for step in self._pending], self._pool.loss_bisection
+        self._pool.scores_first_end_step = self.next_step + SCORES_FIRST_STEP_COUNT
+        if not (plans[0].scores_first or bisection.is_active):
+            return
+        visited_members = {
+            index
+            for plan in plans
+            for index, can_contribute in enumerate(self.membership.can_contribute[: len(plan.reasons)])
+            if can_contribute and not plan.reasons[index]
+        }
+        if (index := bisection.record_abort(plans[0].key.step, visited_members)) is not None:
+            member_id = list(self.membership.control.members)[index]
+            logger.warning("skipping member_id=%s: its updates make the validation loss undefined", member_id)
 
     def _handle_result(
         self,
@@ -260,6 +278,7 @@ class Pipeline:
         if not self._pending:
             self._progress_time = now
         self._pacer.record_plan(plan)
+        self._plans[plan.key.step] = plan
         backends = (self._pool.statuses[name].backend for name in membership.shards)
         self._pending.append(PendingStep(plan, pin, membership.shards, backends))
         self._next_pin = None
@@ -290,6 +309,8 @@ class Pipeline:
         while self._pending and (state := self._pending[0].result) and self._pending[0].is_scored:
             step = self._pending.popleft()
             step.write_scores()
+            del self._plans[step.key.step]
+            self._pool.loss_bisection.record_scored_step(step.key.step)
             self._scored.append(ScoredStep(step.create_draft(state.checkpoint), state))
             self._inspector.add_validation_sketches(step.get_validation_sketches())
             self._pacer.record_completion(now)

@@ -75,6 +75,7 @@ class Planner:
         if has_rotated_quotas:
             quotas = rotated_quotas
         reasons = _list_reasons(control, step, periods, estimate.find_slow_members(now))
+        reasons = self._membership.pool.loss_bisection.override_reasons(step, reasons)
         is_visited = np.frombuffer(reasons, np.uint8) == Reason.NONE
         estimate.record_plan(is_visited, now)
         nodes = self._membership.nodes

@@ -10,6 +10,7 @@ from guildhall.learning.inspector_cache import InspectorCache
 from guildhall.orchestrator.assignment import LoadModel
 from guildhall.orchestrator.durations import DurationEstimate
 from guildhall.orchestrator.slow_hosts import SlowHostDetector
+from guildhall.orchestrator.undefined_loss import LossBisection
 from guildhall.orchestrator.warm_up import WARM_UP_SECONDS, WarmUpTracker
 
 # After its n-th consecutive failure, a worker must stay connected this long before it receives work again.
@@ -53,6 +54,7 @@ class WorkerPool:
         self.warm_up = WarmUpTracker()
         # StartStep.scores_first is set before this step.
         self.scores_first_end_step = 0
+        self.loss_bisection = LossBisection()
         # The reasons of the last two aborts since a step was committed.
         self.failure_reasons: deque[str] = deque(maxlen=2)
         self._failure_timeout_seconds = failure_timeout_seconds
@@ -68,6 +70,7 @@ class WorkerPool:
         if not self.connected_names:
             self._reconnect_deadline = now + self._failure_timeout_seconds / 4
         self.connected_names.append(name)
+        self.loss_bisection.is_model_undefined = False
         self._histories[name].connect_time = now
         self._histories[name].start_backoff(now)
 
@@ -93,6 +96,8 @@ class WorkerPool:
         self.slow_hosts.start_window()
         if is_new_leader:
             self.statuses.clear()
+            # A model change also takes an epoch.
+            self.loss_bisection = LossBisection()
             # A paused worker's connection is accepted again, but no status would follow.
             steady_names = {
                 name

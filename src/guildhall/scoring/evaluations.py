@@ -9,10 +9,12 @@ import numpy as np
 from guildhall.accounting.control import ControlState
 from guildhall.accounting.held_out_loss import HeldOutLoss, summarize_losses
 from guildhall.accounting.validation_draw import ValidationDraw, get_held_out_samples, is_held_out_loss_due
+from guildhall.data.batch import Batch
 from guildhall.data.hashing import derive_seed
 from guildhall.dataplane.arena import Shared
 from guildhall.dataplane.collective import Collective, CountedSum
 from guildhall.dataplane.models import ModelState
+from guildhall.errors import UndefinedLossError
 from guildhall.learning.curvature import CURVATURE_DIRECTION_COUNT, stack_directions
 from guildhall.learning.step_scoring import choose_scoring_subset
 from guildhall.learning.validation_pool import DrawEvaluation, DrawTotals, select_samples, split_draw
@@ -84,6 +86,16 @@ class HostEvaluations:
         )
         sample_losses = np.concatenate([part.value for part in parts])
         return summarize_losses(sample_losses, samples.value.tasks, len(control.manifest.model.tasks))
+
+    async def verify_loss(self, step: int, model: Shared[ModelState], samples: Shared[Batch]) -> None:
+        """Raise UndefinedLossError unless the model of step has a finite loss on a few of samples."""
+        if self._is_assigned_to_host(step):
+            rows = self._scoring.split_rows(len(samples.value))[0]
+            job = self._queue.run_shared_job(
+                Priority.NORMAL, jobs.compute_sample_losses, model, samples, rows
+            )
+            if not np.isfinite((await job).value).all():
+                raise UndefinedLossError(f"the validation loss after {step=} is not finite")
 
     async def sketch_pool(self, control: ControlState, step: int, model: Shared[ModelState]) -> bytes:
         if not self._is_assigned_to_host(step):

@@ -18,6 +18,7 @@ from guildhall.dataplane.models import ModelState
 from guildhall.formats.weights import Vector, encode_weights
 from guildhall.formats.wire.step_messages import HostResult
 from guildhall.learning.update import MomentTransition, advance_second_moment
+from guildhall.models.factory import BUILT_IN_FACTORIES
 from guildhall.scoring.evaluations import HostEvaluations
 from guildhall.scoring.jobs import SharedBaseline
 from guildhall.scoring.probe_exchange import ProbeExchange
@@ -103,6 +104,9 @@ class HostCoordinator:
         self, plan: StepPlan, model: Shared[ModelState], shared: SharedBaseline
     ) -> HostResult:
         """model is the one that the step of plan produced."""
+        # No later step could undo a committed model without a loss. Built-in ones have one at any weights.
+        if plan.message.scores_first or plan.control.manifest.model.factory not in BUILT_IN_FACTORIES:
+            await self._evaluations.verify_loss(plan.step, model, shared.samples)
         held_out_loss, sketches = await asyncio.gather(
             self._evaluations.compute_held_out_loss(plan.control, plan.step, model),
             self._evaluations.sketch_pool(plan.control, plan.step, model),

@@ -3,12 +3,16 @@
 import math
 from unittest.mock import patch
 
+import numpy as np
 import pytest
 
 from guildhall.accounting import events
 from guildhall.accounting.entries import Reason, Status, decode_entries
+from guildhall.accounting.validation_draw import EARLY_STEP_COUNT
 from guildhall.errors import InvalidInputError
 from guildhall.learning.scoring import compute_score
+from guildhall.ledger.keyspace import keys
+from guildhall.ledger.keyspace.transactions import Get
 from guildhall.scoring import jobs
 from guildhall.scoring.evaluations import HostEvaluations
 from guildhall.testing.simulator.cluster import ClusterShape, simulate_cluster
@@ -42,8 +46,9 @@ def test_training_continues_beside_a_member_whose_updates_make_the_loss_undefine
         assert decode_entries(record.entries)["reason"].tolist() == expected_reasons
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a protected update is never evaluated alone")
-def test_training_continues_beside_a_protected_member_whose_updates_make_the_loss_undefined(monkeypatch):
+def test_training_continues_beside_a_protected_member_whose_updates_make_the_loss_undefined(
+    monkeypatch, caplog
+):
     filter_gradient, compute_loss = ShardUpdates.filter_gradient, HostEvaluations.compute_held_out_loss
     undefined_keys = set()
 
@@ -63,7 +68,45 @@ def test_training_continues_beside_a_protected_member_whose_updates_make_the_los
     shape = ClusterShape(member_count=5, protected_member_count=4, worker_count=1, client_count=0)
     with simulate_cluster(Scheduler(seed=0), shape) as cluster:
         cluster.scheduler.advance_time(8)
-    assert cluster.checker.model_version >= 10
+        assert cluster.checker.model_version >= 10
+        assert cluster.scheduler.run_until(lambda: cluster.checker.model_version >= 50, 60)
+    assert "skipping member_id=member-4" in caplog.text
+    reasons = decode_entries(cluster.checker.records[49].entries)["reason"]
+    assert reasons.tolist() == [Reason.NONE] * 4 + [Reason.INVALID]
+
+
+def test_custom_model_without_a_loss_is_not_committed_between_held_out_measurements(monkeypatch):
+    monkeypatch.setattr("guildhall.worker.coordination.BUILT_IN_FACTORIES", {})
+    with simulate_cluster(Scheduler(seed=0), ClusterShape(client_count=0)) as cluster:
+        assert cluster.scheduler.run_until(lambda: cluster.checker.model_version > EARLY_STEP_COUNT, 120)
+        version = cluster.checker.model_version
+        with (
+            patch("guildhall.scoring.jobs.compute_sample_losses", return_value=np.array([math.nan])),
+            patch.object(cluster.checker, "_check_commit"),
+        ):
+            cluster.scheduler.advance_time(10)
+        # Only the steps that were already scored.
+        assert (
+            keys.get_head(cluster.store.execute_transaction([], [Get(keys.HEAD)])).model_version
+            <= version + 3
+        )
+
+
+def test_model_without_a_loss_begins_no_step_until_the_next_change():
+    with simulate_cluster(Scheduler(seed=0), ClusterShape(client_count=0)) as cluster:
+        cluster.scheduler.advance_time(3)
+        with (
+            patch("guildhall.scoring.jobs.compute_sample_losses", return_value=np.array([math.nan])),
+            patch.object(cluster.checker, "_check_commit"),
+        ):
+            cluster.scheduler.advance_time(20)
+            leader = cluster.get_leader()
+            cluster.scheduler.advance_time(20)
+        assert "even without any member's update" in leader.status.pause_reason
+        assert cluster.get_leader().epoch == leader.epoch
+        version = cluster.checker.model_version
+        cluster.append_changes(lambda _: [events.PauseChanged(False)])
+        assert cluster.scheduler.run_until(lambda: cluster.checker.model_version > version + 10, 10)
 
 
 def test_diverged_model_begins_no_step_until_the_next_change():

@@ -15,6 +15,28 @@ export const RESULTS = {
 
 export const getResult = ({ status, reason }) => RESULTS[reason === "not_due" ? reason : status];
 
+export const SKIP_CAUSES = {
+  absent: "No node was connected.",
+  small_nodes: "The larger nodes were unusable, and the others have too few rows to be visited in every step.",
+  late: "No node answered the visit in time.",
+  unresponsive: "No node has answered in time since it missed a visit.",
+  slow_nodes: "The nodes compute too slowly, or their network delays vary too much, to be visited in every step.",
+  profile_refused: "A node refused a request that would have weakened the profile.",
+  node_error: "No node could complete the visit.",
+  not_due: "Nothing is lost: this step's samples belong to an earlier, larger visit.",
+  invalid: "The node's reply was malformed or not finite, or made the validation loss undefined.",
+  no_data: "No node had usable data.",
+  undefined_loss: "The service left out some members to find an update that broke the model.",
+  no_custodian: "The service reached no custodian, which a protected node needs.",
+  small_group: "The step had fewer members than the node demands to hide its words.",
+  rule_error: "A rule could not be evaluated, so the update was withheld.",
+  profile_cost: "The profile's probes are too large to evaluate in every step.",
+  all_excluded: "The profile excludes the tasks of all samples that were drawn.",
+  model_change: "The operator changed the model, so the step visited nobody.",
+  unconfirmed: "The member had not confirmed its profile.",
+  unreviewed: "The operator had not reinstated the member since the ledger was restored.",
+};
+
 // By rule type: what the rule means, and what the measurement of its veto means.
 export const RULE_TEXTS = {
   deny_all: {
